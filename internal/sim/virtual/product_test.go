@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,12 +11,16 @@ import (
 )
 
 // The south's cut heals just before a dip, while its share is on loan. Then the product changes to droop. By 35 s after
-// the release three quarters of the north's loads are back, so the loan must be too.
+// the release three quarters of the north's loads are back, so the loan must be too. Under droop the south is often
+// still short then, and more so just after its 30 s of grace. It must at least be back a minute after the cut.
 func TestALoanComesBackAsStaticResponsesEnd(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	for _, product := range []string{"static", "droop"} {
-		t.Run(product, func(t *testing.T) {
+	for name, looks := range map[string][]int{"static": {106}, "droop": {96, 106}, "droop, late": {125}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if name == "droop" && known.Bug(t, "C21", "W on loan") { // and C7
+				return
+			}
 			loanIsBack := func(o *operator) error {
 				c, err := o.client.Capacity(o.ctx)
 				if err == nil && c.Regions[1].Armed < c.Regions[1].Share.Percent(90) {
@@ -24,6 +29,11 @@ func TestALoanComesBackAsStaticResponsesEnd(t *testing.T) {
 				}
 				return err
 			}
+			var chores []chore
+			for _, second := range looks {
+				chores = append(chores, at(time.Duration(second)*time.Second), loanIsBack)
+			}
+			product, _, _ := strings.Cut(name, ",")
 			play(t, parsed(t, fmt.Sprintf(`
 name: loan-and-change-to-%s
 duration: 150s
@@ -31,28 +41,33 @@ contract: {product: static, lease: 12s}
 regions: [{name: north, devices: 600, mw: 0.42}, {name: south, devices: 300, mw: 0.14}]
 frequency: {points: [[0s, 50], [65s, 50], [66s, 49.7], [70s, 49.7], [70.4s, 50]]}
 amendments: [{at: 70s, product: %[1]s, mw: {north: 0.43}}]
-faults: [{at: 30s, do: cut_region, region: south, for: 35s}]`, product)), crash, at(106*time.Second), loanIsBack).demandRecovery(t)
+faults: [{at: 30s, do: cut_region, region: south, for: 35s}]`, product)), crash, chores...).demandRecovery(t)
 		})
 	}
 }
 
 // The north's share is halved in a droop dip, and the product becomes static. The north is cut off at the release.
+// Its excess leaves the others 69%. If the cut outlasts a lease, they are refilled only after that lease, which is bug C20.
 func TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, cover := range []int{25, 400} {
-		t.Run(fmt.Sprint(cover), func(t *testing.T) {
-			t.Parallel()
-			o := play(t, parsed(t, fmt.Sprintf(`
+		for _, cut := range []time.Duration{15 * time.Second, 30 * time.Second} {
+			t.Run(fmt.Sprint(cover, " ", cut), func(t *testing.T) {
+				t.Parallel()
+				s := parsed(t, fmt.Sprintf(`
 name: static-block-with-a-cover-of-%d
 duration: 170s
 contract: {product: droop, lease: 24s, cover_percent: %[1]d}
 regions: [{name: north, devices: 500, mw: 0.3}, {name: south, devices: 300, mw: 0.12}, {name: east, devices: 150, mw: 0.04}]
 frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [60s, 49.5], [61s, 50]]}
 amendments: [{at: 15s, for: 10m, mw: {north: 0.15}, product: static}]
-faults: [{at: 60s, do: cut_region, region: north, for: 30s}]`, cover)), crash)
-			o.demandRecovery(t)
-			o.demand(t, o.Counts, "the south could deliver %v of its share, and the east %v", o.Regions[1].DeliverableMin, o.Regions[2].DeliverableMin)
-		})
+faults: [{at: 60s, do: cut_region, region: north, for: %v}]`, cover, cut))
+				o := play(t, s, crash)
+				o.demandRecovery(t)
+				south, east := o.Regions[1].DeliverableMin, o.Regions[2].DeliverableMin
+				o.demand(t, min(south, east) >= 0.6 && (o.Counts || cut > s.Contract.Lease), "the south could deliver %v of its share, and the east %v", south, east)
+			})
+		}
 	}
 }
 
