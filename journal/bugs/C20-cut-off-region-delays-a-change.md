@@ -9,4 +9,3 @@
 - **What is left.** The others could turn static at once if the south's plans counted as excess, as its responses would. But during a change the plans must keep wholly to the old contract or wholly to the new. One static plan is over the old droop line, and the south is over its new share. So the wait lasts until those leases end, which can be a whole lease, and replanning comes on top. Only a promise 5 that allowed such a mix would let the wait go. `capacity` shows the shortfall, and names the shard.
 - **Attacked.** By reading only. The argument holds for a change that comes unannounced: while the south is over its new share, the plans must keep to the old line, so nothing may grow or turn static. It does not cover a block that was booked over a lease before. There the leases of a region that is to shrink could be cut to end soon after the block's start. That was not tried, and the test's change is not a block.
 - **The way round.** Shrink in one change, and turn static a lease later. A region that is cut off then holds up nobody. In virtual time, with the default lease, the connected region was wholly static 25 s after the second change, whether the cut began before the first change or just before the second.
-- **Also shown by** C9's test, `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, in 5 runs of 72: the other regions were refilled up to 1.5 s after the lease that the checker allows. With that cut of 30 s it now demands a floor of 60% and recovery, but not that deadline. A new case, with a cut of 15 s, demands all three.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
@@ -46,15 +47,9 @@ faults: [{at: 30s, do: cut_region, region: south, for: 35s}]`, product)), crash,
 	}
 }
 
-// The north's share is halved in a droop dip, and the product becomes static. The north is cut off at the release.
-// Its excess leaves the others 69%. If the cut outlasts a lease, they are refilled only after that lease, which is bug C20.
-func TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	for _, cover := range []int{25, 400} {
-		for _, cut := range []time.Duration{15 * time.Second, 30 * time.Second} {
-			t.Run(fmt.Sprint(cover, " ", cut), func(t *testing.T) {
-				t.Parallel()
-				s := parsed(t, fmt.Sprintf(`
+// halvedAndCutOff halves the north's share in a droop dip, as the product becomes static. The north is cut off at the release.
+func halvedAndCutOff(t *testing.T, cover int, cut time.Duration) *scenario.Scenario {
+	return parsed(t, fmt.Sprintf(`
 name: static-block-with-a-cover-of-%d
 duration: 170s
 contract: {product: droop, lease: 24s, cover_percent: %[1]d}
@@ -62,13 +57,46 @@ regions: [{name: north, devices: 500, mw: 0.3}, {name: south, devices: 300, mw: 
 frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [60s, 49.5], [61s, 50]]}
 amendments: [{at: 15s, for: 10m, mw: {north: 0.15}, product: static}]
 faults: [{at: 60s, do: cut_region, region: north, for: %v}]`, cover, cut))
-				o := play(t, s, crash)
+}
+
+// othersAreWhole demands that every region but the north has 97% of its share armed.
+func othersAreWhole(o *operator) error {
+	c, err := o.client.Capacity(o.ctx)
+	for i, r := range c.Regions {
+		if i > 0 && r.Armed < r.Share.Percent(97) {
+			return fmt.Errorf("the %s is still short, with %d W armed of %d W", r.Name, r.Armed, r.Share)
+		}
+	}
+	return err
+}
+
+// The north's excess leaves the others 69%. If its cut outlasts a lease, they can miss the checker's
+// deadline by a second or two, which is bug C24. They must still be whole before the cut heals.
+func TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, cover := range []int{25, 400} {
+		for _, cut := range []time.Duration{15 * time.Second, 30 * time.Second} {
+			t.Run(fmt.Sprint(cover, " ", cut), func(t *testing.T) {
+				t.Parallel()
+				s := halvedAndCutOff(t, cover, cut)
+				o := play(t, s, crash, at(89500*time.Millisecond), othersAreWhole)
 				o.demandRecovery(t)
 				south, east := o.Regions[1].DeliverableMin, o.Regions[2].DeliverableMin
 				o.demand(t, min(south, east) >= 0.6 && (o.Counts || cut > s.Contract.Lease), "the south could deliver %v of its share, and the east %v", south, east)
 			})
 		}
 	}
+}
+
+// The checker allows a lease after the north's responses end, and that is missed only in some runs. So this also looks a few seconds sooner.
+func TestOtherRegionsAreRefilledWithinALeaseOfACutOffRegionsResponses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C24", "is still short") {
+		return
+	}
+	o := play(t, halvedAndCutOff(t, 400, 30*time.Second), crash, at(80*time.Second), othersAreWhole)
+	o.demand(t, o.Counts, "a region is still short after a lease: %+v", o.Regions)
 }
 
 // One home says that its load is still off after a dip under the static product. A larger droop block then
