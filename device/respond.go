@@ -47,6 +47,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	case e.Draw != d.equipment.Draw:
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
+	d.watchForStall(now, e.Draw)
 	lastResponseOver := d.resumption.done && !d.activation.answered
 	if d.activated && delivered > 0 && (e.Idle || lastResponseOver) {
 		d.activation.addPoint(now, delivered) // delivery ends in a step, and not in a ramp
@@ -131,6 +132,7 @@ func (d *Device) startResponse(now unit.Instant) {
 	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() || d.awaitsRestoring(now, curve) {
 		return
 	}
+	d.adoptStalledDraw()
 	earlier := d.response.earlier
 	if earlier.watts == 0 {
 		earlier = remainder{watts: d.setpoint, ends: d.response.ends, curve: d.response.planned()}
@@ -179,7 +181,7 @@ func (d *Device) restoreDelay(version plan.Version) time.Duration {
 
 // updateSetpoint sets the power that the response owes now, as far as the owner's limits allow (promise 7).
 func (d *Device) updateSetpoint(now unit.Instant) {
-	allowed := max(d.baseline-d.equipment.Least, 0)
+	allowed := d.allowed()
 	d.response.earlier.watts = min(d.response.earlier.watts, allowed) // once released, power only falls (promise 5)
 	switch {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
@@ -187,9 +189,16 @@ func (d *Device) updateSetpoint(now unit.Instant) {
 	case d.response.released:
 		d.changeSetpoint(now, min(d.response.follow(now, d.meter.frequency), allowed, d.setpoint))
 	default:
-		d.changeSetpoint(now, min(d.response.follow(now, d.meter.frequency), allowed))
+		owed := d.response.follow(now, d.meter.frequency)
+		if owed > 0 {
+			d.adoptStalledDraw()
+		}
+		d.changeSetpoint(now, min(owed, d.allowed()))
 	}
 }
+
+// allowed returns the most that the owner's limits let the equipment deliver.
+func (d *Device) allowed() unit.Watts { return max(d.baseline-d.equipment.Least, 0) }
 
 // release ends the activation and files its report. Load that is still off
 // comes back after the response's own delay, so that the fleet's return is a ramp.

@@ -43,6 +43,9 @@ type resumption struct {
 	rising bool
 	level  unit.Watts
 	rose   unit.Instant
+	// stood is when it was last read at level. On a ramp it would rise again by nextRise, and stalled says that it has not.
+	stood, nextRise unit.Instant
+	stalled         bool
 }
 
 // noteRest takes the change in the draw between two readings under no command. Up to small, it may be noise.
@@ -55,7 +58,9 @@ func (r *resumption) noteRest(change, small unit.Watts) {
 
 // noisy reports whether the draw moves even at rest. A change then shows neither a battery's lag nor that it has
 // resumed, so only time can tell. That needs Config.Actuation.
-func (r *resumption) noisy() bool { return r.actuation > 0 && bits.OnesCount8(r.jitters) >= 3 }
+func (r *resumption) noisy() bool { return r.actuation > 0 && r.jittery() }
+
+func (r *resumption) jittery() bool { return bits.OnesCount8(r.jitters) >= 3 }
 
 // assumeLag takes the equipment's lag to be anything up to its longest.
 func (r *resumption) assumeLag() {
@@ -142,10 +147,36 @@ func (d *Device) followLoad(now unit.Instant, draw unit.Watts) {
 	case back:
 		r.shown, r.done, r.rising = true, true, false
 	default:
+		pace := now.Sub(r.stood)
+		if r.rising {
+			pace = now.Sub(r.rose)
+		}
+		r.nextRise, r.stalled = now.Add(2*pace+SamplePeriod), false
 		r.done = !r.shown
 		r.shown, r.rising = true, true
 		r.level, r.rose = draw, now
 		d.resumesBy = max(d.resumesBy, now.Add(riseTimeout))
+	}
+}
+
+// watchForStall takes every reading of a load, after followLoad. Only a new measurement can show that the load has
+// stopped rising, and a meter that jitters has made none while it repeats itself.
+func (d *Device) watchForStall(now unit.Instant, draw unit.Watts) {
+	r := &d.resumption
+	if draw <= r.level+d.baseline.Percent(1) {
+		r.stood = now
+	}
+	if measured := draw != d.equipment.Draw || !r.jittery(); r.rising && measured && now >= r.nextRise {
+		d.endDelivery(now)
+		r.stalled = true
+	}
+}
+
+// adoptStalledDraw is for a load that is about to be shed. If it had stopped short of its baseline, it is paid for
+// no more than it drew (promise 10). Until then the baseline stays, since the load may yet rise again.
+func (d *Device) adoptStalledDraw() {
+	if r := &d.resumption; r.rising && r.stalled {
+		d.baseline = d.equipment.Draw
 	}
 }
 

@@ -17,9 +17,12 @@ type car struct {
 	wants      unit.Watts
 	noise      unit.Watts // of its meter
 	readEvery  time.Duration
+	// measureEvery, unless zero, is how often its meter has something new to say.
+	measureEvery time.Duration
 
-	free   time.Duration // for how long it has been handed back
-	joules float64       // truly delivered, during activations
+	measured unit.Watts
+	free     time.Duration // for how long it has been handed back
+	joules   float64       // truly delivered, during activations
 }
 
 func (c *car) drive(d time.Duration, f unit.Millihertz) {
@@ -32,8 +35,11 @@ func (c *car) drive(d time.Duration, f unit.Millihertz) {
 		if c.Activated() {
 			c.joules += float64(c.wants-draw) * SamplePeriod.Seconds()
 		}
+		if c.free == 0 || c.measureEvery == 0 || time.Duration(c.now)%c.measureEvery == 0 {
+			c.measured = draw + c.noise*unit.Watts(1+time.Duration(c.now)/SamplePeriod%3)
+		}
 		if c.free == 0 || time.Duration(c.now)%c.readEvery == 0 {
-			c.Observe(c.now, Equipment{Draw: draw + c.noise*unit.Watts(1+time.Duration(c.now)/SamplePeriod%3)})
+			c.Observe(c.now, Equipment{Draw: c.measured})
 		}
 		c.Sample(c.now, f)
 		c.serve()
@@ -74,25 +80,74 @@ func TestACarThatRampsToALowerPowerHasThatAsItsBaseline(t *testing.T) {
 	}
 }
 
-// Promise 10. When it is shed again, the first of these cars looks like one on a ramp, and the second like one that wants less.
+// Promise 10. The car's owner has halved its power during the first shed.
+func TestACarThatHasJustResumedAtALowerPowerIsPaidForThat(t *testing.T) {
+	for name, c := range map[string]car{
+		"at once":          {ramp: SamplePeriod},
+		"on a noisy meter": {ramp: SamplePeriod, noise: 5},
+		"after a wait":     {wait: 2 * time.Second, ramp: SamplePeriod},
+		"by a ramp":        {ramp: time.Second},
+	} {
+		for steady := 300 * time.Millisecond; steady < 3*time.Second; steady += SamplePeriod {
+			c.rig, c.wants, c.free, c.joules, c.readEvery = armedLoad(10), 3000, time.Hour, 0, SamplePeriod
+			c.drive(3*time.Second, 49_450)
+			c.wants = 1500
+			c.joules += 1500 * (firstDwell + filterDelay + c.wait + c.ramp).Seconds() // until it resumes, nothing shows what it wants
+			c.drive(firstDwell+c.wait+c.ramp+steady, 49_810)
+			c.drive(time.Minute, 49_450)
+			c.drive(2*time.Second, plan.Nominal)
+			if got := c.stored().Reports[0].Energy.Joules(); math.Abs(got/c.joules-1) > 0.02 {
+				t.Errorf("%s, shed again after %v: it delivered %.0f J, and reports %.0f J", name, steady, c.joules, got)
+			}
+		}
+	}
+}
+
+// The agent asks twenty times a second, but the meter measures only once.
+func TestAMeterThatRepeatsItselfDoesNotEndARamp(t *testing.T) {
+	for gap := time.Second; gap < 5*time.Second; gap += 150 * time.Millisecond {
+		c := car{rig: armedLoad(10), ramp: 4 * time.Second, noise: 5, readEvery: SamplePeriod, wants: 3000, free: time.Hour}
+		c.drive(time.Second, plan.Nominal)
+		c.drive(3*time.Second, 49_450)
+		c.measureEvery = time.Second
+		c.drive(gap, 49_810)
+		c.drive(time.Second, 49_450)
+		if got := c.Baseline(); got < 2940 {
+			t.Errorf("shed again after %v, the car's response is measured against %d W", gap, got)
+		}
+	}
+}
+
+// shedAsItResumes hands a car of 3 kW back for a time, in which it draws resumesAt, and wants the right baseline after that.
+func shedAsItResumes(t *testing.T, resumesAt, wants unit.Watts, gap, readEvery time.Duration) {
+	t.Helper()
+	car := car{rig: armedLoad(10), ramp: SamplePeriod, readEvery: readEvery, wants: 3000, free: time.Hour}
+	car.drive(3*time.Second, 49_450)
+	car.wants = resumesAt
+	car.drive(gap, 49_810)
+	car.drive(time.Second, 49_450)
+	if got := car.Baseline(); got != wants {
+		t.Errorf("the car wants %d W, and its response is measured against %d W", wants, got)
+	}
+}
+
+// Promise 10.
 func TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline(t *testing.T) {
+	shedAsItResumes(t, 1500, 1500, 1200*time.Millisecond, SamplePeriod)
+}
+
+// Promise 10. Every reading is that of a car which wants 200 W.
+func TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline(t *testing.T) {
 	if known.Bug(t, "H14", "its response is measured against") {
 		return
 	}
-	for name, c := range map[string]struct {
-		resumesAt, wants unit.Watts
-		gap              time.Duration
-	}{
-		"it has just resumed at a lower power": {1500, 1500, 1200 * time.Millisecond},
-		"it pauses on its way to full power":   {200, 3000, 2500 * time.Millisecond},
-	} {
-		car := car{rig: armedLoad(10), ramp: SamplePeriod, readEvery: SamplePeriod, wants: 3000, free: time.Hour}
-		car.drive(3*time.Second, 49_450)
-		car.wants = c.resumesAt
-		car.drive(c.gap, 49_810)
-		car.drive(time.Second, 49_450)
-		if got := car.Baseline(); got != c.wants {
-			t.Errorf("%s: the car wants %d W, and its response is measured against %d W", name, c.wants, got)
-		}
+	shedAsItResumes(t, 200, 3000, 2500*time.Millisecond, SamplePeriod)
+}
+
+// Promise 10. Every reading is that of a car on a ramp to 3 kW.
+func TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline(t *testing.T) {
+	if known.Bug(t, "H14", "its response is measured against") {
+		return
 	}
+	shedAsItResumes(t, 1500, 1500, 1200*time.Millisecond, time.Second)
 }

@@ -83,8 +83,9 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			a.lastRead = time.Now()
 			observe(o)
 			poll.Reset(idlePollInterval)
+			resuming := !a.sent.hold && time.Since(a.changed) < resumeTimeout
 			// After a failure, a second try must fit into silenceTimeout.
-			if time.Since(a.changed) < followTimeout || a.sent.hold && o.failure != nil {
+			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil {
 				poll.Reset(fastPollInterval)
 			}
 		}

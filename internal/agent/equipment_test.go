@@ -394,3 +394,19 @@ func TestBatteriesWithNoisyPowerMetersReportWhatTheyDelivered(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10. A load that resumes late may be shed again at any moment, and its last readings give its baseline.
+func TestEquipmentIsReadOftenWhileItMayBeResuming(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &actuator{equipment: newHome(t), commands: make(chan command), onAccepted: func(command) {}}
+		var reads atomic.Int32
+		go a.run(t.Context(), func(observation) { reads.Add(1) })
+		a.commands <- command{hold: true}
+		a.commands <- command{}
+		time.Sleep(2 * time.Second)
+		reads.Store(0)
+		if time.Sleep(2 * time.Second); reads.Load() < 30 {
+			t.Errorf("it was read %d times in 2 s", reads.Load())
+		}
+	})
+}

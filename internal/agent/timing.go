@@ -27,6 +27,9 @@ const (
 	// fastPollInterval is how often the equipment is read during followTimeout. A
 	// report's time to full power comes from those readings.
 	fastPollInterval = 50 * time.Millisecond
+	// resumeTimeout is how long equipment is read that often once it has been handed back. A load may be shed
+	// again as it resumes, and those readings tell a ramp from a lower power.
+	resumeTimeout = 5 * time.Second
 	// idlePollInterval is how often the equipment is read at other times.
 	idlePollInterval = time.Second
 	// commandTimeout is how long the equipment may take to answer one command or read.

@@ -1,6 +1,6 @@
 # A car that resumed gradually lost its baseline
 
-- **Status.** Mended for a car that ramps up. Open for one that pauses on the way, or has just resumed at a lower power.
+- **Status.** Mended, but for two cases that no reading can tell from another car.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** Under droop, cars that ramp up over 2 s and 4 s were shed again while they resumed. They were settled 93 kJ and 57 kJ, for about 240 kJ each.
 - **Cause.** After a hand-back, the first change in the draw was taken for what the home wants, though it was a point on the ramp, or noise. The next shed froze it as the baseline.
@@ -11,5 +11,13 @@
 - **Attacked.** A tester of this fix ran the first case again (1.7% and 1.8% over, the control 2.1%), and then other cars, with real agents and nodes, before and after the fix. All were handed back for about 2 s, and shed for 30 s more.
   One that resumed at 3.5 kW of its 7, 1.2 s before the second shed, was settled 91% over. Before the fix it was 7% over, so the fix made that worse; if no reading fell in between, it was 95% over either way.
   One that draws 400 W for 3.5 s before its full power was settled 86% short, before and after.
-- **Open.** When it is shed, the first looks just like a car on a ramp, and the second like one that wants less. A wait of 0.5 s in place of 1.5 s was tried: a ramp that is read once a second then loses 81%. A longer one overpays more cars.
-  The fix stays, since a car that ramps does so at every resumption, and the overpayment needs its wants to change during a shed. `TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline` is expected to fail.
+- **Second fix.** The wait was by the clock, and ignored what the readings showed. A load has now *stalled* once a new measurement shows no rise, in twice the time that its last rise took. If it is shed then, its draw is its baseline; if it rises again first, the old one stays.
+  A meter that jitters at rest has made no new measurement while it repeats itself. The agent reads equipment twenty times a second for 5 s after a hand-back, and not 1.5 s.
+  - *Tests.* `TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline`, `TestACarThatHasJustResumedAtALowerPowerIsPaidForThat` (90% over) and `agent.TestEquipmentIsReadOftenWhileItMayBeResuming` failed before. `TestAMeterThatRepeatsItselfDoesNotEndARamp` is a guard.
+  - *Run again.* The tester's script was not kept, so the case was made again with a real agent, nodes and an emulated charger, under the static product. A car resumed at 3.5 kW of its 7, and was shed again about 1 s later. It was settled 100% over before, and 0.2% short after. So was one that resumed only after 2.1 s.
+  - *Cost.* 70 more readings at each hand-back. A load that rises in stairs, or whose meter is slow and has no jitter, is underpaid if it is shed on its first stair, as it was before the first fix.
+  - *What failed.* A fixed wait of 0.5 s: a ramp that is read once a second then loses 81%.
+- **Open, with proof.** A report is made of the readings up to the release, and a shed load reads zero. So two cars with the same readings up to the shed get the same report, and if they want different powers it is wrong for one. The shed cannot wait to see more (promise 1), and no driver's equipment says what it wants.
+  - A car that pauses at 200 W on its way to 3 kW reads just as one that wants 200 W. Both are paid for 200 W, so neither is overpaid. `TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline` is expected to fail.
+  - A car that is measured only once between resuming at a lower power and being shed reads just as one on a ramp. Both keep the old baseline, since a car that ramps does so every time. The window is 0.15 s, or a slow meter's period, and was 1.5 s.
+    Before the first fix this one was paid rightly, and the ramp was not. `TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline` is expected to fail.
