@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -101,5 +102,23 @@ func TestAnActivationHasCheckpointsThoughTheBacklogIsFull(t *testing.T) {
 	must(state.Decode(checkpoint.Append(nil)))
 	if last := state.Reports[len(state.Reports)-1]; last.Number != MaxBacklog+1 || !last.PowerLost || last.Energy == 0 {
 		t.Errorf("if the power failed now, the last report would be %+v", last)
+	}
+}
+
+// Promise 10. A merged report fits no one event.
+func TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff(t *testing.T) {
+	if known.Bug(t, "B60", "can be in no statement") {
+		return
+	}
+	r := newRig(1)
+	r.boot()
+	r.run(2*time.Second, plan.Nominal)
+	for range MaxBacklog + 1 {
+		r.trip()
+	}
+	for _, report := range r.stored().Reports {
+		if report.Merged > 0 {
+			t.Errorf("the %v J of %d dips can be in no statement", report.Energy, report.Merged)
+		}
 	}
 }

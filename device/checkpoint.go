@@ -8,12 +8,12 @@ import (
 )
 
 // A power cut loses the record of the energy delivered since the last checkpoint. So a running
-// activation is written to disk each time that it has lasted 2% longer, but at most every 200 ms and
-// at least every 8 s. On average a cut then loses 1% of the activation, or 0.1 s of a short one
-// (promise 10).
+// activation is written to disk before it has lasted 1% longer, but at most once for each reading and
+// at least every 8 s. Homes cross together, and may lose power together, so it is the most that a cut can lose,
+// with the time that a write takes, which must be under 2% (promise 10).
 const (
-	checkpointFraction    = 50
-	minCheckpointInterval = 200 * time.Millisecond
+	checkpointFraction    = 100
+	minCheckpointInterval = SamplePeriod * 4 / 5 // a reading may come a little early
 	maxCheckpointInterval = 8 * time.Second
 )
 
@@ -27,7 +27,8 @@ func (c *Checkpoints) Due(d *Device, now unit.Instant) bool {
 	if !d.activated {
 		return false
 	}
-	interval := min(max(d.activation.age(now)/checkpointFraction, minCheckpointInterval), maxCheckpointInterval)
+	// It must be written at the last reading before that much has passed, and not at the first after.
+	interval := min(max(d.activation.age(now)/checkpointFraction-SamplePeriod, minCheckpointInterval), maxCheckpointInterval)
 	return now.Sub(max(c.last, d.activation.crossed)) >= interval
 }
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The rig, like a slow driver, shows the equipment only when it changes.
@@ -21,5 +23,46 @@ func TestACheckpointHoldsTheEnergyOfItsWholeDuration(t *testing.T) {
 	}
 	if last := report.Power[len(report.Power)-1]; last.After != report.Duration {
 		t.Errorf("its power ends after %v, of %v", last.After, report.Duration)
+	}
+}
+
+// cutAt returns the share of its energy that a load's disk holds, if the power fails just before each reading of a dip.
+// A write takes no time.
+func cutAt(dip time.Duration) map[time.Duration]float64 {
+	r, shares := armedLoad(10), make(map[time.Duration]float64)
+	var checkpoints Checkpoints
+	var stored unit.Millijoules
+	for age := SamplePeriod; age <= dip; age += SamplePeriod {
+		if r.run(SamplePeriod, plan.Full); !r.Activated() {
+			continue
+		}
+		delivered := r.Checkpoint(r.now).Reports[0].Energy
+		if delivered > 0 {
+			shares[age] = float64(stored) / float64(delivered)
+		}
+		if checkpoints.Due(r.Device, r.now) {
+			checkpoints.Written(r.now)
+			stored = delivered
+		}
+	}
+	return shares
+}
+
+// Promise 10.
+func TestAPowerCutLosesUnderAFiftiethOnceADipHasLastedThreeSeconds(t *testing.T) {
+	for age, share := range cutAt(time.Minute) {
+		if age >= 3*time.Second && share < 0.98 {
+			t.Fatalf("a cut after %v leaves %.1f%% of the energy", age, 100*share)
+		}
+	}
+}
+
+// Promise 10.
+func TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds(t *testing.T) {
+	if known.Bug(t, "H40", "of the energy") {
+		return
+	}
+	if share := cutAt(time.Second)[time.Second]; share < 0.98 {
+		t.Errorf("a cut after a second leaves %.1f%% of the energy", 100*share)
 	}
 }

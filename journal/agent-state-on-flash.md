@@ -38,6 +38,6 @@ a sync that it has not done, can still take the version back.
 ## What else had to be on disk
 
 - **The running activation.** The device files its report at the release, so an agent killed in mid-response would have been settled as `missing`, after delivering. The agent
-  now writes the report so far each time that the activation has grown by a fiftieth, but between 0.2 and 8 s apart. (At first that was after 1, 2, 4 and 8 s, and then every 8 s.) It is never sent by the boot that wrote it, so the finished report can take its number.
+  now writes the report so far before the activation has grown by a hundredth, but between one reading and 8 s apart. (At first that was after 1, 2, 4 and 8 s, and then every 8 s.) It is never sent by the boot that wrote it, so the finished report can take its number.
 - **Nothing, on a new card.** A blank state once started its counts from the wall clock. Now the cluster [tells it where to go on](old-disks.md).
 - **The opt-out,** as an empty file apart from the ring. Cards often fail by turning read-only, and then the ring cannot be opened but the owner's wish must still be found.

@@ -10,7 +10,8 @@ const REQUEST_LIFE = 10_000;
 const SLOW_REQUEST_LIFE = 45_000;
 const REFUSAL_DELAY = 1000;
 const MIN_CHECK_IN_DELAY = 200; // a gateway answers five requests a second
-const CHECKPOINT_INTERVAL = 2000;
+const MAX_CHECKPOINT_INTERVAL = 2000;
+const READING_PERIOD = 50;
 
 class Controller {
   #now;
@@ -61,9 +62,12 @@ class Controller {
     this.#responder.read(reading);
     const { activation } = this.#responder;
     if (activation && this.#now() >= this.#checkpointAt) { // rule 12: after acting
-      this.#checkpointAt = this.#now() + CHECKPOINT_INTERVAL;
+      const began = this.#now();
       this.#reports.checkpoint(activation.crossedAt, activation.account({ earlyEnd: true, powerLost: true }));
       this.#disk.sync();
+      // The next is due before the activation has grown by 1%. But a write blocks us, so writing gets a tenth of the time at most.
+      const interval = Math.max((began - activation.crossedAt) / 100 - READING_PERIOD, 10 * (this.#now() - began));
+      this.#checkpointAt = began + Math.min(interval, MAX_CHECKPOINT_INTERVAL);
     }
   }
 

@@ -358,9 +358,9 @@ test('rule 16: a dip between two power cuts, with no network, is bounded on both
   assert.deepEqual(third.request.reports, []);
   third.reply();
   const [{ crossing, earlyEnd, powerLost, duration, notBefore, notAfter }] = third.request.reports;
-  assert.deepEqual([crossing, earlyEnd, powerLost, duration], [undefined, true, true, 2000]);
+  assert.deepEqual([crossing, earlyEnd, powerLost, duration], [undefined, true, true, 2050]);
   assert.deepEqual(notBefore, { era: 1, time: EPOCH + 249 + 2150 - 2 });
-  assert.deepEqual(notAfter, { era: 1, time: EPOCH + 100_002 - 2000 });
+  assert.deepEqual(notAfter, { era: 1, time: EPOCH + 100_002 - 2050 });
 });
 
 test('rule 16: a report that a new era leaves unsaved goes again at once, with both dates', () => {
@@ -462,4 +462,15 @@ test('after a theft, a report drops a date that the true time rules out', () => 
   bench.reply({ era: 2 });
   const [{ crossing, others }] = bench.request.reports;
   assert.deepEqual([crossing.time, others], [EPOCH + crossedAt, undefined]);
+});
+
+test('rule 12: a loss of power costs under 2% of an activation', () => {
+  const bench = new Bench();
+  bench.run(2000, CALM);
+  bench.run(3000, DIP);
+  for (let age = 3000; age < 20_000; age += 50) {
+    const { duration } = JSON.parse(bench.home.disk.synced).reports.checkpoint;
+    assert.ok(duration >= 0.98 * (age - 150), `after ${age} ms the disk has ${duration} ms`);
+    bench.run(50, DIP);
+  }
 });
