@@ -34,6 +34,9 @@ type Config struct {
 // after the connection is closed.
 const maxLateness = 2 * time.Minute
 
+// firstLookTimeout is the longest that a response's first command waits for a look at the relay.
+const firstLookTimeout = 150 * time.Millisecond
+
 // A Relay is for one goroutine at a time.
 type Relay struct {
 	Config
@@ -44,6 +47,8 @@ type Relay struct {
 	doubtEnds time.Time
 	// timer is the length of our last.
 	timer time.Duration
+	// lookTimeout is firstLookTimeout, except in tests.
+	lookTimeout time.Duration
 }
 
 // New checks c, but does not connect.
@@ -52,7 +57,7 @@ func New(c Config) (*Relay, error) {
 		return nil, fmt.Errorf("url %q: use http://host", c.URL)
 	}
 	transport := &digest.Transport{Username: "admin", Password: c.Password, Transport: &http.Transport{IdleConnTimeout: time.Minute}}
-	return &Relay{Config: c, client: http.Client{Transport: transport}}, nil
+	return &Relay{Config: c, client: http.Client{Transport: transport}, lookTimeout: firstLookTimeout}, nil
 }
 
 // A switchStatus is the answer to Switch.GetStatus.
@@ -112,7 +117,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
-	if r.holding && r.takenOver(ctx) {
+	if r.holding && r.takenOver(ctx) || !r.holding && r.boosted(ctx) {
 		r.holding = false
 		return driver.ErrTakenOver
 	}
@@ -136,6 +141,14 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 func (r *Relay) takenOver(ctx context.Context) bool {
 	status, err := r.status(ctx)
 	return err == nil && (r.replaced(status) || status.offForGood())
+}
+
+// boosted looks whether the owner has set a timer since the last reading. A response cannot wait long for that.
+func (r *Relay) boosted(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.lookTimeout)
+	defer cancel()
+	status, err := r.status(ctx)
+	return err == nil && status.Timer > 0 && (status.Output || !r.mayHold())
 }
 
 // mayHold reports whether a relay that is off may be so by our command. Its timer must then be left running (promise 7).

@@ -18,6 +18,7 @@ import (
 
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/emulator"
+	"prearm/internal/sys/known"
 )
 
 func start(t *testing.T) (*Relay, *emulator.Relay) {
@@ -113,6 +114,63 @@ func TestAnothersTimerIsNotWrittenOver(t *testing.T) {
 		if s := read(t, relay); s.RevertIn != 90*time.Minute || (s.Draw > 0) != on {
 			t.Errorf("it was switched to %v by another, and is %+v", on, s)
 		}
+	}
+}
+
+// Promise 7. The owner acts after the last reading before the response.
+func TestAResponseLeavesABoostThatHasJustBegun(t *testing.T) {
+	relay, peer := start(t)
+	relay.lookTimeout = time.Minute // the machine may be busy
+	read(t, relay)
+	peer.PressFor(true, time.Hour)
+	if err := relay.Hold(t.Context(), 0, time.Minute); !errors.Is(err, driver.ErrTakenOver) {
+		t.Errorf("the first command gets %v", err)
+	}
+	must(t, relay.Release(t.Context()))
+	if s := read(t, relay); s.RevertIn != time.Hour || s.Draw == 0 {
+		t.Errorf("the owner wanted it on for an hour, and it is %+v", s)
+	}
+}
+
+// behind puts a link before a relay, which calls meddle before it passes each request on.
+func behind(t *testing.T, relay *Relay, meddle func(*http.Request)) {
+	target, _ := url.Parse(relay.URL)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		meddle(r)
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(link.Close)
+	relay.URL = link.URL
+}
+
+// Promise 1.
+func TestAResponseDoesNotWaitForALookThatHangs(t *testing.T) {
+	relay, peer := start(t)
+	behind(t, relay, func(r *http.Request) {
+		if r.Method == http.MethodGet {
+			<-r.Context().Done()
+		}
+	})
+	if must(t, relay.Hold(t.Context(), 0, time.Minute)); peer.Draw() != 0 {
+		t.Error("the heater is still on")
+	}
+}
+
+// Promise 7. A relay has no command that depends on its state.
+func TestABoostThatBeginsBetweenALookAndACommandIsKept(t *testing.T) {
+	if known.Bug(t, "H19", "the owner wanted it on") {
+		return
+	}
+	relay, peer := start(t)
+	behind(t, relay, func(r *http.Request) {
+		if r.Method == http.MethodPost {
+			peer.PressFor(true, time.Hour)
+		}
+	})
+	_ = relay.Hold(t.Context(), 0, time.Minute)
+	if s := read(t, relay); s.RevertIn != time.Hour {
+		t.Errorf("the owner wanted it on for an hour, and it is %+v", s)
 	}
 }
 
