@@ -1,6 +1,6 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
-- **Status.** Mended, but for a meter that takes over from another during a dip.
+- **Status.** Mended.
 - **Found by** the review of 4872d94.
 - **Symptom.** A dip just after the meter's clock stepped back stopped all later posts. A dip before the clock was set was thrown away.
 - **Cause.** The cluster refuses a dip at times that it already has, or in the future. The meter offered the same batch for ever, or forgot it once a later run was taken.
@@ -13,7 +13,13 @@
   - *A dip was lost* if the clock stepped and the meter restarted, both in an outage: the last clock that the cluster took was only in memory. It is now on disk with the dips, which changes `reference.state`. (`TestADipWithARefusedDateSurvivesARestartInAnOutage`)
   - *One dip was dated by two clocks,* and so was too long, if the clock stepped again while half of it was posted. The rest now keeps to the clock of the start. (`TestADipIsAllDatedByOneClock`)
 
-  Each test failed before, and all 400 mixes now pass. A dip behind a fast boot is now posted up to 65 s late. The second meter still posts nothing more until it is restarted.
-- **Open.** If the first meter stops within about a minute of that dip, the second still posts it again, up to a minute late. Waiting did not mend this, since a stopped meter looks like a fast boot; only the cluster can tell that the dip is the same.
-  `TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip` is expected to fail.
+  Each test failed before, and all 400 mixes now pass. A dip behind a fast boot is now posted up to 65 s late.
+- **A meter that took over.** If the first meter stopped within about a minute of that dip, the second still posted it again. Waiting did not mend this, since a stopped meter looks like a fast boot.
+  - *Fix.* The cluster now tells. A node's clock that both meters have read says which of the second's samples are of moments that the first has posted. If their dip is already an event, they are left out.
+    If the first stopped in the dip, the rest is taken by the first's clock, in one post. A meter that starts in a dip reads the clocks at once, and waits 2.5 s to post, so that the two overlap.
+  - *Tests.* `TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip`, whose stand-in for the API now passes the trips on, and `TestAMeterThatTakesOverPostsEachDipOnceWhateverItsClock`, with clocks up to 50 s apart. Both failed before.
+    `TestADipThatTwoMetersSeeIsMeasuredByOne` failed without the wait.
+  - *Run again.* On real processes, one meter took over after a dip of 10 s, and another in the middle of one. Each was one event of 10.0 s.
+  - *Cost.* The rest of a dip that is taken over is posted 5 s after it ends, or after 100 s if it is longer. From then on a long dip goes by the second's clock.
+  - *What failed.* Leaving the shared samples out, and taking the rest by the second's own clock, made the event 14 s too long when that was 1 s slow.
 - **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.

@@ -19,6 +19,10 @@ const (
 	calm         unit.Millihertz = 49_900
 	calmInterval                 = time.Second
 
+	// maxReadingGap is the longest between two readings that are filtered together. It leaves room for a sensor
+	// that gives one a second. The median of slower ones would hide whole dips.
+	maxReadingGap = 1500 * time.Millisecond
+
 	// maxSamples bounds the backlog, at 55 hours of calm. backlog.shrink says what is dropped then.
 	maxSamples = 200_000
 
@@ -36,11 +40,13 @@ func (s sample) isDip() bool { return s.f < plan.Trigger }
 
 // A backlog turns readings into the samples that are yet to be posted.
 type backlog struct {
-	window  []sample // the last five readings
-	skipped sample   // the newest filtered reading, if it was not kept
-	last    sample   // the newest one kept
-	lastDip sample   // the newest one kept that is in a dip
-	samples []sample
+	window []sample // the last five readings
+	// unfiltered counts the readings since the window was last full.
+	unfiltered int
+	skipped    sample // the newest filtered reading, if it was not kept
+	last       sample // the newest one kept
+	lastDip    sample // the newest one kept that is in a dip
+	samples    []sample
 	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
 	trips map[runID][]api.Trip
 	// taken is the clock of the last post that the cluster took. The disk keeps it with the dips.
@@ -51,13 +57,15 @@ type backlog struct {
 // add takes the median of five readings, as a device does. Otherwise one outlier would make an event
 // for the whole fleet. The median gets the time of the middle reading, so it adds no lag.
 func (b *backlog) add(reading sample) {
-	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmInterval || reading.run != b.window[n-1].run) {
+	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > maxReadingGap || reading.run != b.window[n-1].run) {
 		b.window = b.window[:0]
 	}
 	b.window = append(b.window, reading)
 	if len(b.window) < 5 {
+		b.unfiltered++
 		return
 	}
+	b.unfiltered = 0
 	var values [5]unit.Millihertz
 	for i, r := range b.window {
 		values[i] = r.f

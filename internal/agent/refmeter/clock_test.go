@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,6 @@ import (
 	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/timeline"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -28,7 +28,10 @@ func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.
 		for _, s := range post.Samples {
 			trace = append(trace, settlement.Sample{At: unit.FromTime(s.Time), Frequency: unit.FromHz(s.Hz)})
 		}
+		var ties []timeline.Tie
 		for _, trip := range post.Trips {
+			reading, clockZero := timeline.Millis(trip.Millis), unit.FromTime(trip.Sent)-unit.UTC(trip.Millis)
+			ties = append(ties, timeline.Tie{Clock: 1, From: reading, To: reading, Zero: timeline.Range{From: clockZero - 1, To: clockZero + 2}})
 			// The node booted at zero, so its reading is the true time of the trip.
 			first := trip.Sent.Sub(zero).Milliseconds() - post.Stepped - trip.Millis
 			if was, seen := firstClocks[post.Boot]; seen && was != first {
@@ -36,7 +39,7 @@ func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.
 			}
 			firstClocks[post.Boot] = first
 		}
-		if books.AddLive(timeline.RunID{Boot: post.Boot, Stepped: timeline.Millis(post.Stepped)}, trace, nil) != nil {
+		if books.AddLive(timeline.RunID{Boot: post.Boot, Stepped: timeline.Millis(post.Stepped)}, trace, ties) != nil {
 			return &api.Problem{Status: http.StatusConflict}
 		}
 		return nil
@@ -212,6 +215,11 @@ func TestADipIsAllDatedByOneClock(t *testing.T) {
 
 // twoMeters has a dip of 10 s at 30 s, in which a second meter starts. It returns the events.
 func twoMeters(t *testing.T, firstStops time.Duration) []settlement.Event {
+	return twoMetersApart(t, 33500*time.Millisecond, firstStops, 0).Events
+}
+
+// twoMetersApart is twoMeters with a second meter that starts at a given time, whose clock is ahead of the first's, and with later dips.
+func twoMetersApart(t *testing.T, secondStarts, firstStops, ahead time.Duration, later ...time.Duration) *settlement.Meter {
 	const s = time.Second
 	var books settlement.Meter
 	time.Sleep(48 * time.Hour)
@@ -219,8 +227,8 @@ func twoMeters(t *testing.T, firstStops time.Duration) []settlement.Event {
 	var meters sync.WaitGroup
 	var posting sync.Mutex
 	post := postTo(t, &books, zero)
-	for starts, stops := range map[time.Duration]time.Duration{0: firstStops, 33*s + s/2: 3 * time.Minute} {
-		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), 30*s)
+	for starts, stops := range map[time.Duration]time.Duration{0: firstStops, secondStarts: 3 * time.Minute} {
+		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, min(starts, 1)*ahead), append(later, 30*s)...)
 		m.Post = func(ctx context.Context, trace api.Trace) error {
 			posting.Lock()
 			defer posting.Unlock()
@@ -232,7 +240,7 @@ func twoMeters(t *testing.T, firstStops time.Duration) []settlement.Event {
 		})
 	}
 	meters.Wait()
-	return books.Events
+	return &books
 }
 
 func TestAMeterThatStartsBesideAnotherDoesNotRepeatItsDip(t *testing.T) {
@@ -244,14 +252,38 @@ func TestAMeterThatStartsBesideAnotherDoesNotRepeatItsDip(t *testing.T) {
 }
 
 func TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip(t *testing.T) {
-	if known.Bug(t, "B8", "a dip of 10 s makes the events") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		if events := twoMeters(t, time.Minute); len(events) != 1 || events[0].End.Sub(events[0].Crossing) > 11*time.Second {
 			t.Errorf("a dip of 10 s makes the events %+v", events)
 		}
 	})
+}
+
+func TestAMeterThatTakesOverPostsEachDipOnceWhateverItsClock(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-50 * s, -20 * s, -s, 0, s, 20 * s, 50 * s} {
+		for _, stops := range []time.Duration{36 * s, 42 * s, 50 * s, 70 * s, 100 * s} {
+			synctest.Test(t, func(t *testing.T) {
+				events := twoMetersApart(t, 33*s+s/2, stops, ahead, 160*s).Events
+				if len(events) != 2 || events[0].End.Sub(events[0].Crossing) > 11*s || events[1].End.Sub(events[1].Crossing) > 11*s {
+					t.Errorf("the first meter stops at %v, and the second is %v ahead: two dips of 10 s make the events %+v", stops, ahead, events)
+				}
+			})
+		}
+	}
+}
+
+func TestADipThatTwoMetersSeeIsMeasuredByOne(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 20 * time.Second} {
+		for starts := 32*time.Second + time.Millisecond; starts < 33*time.Second; starts += 110 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				books := twoMetersApart(t, starts, 3*time.Minute, ahead)
+				if e := books.Events[0]; len(books.Events) != 1 || e.End.Sub(e.Crossing) > 11*time.Second || books.Basis(e) != settlement.Measured {
+					t.Errorf("a meter that is %v ahead starts at %v: the events are %+v, and the clock %v", ahead, starts, books.Events, books.Basis(e))
+				}
+			})
+		}
+	}
 }
 
 func TestCalmThatRepeatsDoesNotHoldBackLaterSamples(t *testing.T) {
@@ -270,5 +302,27 @@ func TestCalmThatRepeatsDoesNotHoldBackLaterSamples(t *testing.T) {
 	_ = m.post(t.Context())
 	if err := m.post(t.Context()); err != nil || !taken {
 		t.Errorf("nothing was taken: %v", err)
+	}
+}
+
+func TestASlowSensorRecordsItsDipsOrIsSaidToBeTooSlow(t *testing.T) {
+	for period, events := range map[time.Duration]int{time.Second: 1, 1005 * time.Millisecond: 1, 1400 * time.Millisecond: 1, 2 * time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var books settlement.Meter
+			var log strings.Builder
+			time.Sleep(48 * time.Hour)
+			zero := time.Now()
+			m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), 30*time.Second)
+			read := m.Read
+			m.Read = func(ctx context.Context) (unit.Millihertz, error) {
+				time.Sleep(period - 50*time.Millisecond)
+				return read(ctx)
+			}
+			m.Log = slog.New(slog.NewTextHandler(&log, nil))
+			runUntil(t, m, zero.Add(time.Minute))
+			if len(books.Events) != events || strings.Contains(log.String(), "use a faster sensor") != (events == 0) {
+				t.Errorf("a reading every %v gives the events %+v, and the log %q", period, books.Events, log.String())
+			}
+		})
 	}
 }

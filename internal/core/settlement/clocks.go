@@ -75,19 +75,27 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
+// For a dip that another meter has posted too, see [Meter.withoutSharedDip].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie) error {
-	samples = m.notReplaced(samples)
-	ended := m.endBefore(run)
+	samples, err := m.withoutSharedDip(run, m.notReplaced(samples), trips)
+	if err != nil {
+		return err
+	}
+	ended := m.runBefore(run).Left.To
 	first := samples.search(ended + 1)
 	if first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger) {
 		return fmt.Errorf("%w: its previous run ended at %v", ErrRepeats, ended)
 	}
-	for _, posted := range samples[first:].spans() {
-		m.extendRun(run, posted)
-	}
-	m.Add(samples[first:])
+	m.addToRun(run, samples[first:])
 	m.addTrips(run, trips)
 	return nil
+}
+
+func (m *Meter) addToRun(run timeline.RunID, samples Trace) {
+	for _, posted := range samples.spans() {
+		m.extendRun(run, posted)
+	}
+	m.Add(samples)
 }
 
 // addTrips keeps trips by the first clock of their boot, so they stay true whatever becomes of the run's samples.
@@ -116,14 +124,14 @@ func (m *Meter) addTrips(run timeline.RunID, trips []timeline.Tie) {
 	m.Ties = m.Ties.Thinned(maxTies*3/4, near(func(Event) bool { return true }), near(func(e Event) bool { return !e.Closed }))
 }
 
-// endBefore returns the last sample that is left of any run but the given one, or zero.
-func (m *Meter) endBefore(run timeline.RunID) unit.UTC {
+// runBefore returns the last run but the given one that has any samples left, or the zero Run.
+func (m *Meter) runBefore(run timeline.RunID) Run {
 	for _, r := range slices.Backward(m.Runs) {
 		if r.ID != run && r.Left != (Span{}) {
-			return r.Left.To
+			return r
 		}
 	}
-	return 0
+	return Run{}
 }
 
 // extendRun notes that a run has posted a span. Other runs give up what they had posted from there on, which has been erased.
@@ -149,18 +157,27 @@ func (m *Meter) extendRun(id timeline.RunID, s Span) {
 	m.Runs = append(m.Runs, Run{ID: id, Span: s, Left: s})
 }
 
-// leastNeededRun returns the index of the shortest run that dates no event, or else of the oldest.
+// leastNeededRun returns the index of the shortest run that dates no event, or else no open one, or else of the shortest.
 // Two meters that post in turn make a run with each post. Those are too brief to date anything, even in an event,
 // and must not push out the runs that do.
 // The last run is spared, since its trace may yet become an event.
-func (m *Meter) leastNeededRun() int {
-	least := -1
+func (m *Meter) leastNeededRun() (least int) {
+	need := func(r Run) int {
+		switch near := m.Near(r.Span); {
+		case r.length() < StartTime || len(near) == 0:
+			return 0
+		case !slices.ContainsFunc(near, func(e Event) bool { return !e.Closed }):
+			return 1
+		}
+		return 2
+	}
+	leastNeed := need(m.Runs[0])
 	for i, r := range m.Runs[:len(m.Runs)-1] {
-		if (least < 0 || r.length() < m.Runs[least].length()) && (r.length() < StartTime || len(m.Near(r.Span)) == 0) {
-			least = i
+		if n := need(r); n < leastNeed || n == leastNeed && r.length() < m.Runs[least].length() {
+			least, leastNeed = i, n
 		}
 	}
-	return max(least, 0)
+	return least
 }
 
 // starting is [Surroundings.Starting].

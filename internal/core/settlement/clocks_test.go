@@ -289,6 +289,24 @@ func TestTwoMetersInALongDipLeaveAnEarlierEventMeasured(t *testing.T) {
 	}
 }
 
+// A faulty meter reads low, and restarts every ten seconds for three hours.
+func TestAMeterThatKeepsRestartingInADipLeavesAnEarlierEventMeasured(t *testing.T) {
+	var m Meter
+	post := func(boot uint64, samples Trace) {
+		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	post(1, corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick))
+	for i := range maxRuns + 10 {
+		from := 1000 + 10*float64(i)
+		post(uint64(2+i), corners(from, 49.7, from+6, 49.7))
+	}
+	if basis := m.Basis(m.Events[0]); basis != Measured || len(m.Runs) > maxRuns {
+		t.Errorf("with %d runs, the first event's clock is %v", len(m.Runs), basis)
+	}
+}
+
 // A stolen token posts readings of more clocks than the books hold, and the operator then has those forgotten.
 func TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent(t *testing.T) {
 	var m Meter

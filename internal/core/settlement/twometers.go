@@ -1,0 +1,90 @@
+package settlement
+
+import (
+	"fmt"
+	"slices"
+
+	"prearm/internal/core/timeline"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// This file keeps a dip that two live meters saw from being stated twice (promise 10).
+
+// maxHeldBack is how many samples a meter may be made to keep until a dip is over. It posts more than that at once.
+const maxHeldBack = 2000
+
+// withoutSharedDip returns the samples that a run may post by its own clock. It leaves out those of a dip that
+// the last run, of another meter, has made an event. The nodes' clocks say which those are, since either wall clock may be wrong.
+//
+// If the other meter stopped in the dip, it takes in the rest by that meter's clock. That is done in one post, since
+// nothing would connect a later one to the dip. So until the samples show the end, it returns ErrRepeats and changes nothing.
+func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []timeline.Tie) (Trace, error) {
+	other := m.runBefore(run)
+	if other.ID.Boot == 0 || other.ID.Boot == run.Boot || other != m.Runs[len(m.Runs)-1] || !slices.ContainsFunc(samples, Sample.low) {
+		return samples, nil
+	}
+	ahead, known := m.ahead(run, other.ID, trips)
+	first := samples.search(other.Left.To + ahead + 1)
+	if !known || !m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) {
+		return samples, nil
+	}
+	rest := samples[first:]
+	if len(rest) == 0 || rest[0].Frequency >= plan.Release {
+		return rest, nil
+	}
+	end := rest.span().To
+	over := !slices.ContainsFunc(rest.during(Span{end.Add(-mergeGap), end}), Sample.low)
+	// Samples are never moved forwards, or forged trips could put them in the future. A slow meter moves them itself.
+	if slow := ahead.Add(maxStep) < 0; slow || !over && len(samples) < maxHeldBack {
+		return nil, fmt.Errorf("%w, or another meter is posting this dip", ErrRepeats)
+	}
+	m.addToRun(other.ID, m.notReplaced(rest.shifted(-max(ahead, 0))))
+	return nil, nil
+}
+
+// low reports whether a sample is in a stay.
+func (s Sample) low() bool { return s.Frequency < plan.Release }
+
+// showsOnlyKnownDips reports whether some samples are in an event, and none has a dip elsewhere.
+func (m *Meter) showsOnlyKnownDips(samples Trace) bool {
+	inEvent := func(s Sample) bool { return len(m.EventsMeeting(s.span().widened(maxStep))) > 0 }
+	return slices.ContainsFunc(samples, func(s Sample) bool { return s.low() && inEvent(s) }) &&
+		!slices.ContainsFunc(samples, func(s Sample) bool { return s.Frequency <= plan.Trigger && !inEvent(s) })
+}
+
+func (tr Trace) shifted(by unit.UTC) Trace {
+	moved := slices.Clone(tr)
+	for i := range moved {
+		moved[i].At += by
+	}
+	return moved
+}
+
+// ahead returns how far a run's clock is ahead of another boot's, if both have read some node's. The trips are the run's.
+func (m *Meter) ahead(run, other timeline.RunID, trips []timeline.Tie) (ahead unit.UTC, known bool) {
+	// Each holds when the nodes' clocks read zero, by their latest ties.
+	own, others := make(map[uint64]unit.UTC), make(map[uint64]unit.UTC)
+	for _, t := range m.Ties {
+		switch zero := (t.Zero.From + t.Zero.To) / 2; t.Boot {
+		case run.Boot:
+			own[t.Clock] = zero + unit.UTC(run.Stepped)
+		case other.Boot:
+			others[t.Clock] = zero + unit.UTC(other.Stepped)
+		}
+	}
+	for _, t := range trips {
+		own[t.Clock] = (t.Zero.From + t.Zero.To) / 2
+	}
+	var leads []unit.UTC
+	for clock, zero := range own {
+		if otherZero, read := others[clock]; read {
+			leads = append(leads, zero-otherZero)
+		}
+	}
+	if len(leads) == 0 {
+		return 0, false
+	}
+	slices.Sort(leads) // the median, since one node may lie
+	return leads[len(leads)/2], true
+}
