@@ -1,6 +1,6 @@
 # An exclusion went to another dip
 
-- **Status.** Mended.
+- **Status.** Mended, unless a replacement leaves every event where it was.
 - **Found by** a tester of the operator's tools, in the fix of B20.
 - **Symptom.** Two dips were 40 s apart, on a meter that was 40 s slow, and a home was left out of the first. After the true recording it was left out of the second instead, and nothing said so.
 - **Cause.** An old event kept whatever dip overlapped it, and only the rest were paired in order.
@@ -9,4 +9,8 @@
 - **Run again.** In the tester's script the replacement is refused, and the exclusion stays with the first dip.
 - **Cost.** The operator redoes such exclusions by hand. One false event that is replaced by one true dip still hands its exclusions on, now with a line in the audit log.
 - **Attacked.** On real nodes, two dips 120 s apart are refused for a meter that is 120 s slow.
-  Another tester ran the first case again, and it is refused. If only the later part of a slow meter's time is replaced, a true dip that lands on an old event takes its exclusions, since that looks like a dip that the meter missed: replace the whole of the wrong time at once.
+  Another tester ran the first case again, and it is refused. If only the later part of a slow meter's time is replaced, a true dip that lands on an old event takes its exclusions, since that looks like a dip that the meter missed.
+- **Second fix.** That was true, and so was its mirror, where only the earlier part is replaced. A replacement that overwrites an event with exclusions is now refused if it shows or withdraws any other.
+  `fleet.TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime` failed before. The cost is that a missed or false dip beside such an event must be replaced by itself, or the devices put back first.
+- **Open, with proof.** If the replaced period holds only the old event, and another dip truly lay just there, the command is the one that puts a better recording in the place of a meter whose clock was right. That must keep the exclusions. For two like dips the samples are the same too, so nothing tells the two apart.
+  `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` is expected to fail.

@@ -103,7 +103,12 @@ func (b *Books) movedExclusions(r *Replace) (moves [][2]settlement.EventID, refu
 	movedAlike := func(old, now settlement.Event) bool {
 		return slices.Contains(withdrawn, old) == slices.Contains(shown, now)
 	}
-	if len(withdrawn) > 0 && len(shown) > 0 && !slices.EqualFunc(near, after.Near(r.Span), movedAlike) {
+	// That is so too if dips only come, or only go: the others may have moved across an end of the span.
+	overwritten := slices.ContainsFunc(b.Meter.EventsMeeting(r.Span), func(e settlement.Event) bool {
+		return len(b.Exclusions[e.ID]) > 0 && !slices.Contains(withdrawn, e)
+	})
+	moved := len(withdrawn) > 0 && len(shown) > 0 || overwritten && len(withdrawn)+len(shown) > 0
+	if moved && !slices.EqualFunc(near, after.Near(r.Span), movedAlike) {
 		return nil, refuse(Conflict, "that would move dips so that nothing says which is which, and some leave out devices: "+
 			"put those back with prearm device include, replace the trace, and then leave them out again")
 	}

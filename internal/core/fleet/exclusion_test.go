@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/core/settlement"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -77,5 +78,37 @@ func TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace(t *testing.T) {
 	g.must(Command{Replace: replacing(dips(100*time.Second, 100*time.Second))})
 	if events := g.Meter.Events; len(g.Exclusions[events[0].ID]) != 1 || len(g.Exclusions[events[1].ID]) != 0 {
 		t.Errorf("dips that are far apart became %+v, with the exclusions %+v", events, g.Exclusions)
+	}
+}
+
+// slowMeter has two like dips, at 100 s and 140 s, from a meter that is 40 s slow. A device is left out of the second.
+// It returns the command that replaces a period by the truth.
+func slowMeter(t *testing.T, from, to time.Duration) (*group, Command) {
+	dips := func(first time.Duration) grid {
+		one, two := lowBetween(first, first+8*time.Second), lowBetween(first+40*time.Second, first+48*time.Second)
+		return func(t time.Duration) unit.Millihertz { return min(one(t), two(t)) }
+	}
+	g := founded(t)
+	g.post(dips(time.Minute).record(0, 10*time.Minute, time.Second))
+	g.must(Command{Exclude: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
+	return g, Command{Replace: replacing(dips(100*time.Second).record(from, to, time.Second))}
+}
+
+func TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime(t *testing.T) {
+	for _, part := range [][2]time.Duration{{90 * time.Second, 10 * time.Minute}, {0, 2 * time.Minute}} {
+		g, replace := slowMeter(t, part[0], part[1])
+		g.refuses(replace, "which is which")
+	}
+}
+
+// The recording is the same as the trace that it replaces, sample for sample.
+func TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone(t *testing.T) {
+	if known.Bug(t, "B28", "is left out of the first dip") {
+		return
+	}
+	g, replace := slowMeter(t, 90*time.Second, 2*time.Minute)
+	g.must(replace)
+	if first := g.Meter.EventsMeeting(replace.Replace.Span)[0]; len(g.Exclusions[first.ID]) > 0 {
+		t.Error("the device is left out of the first dip")
 	}
 }

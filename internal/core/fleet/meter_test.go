@@ -223,3 +223,16 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
+
+// The second recording has a sample a minute, so each is a stretch of its own.
+func TestARecordingWithManyGapsDoesNotUndoAnEarlierReplacement(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(time.Minute))
+	g.must(Command{Replace: replacing(lowBetween(0, 0).record(0, 10*time.Minute, time.Second))})
+	sparse := lowBetween(0, 0).record(time.Hour, time.Hour+4200*time.Minute, time.Minute)
+	g.refuses(Command{Replace: replacing(sparse)}, "separate stretches")
+	g.post(lowBetween(time.Minute, 2*time.Minute).record(time.Second/20, 3*time.Minute, time.Second/10))
+	if len(g.Meter.Events) > 0 {
+		t.Errorf("the false dip is back: %+v", g.Meter.Events)
+	}
+}
