@@ -1,6 +1,6 @@
 # A false trip with a loose date was settled in an event
 
-- **Status.** Mended, unless nothing dates the trip outside the event.
+- **Status.** Mended, unless nothing dates the trip outside the event, and a sound sensor could have read the same in it.
 - **Found by** the review of 4872d94.
 - **Symptom.** A home with a stuck sensor was paid for a dip that came ten seconds later.
 - **Cause.** A report that saw neither end of a dip fits anywhere in one, so it was placed as soon as its date touched the event.
@@ -8,5 +8,12 @@
 - **Tests.** `virtual.TestAFalseTripWithALooseDateIsInNoRecord`, which failed before; `settlement.TestALooselyDatedFalseTripStaysOutOfTheNextEvent` and `TestASteepDipDatesAReportBetterThanAClockThatNobodyRead`; reboot 9601914, and 4100081 as a guard.
 - **Run again.** Reboot 9601914 passes in orders 1 to 3 and 66. The `meter` trial with seed 41004 was not played again.
 - **Cost.** A few more such reports are `unplaced`.
-- **What failed.** The first two rules alone mended 9601914, but not the review's case. Asking for the whole date to lie in the event unplaced sound reports (4100081). A false trip whose only date is a guess inside an event, or which has no date, is just what a sound home would send, and is still settled. `virtual.TestAFalseTripWithNoDateIsInNoRecord` is expected to fail.
-- **Attacked.** In virtual time. False trips of homes that never learnt the time were settled, which is the case that stays open. Both schedules pass in orders 1 and 2, and are now kept.
+- **What failed.** The first two rules alone mended 9601914, but not the review's case. Asking for the whole date to lie in the event unplaced sound reports (4100081).
+- **Attacked.** In virtual time. False trips of homes that never learnt the time were settled, which needed the second fix. Both schedules pass in orders 1 and 2, and are now kept.
+- **Second fix.** Most such reports were not what a sound home would send. A part of a dip was allowed to be as shallow as it liked, but three seconds of a dip with steep sides must reach its bottom. Each dip now says for how long a sound sensor can stay above each quarter of its depth.
+  A report that stayed there for longer, and whose date allows a time outside the event, is `unplaced`. The rule can never place a report.
+  - *Tests.* `virtual.TestAFalseTripWithNoDateIsInNoRecord`, the case that was open, and `settlement.TestAnUndatedPartOfADipIsAsDeepAsAnyPartOfItsLength` failed before.
+  - *Cost.* A home with a faulty sensor that truly gave a part of a dip, with no good date, may be `unplaced`. A revision stores five more numbers for each dip, which changes its format.
+- **Open, with proof.** Take a home that has power for 3 s, between two times heard, with a sensor that reads 0.3 Hz low. Take a sound one that has power for 3 s of a dip to 49.7 Hz, between the same times. Both see the same readings and the same replies, so they send the same bytes.
+  Promise 10 wants the second paid, since only one event fits it, and so the first is paid too. The same holds for any depth and length that some part of the dip has, to within 40 mHz or a quarter of its depth, and for a dip in which the meter was silent.
+  `virtual.TestAFalseTripWithNoDateAndTheDipsOwnDepthIsInNoRecord` is expected to fail.

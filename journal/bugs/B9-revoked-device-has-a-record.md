@@ -1,6 +1,6 @@
 # A device that was revoked before an event had a record in it
 
-- **Status.** Mended, unless the nodes lose power too.
+- **Status.** Mended, unless the nodes lose power too, and most homes have no dated report of the event.
 - **Found by** the review of 4872d94.
 - **Symptom.** It happened in a revision that was made just as the meter came back from a reboot, and that revision could be closed.
 - **Cause.** The meter posts before it has read the nodes' clocks. Until then its new run may have any offset from the last, so the revocation could have been after the event.
@@ -8,5 +8,10 @@
 - **Tests.** `virtual.TestADeviceRevokedBeforeAnEventHasNoRecord`. Two of its four cases failed before.
 - **Run again.** That test is the review's case.
 - **Cost.** Settling can take 5 s longer.
-- **What failed.** If no node's clock was read on both sides of the meter's reboot, nothing can date such a revocation. The device then keeps its record, since losing one would be worse; `prearm clock link` settles it. `virtual.TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt` is expected to fail.
-- **Attacked.** In virtual time, with all the nodes losing power at four places. Three gave the right records. The fourth is the case that stays open.
+- **What failed.** That did not help if no node's clock was read on both sides of the meter's reboot.
+- **Attacked.** In virtual time, with all the nodes losing power at four places. Three gave the right records. The fourth needed the second fix.
+- **Second fix.** The homes date the event by the very clock that dated the revocation. If over half of a shard's homes have a report that is placed in the event, and that puts the revocation before its start, the device has no record. Nor has one that they show to have been enrolled after its end. A device with a report always keeps its record.
+  - *Tests.* `virtual.TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt`, the case that was open, failed before. `TestADeviceRevokedInADipKeepsItsRecordAfterABlackout` and `settlement.TestOnlyMostHomesCanShowThatADeviceWasNoMember` are guards.
+  - *Cost.* A shard's answer to the settler has two more numbers for each home, which changes that format.
+- **Open, with proof.** With no such reports, nothing but wall clocks relates the revocation to the dip: the meter read that node's clock only before its own reboot, which may have taken any time. A run in which the dip came just before the revocation, and the meter's clock was fast, leaves the same evidence, and there the device must have a record.
+  A few homes cannot be believed, since they may lie (promise 8). So the record stays, with no energy, until more reports come or `prearm clock link` settles it. `virtual.TestADeviceRevokedBeforeADipThatNoHomeSawHasNoRecord` is expected to fail.

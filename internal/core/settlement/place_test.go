@@ -352,3 +352,26 @@ func TestAReportWithTwoDatesIsPlacedOnceWhereItFits(t *testing.T) {
 		}
 	}
 }
+
+// Each home has power only for a while, and never learns the time.
+func TestAnUndatedPartOfADipIsAsDeepAsAnyPartOfItsLength(t *testing.T) {
+	part := func(lasts float64, depth unit.Millihertz) checkin.Report {
+		r := square{}.between(50, 150)
+		r.LateStart, r.EarlyEnd, r.PowerLost, r.Duration, r.Depth = true, true, true, seconds(lasts), depth
+		return r
+	}
+	steep := surroundingsOf(square{100, 10, 49.6})
+	if p := place(steep, part(3, 100))[0]; p.Event != 0 {
+		t.Error("a sensor that read 49.7 Hz for 3 s is placed in a dip to 49.6 Hz")
+	}
+	sloping := corners(0, 50, 25, 50, 50, 50, 75, 50, 100, 50, 102, 49.4, 104, 49.5, 124, 49.9, 125, 50, 150, 50, 175, 50).sampled(Tick)
+	around := metered(sloping).Surroundings(Span{0, endOfTime})
+	for from := 100.7; from < 118.5; from += 0.3 {
+		for lasts := 0.2; from+lasts < 122.5; lasts += 0.3 {
+			depth := plan.Trigger - sloping.lowest(Span{at(from), at(from + lasts)})
+			if p := place(around, part(lasts, max(depth-levelMargin, 1)))[0]; p.Event != 1 {
+				t.Fatalf("a sound sensor's %.1f s from %.1f s on are not placed", lasts, from)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -90,6 +91,9 @@ type Folded struct {
 	reach Span
 	// outOfStep are the reports whose good dates are not when a recording says that they began.
 	outOfStep []Placement
+	// sightings are those of each record's first report, and times orders them.
+	sightings []sighting
+	times     *timeline.Map
 }
 
 // Fold returns exactly one record for each device of an extract that was enrolled during the revision's
@@ -97,7 +101,7 @@ type Folded struct {
 func (r *Revision) Fold(x *shard.Extract) *Folded {
 	e := r.Event
 	placer, reports := NewPlacer(r.Around, x), ByDevice(x)
-	f := &Folded{Records: make([]Record, 0, len(x.Members))}
+	f := &Folded{Records: make([]Record, 0, len(x.Members)), times: placer.times}
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
 		// A report that was not read may be this event's.
@@ -106,6 +110,9 @@ func (r *Revision) Fold(x *shard.Extract) *Folded {
 		for j, p := range placements {
 			switch {
 			case p.Event == e.ID:
+				if len(record.Reports) == 0 {
+					f.sightings = append(f.sightings, p.sightings(e)...)
+				}
 				record.saved += fingerprint(p.Filed)
 				p.Report.Crossing = p.Crossing
 				record.Reports = append(record.Reports, &p.Report)

@@ -113,12 +113,10 @@ func TestADeviceRevokedBeforeAnEventHasNoRecord(t *testing.T) {
 	}
 }
 
-// A device is revoked ten seconds before a dip, while the meter reboots. The nodes lose power before it can read their clocks again.
-func TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "B9", "60 records for 59") {
-		return
-	}
+// revokedBeforeABlackout has a dip at 30 s, while the meter reboots. The nodes lose power before it can read their clocks again.
+// One of 60 devices is revoked at the given time.
+func revokedBeforeABlackout(t *testing.T, revoked time.Duration, faults string, records int) {
+	t.Helper()
 	revoke := func(o *operator) error {
 		page, err := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 1})
 		if err != nil {
@@ -128,23 +126,39 @@ func TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt(t *testing.T) {
 	}
 	count := func(o *operator) error {
 		s, err := o.client.Settle(o.ctx, 1)
-		if err == nil && s.Records != 59 {
-			return fmt.Errorf("the statement has %d records for 59 enrolled devices", s.Records)
+		if err == nil && s.Records != records {
+			return fmt.Errorf("the statement has %d records for %d enrolled devices", s.Records, records)
 		}
 		return err
 	}
 	play(t, parsed(t, `{name: revoked-before-a-blackout, seed: 1, duration: 80s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [30s, 50], [30.5s, 49.6], [33s, 49.6], [33.5s, 50]]},
-		faults: [{at: 15s, for: 30s, do: reboot_meter}, {at: 40s, for: 10s, do: kill, node: all}]}`), powerLoss,
-		at(20*time.Second), revoke, at(75*time.Second), count)
+		faults: [{at: 15s, for: 30s, do: reboot_meter}, {at: 40s, for: 10s, do: kill, node: all}`+faults+`]}`), powerLoss,
+		at(revoked), revoke, at(75*time.Second), count)
 }
 
-// Homes whose sensors have stuck have power for 3 s, and no way to learn the time. They have none in the dip that follows.
-func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
+func TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "B11", "though no home had power") {
+	revokedBeforeABlackout(t, 20*time.Second, "", 59)
+}
+
+func TestADeviceRevokedInADipKeepsItsRecordAfterABlackout(t *testing.T) {
+	t.Parallel()
+	revokedBeforeABlackout(t, 30500*time.Millisecond, "", 60)
+}
+
+// No home has power in the dip, so nothing at all dates it by the clock that dated the revocation.
+func TestADeviceRevokedBeforeADipThatNoHomeSawHasNoRecord(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "B9", "60 records for 59") {
 		return
 	}
+	revokedBeforeABlackout(t, 20*time.Second, ", {at: 25s, for: 12s, do: reboot_devices, share: 1}", 59)
+}
+
+// undatedFalseTrips gives homes with faulty sensors power for 3 s, and no way to learn the time. They have none in the dip that follows.
+func undatedFalseTrips(t *testing.T, nadirHz float64) {
+	t.Helper()
 	count := func(o *operator) error {
 		s, err := o.client.Settle(o.ctx, 1)
 		if err == nil && s.Activations > 0 {
@@ -152,8 +166,22 @@ func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
 		}
 		return err
 	}
-	play(t, parsed(t, `{name: undated-false-trips, seed: 1, duration: 90s, contract: {lease: 12s}, fleet: {stuck: {share: 0.5}},
-		regions: [{name: north, devices: 100, mw: 0.03}], frequency: {points: [[0s, 50], [45s, 50], [45.5s, 49.6], [51s, 49.6], [51.5s, 50]]},
+	play(t, parsed(t, fmt.Sprintf(`{name: undated-false-trips, seed: 1, duration: 90s, contract: {lease: 12s}, fleet: {stuck: {share: 0.5}},
+		regions: [{name: north, devices: 100, mw: 0.03}], frequency: {points: [[0s, 50], [45s, 50], [45.5s, %v], [51s, %[1]v], [51.5s, 50]]},
 		faults: [{at: 29s, do: cut_region, region: north, for: 30s}, {at: 30s, do: reboot_devices, share: 1, for: 2s},
-			{at: 35s, do: reboot_devices, share: 1, for: 25s}]}`), crash, at(85*time.Second), count)
+			{at: 35s, do: reboot_devices, share: 1, for: 25s}]}`, nadirHz)), crash, at(85*time.Second), count)
+}
+
+func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
+	t.Parallel()
+	undatedFalseTrips(t, 49.6)
+}
+
+// Some of the faulty sensors read 49.7 Hz.
+func TestAFalseTripWithNoDateAndTheDipsOwnDepthIsInNoRecord(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "B11", "though no home had power") {
+		return
+	}
+	undatedFalseTrips(t, 49.7)
 }
