@@ -16,8 +16,10 @@
   - *Tests.* `TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline`, `TestACarThatHasJustResumedAtALowerPowerIsPaidForThat` (90% over) and `agent.TestEquipmentIsReadOftenWhileItMayBeResuming` failed before. `TestAMeterThatRepeatsItselfDoesNotEndARamp` is a guard.
   - *Run again.* The tester's script was not kept, so the case was made again with a real agent, nodes and an emulated charger, under the static product. A car resumed at 3.5 kW of its 7, and was shed again about 1 s later. It was settled 100% over before, and 0.2% short after. So was one that resumed only after 2.1 s.
   - *Cost.* 70 more readings at each hand-back. A load that rises in stairs, or whose meter is slow and has no jitter, is underpaid if it is shed on its first stair, as it was before the first fix.
+  - *Attacked,* by its author, with 9,600 sheds at random moments, for ramps of up to 8 s, and meters of up to 15 W noise that measure 1 to 20 times a second. Of cars that stepped to half power, 2% kept the old baseline with a fast, quiet meter (66% before), 21% with a noisy one (77%), and 64% with a slow one that jitters (90%).
+    No car that ramped to its old power lost its baseline, unless its meter was slow and had no jitter: then up to 20% did.
   - *What failed.* A fixed wait of 0.5 s: a ramp that is read once a second then loses 81%.
 - **Open, with proof.** A report is made of the readings up to the release, and a shed load reads zero. So two cars with the same readings up to the shed get the same report, and if they want different powers it is wrong for one. The shed cannot wait to see more (promise 1), and no driver's equipment says what it wants.
   - A car that pauses at 200 W on its way to 3 kW reads just as one that wants 200 W. Both are paid for 200 W, so neither is overpaid. `TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline` is expected to fail.
-  - A car that is measured only once between resuming at a lower power and being shed reads just as one on a ramp. Both keep the old baseline, since a car that ramps does so every time. The window is 0.15 s, or a slow meter's period, and was 1.5 s.
+  - A car that resumes at a lower power, and is shed before a measurement shows it standing still, reads just as one on a ramp to its old power. Both keep the old baseline, since a car that ramps does so every time. The window is 0.15 s, or a slow meter's period, and was 1.5 s.
     Before the first fix this one was paid rightly, and the ramp was not. `TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline` is expected to fail.
