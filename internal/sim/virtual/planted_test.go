@@ -182,7 +182,7 @@ var plants = []plant{
 
 	{
 		"the owner's limits are ignored", "owners", "owner",
-		in("device:Device.updateSetpoint", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
+		in("device:Device.allowed", "max(d.baseline-d.equipment.Least, 0)", "d.config.Rating"),
 	},
 	{
 		"load is not restored", "storm", "owner",
