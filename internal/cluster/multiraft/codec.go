@@ -106,6 +106,7 @@ type peerStatus struct {
 	leaderless        bool // it hears no leader
 	electable         bool // it could campaign
 	appliedSinceStart bool // it has applied a new entry since it started
+	badlyConnected    bool // see links.go
 }
 
 func (s peerStatus) encode() []byte {
@@ -113,7 +114,7 @@ func (s peerStatus) encode() []byte {
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
-	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned)
+	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected)
 }
 
 func decodePeerStatus(b []byte) (peerStatus, error) {
@@ -122,7 +123,7 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
-	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned)
+	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected)
 	return s, r.End()
 }
 

@@ -80,12 +80,14 @@ func (s survey) shouldCampaign(rank [topology.Voters]int, early bool) bool {
 }
 
 // better reports whether a seat would make a better leader than the asker. The newer
-// log wins. Of equal logs, a replica that has not just restarted wins: the log has a
+// log wins. Of equal logs, the well connected wins. Then one that has not just restarted: the log has a
 // reading of its clock, by which the state machine can bound the outage. Then rank decides.
 func (s survey) better(rank [topology.Voters]int, seat int) bool {
 	switch own, a := s.answers[s.self], s.answers[seat]; {
 	case own.last != a.last:
 		return own.last.Before(a.last)
+	case own.badlyConnected != a.badlyConnected:
+		return own.badlyConnected
 	case own.appliedSinceStart != a.appliedSinceStart:
 		return a.appliedSinceStart
 	default:

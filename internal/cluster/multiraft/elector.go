@@ -100,10 +100,11 @@ func (e *elector) ownStatus() peerStatus {
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
 	s := peerStatus{last: rep.store.Last(), term: rep.store.Votes.HardState().Term, seats: rep.seats(), loss: rep.store.Loss()}
-	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.slow()
+	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.standsAside()
 	s.resigned = rep.replaceable()
+	s.badlyConnected = rep.host.badlyConnected()
 	s.leaderless = e.needsLeader()
-	s.electable = s.last.Index > 0 && !rep.slow() && rep.halted.Load() == nil
+	s.electable = s.last.Index > 0 && !rep.standsAside() && rep.halted.Load() == nil
 	if rep.raft.Load() != nil {
 		required := e.barrier.Load().last
 		s.passedCensus = true

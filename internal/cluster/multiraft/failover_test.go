@@ -114,13 +114,30 @@ func TestAReturningNodeLeavesTheLeaderAlone(t *testing.T) {
 		c.recover()
 		c.kill(f[2])
 		c.recover()
-		// Two of the four cannot hear it, which is not a majority.
-		c.net.hold(func(m message) bool { return m.from == leader && among(m.to, f[0], f[1]) })
+		// Two of the four cannot hear it, which is not a majority. Every node has lost two links, so none could do better.
+		c.breakLinks([2]NodeID{leader, f[0]}, [2]NodeID{leader, f[1]}, [2]NodeID{f[2], f[3]}, [2]NodeID{f[2], f[1]}, [2]NodeID{f[3], f[0]})
 		time.Sleep(20 * time.Second)
 		c.recover()
 		if s := c.status(leader); s.Phase != Leader || s.Term != term {
 			t.Errorf("node %d should still lead in term %d:%s", leader, term, c)
 		}
+	})
+}
+
+func TestTwoThatCannotHearTheLeaderDoNotDeposeItButItMakesWay(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.net.hold(func(m message) bool { return m.from == leader && among(m.to, f[0], f[1]) })
+		time.Sleep(brokenLinkTicks * probeInterval)
+		if s := c.status(leader); s.Phase != Leader || s.Term != term {
+			t.Errorf("node %d should still lead in term %d:%s", leader, term, c)
+		}
+		time.Sleep(18 * time.Second)
+		if s := c.status(f[0]); !among(s.Leader, f[2], f[3]) || s.Term != term+1 {
+			t.Errorf("one election should have given the lead to a node that all can hear:%s", c)
+		}
+		c.recover()
 	})
 }
 
@@ -294,5 +311,56 @@ func TestALeaderThatIsCutOffStepsDownInTime(t *testing.T) {
 		leader, _ := c.settle()
 		c.net.split(leader)
 		c.await("it to resign", raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
+	})
+}
+
+// breakLinks holds every message between the two nodes of each pair.
+func (c *cluster) breakLinks(pairs ...[2]NodeID) {
+	c.net.hold(func(m message) bool {
+		return slices.Contains(pairs, [2]NodeID{m.from, m.to}) || slices.Contains(pairs, [2]NodeID{m.to, m.from})
+	})
+}
+
+func TestALeaderWithABrokenLinkMakesWayForOneThatEveryNodeReaches(t *testing.T) {
+	for _, clients := range []int{0, 4} {
+		for second := range 4 { // which follower is left whole when two links break; or only one does
+			t.Run(fmt.Sprint(clients, "-", second), func(t *testing.T) {
+				inCluster(t, roomy, func(c *cluster) {
+					leader, f := c.settle()
+					stop := c.load(clients)
+					broken := [][2]NodeID{{leader, f[0]}}
+					if second > 0 {
+						broken = append(broken, [2]NodeID(slices.Delete(slices.Clone(f[1:]), second-1, second)))
+					}
+					c.breakLinks(broken...)
+					time.Sleep(10 * time.Second)
+					term := c.status(f[1]).Term
+					time.Sleep(10 * time.Second)
+					for _, via := range append(f, leader) {
+						if !c.save(via, time.Second) || c.status(via).Term != term {
+							t.Errorf("node %d has no lasting leader:%s", via, c)
+						}
+					}
+					stop()
+					c.recover()
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderWithABrokenLinkStaysIfNoOtherCouldDoBetter(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.kill(f[3])
+		c.breakLinks([2]NodeID{leader, f[0]}, [2]NodeID{f[1], f[2]})
+		for range 20 {
+			time.Sleep(time.Second)
+			if !c.save(leader, probeInterval) || c.status(leader).Term != term {
+				t.Fatalf("it did not stay:%s", c)
+			}
+		}
+		c.recover()
 	})
 }

@@ -22,13 +22,14 @@ type Host struct {
 	self   NodeID
 	limits limits
 
-	ctx           context.Context
-	stop          context.CancelFunc
-	work          sync.WaitGroup
-	ticks         atomic.Uint64
-	disk          diskGauge
-	fatal         sync.Once
-	savingHistory chan struct{} // held to take in a chunk of history, by one replica at a time
+	ctx             context.Context
+	stop            context.CancelFunc
+	work            sync.WaitGroup
+	ticks           atomic.Uint64
+	wellConnectedAt atomic.Uint64 // a tick: see links.go
+	disk            diskGauge
+	fatal           sync.Once
+	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time
 
 	mu       sync.Mutex
 	replicas map[GroupID]*Replica

@@ -25,6 +25,7 @@ type probeReply struct {
 	reach  int           // how many other nodes answer its own probes
 	// steadyReach is how many of those are steady.
 	steadyReach int
+	leaders     int // how many groups' leaders it reaches
 }
 
 // A peer is another node. The host's lock guards all but its channel.
@@ -71,6 +72,7 @@ func (h *Host) runTicker() {
 	defer ticker.Stop()
 	for {
 		h.checkDisk()
+		h.checkLinks()
 		h.probePeers()
 		select {
 		case <-ticker.C:
@@ -144,6 +146,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, news bool) (probeReply, err
 	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint())}
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
+	answer.leaders = int(r.UpTo(math.MaxUint16))
 	for r.More() {
 		group := readGroup(&r)
 		answer.claims[group] = r.Uint()
@@ -162,6 +165,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
+	reply = wire.Uint(reply, h.leadersInReach())
 	for group, term := range h.ownClaims() {
 		reply = wire.Uint(wire.Uint(reply, group), term)
 	}
@@ -188,12 +192,12 @@ func (h *Host) announce() {
 	h.reroute()
 }
 
-// ownClaims returns the groups that this node leads. It leaves out one whose disk is slow or whose
-// leader has resigned, so that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
+// ownClaims returns the groups that this node leads. It leaves out one whose leader stands aside
+// or has resigned, so that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
 func (h *Host) ownClaims() claims {
 	led := claims{}
 	for id, rep := range h.replicas {
-		if lead := rep.leadership.Load(); lead != nil && !rep.slow() && !lead.replaceable.Load() {
+		if lead := rep.leadership.Load(); lead != nil && !rep.standsAside() && !lead.replaceable.Load() {
 			led[id] = lead.term
 		}
 	}

@@ -27,6 +27,7 @@ type leadership struct {
 	// nobody for the rest of the term, and once it is replaceable it says so.
 	resignedAt  atomic.Uint64
 	replaceable atomic.Bool
+	makingWay   atomic.Bool // see [Replica.makeWay]
 }
 
 func (lead *leadership) resigned() bool { return lead.resignedAt.Load() != 0 }
@@ -54,6 +55,7 @@ func (rep *Replica) becomeLeader(term uint64) {
 		rep.log.Info("elected leader", "term", term)
 		rep.proposeRecord(lead, record{termStart, rep.store.Loss().Number})
 		rep.resignIfHalted()
+		rep.makeWay(lead)
 	}()
 }
 

@@ -64,6 +64,7 @@ var safeguards = []safeguard{
 	without("counting a peer that has just hung up", "TestALeaderThatIsFirst", here("Replica.outreached", "!p.answeredWithin(lostPeerTicks, now)", "!p.up")),
 	without("doubting a peer that has just returned", "TestALeaderThatIsLast", here("peer.steady", "now-p.upSince >= steadyPeerTicks && ", "")),
 	without("giving way to a better placed leader", "TestALeaderThatMustWait", here("Replica.updateSlow", " || badlyPlaced", " || badlyPlaced && false")),
+	without("making way after a broken link", "TestALeaderWithABrokenLinkMakesWay", here("Replica.makeWay", "lead.makingWay.Store(true)", "")),
 	without("hiding the back-off", "TestALongAbsence", here("transport.AppendEntries", "if isHeartbeat(req) || ", "if true || ")),
 	without("the proof that a skipped entry was not confirmed", "TestAConfirmedEntry",
 		here("Replica.checkUnconfirmed", "!slices.Contains(resigned, term)", "term == 0")),

@@ -34,6 +34,11 @@ const (
 	// wellPeerTicks, or 10 s, is how long a peer must have been up before devices' resends are left to it.
 	// A request lives that long, so the peer was up when it was first sent.
 	wellPeerTicks = 100
+	// brokenLinkTicks, or 2 s, with fewer connections than another node, and a leader makes way. It looks
+	// every makeWayInterval, and up to maxMakeWayInterval apart while nobody takes its place.
+	brokenLinkTicks    = 20
+	makeWayInterval    = 500 * time.Millisecond
+	maxMakeWayInterval = time.Minute
 	// slowWriteTicks in one sync, or 1.5 s, and a leader steps aside, if that is
 	// slowRatio times longer than a majority of the disks take.
 	slowWriteTicks = 15
