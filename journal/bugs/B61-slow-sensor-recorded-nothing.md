@@ -7,4 +7,4 @@
 - **Fix.** It allows 1.5 s. For a slower sensor, whose median would hide whole dips, it still posts nothing, and now logs why.
 - **Test.** `refmeter.TestASlowSensorRecordsItsDipsOrIsSaidToBeTooSlow`, which failed before.
 - **Run again.** A real meter with such a sensor made an event of 10.2 s of a dip of 10 s, and all 100 records were placed.
-- **Cost.** None to a faster sensor. A sensor that slow still makes a poor trace, as any of one reading a second does: that dip fell in 0.2 s, and the fleet was scored as early. The driver logs each wait of over a second.
+- **Cost.** None to a faster sensor. That event was then scored wrongly: see [B64](B64-coarse-trace-cost-the-pay.md). The driver logs each wait of over a second.

@@ -44,14 +44,31 @@ type Chart struct {
 	Sale                         Sale
 
 	trace Trace
+	// leastOwed and mostOwed are Owed, but for what a coarse trace leaves open.
+	leastOwed, mostOwed []unit.Watts
 }
 
 // Chart sets a series against the contract.
 func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale, trace: trace}
 	c.Owed = owed(c.Frequency, sale)
+	lowest, highest := slices.Clone(c.Frequency), slices.Clone(c.Frequency)
+	for i := range c.Frequency {
+		if ends := trace.Around(Span{c.Time(i), c.Time(i)}); len(ends) == 2 && ends.coarse() {
+			lowest[i], highest[i] = min(ends[0].Frequency, ends[1].Frequency), max(ends[0].Frequency, ends[1].Frequency)
+		}
+	}
+	c.leastOwed, c.mostOwed = owed(highest, sale), owed(lowest, sale)
 	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
 	return c
+}
+
+// coarse reports whether frequency moved between two samples faster than a grid's does for long, so that nothing says when.
+// Samples that are closer leave less doubt than the band allows for, and a silence is not scored at all.
+func (tr Trace) coarse() bool {
+	const closeEnough, steepHzPerSecond = 500 * time.Millisecond, 0.2
+	moved, took := tr[1].Frequency-tr[0].Frequency, tr.span().length()
+	return took > closeEnough && !tr.silent(1) && max(moved, -moved) > unit.FromHz(steepHzPerSecond*took.Seconds())
 }
 
 // band returns the bounds on a response that lags by least ticks or more, and
@@ -60,9 +77,9 @@ func (c *Chart) band(least, fastPercent int) (lowers, uppers []unit.Watts) {
 	slow, fast := c.Sale.Share.Percent(slowRampPercent), c.Sale.Share.Percent(fastPercent)
 	var lower, upper unit.Watts
 	for i := range c.Owed {
-		lagged := c.Owed[max(i-mostLag, 0) : max(i-least, 0)+1]
-		lower = min(max(slices.Min(lagged), lower-fast), lower+slow)
-		upper = min(max(slices.Max(lagged), upper-slow), upper+fast)
+		from, to := max(i-mostLag, 0), max(i-least, 0)+1
+		lower = min(max(slices.Min(c.leastOwed[from:to]), lower-fast), lower+slow)
+		upper = min(max(slices.Max(c.mostOwed[from:to]), upper-slow), upper+fast)
 		lowers = append(lowers, lower)
 		uppers = append(uppers, upper)
 	}

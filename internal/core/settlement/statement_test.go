@@ -309,3 +309,24 @@ func TestAReportThatBeganInABriefSilenceIsOfTheEventThatItRanInto(t *testing.T) 
 		}
 	}
 }
+
+// Frequency falls at once, at some moment between two samples that are a second apart.
+func TestAFleetIsNotPenalisedForWhatACoarseTraceCannotShow(t *testing.T) {
+	trace := corners(0, 50, 20, 50, 21, 49.6, 29, 49.6, 30, 50, 50, 50).sampled(time.Second)
+	e := metered(trace).Events[0]
+	pay := func(crossing float64, delay time.Duration) float64 {
+		report := step(1, 7, unit.Megawatt, crossing, delay)
+		report.Power[1].After, report.Duration = delay+400*time.Millisecond, 11*time.Second
+		series := NewSeries(e)
+		series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+		return series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K()
+	}
+	for crossing := 20.05; crossing < 21; crossing += 0.1 {
+		if k := pay(crossing, 300*time.Millisecond); k != 1 {
+			t.Errorf("a sound response to a crossing at %.2f s has the pay factor %.2f", crossing, k)
+		}
+	}
+	if k := pay(21, 1200*time.Millisecond); k != 0 {
+		t.Errorf("a response that is late for any crossing has the pay factor %.2f", k)
+	}
+}
