@@ -31,6 +31,9 @@ seat that restarts with an older version has forgotten that it did. So a leader 
 for the rest of its term, and writes that in the log. A skip needs such a *resignation* from every term that has a proposal from that entry
 on. The leader gives up its claim only once the resignation is committed, or a successor could overwrite it.
 
+**Proving that no majority has applied it.** A slow entry can finish at any moment. So the leader first commits a *hold*, which stops each seat that has it
+from applying the entry, and writes the skip only once three say that they are held ([N15](bugs/N15-skip-races-a-slow-entry.md)).
+
 **What is left.** If the leader dies between the commit and its resignation, there is no proof and the skip is refused. Then the ways out
 are a mended program, or `prearm recover --drop-from`, which calls it a loss. A hung goroutine spins until its node restarts. A home whose
 check-in is the bad entry will send it again. A hang in taking a snapshot stops that group unannounced, and the node's other snapshots.

@@ -39,3 +39,9 @@ func (n *Node) hasSkipped(ctx context.Context, group topology.GroupID, index uin
 	}
 	return false
 }
+
+// isAheadOfSeat reports whether this node holds a newer fleet config than its seat in the fleet group has applied.
+func (n *Node) isAheadOfSeat(group topology.GroupID) bool {
+	applied := n.applied.Load()
+	return group == topology.Fleet && applied != nil && n.fleetConfig.Load().Newer(applied)
+}

@@ -1,6 +1,6 @@
 # N9: a skipped contract came into force
 
-- **Status.** Mended, but for the race of [N15](N15-skip-races-a-slow-entry.md). Found by the review of 4872d94.
+- **Status.** Mended, and so is the race of [N15](N15-skip-races-a-slow-entry.md). Found by the review of 4872d94.
 - **Symptom.** Seats restarted with a mended version soon after a skip. The skipped contract was then in force, was in no audit log, and could not be replaced.
 - **Cause.** A seat looked ahead for a skip only in what a leader sent it, and remembered only one. Replaying its own log, it applied the entry, and offered the fleet config that came of it.
 - **Fix.** A seat reads its own log for skips as it opens, one entry at a time, and halts at any entry that a record in its log skips. A slow entry that finishes after the skip has arrived is not published either.

@@ -72,6 +72,13 @@ func (rep *Replica) replaceable() bool {
 	return lead != nil && lead.replaceable.Load()
 }
 
+// A lateResult is what came of a slow entry, after the replica had halted at it.
+type lateResult struct {
+	halt  *Halt
+	entry *raft.Log
+	applyResult
+}
+
 // resumeAfter ends a halt if the entry turns out to have been merely slow.
 func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResult) {
 	var late applyResult
@@ -84,12 +91,11 @@ func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResul
 		return
 	}
 	defer func() { <-rep.applying }()
-	if rep.isSkippedAhead(entry.Index) || !rep.halted.CompareAndSwap(h, nil) {
-		return // that machine is about to be replaced, or has been
+	if rep.halted.Load() == h { // or else that machine has been replaced
+		rep.log.Warn("a slow log entry has finished", "index", entry.Index)
+		rep.finished = &lateResult{h, entry, late}
+		rep.resumeIfNotSkipped()
 	}
-	rep.log.Warn("a slow log entry has finished", "index", entry.Index)
-	rep.finishApply(entry, late)
-	rep.replay(entry.Index + 1)
 }
 
 // replay applies the committed entries from an index on. The caller holds rep.applying.

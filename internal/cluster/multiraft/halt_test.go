@@ -16,7 +16,6 @@ import (
 
 	"prearm/internal/cluster/archive"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 const poison = "poison"
@@ -182,7 +181,10 @@ func TestThreeReplicasThatAppliedASkippedEntryAreRefilled(t *testing.T) {
 			c.node(id).Replica(group).growth.overdue.Store(true)
 			c.await("a snapshot", 5*time.Second, func() bool { return c.status(id).Snapshot >= halt.Index })
 		}
-		c.must(c.skip(halt.Index))
+		// No leader asks for this skip. It takes seats that were held, and then lost the hold with their disks.
+		rep := c.node(leader).Replica(group)
+		_, err := rep.proposeRecord(rep.leadership.Load(), record{skip, halt.Index}).Wait()
+		c.must(err)
 		c.awaitHalt(late...)
 		// Two that each counted the other as a copy could be emptied at once (promise 4).
 		for i, id := range late {
@@ -468,9 +470,6 @@ func TestASkipThatWasNeverCommittedHaltsNoSeatForGood(t *testing.T) {
 // A slow entry finishes on three seats just before it is skipped. They have published it by then, and three
 // are enough to put a fleet config in force. Were the other two disks lost now, no right state would be left.
 func TestNoSkipLeavesOutWhatAMajorityHasApplied(t *testing.T) {
-	if known.Bug(t, "N15", "was skipped, though three seats had applied it") {
-		return
-	}
 	inCluster(t, roomy, func(c *cluster) {
 		c.misled.Store(true)
 		leader, f := c.settle()
@@ -492,4 +491,72 @@ func TestNoSkipLeavesOutWhatAMajorityHasApplied(t *testing.T) {
 			t.Error("the entry was skipped, though three seats had applied it")
 		}
 	})
+}
+
+// haltSlowly halts every seat at the poison. It finishes on the slow ones once the channel is closed, and fails on the rest.
+// The seats cannot survey each other afterwards, so the leader stays.
+func (c *cluster) haltSlowly(leader NodeID, slow ...NodeID) (Halt, chan struct{}) {
+	finish := make(chan struct{})
+	c.bug.Store(new(func(id NodeID, entry []byte) []byte {
+		if string(entry) == poison && among(id, slow...) {
+			<-finish
+		} else if string(entry) == poison {
+			panics(c)
+		}
+		return entry
+	}))
+	c.net.hold(func(m message) bool { return m.method == methodPeerStatus })
+	c.node(leader).Replica(group).Propose([]byte(poison))
+	halt := c.awaitHalt(everyone...)
+	time.Sleep(time.Second)
+	return halt, finish
+}
+
+// The entry finishes on three seats after they have said that they are held, and before they have the skip.
+func TestAHeldSeatPublishesNoSlowEntry(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		halt, finish := c.haltSlowly(leader, f[:3]...)
+		rep := c.node(leader).Replica(group)
+		c.must(rep.holdMajority(rep.leadership.Load(), halt.Index))
+		close(finish)
+		time.Sleep(time.Second)
+		if ids := c.poisoned(); len(ids) > 0 {
+			t.Errorf("nodes %v were held, and have applied the entry", ids)
+		}
+		c.must(c.skip(halt.Index))
+		c.net.heal()
+		c.mustSave(leader, 3)
+		c.recover()
+	})
+}
+
+// No skip follows the hold, because the seats' answers do not come, or the leader dies. The entry has finished meanwhile.
+func TestAHoldEndsIfNoSkipFollows(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		t.Run(fmt.Sprint("the leader dies: ", dies), func(t *testing.T) {
+			inCluster(t, roomy, func(c *cluster) {
+				leader, followers := c.settle()
+				halt, finish := c.haltSlowly(leader, followers...)
+				c.net.hold(func(m message) bool { return m.method == methodHeld || m.method == methodPeerStatus })
+				time.AfterFunc(time.Second, func() { close(finish) })
+				if rep := c.node(leader).Replica(group); dies {
+					rep.proposeRecord(rep.leadership.Load(), record{hold, halt.Index})
+					time.Sleep(2 * time.Second)
+					c.kill(leader)
+				} else {
+					c.refusesToSkip(halt.Index, "a skip takes three")
+				}
+				c.net.heal()
+				c.await("the seats to go on", 20*time.Second, func() bool { return c.status(followers[0]).CaughtUp })
+				c.mustSave(followers[0], 3)
+				c.kill(leader)
+				c.plant(panics)
+				c.recover()
+				if ids := c.poisoned(); len(ids) != len(everyone) {
+					t.Errorf("only nodes %v hold the entry", ids)
+				}
+			})
+		})
+	}
 }

@@ -49,6 +49,9 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.Intercept == nil {
 		cfg.Intercept = func(_ GroupID, entry []byte) []byte { return entry }
 	}
+	if cfg.InForce == nil {
+		cfg.InForce = func(GroupID) bool { return false }
+	}
 	if cfg.Pruned == nil {
 		cfg.Pruned = func(GroupID) uint64 { return 0 }
 	}
@@ -64,6 +67,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodInstall, (*Replica).serveInstall)
 	h.serve(methodHistory, (*Replica).serveHistory)
 	h.serve(methodPeerStatus, (*Replica).servePeerStatus)
+	h.serve(methodHeld, (*Replica).serveHeld)
 	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)

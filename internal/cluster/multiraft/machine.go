@@ -95,13 +95,19 @@ func (rep applier) Apply(entry *raft.Log) any {
 	if rep.ctx.Err() != nil {
 		return nil
 	}
+	r, _ := recordIn(entry) // applyRecord halts at one that is unreadable
+	rep.watchForSkip(entry) // a leader has not seen its own yet
+	rep.endHolds(entry, r)
 	rep.resumeIfNotSkipped()
 	rep.delivered = entry.Index
 	rep.growth.add(len(entry.Data))
-	r, _ := recordIn(entry) // applyRecord halts at one that is unreadable
-	if r.kind == skip {
+	switch r.kind {
+	case skip:
 		rep.carryOutSkip(span{r.number, entry.Index})
-	} else {
+	case hold:
+		rep.answer(entry, entry.Index) // which the leader needs, to ask who has it
+		fallthrough
+	default:
 		rep.applyEntry(entry)
 	}
 	if r.kind != 0 {
@@ -275,7 +281,7 @@ func (rep *Replica) replaceMachine(at position, snapshot []byte) error {
 			return err
 		}
 	}
-	rep.machine = machine
+	rep.machine, rep.finished = machine, nil
 	if !rep.comparison.outvoted.Load() { // or else its history may be wrong too
 		rep.halted.Store(nil)
 	}

@@ -62,6 +62,9 @@ type Config struct {
 	// Pruned, unless nil, returns the index up to which a group's replicas may delete
 	// blocks, each in its own time. Those are left out when replicas are compared.
 	Pruned func(GroupID) uint64
+	// InForce, unless nil, reports whether the node acts on an entry that its replica has not applied
+	// since it started. Such an entry is not skipped.
+	InForce func(GroupID) bool
 	// Intercept, unless nil, is given each entry as part of applying it, and returns
 	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
 	Intercept func(group GroupID, entry []byte) []byte

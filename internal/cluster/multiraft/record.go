@@ -28,6 +28,9 @@ const (
 	skip
 	// A compareStates record has every replica hash its state, and its history after the numbered entry: see compare.go.
 	compareStates
+	// A hold stops replicas from applying the entries from the numbered one up to itself, and a release ends it: see hold.go.
+	hold
+	release
 )
 
 func (r record) encode() []byte { return wire.Uint([]byte{recordMark, byte(r.kind)}, r.number) }
@@ -45,7 +48,7 @@ func recordIn(e *raft.Log) (record, error) {
 		return record{}, nil
 	}
 	r := wire.NewReader(e.Data[1:])
-	found := record{recordKind(r.UpTo(uint64(compareStates))), r.Uint()}
+	found := record{recordKind(r.UpTo(uint64(release))), r.Uint()}
 	if err := r.End(); err != nil {
 		return record{}, fmt.Errorf("%w; is this node older than the others?", err)
 	}

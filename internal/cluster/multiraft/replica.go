@@ -39,10 +39,13 @@ type Replica struct {
 	leaderCommit atomic.Uint64
 
 	newMachine func() Machine
-	applying   chan struct{} // a lock, which guards the next two
+	applying   chan struct{} // a lock, which guards the next three
 	machine    Machine
 	delivered  uint64               // the last index that the library has given to be applied
+	finished   *lateResult          // of the slow entry at which it halted, until that is published
 	halted     atomic.Pointer[Halt] // nil unless the machine has failed or is overdue
+
+	skipping chan struct{} // a lock, held by a leader from a hold to its end
 
 	growth     logGrowth
 	writes     writes
@@ -52,7 +55,7 @@ type Replica struct {
 	closed     bool
 	applied    position
 	skipped    []span               // by the operator, since this start
-	skipsAhead map[span]uint64      // the term of each skip that has yet to be carried out
+	skipsAhead map[span]uint64      // the term of each skip that has yet to be carried out, and of each hold
 	pending    map[uint64]*proposal // by ticket
 	proposed   uint64               // the last ticket given out
 	refused    uint64
@@ -63,7 +66,7 @@ func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf
 		host: h, id: id, seat: seat, log: h.Log.With("group", id.String()),
 		inbox: make(chan raft.RPC), following: make(chan struct{}, 1),
 		newMachine: newMachine, machine: newMachine(), applying: make(chan struct{}, 1),
-		pending: map[uint64]*proposal{}, skipsAhead: map[span]uint64{},
+		pending: map[uint64]*proposal{}, skipsAhead: map[span]uint64{}, skipping: make(chan struct{}, 1),
 	}
 	rep.elector = &elector{rep: rep, startedAt: h.Clock.Now(), leaderLost: make(chan struct{}, 1)}
 	rep.ctx, rep.silence = context.WithCancelCause(h.ctx)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hashicorp/raft"
@@ -34,6 +35,10 @@ func (h *Host) Skip(id GroupID, index uint64) error {
 }
 
 func (rep *Replica) proposeSkip(index uint64) error {
+	if rep.acquire(rep.ctx, rep.skipping) != nil {
+		return ErrNotLeader
+	}
+	defer func() { <-rep.skipping }()
 	lead, halt := rep.leadership.Load(), rep.halted.Load()
 	switch {
 	case rep.isSkipped(index):
@@ -49,6 +54,13 @@ func (rep *Replica) proposeSkip(index uint64) error {
 	}
 	if err := rep.checkUnconfirmed(index); err != nil {
 		return err
+	}
+	if err := rep.holdMajority(lead, index); err != nil {
+		return err
+	}
+	if rep.host.InForce(rep.id) {
+		return rep.release(lead, fmt.Errorf("entry %d of %v, or one behind it, was applied before a restart and is in force, so it cannot be skipped: "+
+			"install a version that can apply it, or see --drop-from in prearm recover", index, rep.id))
 	}
 	_, err := rep.proposeRecord(lead, record{skip, index}).Wait()
 	return err
@@ -85,7 +97,7 @@ func (rep *Replica) checkUnconfirmed(from uint64) error {
 func (rep *Replica) carryOutSkip(skipped span) {
 	rep.mu.Lock()
 	rep.skipped = append(rep.skipped, skipped)
-	delete(rep.skipsAhead, skipped)
+	maps.DeleteFunc(rep.skipsAhead, func(s span, _ uint64) bool { return s.to <= skipped.to })
 	rep.mu.Unlock()
 	rep.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
 	if rep.store.SnapshotPosition().Index >= skipped.from {
@@ -125,16 +137,16 @@ func (rep *Replica) isSkipped(index uint64) bool {
 
 const skipAsked = "the operator has asked to skip it"
 
-// watchForSkip notes an entry that is in the log, or about to be, if it is a skip.
+// watchForSkip notes an entry that is in the log, or about to be, if it is a skip or a hold.
 func (rep *Replica) watchForSkip(entry *raft.Log) {
-	if r, _ := recordIn(entry); r.kind == skip {
+	if r, _ := recordIn(entry); r.kind == skip || r.kind == hold {
 		rep.mu.Lock()
 		defer rep.mu.Unlock()
 		rep.skipsAhead[span{r.number, entry.Index}] = entry.Term
 	}
 }
 
-// isSkippedAhead reports whether the log holds a record, committed or not, that skips an entry.
+// isSkippedAhead reports whether the log holds a record, committed or not, that skips or holds an entry.
 func (rep *Replica) isSkippedAhead(index uint64) bool {
 	var records []position
 	rep.mu.Lock()
@@ -147,10 +159,19 @@ func (rep *Replica) isSkippedAhead(index uint64) bool {
 	return slices.ContainsFunc(records, rep.store.Holds)
 }
 
-// resumeIfNotSkipped ends a halt for a skip that a later leader has overwritten. The caller holds rep.applying.
+// resumeIfNotSkipped ends a halt that only a hold or a skip kept up, once that has ended or
+// been overwritten. The caller holds rep.applying.
 func (rep *Replica) resumeIfNotSkipped() {
-	h := rep.halted.Load()
-	if h != nil && h.Cause == skipAsked && !rep.isSkippedAhead(h.Index) && rep.halted.CompareAndSwap(h, nil) {
-		rep.replay(h.Index)
+	h, late := rep.halted.Load(), rep.finished
+	finished := late != nil && late.halt == h
+	if h == nil || !finished && h.Cause != skipAsked || rep.isSkippedAhead(h.Index) || !rep.halted.CompareAndSwap(h, nil) {
+		return
 	}
+	next := h.Index
+	if finished {
+		rep.finished = nil
+		rep.finishApply(late.entry, late.applyResult)
+		next++
+	}
+	rep.replay(next)
 }

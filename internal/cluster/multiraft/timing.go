@@ -47,6 +47,8 @@ const (
 	stuckWriteTicks = 200
 	// applyTimeout is how long the machine may take over one entry before its replica halts.
 	applyTimeout = 15 * probeInterval
+	// holdTimeout is how long a skip waits for three seats to say that they are held.
+	holdTimeout = 2 * applyTimeout
 )
 
 // Our own elections.

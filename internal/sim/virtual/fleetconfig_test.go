@@ -329,3 +329,44 @@ func TestASkippedContractNeverComesIntoForce(t *testing.T) {
 		})
 	}
 }
+
+// The leader alone fails on a contract, so nobody is told of it, but the others put it in force.
+// Before the next leader has confirmed anything, every node restarts with the leader's bug.
+func TestAContractThatIsInForceIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	var leader int
+	var giveUp context.CancelFunc
+	bug := once(topology.Fleet, contains(`"Amend"`), func([]byte) []byte {
+		giveUp() // so that it is not tried again at the next leader
+		panic("a bug")
+	})
+	amend := func(o *operator) error {
+		var asking context.Context
+		asking, giveUp = context.WithCancel(o.ctx)
+		_ = plantBug(bug, leader)(o)
+		follower := o.machines[(leader+1)%len(o.machines)].life.node
+		before := follower.FleetConfig()
+		_ = setShare("north", 60_000)(&operator{cluster: o.cluster, ctx: asking})
+		for end := time.Now().Add(time.Second); follower.FleetConfig() == before; time.Sleep(100 * time.Microsecond) {
+			if time.Now().After(end) {
+				return errors.New("the contract did not come into force")
+			}
+		}
+		return nil
+	}
+	refused := func(o *operator) error {
+		_, matched, err := o.warning("seat_halted", `fleet cannot apply entry (\d+)`)
+		if err != nil {
+			return err
+		}
+		index, _ := strconv.ParseUint(matched[1], 10, 64)
+		if err := o.client.Skip(o.ctx, api.Skip{Group: "fleet", Index: index}); err == nil || !strings.Contains(err.Error(), "cannot be skipped") {
+			return errors.Join(err, errors.New("skipping a contract that is in force was not refused"))
+		} else {
+			t.Log(err)
+		}
+		return nil
+	}
+	play(t, upkeep("in-force"), crash, at(8*time.Second), noteLeader(topology.Fleet, &leader), amend,
+		on(kill, allFive...), plantBug(bug, allFive...), on(start, allFive...), pass(10*time.Second), refused, installMended(allFive...))
+}
