@@ -113,7 +113,7 @@ type Node struct {
 	proven                      atomic.Pointer[provenConfig] // follows fleetConfig
 	signatures                  signatures
 	holders                     holders
-	compared, caughtUp          atomic.Bool // see standing
+	caughtUp                    atomic.Bool // see standing
 	removalNotices              removalNotices
 
 	ctx     context.Context

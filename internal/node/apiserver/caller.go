@@ -62,12 +62,12 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 
 // admitCaller is authorize, on a fleet config that is good enough for the route. No stranger is kept waiting.
 func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.StatusError) {
-	trusted := s.cfg.Standing() >= r.needs()
+	caughtUp, _ := s.cfg.CaughtUp()
 	who, refusal := s.authorize(request, r.role)
-	if trusted || refusal != nil {
+	if caughtUp || refusal != nil || r.servesOldDisk(mesh.HoldsAuthority(request.TLS)) {
 		return who, refusal
 	}
-	if err := s.awaitStanding(request.Context(), r.needs()); err != nil {
+	if err := s.awaitCaughtUp(request.Context()); err != nil {
 		return principal{}, problem(err)
 	}
 	return s.authorize(request, r.role)
