@@ -37,7 +37,10 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult
 	if err != nil {
 		return api.DecisionResult{}, err
 	}
-	d.Time = cluster.Time
+	d.Time, d.Members = cluster.Time, nil
+	for _, n := range cluster.Nodes {
+		d.Members = append(d.Members, n.ID)
+	}
 	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
 	var told api.DecisionResult
 	for i, n := range cluster.Nodes {

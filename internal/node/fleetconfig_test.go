@@ -232,7 +232,9 @@ func TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig(t *testing.T) {
 		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "a")))
 		empty := b.start("/first", "a")[0]
 		_, err := node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), b.signed(kept, thief.Self()))
-		b.must(err)
+		if err == nil || !strings.Contains(err.Error(), "waits for more") {
+			b.Errorf("the offer was answered with %v", err)
+		}
 		b.demandFleetConfig(nil, empty)
 
 		// Nor does a true proof fit another config.

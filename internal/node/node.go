@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,7 +85,6 @@ type Config struct {
 type Node struct {
 	cfg     Config
 	cluster string
-	started time.Time
 	self    topology.Node
 	log     *slog.Logger
 
@@ -113,7 +111,8 @@ type Node struct {
 	proven                      atomic.Pointer[provenConfig] // follows fleetConfig
 	signatures                  signatures
 	holders                     holders
-	caughtUp                    atomic.Bool // see standing
+	vouchedFor                  atomic.Pointer[[]topology.NodeID] // see TakeSurvivorsConfig
+	caughtUp                    atomic.Bool                       // see standing
 	removalNotices              removalNotices
 
 	ctx     context.Context
@@ -135,7 +134,7 @@ func Start(cfg Config) (*Node, error) {
 		cfg.Build = format.Shipped
 	}
 	n := &Node{
-		cfg: cfg, cluster: cluster, started: time.Now(), self: self, log: cfg.Log.With("node", self.Name),
+		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
 		adopting: make(chan struct{}, 1), seatsChanged: make(chan struct{}, 1), configChanged: make(chan struct{}, 1),
 		secretsChanged: make(chan struct{}, 1),
 		toRefill:       make(chan topology.GroupID),

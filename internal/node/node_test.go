@@ -170,7 +170,7 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 func TestAWipedNodeGetsTheFleetConfigWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
 		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
-		wiped := b.start("/first", "f a b")[0]
+		wiped := b.start("/first", "f a b c")[0] // whose seats wait for the other two
 		wiped.Close()
 		if again := b.start("/first", "f")[0]; wiped.FleetConfig() == nil || len(again.FleetConfig().Tokens) != 1 {
 			b.Errorf("it has %+v", wiped.FleetConfig())

@@ -9,12 +9,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
 )
 
 // A node takes a fleet config when three nodes have signed exactly the same one, and it may be one of the three.
@@ -29,12 +29,10 @@ import (
 const (
 	// fleetConfigQuorum is a majority of a group's seats.
 	fleetConfigQuorum = topology.Voters/2 + 1
-	// emptyDiskQuorum is the quorum for a node that has no fleet config at all. After the loss of
-	// three disks of five, only two nodes are left to offer one.
-	emptyDiskQuorum = 2
-	// emptyDiskPatience is how long such a node first waits for three. It cannot know who has been removed
-	// since its identity was written, so two retired identities must not get in before a cluster that is running.
-	emptyDiskPatience = 3 * time.Second
+	// survivorsQuorum is the quorum for a node that has no fleet config at all, once the authority has named the members.
+	// After the loss of three disks of five, only two are left to offer one. The node cannot know who has
+	// been removed since its identity was written, so it cannot itself tell those from two retired identities.
+	survivorsQuorum = 2
 	// signaturesKept is how many of a node's latest offers are remembered. Seats apply a burst of changes at different times.
 	signaturesKept = 8
 )
@@ -74,9 +72,9 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 		return heard, errors.New("the fleet config is not rightly signed")
 	}
 	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), fleetConfigQuorum
-	patient := held.Version == 0 && time.Since(n.started) < emptyDiskPatience
-	if held.Version == 0 && !patient {
-		quorum = emptyDiskQuorum
+	if members := n.vouchedFor.Load(); held.Version == 0 && members != nil {
+		maps.DeleteFunc(signers, func(id mesh.NodeID, _ mesh.Signature) bool { return !slices.Contains(*members, id) })
+		quorum = survivorsQuorum
 	}
 	// A proof does not show that a config is recent. A node with none to compare would take an old one from a lone thief.
 	if held.Version > 0 {
@@ -94,10 +92,23 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 	}
 	if len(proof) == quorum {
 		n.adopt(c, proof)
-	} else if patient {
-		return heard, errors.New("its disk is empty, and it waits for three offers") // so that this one is made again
+	} else if held.Version == 0 {
+		return heard, errors.New("its disk is empty, and it waits for more offers") // so that this one is made again
 	}
 	return heard, nil
+}
+
+// TakeSurvivorsConfig has a node with an empty disk take the fleet config that any two of the members
+// offer. Only the authority may name them. It returns once the node has opened its seats.
+func (n *Node) TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error {
+	n.vouchedFor.Store(&members)
+	defer n.vouchedFor.CompareAndSwap(&members, nil)
+	for n.seated.Load().Version == 0 {
+		if !clock.Sleep(ctx, inForcePollInterval) {
+			return errors.New("this node's disk is empty, and no two members offer it the same fleet config: see prearm recover")
+		}
+	}
+	return nil
 }
 
 // signatures remembers each node's latest signatures of configs that were newer than this node's.

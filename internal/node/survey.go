@@ -72,6 +72,7 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
 	own.Machine = n.machine()
+	own.Empty = n.FleetConfig() == nil
 	own.Homes = n.gateway.Homes()
 	return status{own, seated}, nil
 }

@@ -30,7 +30,6 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
@@ -139,16 +138,23 @@ func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 		honest := b.start("/first", "b")
 		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
 		empty := b.start("/first", "f")[0]
-		b.offer(b.impostor("a"), forgery(honest[0].FleetConfig()), empty)
+		thief := b.impostor("a")
+		time.Sleep(5 * time.Second)
+		o := b.signed(node.Offer{Config: b.marshal(forgery(honest[0].FleetConfig())), Held: true}, thief.Self())
+		if _, err := node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), o); err == nil || !strings.Contains(err.Error(), "waits for more") {
+			b.Errorf("the offer was answered with %v", err)
+		}
 		b.demandFleetConfig(nil, empty)
 		b.start("/first", "c")
+		b.demandFleetConfig(nil, empty)
+		b.start("/first", "d")
 		b.demandFleetConfig(honest[0].FleetConfig(), empty)
 	})
 }
 
 // forgeForEmptyNode starts node f with an empty disk. The identities of a and b, whose removal it could not know of,
 // offer it a forged fleet config. Then the given nodes start.
-func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *fleet.Config) {
+func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *fleet.Config, forge func()) {
 	first := b.start("/first", "c")[0]
 	genuine = first.FleetConfig()
 	first.Close()
@@ -156,7 +162,7 @@ func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *flee
 	b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
 	empty, err := b.Start(nodedir.IdentityPath("/first", "f"), nodedir.DataPath("/first", "f"), nil)
 	b.must(err)
-	forge := func() {
+	forge = func() {
 		for _, thief := range thieves {
 			o := b.signed(node.Offer{Config: b.marshal(forgery(genuine)), Held: true}, thief.Self())
 			_, _ = node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), o) // it may be told to wait
@@ -166,24 +172,37 @@ func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *flee
 	forge()
 	b.start("/first", others)
 	forge()
-	return empty, genuine
+	return empty, genuine, forge
 }
 
 func TestTwoRetiredIdentitiesDoNotGetInBeforeARunningCluster(t *testing.T) {
 	onBench(t, func(b bench) {
-		empty, genuine := b.forgeForEmptyNode("c d e")
+		empty, genuine, _ := b.forgeForEmptyNode("c d e")
 		b.demandFleetConfig(genuine, empty)
 	})
 }
 
-// To the empty node this is just like the loss of three disks, after which it must believe two peers.
+// To the empty node this is just like the loss of three disks, after which only the authority can have it believe two peers.
 func TestTwoRetiredIdentitiesGiveNoFleetConfigToAnEmptyNodeThatIsAlone(t *testing.T) {
-	if known.Bug(t, "S13", "ghost") {
-		return
-	}
 	onBench(t, func(b bench) {
-		empty, _ := b.forgeForEmptyNode("")
+		empty, _, _ := b.forgeForEmptyNode("")
 		b.demandFleetConfig(nil, empty)
+	})
+}
+
+func TestAfterALossAnEmptyNodeBelievesOnlyTwoThatTheAuthorityNames(t *testing.T) {
+	onBench(t, func(b bench) {
+		empty, genuine, forge := b.forgeForEmptyNode("")
+		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
+		defer cancel()
+		taken := make(chan error, 1)
+		go func() { taken <- empty.TakeSurvivorsConfig(ctx, []topology.NodeID{3, 4, 5, 6}) }()
+		time.Sleep(time.Second)
+		forge()
+		b.demandFleetConfig(nil, empty)
+		b.start("/first", "c d")
+		b.must(<-taken)
+		b.demandFleetConfig(genuine, empty)
 	})
 }
 

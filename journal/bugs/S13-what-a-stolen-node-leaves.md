@@ -31,11 +31,13 @@
 ## Two retired identities forge a fleet config
 
 - **Cause.** A node with an empty disk does not know who has been removed, and took the first config that two peers offered.
-- **Fix.** For its first 3 s it takes only one that three offer, so a running cluster gets in first. `node.TestTwoRetiredIdentitiesDoNotGetInBeforeARunningCluster` fails with that taken out.
-- **Cost.** After the loss of three disks, the empty nodes get their config 3 s later.
-- **Still open.** If it hears no three true nodes in that time, the two still succeed: `node.TestTwoRetiredIdentitiesGiveNoFleetConfigToAnEmptyNodeThatIsAlone` is expected to fail. *Read:* three retired identities need not wait.
-- **What failed.** Always demanding three fails `virtual.TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted`: two survivors look just like two retired nodes.
-- **What is left to try.** Have the authority name the two survivors when it accepts a loss.
+- **Fix.** It takes only one that three offer. After the loss of three disks only two are left, and they look just like two retired nodes. So the authority's decision to accept
+  the loss names the members, and an empty node then takes what two of those offer. It needs no fleet config to know the authority.
+- **Tests.** `node.TestTwoRetiredIdentitiesGiveNoFleetConfigToAnEmptyNodeThatIsAlone` was expected to fail, and passes. `TestAfterALossAnEmptyNodeBelievesOnlyTwoThatTheAuthorityNames`
+  and `virtual.TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted` are guards. Three tests that had two peers fill an empty node, or a lone offer taken without an error, now have three peers, or the error.
+- **Cost.** With only two peers, an empty node opens no seat until the loss is accepted, which its groups needed anyway. The others' seats meanwhile say that it has not answered, so `status` warns of the `empty_disk`.
+- **What failed.** The first fix waited for three for only 3 s. Always demanding three, with no word from the authority, left no way on after the loss of three disks.
+- **Beyond it.** Three retired identities are three stolen nodes, which the [threat model](../../docs/security.md#limits) does not withstand.
 
 ## Until it is replaced, it commands the fleet
 

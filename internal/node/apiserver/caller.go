@@ -30,6 +30,10 @@ type principal struct {
 	time unit.UTC
 }
 
+func theAuthority(r *http.Request) principal {
+	return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}
+}
+
 type callerKey struct{}
 
 // caller returns who made the request.
@@ -53,7 +57,7 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	case refusal == nil:
 		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
 	case isAuthority:
-		return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}, nil
+		return theAuthority(r), nil
 	case refusal.Ground == fleet.Unauthenticated && !s.inTouch():
 		return principal{}, problem(errors.New("this node does not take the token, but it is out of touch with the others, and would not know a new one"))
 	}
@@ -62,6 +66,9 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 
 // admitCaller is authorize, on a fleet config that is good enough for the route. No stranger is kept waiting.
 func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.StatusError) {
+	if r.id == "decide" && s.cfg.FleetConfig() == nil && mesh.HoldsAuthority(request.TLS) {
+		return theAuthority(request), nil
+	}
 	caughtUp, _ := s.cfg.CaughtUp()
 	who, refusal := s.authorize(request, r.role)
 	if caughtUp || refusal != nil || r.servesOldDisk(mesh.HoldsAuthority(request.TLS)) {

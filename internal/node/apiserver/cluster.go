@@ -90,6 +90,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	c.Warnings = clusterWarnings(&c)
 	c.Warnings = append(c.Warnings, homeWarnings(config, statuses, s.now())...)
 	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
+	c.Warnings = append(c.Warnings, emptyDiskWarnings(config, statuses)...)
 	c.Warnings = append(c.Warnings, barWarnings(config)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(config.Tokens, s.now())...)
 	c.Warnings = warnings(c.Warnings).worstFirst()

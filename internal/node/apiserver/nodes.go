@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -25,6 +26,8 @@ type NodeAdmin interface {
 	Cluster() string
 	// Decide passes a decision to this node's seats. The note enters the audit log once there is a quorum.
 	Decide(d multiraft.Decision, note fleet.Command)
+	// TakeSurvivorsConfig returns once a node with an empty disk has a fleet config from two of the members.
+	TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error
 	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
 	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
 	// Backup writes a backup to w, and returns its digest.
@@ -36,6 +39,9 @@ type nodePath struct {
 }
 
 const zipMedia = "application/zip"
+
+// survivorsTimeout is how long a decision waits at a node with an empty disk.
+const survivorsTimeout = 4 * time.Second
 
 func (s *Server) nodeRoutes() {
 	byAuthority := func(pattern, id, summary string) route {
@@ -136,6 +142,11 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 }
 
 func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.DecisionResult], error) {
+	if s.cfg.FleetConfig() == nil {
+		if err := s.fillEmptyDisk(ctx, in.Body); err != nil {
+			return nil, err
+		}
+	}
 	t, d := s.cfg.FleetConfig().Topology, multiraft.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
 	for _, name := range in.Body.Stopped {
 		n, err := t.Named(name)
@@ -159,6 +170,31 @@ func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.
 	})
 	self, _ := t.Node(s.cfg.Self)
 	return reply(api.DecisionResult{Nodes: []string{self.Name}}, nil)
+}
+
+// fillEmptyDisk gets this node a fleet config though fewer than three offer one. Its groups then need the loss accepted too.
+func (s *Server) fillEmptyDisk(ctx context.Context, d api.Decision) error {
+	if !d.AcceptLoss {
+		return errors.New("this node's disk is empty, and fewer than three others offer it a fleet config: start another, or accept the loss")
+	}
+	var members []topology.NodeID
+	for _, id := range d.Members {
+		members = append(members, topology.NodeID(id))
+	}
+	ctx, cancel := context.WithTimeout(ctx, survivorsTimeout)
+	defer cancel()
+	return s.cfg.Admin.TakeSurvivorsConfig(ctx, members)
+}
+
+// emptyDiskWarnings names the nodes that run with no fleet config. To the others' seats they seem not to answer.
+func emptyDiskWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) (w warnings) {
+	for _, n := range c.Topology.Members() {
+		if statuses[n.ID].Empty {
+			w.add("empty_disk", api.Degraded, "", "Start three nodes that have their disks. If only two are left, see prearm cluster decide --accept-loss.",
+				"Node %s has an empty disk, and waits for three others to give it the fleet config.", n.Name)
+		}
+	}
+	return w
 }
 
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
