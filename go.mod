@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	filippo.io/age v1.4.0
+	filippo.io/edwards25519 v1.2.0
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0

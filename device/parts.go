@@ -9,10 +9,10 @@ import (
 // ahead of it in parts. A running activation's parts travel with its renewals, so that the report still
 // takes only one request after the release.
 
-// The largest encoded sizes, in bytes, of a request with no report, of a report with no power points,
+// The largest encoded sizes, in bytes, of a signed request less its reports, of a report with no power points,
 // of one power point, and of one further date.
 const (
-	requestBytes    = 62
+	requestBytes    = 62 + checkin.SignatureBytes
 	reportBytes     = 84
 	breakpointBytes = 8
 	otherDateBytes  = 17

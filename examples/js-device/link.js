@@ -51,7 +51,8 @@ class Link {
 
   // ask gives up any open request for this one. The urgency is { plain, rearming }, as in rule 3.
   ask(request, urgency) {
-    this.#open = { request, urgency, body: protocol.encodeRequest(request), attempt: 0, keys: new Set() };
+    const body = protocol.signRequest(this.#credential.id, this.#deviceKey, request);
+    this.#open = { request, urgency, body, attempt: 0, keys: new Set() };
     this.#newest = this.#open;
     this.#takeTurn();
   }

@@ -4,6 +4,7 @@ const crypto = require('node:crypto');
 const { Aes256Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } = require('@hpke/core');
 const cose = require('cose-js');
 const { Reader, curve, flags, int, join, option, uint } = require('./wire');
+const xeddsa = require('./xeddsa');
 
 // The first byte of each message.
 const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd0 };
@@ -38,6 +39,14 @@ function encodeRequest(request) {
   );
 }
 
+// signRequest is encodeRequest, with the device's signature if there is a report or a part.
+function signRequest(id, deviceKey, request) {
+  const body = encodeRequest(request);
+  if (request.reports.length === 0 && !request.part) return body;
+  const signature = xeddsa.sign(hex(deviceKey), join(Buffer.from('prearm reports'), hex(id), body));
+  return join(body.subarray(0, -1), option(127, signature), 0);
+}
+
 // encodeReport takes each point of power as [ms since the crossing, watts].
 function encodeReport(report) {
   const { crossing, others = [], gap, merged, skipped, power } = report;
@@ -59,7 +68,7 @@ function encodeReport(report) {
   ];
 }
 
-const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && encodeRequest(request).length <= MAX_REQUEST_BYTES;
+const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && encodeRequest(request).length + 2 + SIGNATURE_BYTES <= MAX_REQUEST_BYTES;
 
 function decodeReply(body) {
   const read = new Reader(body);
@@ -158,4 +167,4 @@ async function openWelcome(id, deviceKey, directory, nonce, message) {
   return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
 }
 
-module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal };
+module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal, signRequest };

@@ -1,10 +1,12 @@
 // Checks every test vector of docs/protocol.md, and that damaged ones are refused.
 const assert = require('node:assert/strict');
+const crypto = require('node:crypto');
 const { test } = require('node:test');
 const protocol = require('./protocol');
 const { decodeAck, encodePost } = require('./transport');
 const { ID, hex, privateKey, unusedVectors, vector } = require('./testing');
 const { join } = require('./wire');
+const { edwardsKey } = require('./xeddsa');
 
 const requestId = hex('000102030405060708090a');
 const trafficKey = { epoch: '0001', secret: vector('traffic_key') };
@@ -84,4 +86,18 @@ test('a reply may have unknown options, but no bytes too few or too many', () =>
 
 test('no vector is left out', () => {
   assert.deepEqual(unusedVectors(), []);
+});
+
+test('a request with a report is signed, by a key of either sign', () => {
+  const body = protocol.encodeRequest(request);
+  const message = join(Buffer.from('prearm reports'), hex(ID), body);
+  for (let i = 0; i < 8; i++) {
+    const key = crypto.createHash('sha256').update(`${i}`).digest('hex');
+    const signed = protocol.signRequest(ID, key, request);
+    assert.deepEqual(signed, join(body.subarray(0, -1), 127, 64, signed.subarray(-65, -1), 0));
+    const jwk = { kty: 'OKP', crv: 'Ed25519', x: edwardsKey(hex(publicHalf('x25519', key))).toString('base64url') };
+    assert.ok(crypto.verify(null, message, { format: 'jwk', key: jwk }, signed.subarray(-65, -1)));
+  }
+  const plain = { ...request, reports: [] };
+  assert.deepEqual(protocol.signRequest(ID, vector('device_key'), plain), protocol.encodeRequest(plain));
 });

@@ -20,7 +20,31 @@ const (
 	optionNonce optionTag = 1
 	optionCalm  optionTag = 4
 	optionPart  optionTag = 6
+	// optionSignature is always the last, and covers the request as it is without it.
+	optionSignature optionTag = 127
 )
+
+const signatureSize = 64
+
+// SignatureBytes is what a signature adds to a request. It counts towards MaxBody.
+const SignatureBytes = 2 + signatureSize
+
+// HasReports reports whether the request carries a report or a part, and so must be signed.
+func (q *Request) HasReports() bool { return len(q.Reports) > 0 || q.Part != nil }
+
+// WithSignature adds a signature to an encoded request, whose memory it may reuse.
+func WithSignature(body, signature []byte) []byte {
+	return append(appendOption(body[:len(body)-1], optionSignature, signature), endOfOptions)
+}
+
+// CutSignature undoes WithSignature, in new memory. It returns nil if there is no signature.
+func CutSignature(signed []byte) (body, signature []byte) {
+	at := len(signed) - SignatureBytes - 1
+	if at < 0 || optionTag(signed[at]) != optionSignature || signed[at+1] != signatureSize || signed[len(signed)-1] != endOfOptions {
+		return nil, nil
+	}
+	return append(signed[:at:at], endOfOptions), signed[at+2 : len(signed)-1]
+}
 
 // HeldForUnit is the unit in which Request.HeldFor is sent.
 const HeldForUnit = 10 * time.Millisecond

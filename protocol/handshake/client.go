@@ -115,6 +115,9 @@ func (c *Client) Open(q *checkin.Request) {
 		c.givenUp = slices.Delete(c.givenUp, 0, max(len(c.givenUp)-maxGivenUp, 0))
 	}
 	c.body = q.Append(c.body[:0])
+	if q.HasReports() {
+		c.body = c.config.Key.Sign(c.config.Device, c.body)
+	}
 	c.sent = false
 	c.waiting = true
 }

@@ -20,7 +20,6 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -95,9 +94,6 @@ func (w *world) forgeUntilReplaced(victim *runningHome, reports ...checkin.Repor
 
 // The home's sensor saw no dip. A thief reports in its name that it delivered.
 func TestAForgedReportIsInNoStatementOnceTheTheftIsKnown(t *testing.T) {
-	if known.Bug(t, "S13", "is credited with") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		victim := w.boot(w.homes("coast", 1)[0])

@@ -43,7 +43,7 @@ type Server struct {
 	cfg  Config
 	news news
 
-	entries, checkIns, turnedAway atomic.Uint64
+	entries, checkIns, turnedAway, unsigned atomic.Uint64
 
 	mu        sync.Mutex
 	proposers map[shard.ID]*proposer
@@ -59,6 +59,8 @@ type Stats struct {
 	CheckIns uint64 // in those entries
 	// TurnedAway counts calls that found a shard's queue full.
 	TurnedAway uint64
+	// Unsigned counts requests whose reports were dropped, for want of their device's signature.
+	Unsigned uint64
 }
 
 // New returns a shard server that holds no seats yet.
@@ -117,7 +119,7 @@ func (s *Server) Close() {
 
 // Stats returns the counts so far.
 func (s *Server) Stats() Stats {
-	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load()}
+	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load(), Unsigned: s.unsigned.Load()}
 }
 
 func (s *Server) held() []*proposer {

@@ -147,7 +147,7 @@ func keepWellFormed(q *checkin.Request) {
 		q.Reports[i].Version = min(q.Reports[i].Version, maxCount)
 	}
 	q.Reports = slices.CompactFunc(q.Reports, func(a, b checkin.Report) bool { return a.Number == b.Number })
-	for len(q.Reports) > 0 && len(q.Append(nil)) > checkin.MaxBody {
+	for len(q.Reports) > 0 && len(q.Append(nil)) > checkin.MaxBody-checkin.SignatureBytes {
 		q.Reports = q.Reports[:len(q.Reports)-1]
 	}
 }
