@@ -7,9 +7,15 @@ Found by the review of 4872d94, in the README's claim.
 - **Symptom.** If two more of a group's nodes die while one of its seats moves, it stops until one is back. If both are gone for good, the operator must accept a loss. A move takes about 2 s, and with years of history as long as the copy.
 - **Cause.** A move first [vacates the seat](../seats.md), so the group has four voters, and needs three.
 - **Test.** `node.TestAnyTwoNodesMayFailWhileASeatMoves` is expected to fail.
-- **What was considered.** No fix was built. Letting the newcomer vote at once is unsafe: the leaver and the two that died may have committed an entry that the other two lack.
-  Handing the seat over in one step gives [two leaders](../seats.md). Copying the history first would shorten the time, and not end it.
-  A sixth voter during the move would mend it, but the census, and the rule that three disks are a commit, rest on five fixed seats. So it is not impossible, but it is another design.
+- **What was considered.** Letting the newcomer vote at once is unsafe: the leaver and the two that died may have committed an entry that the other two lack. Handing the seat over in one step gives [two leaders](../seats.md).
+- **What was built, and withdrawn.** The step that vacates a seat named an heir. The leaver stopped, and gave the heir a *baton*: its term and last index. With that the heir voted at once, with no census, and so with no quorum.
+  The test passed 30 times in 30. With two nodes killed under load at nine moments of the move, with and without two cut links, the group found a leader in 36 runs of 36, against 4 without it.
+- **Why it was withdrawn.** Reading it showed two ways to lose saved entries, which is worse than a stop. Neither was played.
+  1. The leaver is paused before it hears of the move. The heir comes in by the census, acknowledges entries, and is rolled back. The leaver wakes, and gives it a baton that lacks those.
+  2. The leaver gives the baton, is rolled back, and passes a census with three peers that have not heard of the move. The seat then has two voters.
+
+  Each seems to have a mend: only a node that had caught up before the move may take a baton; and it must hear two peers first, while a census must fail if any answer names other holders. Those change the argument for promise 6, and were not built.
+  Even then the group would stop if the leaver alone of those left had the last entries, and would commit nothing until the heir had copied the history. To end that, the heir must copy the leaver's whole disk beforehand.
 - **Way round.** Move seats when all nodes are well. `prearm status` says how many may fail.
 
 ## If a third restarts: it cannot be otherwise while any three can commit

@@ -1,8 +1,8 @@
 # S13: five things that a stolen node can do
 
-- **Status.** Three are mended in part, and two cannot be without a change of the protocol that was not tried. The review of 4872d94 read them in the limits of `docs/security.md`. The proofs below have a second reader's [verdicts](checker.md#proofs-that-no-fix-is-possible).
+- **Status.** Open in part. Forged reports and the two retired identities are mended. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
 - **Found by** the review of 4872d94.
-- **Attacked.** By reading only.
+- **Attacked.** The first fixes by reading only. The signatures, and the authority's naming of two survivors, not yet.
 
 ## A wrong time misplaces saved reports
 
@@ -12,21 +12,31 @@
 - **Tests.** `device.TestAReportThatAThiefMisdatedAndThrewAwayIsDatedAgain` and `TestAReportThatAThiefMisdatedAndTheClusterSavedIsDatedAgain`, and `settlement.TestAReportWithTwoDatesIsPlacedOnceWhereItFits`, fail with the fix taken out.
 - **Cost.** Receipts wait one more round trip. The snapshot keeps a date with each of a home's last 8 reports. A wrong date far from the true one stays listed as a stray, or stays in another event if it hit one.
 - **Still open.** After a reboot the home has no clock that says how long ago the crossing was: `device.TestAReportThatAThiefMisdatedBeforeARebootIsDatedAgain` is expected to fail. A saved report before the last 8 keeps its date too.
+- **Why no protocol can always date it.** Let two dips, A and B, have the same shape, and let a home have power for just one, hear only one node in that boot, and then reboot. In one world it ran through A, and a thief told it B's time.
+  In the other it ran through B, and the same thief told the truth. Its disk is the same in both, and so is all that true nodes hear. A signed time does not help, since the thief is a node. So the report is misplaced in one world, or unplaced in both.
+- **What that does not cover.** A report whose shape fits only one dip, or a boot that also heard a true node. Two ways were worked through, and neither was built.
+  Sending earlier boots' receipts with no date leaves true ones unplaced whenever two dips are alike, and a shard that has the dated copy drops it, or else two events could pay it.
+  Sending the date that a contradicted fix gave helps only if the true node was heard first: otherwise it files a false date beside a true one.
 
-## Forged reports stay in the books
+## Forged reports stayed in the books
 
-- **Fix.** They no longer take a true report's place ([S5](S5-forged-numbers-hide-true-reports.md)). And a theft renews each home's quota and active time, which the thief may have used up:
-  `shard.TestAThiefUsesUpNoHomesAllowanceBeyondTheTheft` fails with that taken out.
-- **Still open.** `apiserver.TestAForgedReportIsInNoStatementOnceTheTheftIsKnown` is expected to fail.
-- **Why the cluster cannot drop them.** In one world the thief forges a report, under the home's traffic key. In another the home sends the same bytes, is told that they are saved, and then loses its disk. The cluster hears the same in both, and in the second must keep the report (promise 4).
-- **What is left to try.** Homes could sign their reports, with a key that no node has. That needs a new key at enrolment, and 64 bytes more in each report. It was not tried.
+- **Cause.** A report was sealed only by the traffic key, which every node can work out. The cluster could not drop one that its home did not send again, since the home might have lost its disk.
+- **Fix.** A home signs each request that carries a report or a part, with the key that it was enrolled with (XEdDSA, `handshake/signature.go`), so enrolment is unchanged. The shard's leader checks that before it proposes,
+  since the gateway may be the thief. It serves a request that fails as if it had no reports. Signatures are not stored, so logs, archives and quotas are as they were. The JavaScript device signs too.
+  Earlier fixes remain: a forged report takes no true one's place ([S5](S5-forged-numbers-hide-true-reports.md)), and a theft renews each home's quota.
+- **Tests.** `apiserver.TestAForgedReportIsInNoStatementOnceTheTheftIsKnown` was expected to fail, and passes. `handshake.TestOnlyADevicesOwnSignatureOfThatRequestIsGood` tries wrong keys and every damaged byte.
+- **Cost.** It is large. A request with a report is 66 bytes longer, and takes about 45 µs to sign and 55 µs to check, which about doubles a node's work in a storm. With 48,000 homes and one core a node, on a busy machine,
+  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. Checking signatures in batches would win some back.
+- **Beyond it.** A thief that leads a shard can put what it likes in the log, as can any node that [lies inside Raft](../../docs/security.md#limits).
 
 ## A report that was thrown away is lost after 42 more
 
 - **Still open.** `device.TestEveryReportThatAThiefThrewAwayIsSentAgain` is expected to fail.
 - **What failed.** With ten times the room for receipts the state outgrows its page of flash, which is written at each renewal, and the 421st report is lost in the same way.
 - **Why no size will do.** A home that hears only the thief cannot tell it from a true node. It must at last drop something, and the thief was the only other holder. A second node's word under the traffic key does not help, since the thief has the secrets to speak as any.
-- **What is left to try.** Each node has a signing key that no other has. A home could keep a report in its backlog until two nodes had signed for it. That would raise 42 to 1,024, beyond which reports are merged.
+- **What is left to try.** A home could keep a report until two nodes had each said that it was saved. That would raise 42 to 1,024, and not end the loss. It was worked through, and not built.
+  A home that brings back a long backlog would have to send it all again, beyond the 50 reports that a shard remembers. Those would be stored twice, and would make an honest home break its bound on active time.
+  So the second node must vouch for a count of reports without being sent them, which needs a new signed message, and a count that gaps and merged reports do not spoil.
 
 ## Two retired identities forge a fleet config
 
