@@ -333,6 +333,7 @@ func TestASkippedContractNeverComesIntoForce(t *testing.T) {
 // The leader alone fails on a contract, so nobody is told of it, but the others put it in force.
 // Before the next leader has confirmed anything, every node restarts with the leader's bug.
 func TestAContractThatIsInForceIsNotSkipped(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	var leader int
 	var giveUp context.CancelFunc
