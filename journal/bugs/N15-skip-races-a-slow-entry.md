@@ -9,7 +9,8 @@
   say that they have the hold and have not applied the entry. If they do not within 3 s, it writes a *release* and refuses. A committed entry of a later term also ends a hold, and an entry that finished meanwhile is then published.
   A seat that restarts forgets what it had applied, though the fleet config that came of it stays in force. So the leader also refuses if its node holds a newer fleet config than its seat has applied.
 - **Tests.** `multiraft.TestNoSkipLeavesOutWhatAMajorityHasApplied` was expected to fail, and passes. It, `TestAHeldSeatPublishesNoSlowEntry` and `TestAHoldEndsIfNoSkipFollows` each fail with one safeguard taken out.
-  `virtual.TestAContractThatIsInForceIsNotSkipped` is the restart. `TestThreeReplicasThatAppliedASkippedEntryAreRefilled` needed the skip that is now refused, so it writes that record itself, and demands all that it did.
+  `virtual.TestAContractThatIsInForceIsNotSkipped` is the restart, and fails without that check. `TestThreeReplicasThatAppliedASkippedEntryAreRefilled` needed the skip that is now refused, so it writes that record itself, and demands all that it did.
+- **Run again.** The package passes at the long depth, with 24 seeds of random skips, and so do 50 fault schedules of six families. The review's own fuzzer was not run again.
 - **Cost.** One more commit and round trip for a skip, two kinds of record and a call. With two nodes down, a skip is refused if one of the other three has applied the entry.
 - **What failed.** N9's fix stops a slow entry that finishes after the record has arrived, and N10's takes back its history. Neither helps a seat that has published it, or put it in a snapshot.
 - **Beyond it.** Two seats may still have applied a skipped entry, and are rewound or refilled. A held seat that then loses its disk forgets the hold, and can become a third if it can apply the entry and is sent it ahead of the hold.
