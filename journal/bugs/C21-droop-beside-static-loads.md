@@ -1,14 +1,19 @@
 # A region that turned to droop was short until its static loads were back
 
-- **Status.** **Open.**
+- **Status.** Mended.
 - **Found by.** A tester of the core, at fe62ef9 and c116a11, on real processes.
 - **Symptom.** Static turned to droop 18 s after a dip, with no fault and a lease of 24 s. Every region was at 82 to 85% of its share for 24 s. In virtual time it is 59 to 77% with a lease of 12 s, and nothing is lost with one of 120 s. It is worst if the dip begins a second or two after the change: about 20% with a lease of 12 s, and 28% on real processes. The default lease is no cure if the dip lasts about a lease: 76% after a dip of two minutes that began 3 s after the change.
-- **Cause.** This is the cost of [C3](C3-static-responses-stalled-a-change.md)'s fix. A static load that is still off is over the droop line. A lease after the change, promise 5 holds a region to the greater of its line and the peak of its old responses. So `besideStaticResponses` in `shard/change.go` empties as large a part of the line as will still be off of that peak. The smaller the peak, the deeper the cut.
-- **Tests.** `virtual.TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop` is expected to fail, with both leases.
+- **Cause.** This was the cost of [C3](C3-static-responses-stalled-a-change.md)'s fix. A static load that is still off is over the droop line. A lease after the change, promise 5 holds a region to the greater of its line and the peak of its old responses. So `besideStaticResponses` in `shard/change.go` emptied as large a part of the line as will still be off of that peak. The smaller the peak, the deeper the cut.
+  But the limit is tight only at the levels where the line meets the peak, and the planner knew only straight lines.
+- **Fix.** The shard keeps its whole budget, and judges each plan level by level (`planner/static.go`). A plan that would pass the limit when the lease is over keeps its watts, and waits at the *foot* of the line: a step at 49.5 Hz, which is nowhere higher than the plan that it replaces.
+  It moves back as soon as the loads that have returned leave room. The peak that allows this counts only homes that are being heard, and is forgotten when the loads are back. A borrower's line now fits its smaller budget too, so a loan comes back as fast as under the static product.
+- **Tests.** `virtual.TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop` and the droop case of `TestALoanComesBackAsStaticResponsesEnd` failed before, and pass under orders 1 to 15. `TestAShallowDipGetsTheLineBesideStaticLoadsAndAfterThem` shows that the plans leave the foot again.
+- **Run again.** In virtual time the scenarios of the promise check's `heal` trial with seeds 93641529 and 73519 keep every promise. With the first, the old code failed `contained`, with the south at 78%. Forty drawn changes to droop near dips, with cuts, stuck sensors and liars, kept every promise.
+- **Cost.** Reported capacity counts a plan at the foot in full, as it does any step, though a shallower dip gets nothing from it. The static loads that are off stand in for it there, but not wholly. In six runs with a second dip to 49.65 Hz, where the line asks for 400 kW, the fleet gave 390 to 593 kW; it had given 389 to 552 kW.
+  A plan leaves the foot only at a check-in, so with the default terms up to 25 s late. The shard's snapshot changed.
 - **What failed.**
   - With no cut, the regions stay whole, but promise 5 breaks: three of the four cases of `TestTheProductTurnsToDroopWhileLoadsComeBack` fail, by up to 2.6%.
   - Droop responses that begin within the lease count towards the peak too, and the shard ignores them. Adding their peak lifted the worst case from 23% to 97%, but a shallow dip only to 66%, and the first case above not at all. Promise 5 held in 13 directed runs. But the two peaks need not come at one time, so their sum can overstate what is allowed. We did not keep it, and did not play the kept schedules with it.
-- **What is left.** The limit is tight only at the level where the line meets the peak. A planner that filled the levels beyond it might keep both promises. Ours plans only under a straight line.
 
 ## The tester's random runs
 
@@ -23,4 +28,4 @@ Of 21 runs that were played, on several commits up to c116a11, 16 had a region u
 | a block ended while three nodes of seven were dead | 1 | 60% | [C2](C2-no-block-without-the-fleet-group.md) |
 | three nodes were paused for a lease, and a shard had no majority | 1 | 6% | no bug: its plans ended, as [they should](../../docs/reserve.md) |
 - **Seen again.** The promise check's `heal` trial, with seed 93641529 at 207bdce, left a region at 80% for this reason, and failed `contained`.
-- **Also shown by** the droop case of `virtual.TestALoanComesBackAsStaticResponsesEnd`, which was taken to pass after [C3](C3-static-responses-stalled-a-change.md)'s fix. It failed in 8 orders of 20, with the south at 75 to 90%; in three of those some loan was still out, which is [C7](C7-loan-grew-as-a-cut-healed.md). It now also looks just after the 30 s of grace, and is marked as expected to fail. An unmarked case looks a minute after the cut, and checks every promise. Someone else read the change, and asked for that case.
+- **Also shown by** the droop case of `virtual.TestALoanComesBackAsStaticResponsesEnd`, which was taken to pass after [C3](C3-static-responses-stalled-a-change.md)'s fix. It failed in 8 orders of 20, with the south at 75 to 90%. It now also looks just after the 30 s of grace. Someone else read that change.

@@ -104,6 +104,19 @@ func (s *Sum) Room(form plan.Curve, product contract.Product, size unit.Watts) u
 	return room
 }
 
+// RoomAbove is [Sum.Room] under a droop line, where the sum may also come to the given watts at any level.
+func (s *Sum) RoomAbove(watts unit.Watts, form plan.Curve, size unit.Watts) unit.Watts {
+	room, profile := size, s.Profile()
+	for level := unit.Watts(max(1, form.Level)); level <= deepest; level++ {
+		left := max(watts, size*level/deepest) - profile[level]
+		if form.Shape == plan.Line {
+			left = left * deepest / level
+		}
+		room = min(room, left)
+	}
+	return room
+}
+
 // Within reports whether the sum is, at each level, under the product's curve of the given size or no more than
 // another sum.
 func (s *Sum) Within(product contract.Product, size unit.Watts, other *Sum) bool {
@@ -127,6 +140,8 @@ func most(a, b plan.Curve) plan.Curve {
 		return b
 	case b.Watts == 0:
 		return a
+	case a.Shape != b.Shape && max(a.Level, b.Level) == plan.Deepest:
+		return plan.Curve{Watts: max(a.Watts, b.Watts), Shape: plan.Line}
 	case a.Shape != b.Shape:
 		return plan.Curve{Watts: max(a.Watts, b.Watts)}
 	default:

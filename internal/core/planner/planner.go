@@ -60,6 +60,8 @@ type Budget struct {
 	// from the level Crossing on, unless that is zero.
 	Largest  unit.Watts
 	Crossing plan.Level
+	// Static is zero unless the loads of static responses are coming back under droop.
+	Static StaticLoads
 }
 
 // ceiling returns the most that a raise may bring the plans in force to (promise 5).
@@ -106,11 +108,15 @@ func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now 
 	if d.waitsItsTurn() {
 		return a.Held.Curve, true
 	}
+	if d.awaitsOthersCuts() {
+		return d.keep, true
+	}
 	if b.Over && a.Holding.Watts > 0 {
 		c = BesideResponse(a, others, b)
 	} else {
 		c = d.fit(d.spare(d.want()))
 	}
+	c = d.besideStaticLoads(c)
 	// Recall devices only until their spare power is twice the gap. Recalling them all would cause a storm.
 	gap := b.Target - others.Planned.Total - c.Watts
 	return c, c.Watts < a.Offer && others.Recalled < 2*gap && b.Limit > 0
@@ -140,6 +146,17 @@ func (d *decision) waitsItsTurn() bool {
 	default:
 		return d.others.Floor.Total+held.Watts < d.Target
 	}
+}
+
+// awaitsOthersCuts reports whether a home keeps its droop plan for one more check-in, because the room to make it static
+// is only waiting for other homes to acknowledge their cuts. Every home that came meanwhile would otherwise give up its share.
+func (d *decision) awaitsOthersCuts() bool {
+	droopPlan := d.keep.Shape == plan.Line || d.keep.Level > 0
+	if d.Product != contract.Static || !droopPlan || d.a.Recalled || d.a.Frozen || d.a.Holding.Watts > 0 {
+		return false
+	}
+	room := d.kept().ceiling() - d.keep.Watts
+	return d.others.Ceiling.Total > room && d.others.Planned.Total+d.others.UnplannedResponses <= room
 }
 
 // want returns the share that the device would get if the ledger let it.
@@ -245,7 +262,9 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 	switch {
 	case d.Product == contract.Static:
 	case !d.a.Switched:
-		form.Shape = plan.Line
+		form = d.batteryForm(want)
+	case d.keep.Level == plan.Deepest:
+		form.Level = d.leaveFoot(want)
 	case d.keep.Level > 0 && want > d.keep.Watts && d.keep.Level < d.shallowest(want):
 		// Refuse the raise. Otherwise a load could take a shallow step with one watt, and
 		// then grow at that level. It must still move down if the staircase is too steep.
@@ -279,7 +298,7 @@ func Suits(c plan.Curve, switched bool, product contract.Product) bool {
 	case switched:
 		return c.Level > 0
 	default:
-		return c.Shape == plan.Line
+		return c.Shape == plan.Line || c.Level == plan.Deepest
 	}
 }
 
@@ -292,5 +311,5 @@ func (d *decision) room(form plan.Curve) unit.Watts {
 		eased.Ceiling = others.Ceiling.Deferred(static, d.Crossing)
 		others = &eased
 	}
-	return others.Room(d.a, form, d.Product, d.kept().ceiling())
+	return max(others.Room(d.a, form, d.Product, d.kept().ceiling()), d.roomUnderPeak(form))
 }

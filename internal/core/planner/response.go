@@ -32,7 +32,11 @@ func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Cur
 		if a.Frozen {
 			d.Budget = b.kept()
 		}
-		c = d.underLine(c)
+		fitted := d.underLine(c)
+		if whole := foot.WithWatts(c.Watts); !a.Frozen && fitted.Watts < c.Watts && a.Holding.Covers(whole) {
+			return whole // rested homes have yet to give way. Its response keeps this room, so no other could take its share.
+		}
+		c = fitted
 	}
 	if !a.Holding.Covers(c) {
 		return plan.Curve{} // it would need more room, and the device would refuse it
@@ -45,7 +49,7 @@ func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Cur
 func (d *decision) underLine(c plan.Curve) plan.Curve {
 	planned := d.others.Planned
 	planned.Steps[0] = 0 // these are left from the static product, and are being replaced in the same way
-	if !d.a.Switched {
+	if !d.a.Switched && c.Level != plan.Deepest {
 		line := plan.Curve{Shape: plan.Line}
 		return line.WithWatts(min(c.Watts, planned.Room(line, d.Product, d.ceiling())))
 	}

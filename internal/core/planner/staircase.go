@@ -27,9 +27,8 @@ func (d *decision) shallowest(watts unit.Watts) plan.Level {
 	return first
 }
 
-// chooseStep finds a switched load its step on the droop line: the emptiest level
-// that is deep enough.
-func (d *decision) chooseStep(watts unit.Watts) plan.Curve {
+// emptiest returns the emptiest level that is deep enough for a step of the given watts.
+func (d *decision) emptiest(watts unit.Watts) plan.Level {
 	steps, first := &d.others.Planned.Steps, d.shallowest(watts)
 	// Ties are broken by the device's random lot and the time, so that no home is always the first to respond.
 	choices := uint64(plan.Deepest-first) + 1
@@ -40,7 +39,12 @@ func (d *decision) chooseStep(watts unit.Watts) plan.Curve {
 			best = level
 		}
 	}
-	for level := best; level <= plan.Deepest; level++ {
+	return best
+}
+
+// chooseStep finds a switched load its step on the droop line: the emptiest level, or else the next that has room.
+func (d *decision) chooseStep(watts unit.Watts) plan.Curve {
+	for level := d.emptiest(watts); level <= plan.Deepest; level++ {
 		if form := (plan.Curve{Level: level}); d.room(form) >= watts {
 			return form.WithWatts(watts)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/planner"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -53,44 +54,38 @@ func (s *Shard) outlasted() bool {
 // noteStaticPeak runs at every entry.
 func (s *Shard) noteStaticPeak() {
 	if !s.outlasted() {
-		s.staticPeak, s.outlastedSince = 0, 0
+		s.staticPeak, s.heardPeak, s.outlastedSince = 0, 0, 0
 		return
 	}
 	s.outlastedSince = cmp.Or(s.outlastedSince, s.ledger.Now.Slow)
 	off := s.ledger.Responses.Steps[0]
 	if s.loadsComingBack() {
 		off = min(off, s.ledger.ResponsesNotYetDue()) // the peak is an allowance, so it must not be overstated
+	} else {
+		s.heardPeak = 0 // promise 5 remembers a peak only for as long as loads take to come back
 	}
 	s.staticPeak = max(s.staticPeak, off)
+	// The allowance is never above the static limit, which falls as a loan is returned.
+	limit := s.budgetWith(s.loans.borrowed().outstanding).Percent(contract.CeilingPercent)
+	s.heardPeak = min(max(s.heardPeak, off-s.ledger.Overdue), limit)
 }
 
 // loadsComingBack reports whether more than a few homes are released, and still have their load off. A home whose
 // sensor is stuck has not been released, so no number of those can make this true.
 func (s *Shard) loadsComingBack() bool { return s.ledger.Holding-s.ledger.Frozen > minQuorum }
 
-// besideStaticResponses returns how much of a budget the shard may plan for while the loads of static responses
-// come back under droop. A lease after the change, the region must be under the greater of its line and the peak of
-// those responses (promise 5). That is hardest at the level where the two meet. So if some fraction of the peak
-// is still off by then, the other homes' plans must leave the same fraction of the line empty.
-func (s *Shard) besideStaticResponses(budget unit.Watts) unit.Watts {
-	l, terms := &s.ledger, &s.assignment.Terms
-	peakBudget := s.staticPeak * 100 / contract.CeilingPercent
-	if !s.loadsComingBack() || s.staticPeak == 0 || peakBudget >= budget {
-		return budget
+// staticLoads returns what the planner must allow for while the loads of static responses come back under droop.
+func (s *Shard) staticLoads() planner.StaticLoads {
+	if !s.outlasted() || !s.loadsComingBack() {
+		return planner.StaticLoads{}
 	}
 	// One check-in period is held back, since the shard may have heard late of the change.
+	l, terms := &s.ledger, &s.assignment.Terms
 	due := s.outlastedSince.Add(terms.Lease - terms.CheckIn)
-	stillOff := min(l.Responses.Steps[0], l.ResponsesAfter(max(0, due.Sub(l.Now.Slow))), s.staticPeak)
-	stillOff = max(0, stillOff-s.roster.largest) // a region may be one rating over
-	// The homes that are still off keep their own plans, which add nothing to their responses. So the
-	// whole budget is left if none is off, and only the peak if all are.
-	perMille := 1000 * stillOff / s.staticPeak
-	return budget - (budget-peakBudget)*perMille/1000
-}
-
-// plannable returns the budget that the shard may plan for with a loan, beside the responses of an earlier contract.
-func (s *Shard) plannable(loan unit.Watts) unit.Watts {
-	return s.besideStaticResponses(s.budgetWith(loan))
+	return planner.StaticLoads{
+		Peak:     s.heardPeak,
+		StillOff: min(l.Responses.Steps[0], l.ResponsesAfter(max(0, due.Sub(l.Now.Slow)))),
+	}
 }
 
 func (s *Shard) shrunk() bool { return s.fits(s.needs()) }

@@ -22,7 +22,7 @@ func (s *Shard) Snapshot() []byte {
 	b = s.inquiry.append(wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor))
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = wire.Uint(b, s.loans.widestGap)
-	b = wire.Int(wire.Uint(b, s.staticPeak), s.outlastedSince)
+	b = wire.Int(wire.Uint(wire.Uint(b, s.staticPeak), s.heardPeak), s.outlastedSince)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
@@ -48,7 +48,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.loans.widestGap = unit.Watts(r.Uint())
-	s.staticPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
+	s.staticPeak, s.heardPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.assignment, s.loans.accounts = readAssignment(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {

@@ -12,16 +12,13 @@ import (
 )
 
 // The south's cut heals just before a dip, while its share is on loan. Then the product changes to droop. By 35 s after
-// the release three quarters of the north's loads are back, so the loan must be too. Under droop the south is often
-// still short then, and more so just after its 30 s of grace. It must at least be back a minute after the cut.
+// the release three quarters of the north's loads are back, so the loan must be too. Under droop it must also be
+// back just after the south's 30 s of grace.
 func TestALoanComesBackAsStaticResponsesEnd(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for name, looks := range map[string][]int{"static": {106}, "droop": {96, 106}, "droop, late": {125}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "droop" && known.Bug(t, "C21", "W on loan") { // and C7
-				return
-			}
 			loanIsBack := func(o *operator) error {
 				c, err := o.client.Capacity(o.ctx)
 				if err == nil && c.Regions[1].Armed < c.Regions[1].Share.Percent(90) {
@@ -220,7 +217,7 @@ amendments: [{at: 64s, product: droop, mw: {north: %s, south: 0.09}}]`, name, no
 }
 
 // Some of the loads are back when the product turns to droop, and others are still off a lease later. Beside
-// those static responses there is no room for all of the rested homes' plans.
+// those static responses there is no room on the line for all of the rested homes' plans.
 func TestTheProductTurnsToDroopWhileLoadsComeBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		at, lease int // in seconds
@@ -301,13 +298,32 @@ amendments: [{at: 7s, product: droop}]`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if known.Bug(t, "C21", "could deliver only") {
-				return
-			}
 			o := play(t, parsed(t, `
 name: droop-beside-static-loads
 regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]`+text), crash)
 			o.demandWholeRegions(t)
+		})
+	}
+}
+
+// Plans wait at the foot of the line while static loads are off. A dip to half its depth gets nothing from those, so
+// they must move back as the loads return.
+func TestAShallowDipGetsTheLineBesideStaticLoadsAndAfterThem(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, second := range []int{35, 70} {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: shallow-dip-at-%d
+duration: 125s
+contract: {lease: 12s}
+regions: [{name: north, devices: 800, mw: 0.55}]
+frequency: {points: [[0s, 50], [9s, 50], [9.5s, 49.6], [16s, 49.6], [16.5s, 50], [%[1]ds, 50], [%[1]d.5s, 49.65], [%ds, 49.65], [%[2]d.5s, 50]]}
+amendments: [{at: 18s, product: droop}]`, second, second+3)), crash)
+			o.demandWholeRegions(t)
+			got := *o.Dips[1].Delivery
+			o.demand(t, got >= 0.85, "the second dip got %v of the line", got)
+			t.Logf("the second dip got %v of the line", got)
 		})
 	}
 }
@@ -332,9 +348,6 @@ amendments: [{at: 15s, mw: {north: 0.07, south: 0.18}}]`), crash).demandWholeReg
 func TestAShareThatShrinksBesideStaticLoadsUnderDroopStaysWhole(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C23", "could deliver only") {
-		return
-	}
 	play(t, parsed(t, `
 name: smaller-beside-static-loads
 duration: 80s
