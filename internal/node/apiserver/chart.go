@@ -8,6 +8,7 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/settler"
+	"prearm/protocol/unit"
 )
 
 // The latest chart is cached, so that open consoles do not each read every report.
@@ -19,6 +20,8 @@ const (
 type chartKey struct {
 	event    settlement.EventID
 	revision int
+	made     unit.UTC // after an accepted loss, the numbers may be given again
+	epoch    uint64
 	trace    uint32
 }
 
@@ -28,7 +31,7 @@ func (s *Server) charted(ctx context.Context, c *fleet.Case, r settlement.Revisi
 	key := chartKey{event: c.Event.ID}
 	keep := draftCacheTimeout
 	if r.Number != 0 {
-		key = chartKey{c.Event.ID, r.Number, trace.Sum()}
+		key = chartKey{c.Event.ID, r.Number, r.Made, r.Epoch, trace.Sum()}
 		keep = chartCacheTimeout
 	}
 	return s.charts.get(ctx, key, keep, func(ctx context.Context) (settler.Charted, error) {

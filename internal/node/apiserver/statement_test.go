@@ -13,6 +13,7 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/nodedir"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -233,6 +234,47 @@ func TestOneHomesPartsAddNoMoreThanItsRatingToTheFleetsPower(t *testing.T) {
 		if added := with.Peak - without.Peak; added > liar.Rating {
 			w.Errorf("one home of %d W added %d W to the fleet's power, and moved the score's error from %.2f to %.2f of the contract",
 				liar.Rating, added, without.Score.Error, with.Score.Error)
+		}
+	})
+}
+
+func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
+	inWorld(t, 7, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		var seats []topology.NodeID
+		for _, seat := range must(w.Cluster(w.ctx)).Groups[0].Seats {
+			seats = append(seats, topology.NodeID(seat.Node))
+		}
+		seatless := topology.NodeID(1)
+		for slices.Contains(seats, seatless) {
+			seatless++
+		}
+		reader := w.At(int(seatless) - 1)
+
+		w.stop(seats[:2]...)
+		time.Sleep(3 * time.Second)
+		must(reader.Settle(w.ctx, 1))
+		lost := w.export(reader, 1, client.SeriesCSV)
+		w.stop(seats[2:]...)
+		for i, id := range seats {
+			if i >= 2 {
+				w.ok(w.bench.Disk.RemoveAll(nodedir.DataPath(folder, fmt.Sprint("n", id))))
+			}
+			w.start(id)
+		}
+		time.Sleep(6 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(10 * time.Second)
+
+		if s := must(w.Exclude(w.ctx, 1, homes[0].ID, "it lied")); s.Revision != 1 {
+			w.Fatalf("revision 1 was not lost: %+v", s)
+		}
+		if series := w.export(reader, 1, client.SeriesCSV); series == lost {
+			w.Error("the series is that of the revision that was lost")
 		}
 	})
 }
