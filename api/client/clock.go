@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"prearm/api"
@@ -19,10 +21,12 @@ const tripTimeout = 900 * time.Millisecond
 const maxListed, maxListers = 256, 3
 
 // A ClockReader reads every node's monotonic clock for a live meter. Those readings are what
-// matches reports to the meter's events. It is not safe for concurrent use.
+// matches reports to the meter's events. Only one Read may run at a time.
 type ClockReader struct {
 	client *Client
 	listed []string // the nodes' addresses, by their last answers; the longest known first
+	// successors calls the listed nodes that last answered, if none of the profile's did.
+	successors atomic.Pointer[Client]
 }
 
 // ClockReader returns a reader of the profile's nodes, and of any others that those name.
@@ -49,11 +53,12 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 	}
 	reading.Wait()
 
-	var listed []string
+	var listed, answered []string
 	for i, trip := range made {
 		if trip.Clock == "" {
 			continue
 		}
+		answered = append(answered, nodes[i])
 		if trips = append(trips, trip); len(trips) <= maxListers {
 			listed = append(listed, answers[i].Nodes[:min(len(answers[i].Nodes), maxListed)]...)
 		}
@@ -62,7 +67,23 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 		known := slices.DeleteFunc(r.listed, func(address string) bool { return !slices.Contains(listed, address) })
 		r.listed = withoutRepeats(append(known, listed...))
 	}
+	r.noteSuccessors(answered)
 	return trips
+}
+
+func (r *ClockReader) noteSuccessors(answered []string) {
+	switch old := r.successors.Load(); {
+	case len(answered) == 0:
+	case slices.Contains(r.client.nodes, answered[0]): // the profile's come first
+		r.successors.Store(nil)
+	case old == nil || !slices.Equal(old.nodes, answered):
+		r.successors.Store(&Client{nodes: answered, token: r.client.token, http: r.client.http})
+	}
+}
+
+// PostLive is [Client.PostLive], but follows the cluster to new nodes once the profile's are gone.
+func (r *ClockReader) PostLive(ctx context.Context, trace api.Trace) error {
+	return cmp.Or(r.successors.Load(), r.client).PostLive(ctx, trace)
 }
 
 func withoutRepeats(addresses []string) (once []string) {

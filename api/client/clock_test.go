@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,6 +76,36 @@ func TestTheNodesThatAnswersNameDoNotMultiply(t *testing.T) {
 		for range 4 {
 			if r.Read(t.Context(), time.Now); len(r.listed) > 1000 || !slices.Contains(r.listed, "joined:1") {
 				t.Fatalf("it would call %d nodes; the one that joined: %v", len(r.listed), slices.Contains(r.listed, "joined:1"))
+			}
+		}
+	})
+}
+
+// A movedCluster names a new node, and its old one answers until it is gone. It notes where posts arrive.
+type movedCluster struct {
+	gone     bool
+	postedTo string
+}
+
+func (m *movedCluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	if m.gone && r.URL.Host == "old:1" {
+		return nil, syscall.ECONNREFUSED
+	}
+	if r.Method == http.MethodPost {
+		m.postedTo = r.URL.Host
+	}
+	return fixedAnswer{api.NodeClock{Reading: api.Reading{Clock: "abc"}, Nodes: []string{"new:1"}}}.RoundTrip(r)
+}
+
+func TestAMeterFollowsTheClusterToNewNodesOnceItsOwnAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := new(movedCluster)
+		r := (&Client{nodes: []string{"old:1"}, http: &http.Client{Transport: cluster}}).ClockReader()
+		for _, want := range []string{"old:1", "old:1", "new:1", "old:1"} {
+			cluster.gone = want != "old:1"
+			r.Read(t.Context(), time.Now)
+			if err := r.PostLive(t.Context(), api.Trace{Samples: []api.Sample{{Hz: 50}}}); err != nil || cluster.postedTo != want {
+				t.Errorf("it posted to %s, not %s: %v", cluster.postedTo, want, err)
 			}
 		}
 	})
