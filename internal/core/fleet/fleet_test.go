@@ -382,7 +382,10 @@ func (g *group) cut(event settlement.EventID, reports ...int) *settlement.Revisi
 			r.Lacking = append(r.Lacking, shard.ID(i+1))
 			continue
 		}
-		r.Cuts = append(r.Cuts, settlement.Cut{Shard: shard.ID(i + 1), Through: uint64(g.now - zero), Totals: settlement.Totals{Activations: n, Energy: unit.Millijoules(n) * 48_611_250}})
+		r.Cuts = append(r.Cuts, settlement.Cut{
+			Shard: shard.ID(i + 1), Through: uint64(g.now - zero), Expired: g.Config.Retention.Shards[shard.ID(i+1)],
+			Totals: settlement.Totals{Activations: n, Energy: unit.Millijoules(n) * 48_611_250},
+		})
 	}
 	return r
 }

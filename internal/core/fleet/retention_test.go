@@ -147,3 +147,21 @@ func TestAnExportLeavesThatRoomThoughAClosedEventComesFirst(t *testing.T) {
 		t.Errorf("the export stops %v short of the open event, and names event %d", room, due.Open)
 	}
 }
+
+func TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Retain: new(10 * time.Minute)})
+	g.post(lowBetween(50*time.Minute, 51*time.Minute).record(0, time.Hour, time.Second))
+	g.now = zero.Add(time.Hour)
+	export := g.expiry()
+	export.Expire.Shards[1] = shard.Expiry{Through: uint64(g.now), Dated: 8}
+	r := g.cut(1, 1, 1, 1)
+	r.Cuts[0].FirstMinute = 7
+	g.must(Command{Revise: r})
+	g.refuses(export, "export again")
+
+	begun := g.cut(1, 2, 2, 2)
+	g.must(g.expiry())
+	g.refuses(Command{Revise: begun}, "settle again")
+	g.must(Command{Revise: g.cut(1, 2, 2, 2)})
+}

@@ -73,6 +73,8 @@ type Cut struct {
 	// FirstMinute is the earliest minute that was read from the archive's index.
 	// Retention keeps everything from it on for as long as a closed revision needs it.
 	FirstMinute int64 `json:",omitempty"`
+	// Expired is what retention had given up when the cut was made. It is left out, even where it is still stored.
+	Expired shard.Expiry `json:",omitzero"`
 }
 
 // Cut returns the revision's cut of a shard, if it has one.

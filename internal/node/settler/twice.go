@@ -91,7 +91,7 @@ func (s *Settler) mayHold(ctx context.Context, r *settlement.Revision, cut settl
 		return nil, err
 	}
 	// The records have corrected dates, so the reports are read again as they were saved.
-	q := queryFor(r, cut.Through)
+	q := queryFor(r, cut)
 	q.NoMembers, q.NoParts = true, true
 	var suspects []*settlement.Revision
 	err = s.Slices(ctx, cut.Shard, &q, func(x *shard.Extract, _ bool) {
