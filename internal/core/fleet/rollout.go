@@ -29,6 +29,8 @@ type Rollout struct {
 	LoanCut int `json:",omitempty"`
 	// Replaced is the total of the static contract that droop has been ordered in place of, while its responses may run.
 	Replaced unit.Watts `json:",omitempty"`
+	// Before is the least total of the contracts that have been due since the last change finished, but for the present one.
+	Before unit.Watts `json:",omitempty"`
 	// Limit and CoverLimit hold the shares and covers that bound the plans in force.
 	Limit      map[string]unit.Watts
 	CoverLimit map[string]int `json:",omitempty"`
@@ -40,6 +42,9 @@ type Rollout struct {
 func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	r.Revision++
 	r.Since = now
+	if !r.Shrinking || r.Due.Total() < r.Before && !r.Due.Equal(due) {
+		r.Before = r.Due.Total()
+	}
 	r.Due = due
 	if r.Ordered.Product == contract.Static && due.Product == contract.Droop {
 		r.Replaced = r.Ordered.Total()
@@ -131,7 +136,7 @@ func (r Rollout) finish() Rollout {
 	r.Relearning = false
 	r.Shrinking = false
 	r.Ordered = r.Due
-	r.LoanCut, r.Replaced = 0, 0
+	r.LoanCut, r.Replaced, r.Before = 0, 0, 0
 	r.Limit = r.Due.Shares
 	r.CoverLimit = r.Due.Covers
 	return r
@@ -150,16 +155,24 @@ func (r Rollout) BorrowLimit(region string) unit.Watts {
 	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
 }
 
+// harmless returns how much of a shard's [shard.Summary.Doubt] needs no room in the due contract. While an old response
+// runs the fleet may keep to the earlier one (promise 5), and each shard has its part of the difference.
+func (r Rollout) harmless(s *shard.Summary) unit.Watts {
+	due := r.Due.Total()
+	return min(s.Doubt, handover.Portion(max(0, r.Before-due), min(s.Assignment.Share, due), due))
+}
+
 // Shrunk reports whether a shard has come within the fleet config's assignment, or within the static one that is to follow.
 func (c *Config) Shrunk(s *shard.Summary) bool {
-	return c.isCurrent(s) && (s.Shrunk || s.FitsStatic && c.Rollout.awaitsStatic())
+	return c.isCurrent(s) && s.Doubt == c.Rollout.harmless(s) && (s.Shrunk || s.FitsStatic && c.Rollout.awaitsStatic())
 }
 
 // NextStep returns the step of the rollout that the summaries of all the shards allow, or nil. They are in the
 // topology's order, and that of a shard which was not heard is empty.
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
 	r := &c.Rollout
-	shrunk, plansFit, excess := true, true, unit.Watts(0)
+	shrunk, plansFit := true, true
+	var excess, harmless unit.Watts
 	for i, id := range c.Topology.Shards() {
 		s := &summaries[i]
 		if region, _ := c.Topology.RegionOf(id); !c.isCurrent(s) && r.takesNothingFrom(region.Name) {
@@ -168,14 +181,15 @@ func (c *Config) NextStep(summaries []shard.Summary) *Advance {
 		shrunk = shrunk && c.Shrunk(s)
 		plansFit = plansFit && s.PlansFit && c.isCurrent(s)
 		excess = min(excess+s.Excess, ledger.Unbounded)
+		harmless += r.harmless(s)
 	}
 	switch {
 	case shrunk:
 		return &Advance{Shrunk: r.Revision}
 	case plansFit && r.mayTurnStatic(excess):
 		return &Advance{PlansFit: r.Revision, Excess: excess, Static: c.staticShares(summaries, excess)}
-	case plansFit && r.room(excess) > 0:
-		return &Advance{PlansFit: r.Revision, Excess: excess}
+	case plansFit && r.room(excess-harmless) > 0:
+		return &Advance{PlansFit: r.Revision, Excess: excess - harmless}
 	default:
 		return nil
 	}

@@ -77,3 +77,22 @@ func TestGrowthWaitsOnlyForShardsThatMustGiveSomethingUp(t *testing.T) {
 		}
 	}
 }
+
+// The north is silent, and its responses are presumed to be over. A few of them may go on, by stuck sensors.
+func TestStuckSensorsGetRoomUnlessTheEarlierContractHasIt(t *testing.T) {
+	for coast, want := range map[unit.Watts]unit.Watts{700: 700, 1000: 900} {
+		g := founded(t)
+		g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 1000, 600)}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 600, coast)}})
+		var summaries []shard.Summary
+		for i, doubt := range []unit.Watts{50, 50, 0} {
+			id := shard.ID(i + 1)
+			summaries = append(summaries, shard.Summary{Shard: id, Assignment: g.Config.Assignment(id), PlansFit: true, Shrunk: true, Excess: doubt, Doubt: doubt})
+		}
+		g.must(Command{Advance: g.Config.NextStep(summaries)})
+		if got := g.Config.Rollout.Ordered.Shares["coast"]; got != want {
+			t.Errorf("of %d W the coast is ordered %d W, want %d W", coast, got, want)
+		}
+	}
+}

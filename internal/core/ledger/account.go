@@ -39,7 +39,9 @@ type Account struct {
 	// overdue says that the device is deaf, or has not been renewed for two check-in periods. Its plan is
 	// expected to run out, and no larger one would reach it.
 	overdue bool
-	state   state
+	// presumedOver says that the device has fallen silent, and evidence of calm has since shown that Holding is over.
+	presumedOver bool
+	state        state
 
 	// sureUntil, on the fast clock, is the earliest that Held or Sent could
 	// expire. It is zero once the account has left the floor.
@@ -48,6 +50,8 @@ type Account struct {
 	expires unit.Instant
 	// respondingSince, on the slow clock, is when the device first claimed to be responding; or zero.
 	respondingSince unit.Instant
+	// holdingAt, on the slow clock, is when it last stated Holding; or zero.
+	holdingAt unit.Instant
 }
 
 // A Grant is a plan, and when it was first sent.
@@ -98,15 +102,22 @@ func (a *Account) Floor() plan.Curve {
 
 // Ceiling returns the most that the device might respond with.
 func (a *Account) Ceiling() plan.Curve {
-	if !a.inCeiling() {
+	switch {
+	case !a.inCeiling():
 		return plan.Curve{}
+	case a.presumedOver:
+		return a.plans()
+	default:
+		return a.widest()
 	}
-	return a.widest()
 }
+
+// plans returns a curve that covers both of its plans.
+func (a *Account) plans() plan.Curve { return most(a.Held.Curve, a.Sent.Curve) }
 
 // widest returns a curve that covers both of its plans and its response.
 func (a *Account) widest() plan.Curve {
-	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
+	return most(a.plans(), a.Holding)
 }
 
 // granted returns when, on the slow clock, the newest plan was sent. That is long ago if there is none.

@@ -62,7 +62,10 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 		// The response that was taken for false is over, and a claim to be in a dip is judged afresh.
 		a.FalseResponse = false
 	}
-	a.Holding = holding
+	a.Holding, a.holdingAt, a.presumedOver = holding, 0, false
+	if holding.Watts > 0 {
+		a.holdingAt = l.Now.Slow
+	}
 	a.Frozen = q.Frozen
 	switch {
 	case q.Answered():

@@ -3,7 +3,9 @@ package ledger
 import (
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A plan whose lease has ended stays in the ceiling while a response that began
@@ -78,7 +80,38 @@ func (l *Ledger) ended(a *Account) bool {
 	if a.stillResponding() {
 		return l.sustainEnded(a.expires)
 	}
-	return l.Over(a.expires) || a.expires <= l.released && a.restoredBy.End() <= l.restored
+	return l.Over(a.expires) || l.restoredSince(a.expires, a)
+}
+
+// restoredSince reports whether evidence of calm shows that the device's load has been back at some moment since t.
+// A battery on the droop line gives nothing at the release, so it has no slot to wait for.
+func (l *Ledger) restoredSince(t unit.Instant, a *Account) bool {
+	slot := a.restoredBy
+	if a.Ceiling().Shape == plan.Line {
+		slot = 0
+	}
+	return t <= l.released && slot.End() <= l.restored
+}
+
+// outgrewPlans reports whether the account counts for more than its plans, by a response that calm will end.
+func (a *Account) outgrewPlans() bool {
+	return a.Holding.Watts > 0 && !a.presumedOver && !a.FalseResponse && a.widest() != a.plans()
+}
+
+// silentAt returns when a device that stated a response has not been heard for as long as makes it overdue.
+func (l *Ledger) silentAt(a *Account) unit.Instant {
+	return a.holdingAt.Add(handover.OverdueAfter(l.longest.checkIn))
+}
+
+// responseOver reports whether a silent device's last response has ended, though its lease has not. Its plans may
+// be far smaller, and nobody need wait for their leases to have the difference.
+func (l *Ledger) responseOver(a *Account) bool {
+	return a.outgrewPlans() && l.silentAt(a) < l.Now.Slow && l.restoredSince(a.holdingAt, a) && !l.frozenInCalm(a, a.holdingAt)
+}
+
+// frozenInCalm reports whether a device that was heard at t was responding more than 15 s into a calm that still lasts.
+func (l *Ledger) frozenInCalm(a *Account, t unit.Instant) bool {
+	return a.Frozen && a.Holding.Watts > 0 && t > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
 }
 
 // stillResponding reports whether the device was last heard responding to a dip that nobody else saw.
@@ -87,15 +120,14 @@ func (a *Account) stillResponding() bool { return a.FalseResponse && a.Holding.W
 
 // keepResponseOnly counts an expired account as [Ledger.Flatten] would, for no more than its own watts.
 func (a *Account) keepResponseOnly() {
-	a.Held.Curve, a.Sent.Curve = plan.Curve{}, plan.Curve{}
+	a.Held.Curve, a.Sent.Curve, a.presumedOver = plan.Curve{}, plan.Curve{}, false
 	a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
 }
 
 // retire takes an account whose plans have ended out of the ceiling. But if the device was last heard
-// responding more than 15 s into a calm that still lasts, that response is false, and stays counted.
+// responding well into a calm, that response is false, and stays counted.
 func (l *Ledger) retire(a *Account) {
-	inCalm := a.Sent.ends != 0 && a.granted() > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
-	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.sustainEnded(a.expires) {
+	if a.Sent.ends != 0 && l.frozenInCalm(a, a.granted()) && !l.sustainEnded(a.expires) {
 		a.FalseResponse = true
 		a.keepResponseOnly()
 		return

@@ -58,16 +58,17 @@ func (l *Ledger) instants() []*unit.Instant {
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Frozen, a.FalseResponse, a.Recalled, a.overdue, a.AtRating)
+	b = wire.Flags(b, a.Frozen, a.FalseResponse, a.Recalled, a.overdue, a.AtRating, a.presumedOver)
 	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
 	b = wire.Uint(wire.Uint(b, a.hidden), a.missed)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
-	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
+	b = wire.Int(wire.Int(b, a.sureUntil), a.expires)
+	return wire.Int(wire.Int(b, a.respondingSince), a.holdingAt)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Frozen, &a.FalseResponse, &a.Recalled, &a.overdue, &a.AtRating)
+	r.Flags(&a.Frozen, &a.FalseResponse, &a.Recalled, &a.overdue, &a.AtRating, &a.presumedOver)
 	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
@@ -76,7 +77,7 @@ func (a *Account) read(r *wire.Reader) {
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(retired))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())
-	a.respondingSince = unit.Instant(r.Int())
+	a.respondingSince, a.holdingAt = unit.Instant(r.Int()), unit.Instant(r.Int())
 }
 
 func (g *Grant) append(b []byte) []byte {

@@ -242,7 +242,7 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	}
 	switch a.state {
 	case leased:
-		return a.expires < l.Now.Slow || !a.overdue && l.overdueAt(a) < l.Now.Slow
+		return a.expires < l.Now.Slow || !a.overdue && l.overdueAt(a) < l.Now.Slow || l.responseOver(a)
 	case expired:
 		return l.ended(a)
 	case retired:
@@ -268,6 +268,9 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 		}
 	}
 	a.overdue = a.state != leased || a.Deaf() || l.overdueAt(a) < l.Now.Slow
+	if a.state == leased && l.responseOver(a) {
+		a.presumedOver = true
+	}
 	if a.state == expired && l.ended(a) {
 		l.retire(a)
 	}
@@ -286,6 +289,9 @@ func (l *Ledger) schedule(a *Account) {
 	}
 	if !a.overdue && a.state == leased {
 		l.dueSlow = min(l.dueSlow, max(l.overdueAt(a), l.Now.Slow.Add(sweepInterval)))
+	}
+	if a.state == leased && a.outgrewPlans() {
+		l.dueSlow = min(l.dueSlow, max(l.silentAt(a), l.Now.Slow.Add(sweepInterval)))
 	}
 	switch a.state {
 	case leased, expired:

@@ -34,6 +34,8 @@ type Totals struct {
 	// Retired is what has left the ceiling on evidence of calm, in the last sustain time. A home among
 	// these whose own sensor read a dip may still be responding.
 	Retired unit.Watts
+	// PresumedOver is the part of Retired whose accounts are still in the ceiling, for their plans alone.
+	PresumedOver unit.Watts
 	// UnplannedResponses is how far Responses exceeds those devices' plans.
 	UnplannedResponses unit.Watts
 	// Hidden is what may be in force beyond the ceiling, after a node was stolen.
@@ -48,12 +50,30 @@ type Totals struct {
 	restores restoreTotals
 	// responsesBySlot is Responses, by the restore slot in which each will have ended.
 	responsesBySlot [plan.Slots]unit.Watts
+	// linesBySlot is the part of that which is on the droop line.
+	linesBySlot [plan.Slots]unit.Watts
 }
 
 // ResponsesFrom returns how much of Responses may still be running when a restore slot begins.
 func (t *Totals) ResponsesFrom(slot plan.Slot) (sum unit.Watts) {
 	for _, watts := range t.responsesBySlot[slot:] {
 		sum += watts
+	}
+	return sum
+}
+
+// ResponsesOutlasting returns how much of Responses may be restored no sooner than the account's own. Those on the
+// droop line end with the dip, so they come before all others, and their slots only put them in an order.
+func (t *Totals) ResponsesOutlasting(a *Account) (sum unit.Watts) {
+	onLine := a.Ceiling().Shape == plan.Line
+	for slot, watts := range t.responsesBySlot {
+		lines, later := t.linesBySlot[slot], slot >= int(a.restoredBy)
+		if later || onLine {
+			sum += watts - lines
+		}
+		if later && onLine {
+			sum += lines
+		}
 	}
 	return sum
 }
@@ -81,9 +101,18 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	if a.state == retired {
 		t.Retired += sign * a.widest().Watts
 	}
-	if a.state == expired || a.state == leased && a.Holding.Watts > 0 {
+	holding := a.Holding.Watts
+	if a.presumedOver && a.inCeiling() {
+		holding = 0
+		t.Retired += sign * (a.widest().Watts - ceiling.Watts)
+		t.PresumedOver += sign * (a.widest().Watts - ceiling.Watts)
+	}
+	if a.state == expired || a.state == leased && holding > 0 {
 		t.Responses.add(ceiling, sign)
 		t.responsesBySlot[a.restoredBy] += sign * ceiling.Watts
+		if ceiling.Shape == plan.Line {
+			t.linesBySlot[a.restoredBy] += sign * ceiling.Watts
+		}
 	}
 	if a.state == expired {
 		t.UnplannedResponses += sign * ceiling.Watts
@@ -93,13 +122,13 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
 	count(&t.Frozen, a.Frozen && !a.FalseResponse)
-	count(&t.Holding, a.Holding.Watts > 0 && !a.FalseResponse)
+	count(&t.Holding, holding > 0 && !a.FalseResponse)
 	count(&t.Present, !a.Deaf())
 	count(&t.MissedPlan, a.MissedPlan())
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
-	t.UnplannedResponses += sign * max(0, a.Holding.Watts-planned.Watts)
+	t.UnplannedResponses += sign * max(0, holding-planned.Watts)
 	t.Offered += sign * a.Offer
 	if !a.overdue {
 		t.Fillable += sign * a.Offer

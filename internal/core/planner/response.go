@@ -22,7 +22,7 @@ func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Cur
 	if a.Frozen {
 		unheard = max(0, others.Ceiling.Total-others.ResponsesFrom(0))
 	}
-	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+unheard+a.Holding.Watts > b.kept().ceiling() {
+	if c.Watts == 0 || others.ResponsesOutlasting(a)+unheard+a.Holding.Watts > b.kept().ceiling() {
 		return plan.Curve{}
 	}
 	if b.Product == contract.Droop {

@@ -26,10 +26,23 @@ func (s *Shard) budgetFor(size unit.Watts) unit.Watts {
 // static responses have outlasted their product. No droop line covers those, so promise 5 has three limits in its place.
 func (s *Shard) mustKeep() unit.Watts {
 	if !s.outlasted() {
-		return s.needs()
+		return s.needs() + s.presumedMargin()
 	}
 	// With no crossing, no share grows beside static responses. The old contract then bounds the fleet at every level.
-	return max(s.fleetNeeds(cmp.Or(s.assignment.Crossing, plan.Deepest)), s.regionNeeds())
+	return max(s.fleetNeeds(cmp.Or(s.assignment.Crossing, plan.Deepest)), s.regionNeeds()) + s.presumedMargin()
+}
+
+// presumedMargin returns the budget for those responses that are presumed to be over, and yet go on by a faulty sensor.
+func (s *Shard) presumedMargin() unit.Watts {
+	policy := s.handover()
+	policy.Retired = s.ledger.PresumedOver
+	return policy.SensorMargin(true)
+}
+
+// doubt returns how much of that margin the shard's budget has no room for.
+func (s *Shard) doubt() unit.Watts {
+	spare := max(0, s.budgetWith(s.loans.borrowed().outstanding)-s.needs())
+	return max(0, s.presumedMargin()-spare)
 }
 
 // fleetNeeds returns the budget that keeps the fleet within promise 5 while static responses outlast their product.
@@ -132,7 +145,7 @@ func (s *Shard) excess() unit.Watts {
 		inUse = s.fleetNeeds(s.assignment.Crossing)
 	}
 	overdrawn := max(0, s.loans.lent().outstanding-s.assignment.Share)
-	return overdrawn + max(0, inUse-s.budgetWith(s.loans.borrowed().outstanding))
+	return overdrawn + s.doubt() + max(0, inUse-s.budgetWith(s.loans.borrowed().outstanding))
 }
 
 // budgetWith returns the shard's own budget, and what the assignment leaves of a loan.

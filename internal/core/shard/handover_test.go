@@ -461,3 +461,32 @@ func TestARegionWhoseHomesAreComingBackLendsNoMore(t *testing.T) {
 		t.Errorf("%d W more were lent after a tenth of the homes were back", more)
 	}
 }
+
+// The share is halved in a dip, and the region is cut off at the release. Its plans fit, and its leases have long to run.
+func TestSilentResponsesEndBeforeTheLeasesOfTheirSmallerPlans(t *testing.T) {
+	for _, terms := range []contract.Terms{static, droop()} {
+		w := armed(t, 5, terms, 1000)
+		r := w.regions[0]
+		w.quiet, w.drift = false, 0
+		for _, h := range r.homes {
+			h.stuck = h.plan.Curve
+		}
+		w.reorder(r, func(a *shard.Assignment) { a.Share /= 2 })
+		w.run(3 * terms.CheckIn)
+		r.cut = true
+		for calm := time.Duration(0); calm <= plan.QuietAfter; calm += time.Second {
+			w.now += time.Second
+			w.commit(r, shard.Entry{Calm: ledger.Calm{Age: time.Second, For: calm}})
+			for _, h := range r.homes {
+				mayBeOff := calm < 3*time.Second || h.stuck.Shape != plan.Line && calm < 3*time.Second+h.ID.RestoreDelay(h.plan.Restore)
+				if d, _ := r.Device(h.ID); d.Ceiling < h.plan.Curve.Watts || mayBeOff && h.plan.Curve.Watts > 0 && d.Ceiling < h.stuck.Watts {
+					t.Fatalf("%v: after %v of calm, a home with %+v and a response of %+v is counted for %d W", terms.Product, calm, h.plan, h.stuck, d.Ceiling)
+				}
+			}
+		}
+		s := r.Summary()
+		if room := s.Assignment.Share.Percent(contract.CeilingPercent) - s.Ceiling[plan.Deepest] + s.Doubt; !s.Shrunk || room < 13_000 {
+			t.Errorf("%v: shrunk is %v, and there are %d W for two stuck sensors", terms.Product, s.Shrunk, room)
+		}
+	}
+}

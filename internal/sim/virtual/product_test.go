@@ -67,33 +67,68 @@ func othersAreWhole(o *operator) error {
 	return err
 }
 
-// The north's excess leaves the others 69%. If its cut outlasts a lease, they can miss the checker's
-// deadline by a second or two, which is bug C24. They must still be whole before the cut heals.
+// The north's excess leaves the others 69%. They must be whole by the checker's deadline, and before the longer cut heals.
 func TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, cover := range []int{25, 400} {
 		for _, cut := range []time.Duration{15 * time.Second, 30 * time.Second} {
 			t.Run(fmt.Sprint(cover, " ", cut), func(t *testing.T) {
 				t.Parallel()
-				s := halvedAndCutOff(t, cover, cut)
-				o := play(t, s, crash, at(89500*time.Millisecond), othersAreWhole)
+				o := play(t, halvedAndCutOff(t, cover, cut), crash, at(89500*time.Millisecond), othersAreWhole)
 				o.demandRecovery(t)
 				south, east := o.Regions[1].DeliverableMin, o.Regions[2].DeliverableMin
-				o.demand(t, min(south, east) >= 0.6 && (o.Counts || cut > s.Contract.Lease), "the south could deliver %v of its share, and the east %v", south, east)
+				o.demand(t, min(south, east) >= 0.6 && o.Counts, "the south could deliver %v of its share, and the east %v", south, east)
 			})
 		}
 	}
 }
 
-// The checker allows a lease after the north's responses end, and that is missed only in some runs. So this also looks a few seconds sooner.
+// The checker allows a lease after the north's responses end, and waiting for its leases would miss that only in some runs. So this also looks a few seconds sooner.
 func TestOtherRegionsAreRefilledWithinALeaseOfACutOffRegionsResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C24", "is still short") {
-		return
-	}
 	o := play(t, halvedAndCutOff(t, 400, 30*time.Second), crash, at(80*time.Second), othersAreWhole)
 	o.demand(t, o.Counts, "a region is still short after a lease: %+v", o.Regions)
+}
+
+// The same, but the north has few batteries, and the lease is short. Nobody hears that its loads are back.
+func TestOtherRegionsAreRefilledWithinALeaseOfACutOffRegionsSwitchedLoads(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C24", "still short after a lease") {
+		return
+	}
+	o := play(t, parsed(t, `
+name: silent-staircase
+duration: 130s
+contract: {product: droop, lease: 12s}
+fleet: {mix: {battery: 0.05, water_heater: 0.75, ev_charger: 0.2}}
+regions: [{name: north, devices: 900, mw: 0.3}, {name: south, devices: 500, mw: 0.12}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [30s, 49.5], [31s, 50]]}
+amendments: [{at: 15s, mw: {north: 0.15}, product: static}]
+faults: [{at: 30s, do: cut_region, region: north, for: 40s}]`), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Counts || t.Failed(), "a region is still short after a lease: %+v", o.Regions)
+}
+
+// The sensors of some of the north's homes stick in the dip, and it is cut off at the release. The contract is no smaller
+// than before, so only the margin leaves room for their responses.
+func TestAShareGrowsSafelyBesideSilentHomesWhoseSensorsAreStuck(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, product := range []string{"static", "droop"} {
+		t.Run(product, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, `
+name: silent-and-stuck-`+product+`
+duration: 170s
+contract: {product: `+product+`, lease: 48s}
+fleet: {stuck: {share: 0.02}}
+regions: [{name: north, devices: 500, mw: 0.3}, {name: south, devices: 500, mw: 0.15}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [40s, 49.5], [41s, 50]]}
+amendments: [{at: 15s, mw: {north: 0.15, south: 0.3}}]
+faults: [{at: 40s, do: cut_region, region: north, for: 60s}]`), crash).demandRecovery(t)
+		})
+	}
 }
 
 // One home says that its load is still off after a dip under the static product. A larger droop block then
