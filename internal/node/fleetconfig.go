@@ -166,5 +166,5 @@ func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*offer) {
 // assignment returns what is asked of a shard now, by the fleet config and its schedule.
 func (n *Node) assignment(id shard.ID) shard.Assignment {
 	clocks := n.mesh.Clocks()
-	return n.fleetConfig.Load().At(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)).Assignment(id)
+	return n.fleetConfig.Load().AssignmentAt(id, fleet.NowBy(clocks.Cluster, clocks.MeterHeld))
 }

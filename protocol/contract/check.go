@@ -14,6 +14,8 @@ import (
 const (
 	// MinLease is longer than a Raft election plus a resend, so no plan expires during a failover.
 	MinLease = 5 * time.Second
+	// LeastCheckIns is how many check-in periods a lease must last.
+	LeastCheckIns = 4
 	// MaxLease bounds how long a plan that cannot be recalled stays in force.
 	MaxLease   = time.Hour
 	MinCheckIn = 500 * time.Millisecond
@@ -45,8 +47,8 @@ func (t Terms) Check() error {
 		return fmt.Errorf("a lease of %v could run out during one failover: use %v or more", t.Lease, MinLease)
 	case t.Lease > MaxLease:
 		return fmt.Errorf("a lease of %v leaves plans that cannot be recalled for too long: use %v or less", t.Lease, MaxLease)
-	case t.CheckIn > t.Lease/4:
-		return fmt.Errorf("with a check-in every %v, a few lost packets would end a lease of %v: use %v or less", t.CheckIn, t.Lease, t.Lease/4)
+	case t.CheckIn > t.Lease/LeastCheckIns:
+		return fmt.Errorf("with a check-in every %v, a few lost packets would end a lease of %v: use %v or less", t.CheckIn, t.Lease, t.Lease/LeastCheckIns)
 	case t.CheckIn < MinCheckIn:
 		return fmt.Errorf("a check-in every %v would be a storm that never ends: use %v or more", t.CheckIn, MinCheckIn)
 	case t.Sustain < MinSustain || t.Sustain > MaxSustain:

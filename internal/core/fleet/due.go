@@ -3,6 +3,7 @@ package fleet
 import (
 	"slices"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -81,4 +82,26 @@ func (c *Config) At(now Now) *Config {
 	begun.Rollout = c.begin(now, max(c.Rollout.Since, c.Schedule.LastEdge(now.Cluster)))
 	begun.Rollout.Revision = c.Rollout.Revision
 	return &begun
+}
+
+// AssignmentAt returns what is asked of a shard at a time, by the fleet config and its schedule.
+func (c *Config) AssignmentAt(id shard.ID, now Now) shard.Assignment {
+	a := c.At(now).Assignment(id)
+	region, _ := c.Topology.RegionOf(id)
+	for _, edge := range c.Schedule.Edges(now.Cluster, now.Cluster.Add(a.Terms.Lease)) {
+		if waitsFor(region.Name, c.Schedule.At(edge-1), c.Schedule.At(edge)) {
+			a.ShrinksAt = edge
+			break
+		}
+	}
+	return a
+}
+
+// waitsFor reports whether a change gives something that must wait until a region has shrunk.
+func waitsFor(region string, old, next contract.Contract) bool {
+	gives := old.Product == contract.Droop && next.Product == contract.Static
+	for name, share := range next.Shares {
+		gives = gives || share > old.Shares[name]
+	}
+	return gives && (next.Shares[region] < old.Shares[region] || old.Product == contract.Static && next.Product == contract.Droop)
 }

@@ -79,6 +79,26 @@ func LeaseCut(t contract.Terms, c plan.Curve, lot uint16, interval time.Duration
 	}
 }
 
+// LeastAfterBlock returns the least that [LeaseAfterBlock] does. At the default lease, that outlasts a restart of all nodes.
+func LeastAfterBlock(t contract.Terms) time.Duration {
+	return max(t.Lease/2, contract.MinLease).Truncate(time.Millisecond)
+}
+
+// LeaseAfterBlock returns how long a home's plan may outlast the start or end of a block that takes something from its
+// region. Should the region be cut off, others must wait for those plans to end, and then replan, all within a lease.
+// The ends are spread as other leases' are, by a random number that stays with the home. A staircase ends from the top.
+func LeaseAfterBlock(t contract.Terms, staggered bool, c plan.Curve, lot uint16) time.Duration {
+	spread := t.Lease / 6
+	if staggered {
+		spread *= 2
+	}
+	part := spread * time.Duration(lot) >> 16
+	if c.Level > 0 {
+		part = (spread*time.Duration(c.Level-1) + part) / time.Duration(plan.Deepest)
+	}
+	return LeastAfterBlock(t) + part.Truncate(time.Millisecond)
+}
+
 // LeastLeaseLeft returns how little of its lease a home may have left when it renews on time.
 func LeastLeaseLeft(t contract.Terms, staggered bool) time.Duration {
 	if staggered {

@@ -317,6 +317,31 @@ faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
 amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`), crash, at(32*time.Second), armedFor(140_000)).demandRecovery(t)
 }
 
+// The same, but the change is a block that was booked long before, or the end of one. The north turns static, or grows.
+func TestABlockIsWholeWithinALeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, c := range map[string]struct{ product, block string }{
+		"static":   {"droop", "at: 40s, for: 10m, product: static, mw: {south: 0.07}"},
+		"larger":   {"static", "at: 40s, for: 10m, mw: {north: 0.21, south: 0.07}"},
+		"droop":    {"static", "at: 40s, for: 10m, product: droop, mw: {north: 0.21}"},
+		"it-ended": {"static", "at: 10s, for: 30s, product: droop, mw: {south: 0.2}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: block-beside-a-cut-%s
+duration: 90s
+contract: {product: %s, lease: 12s, cover_percent: 0}
+regions: [{name: north, devices: 300, mw: 0.14}, {name: south, devices: 300, mw: 0.14}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+faults: [{at: 40s, for: 25s, do: cut_region, region: south}]
+amendments: [{%s}]`, name, c.product, c.block)), crash)
+			o.demandWholeRegions(t)
+			o.demand(t, o.LapsedDevices == 0, "%d leases lapsed", o.LapsedDevices)
+		})
+	}
+}
+
 // Static loads are still off a lease after the product has turned to droop. Nothing fails, and no share changes.
 func TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop(t *testing.T) {
 	depth.SkipUnlessLong(t)
