@@ -32,7 +32,6 @@ import (
 	"prearm/internal/sys/cpu"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 )
 
 // A World is all of a node's input and output, so that a test can run it in memory.
@@ -272,9 +271,9 @@ func (n *Node) assemble(p ports) {
 	n.onClose(n.host.Shutdown)
 	n.shardServer = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
-		Assignment: n.assignment,
-		LeastShare: func(id shard.ID) unit.Watts { return n.fleetConfig.Load().LeastShare(id) },
-		Format:     n.format, Build: n.cfg.Build,
+		Assignment:    n.assignment,
+		FallbackLimit: func(id shard.ID) shard.FallbackLimit { return n.fleetConfig.Load().FallbackLimit(id) },
+		Format:        n.format, Build: n.cfg.Build,
 	})
 	n.onClose(n.shardServer.Close)
 	n.fleetServer = fleetserver.New(fleetserver.Config{

@@ -111,11 +111,6 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 		if err := schedule.Check(config.Regions()); err != nil {
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}
-		if lowersLeastShare(config, schedule) {
-			if _, err := onLeader(ctx, s, pauseCall, s.pauseEnrolments, struct{}{}); err != nil {
-				return nil, err
-			}
-		}
 		if err := s.checkFallbacks(ctx, config, schedule); err != nil {
 			return nil, err
 		}
@@ -124,31 +119,6 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 			return reply(s.contractStatus(), err)
 		}
 	}
-}
-
-// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. For a
-// shard that does not answer it uses the last known summary. The contract must be able to shrink
-// during an outage, and such a shard enrols no more devices.
-func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
-	readings := s.read(ctx, config.Topology, longSummaryTimeout)
-	for _, region := range config.Topology.Regions {
-		var fallbacks unit.Watts
-		toCome := region.Devices
-		for _, r := range readings {
-			if r.region != region.Name {
-				continue
-			}
-			if !r.known {
-				return fmt.Errorf("this node has never heard shard %d, and so cannot check its fallbacks", r.Shard)
-			}
-			fallbacks = fallbacks + r.Fallbacks
-			toCome = toCome - r.Enrolled
-		}
-		if err := schedule.CheckFallbacks(region.Name, fallbacks, float64(max(toCome, 0))/float64(region.Devices)); err != nil {
-			return invalid("%v", err)
-		}
-	}
-	return nil
 }
 
 func contractOf(c contract.Contract) api.Contract {

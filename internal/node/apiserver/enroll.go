@@ -101,11 +101,6 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		return nil, err
 	}
 	defer release()
-	end, err := s.beginEnrolment(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer end()
 	batches := sortIntoShards(in.Body, config.Topology)
 	var newcomers atomic.Int64
 	if err := inParallel(batches, func(id shard.ID, own *shardBatch) error {

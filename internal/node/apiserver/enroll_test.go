@@ -143,3 +143,39 @@ func TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract(t *testing.
 		}
 	})
 }
+
+// The same, but the fleet group's leader stops meanwhile, and another enrols the homes.
+func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.BasedOn, sold.Shares["coast"] = "", 10*share
+		must(w.SetContract(w.ctx, sold))
+		w.await("the larger share is ordered", func() bool { return !must(w.Contract(w.ctx)).Changing })
+		time.Sleep(2 * time.Second)
+
+		groups := must(w.Cluster(w.ctx)).Groups
+		needed := []int{*groups[0].Leader, *groups[3].Leader}
+		slow := slices.IndexFunc(groups, func(g api.Group) bool { return !slices.Contains(needed, *g.Leader) })
+		w.isolate(topology.NodeID(*groups[slow].Leader), 1, 2, 3, 4, 5)
+		asked := 1
+		for asked == needed[0] || asked == *groups[slow].Leader {
+			asked++
+		}
+		c := w.At(asked - 1)
+		sold.Shares["coast"] = share
+		var setting sync.WaitGroup
+		setting.Go(func() { c.SetContract(w.ctx, sold) }) //nolint:errcheck // it may be refused
+		time.Sleep(50 * time.Millisecond)
+		w.stop(topology.NodeID(needed[0]))
+		must(c.Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+		setting.Wait()
+
+		time.Sleep(2 * time.Second)
+		limit := must(c.Contract(w.ctx)).Contract.Shares["coast"].Percent(contract.FallbackPercent)
+		if coast := must(c.Capacity(w.ctx)).Regions[1]; coast.Fallbacks > limit {
+			w.Errorf("the fallbacks are %d W, where the limit is %d W", coast.Fallbacks, limit)
+		}
+	})
+}

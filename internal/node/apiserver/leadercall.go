@@ -18,7 +18,7 @@ import (
 var (
 	enrolmentCall  = rpc.LeaderJSON[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
 	suspensionCall = rpc.LeaderJSON[relayed[shard.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
-	pauseCall      = rpc.LeaderJSON[relayed[struct{}], *struct{}, *huma.ErrorModel]("api.pause-enrolments")
+	limitCall      = rpc.LeaderJSON[relayed[map[shard.ID]shard.FallbackLimit], map[shard.ID]handedOut, *huma.ErrorModel]("api.limit-fallbacks")
 )
 
 // A relayed is a request on its way to the leader, with the secret of the caller's token.
@@ -48,7 +48,7 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 func (s *Server) HandleRelayed() {
 	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
-	handleRelayed(s, pauseCall, s.pauseEnrolments, nil)
+	handleRelayed(s, limitCall, s.limitFallbacks, nil)
 }
 
 // handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.

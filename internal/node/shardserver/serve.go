@@ -19,6 +19,7 @@ func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, ref
 var (
 	summaryCall      = newCall[struct{}, shard.Summary]("shard/summary")
 	enrollCall       = newCall[[]shard.Applicant, []shard.Member]("shard/enroll")
+	limitCall        = newCall[shard.FallbackLimit, shard.Summary]("shard/limit-fallbacks")
 	vetCall          = newCall[[]shard.Applicant, int]("shard/vet")
 	revokeCall       = newCall[checkin.DeviceID, struct{}]("shard/revoke")
 	disownCall       = newCall[checkin.DeviceID, struct{}]("shard/disown")
@@ -67,6 +68,13 @@ func (s *Server) handleCalls() {
 	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
 	enrollCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, applicants []shard.Applicant) ([]shard.Member, error) {
 		return p.changeRoster(ctx, &job{enroll: applicants})
+	}))
+	limitCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, limit shard.FallbackLimit) (shard.Summary, error) {
+		j := &job{limit: limit}
+		if _, err := p.changeRoster(ctx, j); err != nil {
+			return shard.Summary{}, err
+		}
+		return j.result.summary, nil
 	}))
 	handleOrder(s, revokeCall, func(id checkin.DeviceID) *job { return &job{revoke: id} })
 	handleOrder(s, disownCall, func(id checkin.DeviceID) *job { return &job{revoke: id, disown: true} })

@@ -16,7 +16,6 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 )
 
 // Config holds a Server's dependencies.
@@ -25,10 +24,10 @@ type Config struct {
 	Host    *multiraft.Host
 	Archive *archive.Archive
 	Clock   clock.Clock
-	// Topology, Assignment and LeastShare return the newest that the node knows.
-	Topology   func() topology.Topology
-	Assignment func(shard.ID) shard.Assignment
-	LeastShare func(shard.ID) unit.Watts
+	// Topology, Assignment and FallbackLimit return the newest that the node knows.
+	Topology      func() topology.Topology
+	Assignment    func(shard.ID) shard.Assignment
+	FallbackLimit func(shard.ID) shard.FallbackLimit
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build

@@ -1,0 +1,95 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. For a
+// shard that does not answer it uses the last known summary. The contract must be able to shrink
+// during an outage, and such a shard enrols no more devices.
+//
+// If the schedule passes, the shards that it leaves less room are held to that, so that no enrolment spoils the check.
+func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
+	limits := config.FallbackLimits(schedule)
+	for {
+		readings := s.read(ctx, config.Topology, longSummaryTimeout)
+		if err := fallbacksFit(config, schedule, readings); err != nil || len(limits) == 0 {
+			return err
+		}
+		limited, err := onLeader(ctx, s, limitCall, s.limitFallbacks, limits)
+		if err != nil {
+			return err
+		}
+		missed := false
+		for i, r := range readings {
+			if _, lowered := limits[r.Shard]; !lowered {
+				continue
+			}
+			if now, ok := limited[r.Shard]; ok {
+				readings[i].Fallbacks, readings[i].Enrolled = now.Fallbacks, now.Enrolled
+			} else {
+				missed = missed || r.heard
+			}
+		}
+		if !missed {
+			return fallbacksFit(config, schedule, readings)
+		}
+	}
+}
+
+// A handedOut is a shard's fallbacks, and how many devices it has enrolled.
+type handedOut struct {
+	Fallbacks unit.Watts
+	Enrolled  int
+}
+
+// limitFallbacks runs on the fleet group's leader. It leaves out the shards that do not answer.
+func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.FallbackLimit) (map[shard.ID]handedOut, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	config, limited := s.cfg.FleetConfig(), make(map[shard.ID]handedOut)
+	for _, id := range config.Topology.Shards() {
+		if limit, ok := limits[id]; ok && limit.Version <= config.Version {
+			asking.Go(func() {
+				if summary, err := s.cfg.Shards.LimitFallbacks(ctx, id, limit, summaryTimeout); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					limited[id] = handedOut{summary.Fallbacks, summary.Enrolled}
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return limited, nil
+}
+
+func fallbacksFit(config *fleet.Config, schedule contract.Schedule, readings []reading) error {
+	if i := slices.IndexFunc(readings, func(r reading) bool { return !r.known }); i >= 0 {
+		return fmt.Errorf("this node has never heard shard %d, and so cannot check its fallbacks", readings[i].Shard)
+	}
+	for _, region := range config.Topology.Regions {
+		var fallbacks unit.Watts
+		toCome := region.Devices
+		for _, r := range readings {
+			if r.region == region.Name {
+				fallbacks += r.Fallbacks
+				toCome -= r.Enrolled
+			}
+		}
+		if err := schedule.CheckFallbacks(region.Name, fallbacks, float64(max(toCome, 0))/float64(region.Devices)); err != nil {
+			return invalid("%v", err)
+		}
+	}
+	return nil
+}
