@@ -39,35 +39,55 @@ func (c *Config) due(now Now) contract.Contract {
 // ChangeDue reports whether the schedule asks for a change that has not begun.
 func (c *Config) ChangeDue(now Now) bool { return !c.due(now).Equal(c.Rollout.Due) }
 
-// missed returns, in order, what became due each time that either clock passed the start or the end of a block,
-// since the fleet group last began a change. It takes the clocks to have been as far apart as they are now.
-func (c *Config) missed(now Now) (due []contract.Contract) {
-	edges, lead := c.Schedule.Edges(c.Rollout.Since, now.Cluster), unit.UTC(0)
-	if now.Meter != 0 {
-		lead = now.Meter - now.Cluster
-		for _, edge := range c.Schedule.Edges(c.Rollout.Since+lead, now.Meter) {
-			edges = append(edges, edge-lead)
-		}
-		slices.Sort(edges)
+// lead returns how far the meter is ahead of the cluster, or zero if they agree.
+func (n Now) lead() unit.UTC {
+	if n.Meter == 0 {
+		return 0
 	}
-	for _, edge := range edges {
-		due = append(due, c.due(NowBy(edge, edge+lead)))
-	}
-	return due
+	return n.Meter - n.Cluster
 }
 
-// begin returns the rollout once the change that is due has begun, at the time since. Shards came down by themselves
-// to each contract that the fleet group missed. To go back up from one is to grow, perhaps while others have yet to
-// shrink (promise 5). So they stay down, unless a later contract had room for all that was ordered.
+// missed returns the contracts that have become due, in order, since the fleet group last began a change. If the clocks
+// disagreed then or do now, either may have been right each time, and there is a run of contracts for each way.
+func (c *Config) missed(now Now) (runs [][]contract.Contract) {
+	since := c.Rollout.Since
+	// The meter may not have been heard then, and have been as far ahead as it is now.
+	for _, from := range slices.Compact([]unit.UTC{since, since + c.Rollout.Lead, since + now.lead()}) {
+		for _, to := range slices.Compact([]unit.UTC{now.Cluster, now.Cluster + now.lead()}) {
+			var run []contract.Contract
+			for _, edge := range c.Schedule.Edges(from, to) {
+				run = append(run, c.Schedule.At(edge))
+			}
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// begin returns the rollout once the change that is due has begun, at the time since.
 func (c *Config) begin(now Now, since unit.UTC) Rollout {
+	runs, due := c.missed(now), c.due(now)
+	r := c.beginAfter(runs[0], due, since)
+	for _, run := range runs[1:] {
+		other := c.beginAfter(run, due, since)
+		r.Ordered = other.Ordered.Within(r.Ordered)
+		r.Before = min(r.Before, other.Before)
+	}
+	r.Revision, r.Lead = c.Rollout.Revision+1, now.lead()
+	return r
+}
+
+// beginAfter begins a change that follows some which the fleet group missed. Shards came down by themselves
+// to each of those. To go back up from one is to grow, perhaps while others have yet to
+// shrink (promise 5). So they stay down, unless a later contract had room for all that was ordered.
+func (c *Config) beginAfter(missed []contract.Contract, next contract.Contract, since unit.UTC) Rollout {
 	r, ordered := c.Rollout, c.Rollout.Ordered
-	for _, due := range append(c.missed(now), c.due(now)) {
+	for _, due := range append(missed, next) {
 		if due.Within(ordered).Equal(ordered) {
 			r = c.Rollout
 		}
 		r = r.begin(due, since)
 	}
-	r.Revision = c.Rollout.Revision + 1
 	return r
 }
 

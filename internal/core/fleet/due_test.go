@@ -73,3 +73,27 @@ func TestNoShareGoesBackUpBetweenBlocksWhileTheClocksDisagree(t *testing.T) {
 		}
 	}
 }
+
+// One clock is right throughout. The other is set, or put right, while the fleet group is away.
+func TestNoShareGoesBackUpBetweenBlocksThoughAClockIsSet(t *testing.T) {
+	start, turn := zero.Add(10*time.Hour), zero.Add(11*time.Hour)
+	clocks := func(t unit.UTC, ahead [2]time.Duration) Now { return NowBy(t.Add(ahead[0]), t.Add(ahead[1])) }
+	errors := [][2]time.Duration{{}, {-5 * time.Hour, 0}, {5 * time.Hour, 0}, {0, -5 * time.Hour}, {0, 5 * time.Hour}}
+	for _, before := range errors {
+		for _, after := range errors {
+			standing := sold(contract.Static, 1000, 1000)
+			c := Config{
+				Rollout: Rollout{Due: standing, Ordered: standing},
+				Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{
+					{From: start, To: turn, Product: contract.Static, Shares: map[string]unit.Watts{"north": 400}},
+					{From: turn, To: turn.Add(time.Hour), Product: contract.Static, Shares: map[string]unit.Watts{"coast": 400}},
+				}},
+			}
+			last := clocks(start.Add(-time.Minute), before)
+			c.Rollout = c.begin(last, last.Cluster).finish()
+			if got := c.At(clocks(turn.Add(time.Second), after)).Rollout.Ordered; !got.Equal(sold(contract.Static, 400, 400)) {
+				t.Errorf("with clocks ahead by %v and then %v, in the second block a node by itself orders %v", before, after, got.Shares)
+			}
+		}
+	}
+}

@@ -23,6 +23,8 @@ type Rollout struct {
 	// Due is what the schedule has asked for since the given time.
 	Since unit.UTC
 	Due   contract.Contract
+	// Lead, unless zero, is how far the meter's time was then ahead of the cluster's.
+	Lead unit.UTC `json:",omitempty"`
 	// Ordered is what shards are told.
 	Ordered contract.Contract
 	// LoanCut is as in each [shard.Assignment].
