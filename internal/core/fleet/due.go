@@ -108,7 +108,7 @@ func (c *Config) At(now Now) *Config {
 func (c *Config) AssignmentAt(id shard.ID, now Now) shard.Assignment {
 	a := c.At(now).Assignment(id)
 	region, _ := c.Topology.RegionOf(id)
-	for _, edge := range c.Schedule.Edges(now.Cluster, now.Cluster.Add(a.Terms.Lease)) {
+	for _, edge := range c.Schedule.Edges(now.Cluster.Add(-a.Terms.LongestInterval()), now.Cluster.Add(a.Terms.Lease)) {
 		if waitsFor(region.Name, c.Schedule.At(edge-1), c.Schedule.At(edge)) {
 			a.ShrinksAt = edge
 			break

@@ -97,3 +97,22 @@ func TestNoShareGoesBackUpBetweenBlocksThoughAClockIsSet(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARegionThatOthersWillWaitForHearsOfABlockAhead(t *testing.T) {
+	g := founded(t)
+	c, start := *g.Config, zero.Add(10*time.Hour)
+	standing, lease := sold(contract.Static, 1000, 1000), g.Config.Rollout.Ordered.Lease
+	c.Rollout.Due, c.Rollout.Ordered = standing, standing
+	for _, x := range []struct {
+		coast       unit.Watts
+		ahead       time.Duration
+		north, rest unit.UTC
+	}{{1600, lease / 2, start, 0}, {1600, 2 * lease, 0, 0}, {1600, -lease, 0, 0}, {1000, lease / 2, 0, 0}} {
+		block := contract.Block{From: start, To: start.Add(time.Hour), Shares: map[string]unit.Watts{"north": 400, "coast": x.coast}}
+		c.Schedule = contract.Schedule{Standing: standing, Blocks: []contract.Block{block}}
+		now := Now{Cluster: start.Add(-x.ahead)}
+		if north, coast := c.AssignmentAt(1, now).ShrinksAt, c.AssignmentAt(3, now).ShrinksAt; north != x.north || coast != x.rest {
+			t.Errorf("%+v: the north is to shrink at %v, and the coast at %v", x, north, coast)
+		}
+	}
+}
