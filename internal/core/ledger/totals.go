@@ -48,6 +48,8 @@ type Totals struct {
 	MissedPlan int
 
 	restores restoreTotals
+	// awaitingCalm is the part of Responses whose leases have ended, and which evidence of calm will take out.
+	awaitingCalm unit.Watts
 	// responsesBySlot is Responses, by the restore slot in which each will have ended.
 	responsesBySlot [plan.Slots]unit.Watts
 	// linesBySlot is the part of that which is on the droop line.
@@ -116,6 +118,9 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	if a.state == expired {
 		t.UnplannedResponses += sign * ceiling.Watts
+		if !a.stillResponding() {
+			t.awaitingCalm += sign * ceiling.Watts
+		}
 	}
 	if a.state != leased {
 		return

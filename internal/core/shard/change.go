@@ -124,6 +124,8 @@ func (s *Shard) plansFit() bool {
 		return true
 	case l.Hidden > 0:
 		return false
+	case l.AboutToLeave() > s.handover().Step():
+		return false // other shares would be cut, to leave room for responses that there are not
 	case s.outlasted():
 		staticPlans := l.Ceiling.Steps[0] > l.Responses.Steps[0]
 		// A larger droop share could not take the place of such a loan: it adds next to nothing near the trigger.
