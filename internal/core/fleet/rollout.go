@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"maps"
+	"slices"
 
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
@@ -150,6 +151,22 @@ func (r Rollout) takesNothingFrom(region string) bool {
 	sameProduct := r.Ordered.Product == r.Due.Product && r.Replaced == 0 && r.LoanCut == 0
 	return sameProduct && !r.Relearning && r.Ordered.Shares[region] >= r.Limit[region] &&
 		r.Ordered.Cover(region) >= contract.Contract{Covers: r.CoverLimit}.Cover(region)
+}
+
+// AskedToShrink returns the shards whose plans may be over what the schedule asks of them, now or in some block.
+func (c *Config) AskedToShrink() (ids []shard.ID) {
+	r, schedule := &c.Rollout, &c.Schedule
+	droop := schedule.Standing.Product == contract.Droop ||
+		slices.ContainsFunc(schedule.Blocks, func(b contract.Block) bool { return b.Product == contract.Droop })
+	fromStatic := droop && (r.Ordered.Product == contract.Static || r.Replaced > 0)
+	for _, region := range c.Topology.Regions {
+		least, _ := schedule.ShareRange(region.Name)
+		lessCover := schedule.Standing.Cover(region.Name) < contract.Contract{Covers: r.CoverLimit}.Cover(region.Name)
+		if fromStatic || lessCover || least < r.Limit[region.Name] {
+			ids = append(ids, region.Shards...)
+		}
+	}
+	return ids
 }
 
 // BorrowLimit returns the most that a region may be covering for others.

@@ -14,6 +14,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -116,9 +117,33 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 		}
 		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: config.Version})
 		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+			if err == nil {
+				err = s.awaitShards(ctx)
+			}
 			return reply(s.contractStatus(), err)
 		}
 	}
+}
+
+// awaitShards returns once each shard that the schedule takes something from is in touch, and has its assignment. One that is
+// not may have a majority out of our reach, and go on renewing its plans. So the contract is then not confirmed (promise 5).
+func (s *Server) awaitShards(ctx context.Context) error {
+	config := s.cfg.FleetConfig()
+	asked := make(map[shard.ID]struct{})
+	for _, id := range config.AskedToShrink() {
+		asked[id] = struct{}{}
+	}
+	return inParallel(asked, func(id shard.ID, _ struct{}) error {
+		for {
+			summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
+			if err != nil {
+				return fmt.Errorf("the contract is set, but shard %d may not have heard, and may keep its larger plans in force: bring back its nodes, and repeat this", id)
+			}
+			if !config.Assignment(id).Later(summary.Assignment) {
+				return nil
+			}
+		}
+	})
 }
 
 func contractOf(c contract.Contract) api.Contract {

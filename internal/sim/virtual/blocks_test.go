@@ -46,6 +46,47 @@ func TestAShareGrowsWhileTheFleetGroupIsAway(t *testing.T) {
 	play(t, s, crash, at(50*time.Second), armedFor(170_000)).demandRecovery(t)
 }
 
+// fleetGroupApart has a majority of the fleet group cut off from the shard's nodes. Both sides go on working.
+const fleetGroupApart = `
+duration: 100s
+cluster: {nodes: 10}
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.14}]
+faults: [{at: 10s, for: 60s, do: isolate, node: [0, 1, 2]}]
+`
+
+func TestASmallerContractIsNotConfirmedUntilItsShardHasHeard(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, "name: smaller-and-unheard"+fleetGroupApart+"amendments: [{at: 20s, mw: {north: 0.08}}]"), crash).demandRecovery(t)
+}
+
+// To the shard this looks just as when the fleet group is down. But the larger block has been cancelled.
+func TestAShareDoesNotGrowForABlockThatWasCancelledUnheard(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	book := func(o *operator) error {
+		from := o.zero.Add(30 * time.Second)
+		sold, err := o.client.Contract(o.ctx)
+		if err == nil {
+			sold.Contract.Blocks = []api.Block{{From: from, To: from.Add(10 * time.Minute), Shares: map[string]unit.Watts{"north": 200_000}}}
+			_, err = o.client.SetContract(o.ctx, sold.Contract)
+		}
+		return err
+	}
+	cancel := func(o *operator) error {
+		profile := o.profile
+		profile.Nodes = profile.Nodes[:1]
+		first, err := o.dial(profile)
+		if err == nil {
+			defer first.Close()
+			_, err = first.CancelBlock(o.ctx, o.zero.Add(30*time.Second))
+		}
+		return err
+	}
+	play(t, parsed(t, "name: cancelled-unheard"+fleetGroupApart), crash, at(time.Second), book, at(15*time.Second), cancel).demandRecovery(t)
+}
+
 // Every node holds the schedule, and so knows what has been sold, whatever becomes of the fleet group.
 func TestABlockIsShownAsSoldWhileTheFleetGroupIsDown(t *testing.T) {
 	depth.SkipUnlessLong(t)
