@@ -8,5 +8,9 @@
 - **Tests.** `virtual.TestABlockBeginsWhileTheFleetGroupIsAway`, `TestAWholeBlockPassesWhileTheFleetGroupIsAway` and `TestABlockIsShownAsSoldWhileTheFleetGroupIsDown` fail on the old code. `TestAShareGrowsWhileTheFleetGroupIsAway` is expected to fail.
 - **Run again.** The review's three cases and its guard pass. Hand-over schedule 4100084 is kept, and passes under orders 1 to 3.
 - **Cost.** A shard's assignment can change within one revision. The log entry and the snapshot changed.
-- **What is left.** No share grows past the fleet group's last order, or back towards it while another must shrink, and droop does not turn static, until that group is back. The shortfall is shown. A node cannot tell a fleet group that is down from one that it cannot hear, and that one may have cancelled the block and given the share to another region. Growing would then break promise 5 for as long as the cut lasted, so it was not built.
+- **What is left.** No share grows past the fleet group's last order, or back towards it while another must shrink, and droop does not turn static, until that group is back. The shortfall is shown.
+- **The attempt.** Each node ordered by itself any due contract that took nothing from anyone. `TestAShareGrowsWhileTheFleetGroupIsAway` then passed, and `TestAShareDoesNotGrowForABlockThatWasCancelledUnheard` broke promise 5. So it was undone.
+- **Why.** In the first test three nodes are dead. In the second they are only cut off, and confirm that the block is cancelled. The shard's nodes hear the same in both, so they grow in both or in neither.
+  That holds for as long as a majority of the fleet group can confirm a cancellation alone. It could be made to wait for the shard, as [a smaller contract now does](C61-smaller-contract-confirmed-unheard.md).
+  The fleet group would then have to count every growth that an unheard shard might have taken, and nodes would have to [doubt their clocks](C8-block-begun-by-wrong-clocks.md) without it. That was not built. So this is no proof that nothing can mend it.
 - **Attacked.** The review's three cases and its guard pass at 10da2df. On real processes, two blocks with no gap between them broke promise 5: that is [C40](C40-back-to-back-blocks-overshot.md), now mended.

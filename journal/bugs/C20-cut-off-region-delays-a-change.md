@@ -1,11 +1,26 @@
 # A region that was cut off as its share shrank delayed the whole change
 
-- **Status.** **Open.** No fix was built, since the one that we see breaks promise 5.
+- **Status.** Mended for blocks. **Open** for a change of the standing contract, which nothing foretells.
 - **Found by.** The promise check's `amend` trial, at c116a11.
 - **Symptom.** Droop turned static, and the south's share was halved, 2 s after the south was cut off. The two connected regions stayed on droop for 10.5 s of a lease of 12 s, and then took 3 s to replan. When the change's one lease was over they could deliver 76% and 61% of their shares.
 - **With the default lease.** A tester of the core played it on real processes with a lease of 120 s. The south was cut off at 8 s. At 10 s droop turned static, and the south's share went from 0.4 to 0.3 MW. The other two regions, whose shares did not change, had none of the static product armed for about 110 s, and were whole at 127 s. A dip to 49.75 Hz at 80 s got 0.20 of 1.2 MW, or 17%; with no cut it got 1.23 MW. In virtual time, with two regions, it got 15%. The checker does not see this, since for a lease it goes by the lesser product. So the test has a lease of 12 s, which the replanning outlasts.
 - **Cause.** The south's droop plans cannot be cut until their leases end, and no region turns static until every shard's plans fit.
-- **Tests.** `virtual.TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff` is expected to fail.
-- **What is left.** The others could turn static at once if the south's plans counted as excess, as its responses would. But during a change the plans must keep wholly to the old contract or wholly to the new. One static plan is over the old droop line, and the south is over its new share. So the wait lasts until those leases end, which can be a whole lease, and replanning comes on top. Only a promise 5 that allowed such a mix would let the wait go. `capacity` shows the shortfall, and names the shard.
-- **Attacked.** By reading only. The argument holds for a change that comes unannounced: while the south is over its new share, the plans must keep to the old line, so nothing may grow or turn static. It does not cover a block that was booked over a lease before. There the leases of a region that is to shrink could be cut to end soon after the block's start. That was not tried, and the test's change is not a block.
-- **The way round.** Shrink in one change, and turn static a lease later. A region that is cut off then holds up nobody. In virtual time, with the default lease, the connected region was wholly static 25 s after the second change, whether the cut began before the first change or just before the second.
+- **Fix.** For a lease before a block's start or end, a region that others will wait for gets shorter leases. They end from a half to two thirds of a lease after it, or five sixths if they are staggered (`handover.LeaseAfterBlock`). Its homes check in often enough that four periods still fit.
+  And while a region waits during a hand-over, its homes check in three times as often, so that it replans sooner. [C24](C24-refill-waits-for-a-cut-off-region.md) and [C60](C60-shares-cut-for-expired-plans.md) were part of the delay too.
+- **Tests.** `virtual.TestABlockIsWholeWithinALeaseThoughAShrinkingRegionIsCutOff` failed before in all four cases. `TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff` is still expected to fail.
+- **Run again,** in virtual time. The `amend` trial of seed 8842617, at 30% of its size, failed before and passes. With the default lease, and a share halved just as its region is cut off, the other region was static and whole after:
+
+  | | before | now |
+  |---|---|---|
+  | a block | 122 s | 78 s |
+  | a change of the standing contract | 124 s | 119 s |
+
+- **Cost.** At such a block, that region's plans survive an outage of about 40 s with the default lease, where it was 95 s. It checks in up to a third more often. Homes of a region that waits for a cut-off one check in three times as often, but not more than once a second. A shard's entry and snapshot changed.
+- **What failed.** At first leases were whole again from the block's start. A renewal that was granted just then, and never arrived, kept a static plan counted for a whole lease. They now stay short for one more check-in.
+- **What is left, and why.** Let a region be cut off at the moment of a change that shrinks it, with plans that last the contract's lease.
+  Until enough of those end, it is over its new share, so promise 5 holds all plans to the old contract. That allows no growth, and at the trigger one rating of static plans for each region. No headroom at any level helps, since it is the region's own limit that rules out the new contract.
+  Those plans end in the lease's last check-in interval. Then a second must pass to learn that no dip had begun under them, and each other home must be given a new plan. So the others are late whenever that takes longer than is left: by about 1.5 s for a halving with a lease of 12 s.
+  Only shorter plans, or plans that switch by themselves at a set time, escape this.
+  - Shorter plans were built: every lease was cut by the time to replan, from 12 s to 8.25 s and from 120 s to 109 s. The test then passed. But a restart of all nodes in 5 s, which lapses nobody today, lapsed 12 homes of 200 and left 89% of the share. Five tests of hand-overs and liars failed too, as they count on whole leases. So it was undone: a shorter lease is the operator's to choose.
+  - Plans that switch by themselves would change every device, and were not tried.
+- **The way round.** Book the change as a block, at least a lease ahead. Or shrink in one change, and turn static a lease later.

@@ -85,3 +85,12 @@ By a further reader, who wrote neither.
 |---|---|---|
 | [N14](N14-two-failures-while-a-seat-moves.md): with two nodes down, a third that restarts must wait | Sound for this protocol, and for any in which every three nodes can always commit. **Too wide** as "it cannot be otherwise". If C restarts well after A and B failed, the three could first have agreed that nothing commits without D or E, which rules out the second history. That is another design, and was not tried. The page is corrected | Read, with the test that it names |
 | 937f828: the stolen node of `answerAsFirstNode` answers `GET /healthz` itself | Right, and no looser. The client now asks that before each change, and one test's thief took it for the enrolment. A real thief can answer it, and every other request still reaches the thief. No assertion changed. This thief gives no time, so it tries no false one | The four tests that use it pass. Without the route, three cases of the enrolment test fail. With the route, and the client's checks of redirects and addresses taken out, all three cases of `TestAStolenNodeCannotRedirectTheAuthorityToAnotherAct` fail |
+
+## C9's test
+
+These are by the author of the fixes of C24 and C61, and await another reader.
+
+| change | what it is | what was tried |
+|---|---|---|
+| 9e91e50 and ad17c4c gave `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, with its cut of 30 s, a floor of 60% and a look at 89.5 s in place of the checker's deadline | **Looser, and undone.** The system was wrong ([C24](C24-refill-waits-for-a-cut-off-region.md)). The test demands the deadline again, with the same scenario. It keeps the floor, the look and the shorter cut as well | It passes with the fix. So does C24's first test, whose look at 80 s had hidden its own demand of the deadline |
+| `TestALendersShareShrinksWhileItCannotBeHeard` also plays its change as a block, and looks at what is armed | Its contract is [now confirmed later](C61-smaller-contract-confirmed-unheard.md), which would have put off the checker's deadline. A block's deadline does not move | Both cases pass |
