@@ -94,3 +94,4 @@ These are by the author of the fixes of C24 and C61, and await another reader.
 |---|---|---|
 | 9e91e50 and ad17c4c gave `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, with its cut of 30 s, a floor of 60% and a look at 89.5 s in place of the checker's deadline | **Looser, and undone.** The system was wrong ([C24](C24-refill-waits-for-a-cut-off-region.md)). The test demands the deadline again, with the same scenario. It keeps the floor, the look and the shorter cut as well | It passes with the fix. So does C24's first test, whose look at 80 s had hidden its own demand of the deadline |
 | `TestALendersShareShrinksWhileItCannotBeHeard` also plays its change as a block, and looks at what is armed | Its contract is [now confirmed later](C61-smaller-contract-confirmed-unheard.md), which would have put off the checker's deadline. A block's deadline does not move | Both cases pass |
+| two planted bugs follow `Shard.grant` and `Account.widest` | Each plants the same bug | Both were built and played, and are caught |

@@ -118,7 +118,7 @@ var plants = []plant{
 	},
 	{
 		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
-		in("internal/core/ledger:Account.widest", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+		in("internal/core/ledger:Account.widest", "most(a.plans(), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
@@ -176,7 +176,7 @@ var plants = []plant{
 		in("internal/core/settlement:Dip.crossingOf", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
 	},
 	{"a device takes any lease that it is given", "storm", "envelope", []mutant.Edit{
-		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.lease(id, curve),", New: "Lease: 24 * time.Hour,"},
+		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.lease(id, curve, s.timeline.Now),", New: "Lease: 24 * time.Hour,"},
 		{In: "device:Device.allows", Old: "e.Allows(grant, d.config.Rating) && ", New: ""},
 	}},
 
