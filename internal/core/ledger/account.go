@@ -112,6 +112,12 @@ func (a *Account) Ceiling() plan.Curve {
 	}
 }
 
+// onLine reports whether every curve that the account counts for is the droop line. A line may cover a step, but ends sooner.
+func (a *Account) onLine() bool {
+	line := func(c plan.Curve) bool { return c.Watts == 0 || c.Shape == plan.Line }
+	return line(a.Held.Curve) && line(a.Sent.Curve) && (a.presumedOver || line(a.Holding))
+}
+
 // plans returns a curve that covers both of its plans.
 func (a *Account) plans() plan.Curve { return most(a.Held.Curve, a.Sent.Curve) }
 

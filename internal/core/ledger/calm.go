@@ -98,7 +98,7 @@ func (l *Ledger) ended(a *Account) bool {
 // A battery on the droop line gives nothing at the release, so it has no slot to wait for.
 func (l *Ledger) restoredSince(t unit.Instant, a *Account) bool {
 	slot := a.restoredBy
-	if a.Ceiling().Shape == plan.Line {
+	if a.onLine() {
 		slot = 0
 	}
 	return t <= l.released && slot.End() <= l.restored

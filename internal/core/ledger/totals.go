@@ -67,7 +67,7 @@ func (t *Totals) ResponsesFrom(slot plan.Slot) (sum unit.Watts) {
 // ResponsesOutlasting returns how much of Responses may be restored no sooner than the account's own. Those on the
 // droop line end with the dip, so they come before all others, and their slots only put them in an order.
 func (t *Totals) ResponsesOutlasting(a *Account) (sum unit.Watts) {
-	onLine := a.Ceiling().Shape == plan.Line
+	onLine := a.onLine()
 	for slot, watts := range t.responsesBySlot {
 		lines, later := t.linesBySlot[slot], slot >= int(a.restoredBy)
 		if later || onLine {
@@ -112,7 +112,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	if a.state == expired || a.state == leased && holding > 0 {
 		t.Responses.add(ceiling, sign)
 		t.responsesBySlot[a.restoredBy] += sign * ceiling.Watts
-		if ceiling.Shape == plan.Line {
+		if a.onLine() {
 			t.linesBySlot[a.restoredBy] += sign * ceiling.Watts
 		}
 	}
