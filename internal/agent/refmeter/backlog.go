@@ -28,6 +28,9 @@ const (
 
 	// afterDip is how long after a dip the samples keep to its clock, so that the trace shows its end.
 	afterDip = 10 * time.Second
+
+	// tailTime is how much calm is kept after a dip. The cluster takes an event to be over only once the trace shows that.
+	tailTime = 5 * time.Second
 )
 
 type sample struct {
@@ -50,7 +53,9 @@ type backlog struct {
 	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
 	trips map[runID][]api.Trip
 	// taken is the clock of the last post that the cluster took. The disk keeps it with the dips.
-	taken   runID
+	taken runID
+	// tail is that of the samples which have been posted.
+	tail    tail
 	dropped int
 }
 
@@ -110,10 +115,29 @@ func (b *backlog) shrink() {
 	b.samples = append(b.samples[:0], kept...)
 }
 
-// dips returns the samples that are not calm, and their neighbours.
+// A tail follows samples, to find those that show the end of a dip.
+type tail struct {
+	last sample
+	left time.Duration
+}
+
+// takes moves on to the next sample, and reports whether that is in a dip or its tail.
+func (t *tail) takes(s sample) bool {
+	taken := t.left > 0
+	if s.f < plan.Release {
+		t.left, taken = tailTime, true
+	} else if taken && s.run == t.last.run && t.last.f >= plan.Release {
+		t.left -= s.at.Sub(t.last.at)
+	}
+	t.last = s
+	return taken
+}
+
+// dips returns the samples that are not calm, their neighbours, and the tail of each dip.
 func (b *backlog) dips() (dips []sample) {
+	tail := b.tail
 	for i, s := range b.samples {
-		if slices.ContainsFunc(b.samples[max(i-1, 0):min(i+2, len(b.samples))], func(s sample) bool { return s.f <= calm }) {
+		if tail.takes(s) || slices.ContainsFunc(b.samples[max(i-1, 0):min(i+2, len(b.samples))], func(s sample) bool { return s.f <= calm }) {
 			dips = append(dips, s)
 		}
 	}
@@ -253,6 +277,9 @@ func (b *backlog) posted(batch stretch) {
 	last := batch.samples[len(batch.samples)-1]
 	for i, s := range slices.Backward(b.samples) {
 		if s.run == last.run && s.at <= last.at {
+			for _, gone := range b.samples[:i+1] {
+				b.tail.takes(gone)
+			}
 			b.samples = slices.Delete(b.samples, 0, i+1)
 			break
 		}
@@ -268,7 +295,11 @@ func (b *backlog) posted(batch stretch) {
 func (b *backlog) worthSaving() []stretch {
 	stretches := byRun(b.dips())
 	for i, s := range stretches {
-		end := s.samples[len(s.samples)-1].at.Time()
+		last := len(s.samples) - 1
+		for last > 0 && s.samples[last].f > calm && s.samples[last-1].f > calm {
+			last--
+		}
+		end := s.samples[last].at.Time()
 		nearest := make(map[string]api.Trip)
 		for _, trip := range b.trips[s.run()] {
 			if _, found := nearest[trip.Clock]; !found || !trip.Sent.After(end) {
@@ -283,6 +314,7 @@ func (b *backlog) worthSaving() []stretch {
 }
 
 func (b *backlog) restore(s stretch) {
+	b.tail.left = tailTime // the disk may have only the tail of a dip that was posted
 	for _, sample := range s.samples {
 		b.keep(sample)
 	}

@@ -151,8 +151,48 @@ func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 		}
 		b.keep(s)
 	}
-	if len(b.samples) != 4 || b.samples[1].f != 49_700 || b.dropped != maxSamples-3 {
+	if len(b.samples) != 4+5 || b.samples[1].f != 49_700 || b.dropped != maxSamples-3-5 {
 		t.Errorf("kept %d, dropped %d", len(b.samples), b.dropped)
+	}
+}
+
+// The cluster takes an event to be over once the trace shows 5 s of calm after it.
+func TestTheEndOfADipSurvivesAnOutageAndRestarts(t *testing.T) {
+	const end = 20 * time.Second
+	for _, outage := range []time.Duration{5 * time.Second, end + 1500*time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			zero, state := time.Now(), t.TempDir()
+			shown := end
+			for range 3 {
+				m := &Meter{Wall: time.Now, ReadClocks: oneNode(zero), State: state, Log: slog.New(slog.DiscardHandler)}
+				m.Read = func(context.Context) (unit.Millihertz, error) {
+					time.Sleep(50 * time.Millisecond)
+					if at := time.Since(zero); at >= 10*time.Second && at < end {
+						return 49_600, nil
+					}
+					return 50_000, nil
+				}
+				m.Post = func(_ context.Context, post api.Trace) error {
+					if at := time.Since(zero); at > outage && at < 150*time.Second {
+						return errors.New("no node answered")
+					}
+					for _, s := range post.Samples {
+						if at := s.Time.Sub(zero); at > shown && at-shown < 1500*time.Millisecond {
+							shown = at
+						}
+					}
+					return nil
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				if err := m.Run(ctx); err != nil {
+					t.Error(err)
+				}
+				cancel()
+			}
+			if calm := shown - end; calm < 5*time.Second || calm > 10*time.Second {
+				t.Errorf("with an outage from %v, the trace shows %v of calm after the dip", outage, calm)
+			}
+		})
 	}
 }
 
