@@ -81,11 +81,11 @@ func (l Limits) apply(s driver.State, o limitInputs) (e device.Equipment, why st
 	if now {
 		e.Least = 0
 	}
-	if lasting {
+	if lasting && !s.Idle {
 		e.Lasting = 0
 		why = ""
 	}
-	if max(o.baseline, s.Draw) <= 0 {
+	if s.Idle || max(o.baseline, s.Draw) <= 0 {
 		why = "the load is not drawing power"
 	}
 	return e, why

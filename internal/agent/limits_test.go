@@ -43,3 +43,10 @@ func TestTheOwnersLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleLoadIsNotOfferedAtItsOldBaseline(t *testing.T) {
+	e, why := Limits{}.apply(driver.State{Idle: true}, limitInputs{kind: checkin.EVCharger, rating: 7000, baseline: 7000})
+	if e.Lasting != device.OffLimits || why == "" {
+		t.Errorf("got %+v, %q", e, why)
+	}
+}

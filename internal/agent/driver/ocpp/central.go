@@ -31,6 +31,11 @@ type sample struct {
 	transaction int
 	power       *unit.Watts
 	energy      *unit.Joules
+
+	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
+	status  string
+	unused  bool
+	charged unit.Joules
 }
 
 // answer replies to the charger's calls as its central system. It accepts every session, so that the
@@ -42,24 +47,30 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 		return object{"status": "Accepted", "currentTime": stamp(time.Now()), "interval": heartbeatSeconds}, nil
 	case "Heartbeat":
 		return object{"currentTime": stamp(time.Now())}, nil
-	case "Authorize", "StopTransaction":
+	case "Authorize":
+		return object{"idTagInfo": accepted}, nil
+	case "StopTransaction":
+		var stop struct{ TransactionID int }
+		if json.Unmarshal(payload, &stop) == nil {
+			c.connector.stop(stop.TransactionID)
+		}
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
+		// The time makes an id that no earlier run of the agent has used.
+		id := max(time.Now().Unix()%math.MaxInt32, c.lastID.Load()+1)
+		c.lastID.Store(id)
 		var start struct{ ConnectorID int }
 		if json.Unmarshal(payload, &start) != nil || start.ConnectorID == c.config.Connector {
-			c.started.Store(true)
-			c.status.CompareAndSwap("Available", "")
-			c.status.CompareAndSwap("Finishing", "")
+			c.connector.start(int(id))
 		}
-		// The time makes an id that no earlier run of the agent has used.
-		return object{"idTagInfo": accepted, "transactionId": time.Now().Unix() % math.MaxInt32}, nil
+		return object{"idTagInfo": accepted, "transactionId": id}, nil
 	case "StatusNotification":
 		var n struct {
 			ConnectorID int
 			Status      string
 		}
 		if json.Unmarshal(payload, &n) == nil && n.ConnectorID == c.config.Connector {
-			c.status.Store(n.Status)
+			c.connector.notify(n.Status)
 		}
 		return object{}, nil
 	case "DiagnosticsStatusNotification", "FirmwareStatusNotification":
@@ -69,6 +80,7 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 	case "MeterValues":
 		s, err := parseSample(payload, c.config.Connector)
 		if err == nil && s.power != nil {
+			c.connector.complete(&s)
 			offer(c.samples, s)
 		}
 		return object{}, err

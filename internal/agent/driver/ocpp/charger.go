@@ -54,24 +54,22 @@ type Config struct {
 
 // A Charger is for one goroutine at a time.
 type Charger struct {
-	config  Config
-	allowed netip.Addr // any, if not valid
-	addr    net.Addr
-	server  http.Server
-	current atomic.Pointer[session]
-	samples chan sample  // the newest only
-	started atomic.Bool  // a session has begun since the last reading
-	status  atomic.Value // the connector's last, as a string
+	config    Config
+	allowed   netip.Addr // any, if not valid
+	addr      net.Addr
+	server    http.Server
+	current   atomic.Pointer[session]
+	samples   chan sample  // the newest only
+	lastID    atomic.Int64 // of the sessions that we have let start
+	connector connector
 
-	transaction int
-	// namesTransactions says that some sample has had a transaction id. A sample without one then
-	// means that no car is charging.
-	namesTransactions bool
-	firstEnergy       *unit.Joules  // the meter when we first saw this transaction
-	ahead             time.Duration // the least by which the charger's clock is ahead of ours
-	heldUntil         time.Time     // the end of the last profile that the charger accepted
-	paused            bool          // the car has obeyed that profile
-	suspended         bool          // the charger has said that it obeys it
+	transaction int           // of the last reading
+	ahead       time.Duration // the least by which the charger's clock is ahead of ours
+	heldUntil   time.Time     // the end of the last profile that the charger accepted
+	paused      bool          // the car has obeyed that profile
+	suspended   bool          // the charger has said that it obeys it
+	lingers     bool          // it has not said otherwise since, though the profile may have ended
+	declined    bool          // the car has wanted no power since it was paused
 }
 
 // Listen starts to wait for the charger.
@@ -170,25 +168,23 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	// A sample is dated before it arrives, and often to the whole second, so an earlier one may say more.
 	least := time.Until(m.at)
 	c.ahead = min(max(c.ahead, least), least+time.Second)
-	if c.started.Swap(false) || m.transaction != c.transaction || c.firstEnergy == nil {
-		c.transaction = m.transaction
-		c.firstEnergy = m.energy
-	}
-	c.namesTransactions = c.namesTransactions || m.transaction != 0
+	c.transaction = m.transaction
 	left := max(time.Until(c.heldUntil), 0)
 	c.paused = left > 0 && (c.paused || *m.power < pausedBelow)
 	// The status tells first: a car may take longer to wake than the profile takes to be renewed.
-	status := c.status.Load()
+	status := m.status
 	c.suspended = left > 0 && (c.suspended || status == "SuspendedEVSE")
+	off := *m.power < pausedBelow
+	c.lingers = off && status == "SuspendedEVSE" && (c.lingers || c.suspended)
+	// After a hand-back, a car that is slow to wake is SuspendedEV too, but not under our profile.
+	c.declined = off && status == "SuspendedEV" && (c.declined || c.suspended)
 	if c.paused && *m.power > chargingAbove || c.suspended && (status == "Charging" || status == "SuspendedEV") {
 		left = 0 // the owner has overridden the profile
 	}
-	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left}
-	s.Idle = c.namesTransactions && m.transaction == 0 || (status == "Available" || status == "Finishing") && *m.power < pausedBelow
-	if m.energy != nil {
-		s.Charged = max(*m.energy-*c.firstEnergy, 0)
-	}
-	return s, nil
+	return driver.State{
+		Draw: *m.power, Held: left > 0 || c.lingers, RevertIn: left,
+		Charged: m.charged, Idle: off && m.unused || c.declined,
+	}, nil
 }
 
 func (c *Charger) sample(ctx context.Context) (sample, error) {
@@ -260,9 +256,12 @@ func (c *Charger) Release(ctx context.Context) error {
 	if _, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID}); err != nil {
 		return err
 	}
-	c.heldUntil, c.paused, c.suspended = time.Time{}, false, false
+	c.heldUntil, c.paused, c.suspended, c.lingers = time.Time{}, false, false, false
 	return nil
 }
+
+// Reclaim clears an earlier agent's profile, which has the same id as ours.
+func (c *Charger) Reclaim(ctx context.Context, _ time.Duration) error { return c.Release(ctx) }
 
 // Close stops listening and hangs up.
 func (c *Charger) Close() error {

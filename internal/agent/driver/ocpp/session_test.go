@@ -281,3 +281,103 @@ func TestALongSessionCanBeStopped(t *testing.T) {
 		})
 	}
 }
+
+func holdFor(t *testing.T, central *Charger, revert time.Duration) {
+	t.Helper()
+	if err := central.Hold(t.Context(), 0, revert); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *scriptedCharger) notify(status string) {
+	c.with(func() { c.call("StatusNotification", object{"connectorId": 1, "status": status}) })
+}
+
+// Promise 10. OCPP lets any sample leave the transaction out.
+func TestASampleThatNamesNoTransactionDoesNotEndTheSession(t *testing.T) {
+	central, charger := plugIn(t, true)
+	readState(t, central)
+	charger.with(func() { charger.namesTransaction, charger.wattHours = false, charger.wattHours+1000 })
+	holdFor(t, central, time.Hour)
+	if s := readState(t, central); s.Idle || s.Charged != 1000*driver.WattHour {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestOnlyItsOwnStopEndsASession(t *testing.T) {
+	for _, namesTransaction := range []bool{true, false} {
+		central, charger := plugIn(t, namesTransaction)
+		readState(t, central)
+		holdFor(t, central, time.Hour)
+		charger.with(func() { charger.call("StopTransaction", object{"transactionId": charger.transaction + 1}) })
+		if s := readState(t, central); s.Idle {
+			t.Errorf("with ids %v, after another connector's stop: %+v", namesTransaction, s)
+		}
+		charger.with(charger.stopSession)
+		if s := readState(t, central); !s.Idle {
+			t.Errorf("with ids %v, after its own: %+v", namesTransaction, s)
+		}
+	}
+}
+
+// Promise 10: to pause a car that would draw nothing anyway delivers nothing.
+func TestAConnectorThatCannotChargeOrWhoseCarIsFullIsIdle(t *testing.T) {
+	for _, status := range []string{"Faulted", "Unavailable", "SuspendedEV"} {
+		central, charger := plugIn(t, true)
+		holdFor(t, central, time.Hour)
+		charger.notify("SuspendedEVSE")
+		readState(t, central)
+		charger.notify(status)
+		for range 2 {
+			if s := readState(t, central); !s.Idle {
+				t.Errorf("%s: %+v", status, s)
+			}
+		}
+		charger.notify("SuspendedEVSE")
+		if s := readState(t, central); s.Idle {
+			t.Errorf("after %s: %+v", status, s)
+		}
+	}
+}
+
+func TestACarThatIsWakingAfterAHandBackIsNotIdle(t *testing.T) {
+	central, charger := plugIn(t, true)
+	holdFor(t, central, time.Hour)
+	charger.notify("SuspendedEVSE")
+	readState(t, central)
+	if err := central.Release(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	charger.with(func() { charger.pausedUntil = time.Now().Add(time.Hour) })
+	charger.notify("SuspendedEV")
+	if s := readState(t, central); s.Idle {
+		t.Errorf("got %+v", s)
+	}
+}
+
+// The probe must tell a late timer from a car that is slow to wake.
+func TestAChargerThatOutstaysItsProfileIsHeld(t *testing.T) {
+	central, charger := plugIn(t, true)
+	holdFor(t, central, time.Hour)
+	charger.notify("SuspendedEVSE")
+	readState(t, central)
+	central.heldUntil = time.Now()
+	if s := readState(t, central); !s.Held {
+		t.Errorf("while it says that it pauses the car: %+v", s)
+	}
+	charger.notify("SuspendedEV")
+	if s := readState(t, central); s.Held || s.Idle {
+		t.Errorf("while the car wakes: %+v", s)
+	}
+}
+
+// Promise 7: the departure limit would take the car to have all that it needs.
+func TestAMeterThatFirstSaysZeroDoesNotFillTheCar(t *testing.T) {
+	central, charger := plugIn(t, true)
+	for _, c := range []struct{ meter, taken int }{{0, 0}, {900_000, 0}, {901_000, 1000}} {
+		charger.with(func() { charger.wattHours = c.meter })
+		if s := readState(t, central); int(s.Charged/driver.WattHour) != c.taken {
+			t.Errorf("at %d Wh: %+v", c.meter, s)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package ocpp
+
+import (
+	"slices"
+	"sync"
+
+	"prearm/protocol/unit"
+)
+
+// The statuses in which a connector has no session, and those in which it cannot charge.
+var (
+	vacant     = []string{"Available", "Preparing", "Reserved", "Finishing"}
+	outOfOrder = []string{"Faulted", "Unavailable"}
+)
+
+// A connector is what the charger has said of its connector, in the order in which it said it.
+type connector struct {
+	mu     sync.Mutex
+	status string
+	// issued is the id that we gave the session, and named the one that its samples have. Either is zero if it is
+	// not known. A sample need not name its session, so one that names none says nothing.
+	issued, named int
+	stopped       bool
+	firstEnergy   *unit.Joules // the meter when we first saw this session
+}
+
+func (c *connector) start(id int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.issued, c.named, c.stopped, c.firstEnergy = id, 0, false, nil
+	if slices.Contains(vacant, c.status) {
+		c.status = ""
+	}
+}
+
+// stop takes the end of any connector's session.
+func (c *connector) stop(id int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if id != 0 && (id == c.issued || id == c.named) {
+		c.stopped, c.firstEnergy = true, nil
+	}
+}
+
+func (c *connector) notify(status string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.status = status
+	if status == "Charging" && c.stopped { // a session that we have not been told of
+		c.issued, c.named, c.stopped, c.firstEnergy = 0, 0, false, nil
+	}
+}
+
+// complete adds to a sample what the earlier messages say.
+func (c *connector) complete(s *sample) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.transaction != 0 && s.transaction != c.named {
+		if c.named != 0 || c.stopped && s.transaction != c.issued {
+			c.issued, c.stopped, c.firstEnergy = 0, false, nil
+		}
+		c.named = s.transaction
+	}
+	if !c.stopped {
+		s.transaction = c.named
+	}
+	// A meter that is not ready may say 0. Counted from that, the car would have taken all that the charger ever gave.
+	if s.energy != nil && *s.energy > 0 {
+		if c.firstEnergy == nil {
+			c.firstEnergy = s.energy
+		}
+		s.charged = max(*s.energy-*c.firstEnergy, 0)
+	}
+	s.status = c.status
+	s.unused = c.stopped || slices.Contains(vacant, c.status) || slices.Contains(outOfOrder, c.status)
+}

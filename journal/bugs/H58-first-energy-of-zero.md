@@ -1,0 +1,10 @@
+# A charger's first energy sample of 0 defeated the departure limit
+
+- **Status.** Mended.
+- **Found by** a tester of the clients and connectors.
+- **Symptom.** A car that needed all its time to charge was offered.
+- **Cause.** What the car had taken was counted from the first sample. From 0, that was all that the charger had ever given.
+- **Fix.** An energy of 0 is taken for no reading.
+- **Tests.** `ocpp.TestAMeterThatFirstSaysZeroDoesNotFillTheCar`, which failed before.
+- **Run again.** The real agent offers nothing and says why, as its control does.
+- **Cost.** A meter that truly starts at 0 is counted from its next value, which errs on the owner's side. A wrong first value other than 0 is still believed.
