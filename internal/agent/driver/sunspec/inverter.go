@@ -99,7 +99,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 	return v.with(func(l *layout) error {
 		first := !v.hold.running()
 		if first {
-			v.hold = hold{}
+			v.hold.shown = false
 		} else if found, err := v.readSetpoint(l); err != nil {
 			return err
 		} else if v.hold.lostTo(found) {
@@ -110,8 +110,8 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 		ends := time.Now().Add(revert)
 		v.hold.ends = time.Time{}
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
-		// no timer. It is at least 1 s, since zero would mean for ever.
-		seconds := uint32(max(1, math.Ceil(revert.Seconds())))
+		// no timer.
+		seconds := timerSeconds(revert)
 		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
 			return err
 		}
@@ -122,11 +122,12 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			ctlWSet - ctlWSetEna:     uint16(set >> 16),
 			ctlWSet - ctlWSetEna + 1: uint16(set),
 		}
+		v.hold.add(block) // even if the answer is lost
+		v.hold.unseen = true
 		if err := v.link.Write(l.control+ctlWSetEna, block[:]...); err != nil {
 			return err
 		}
-		v.hold.add(block)
-		v.hold.unseen, v.hold.ends = true, ends
+		v.hold.ends = ends
 		if !first { // a response's first command is followed by a Read, which must not be held up
 			_, _ = v.readSetpoint(l) // if this fails, the next look will do
 		}
@@ -135,19 +136,36 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 }
 
 // Release hands the inverter back to its own controller, unless another has commanded it with a timer.
+// Until that has succeeded our setpoints are remembered, so that each try can tell.
 func (v *Inverter) Release(context.Context) error {
-	last := v.hold
-	v.hold = hold{}
+	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
+	err := v.disableIf(func(control []uint16) bool { return revertIn(control) == 0 || v.hold.mayBe(setpoint(control)) })
+	if err == nil {
+		v.hold = hold{}
+	}
+	return err
+}
+
+// Reclaim ends a setpoint whose timer was set to revert.
+func (v *Inverter) Reclaim(_ context.Context, revert time.Duration) error {
+	return v.disableIf(func(control []uint16) bool {
+		return revertIn(control) > 0 && modbus.Uint32(control[ctlWSetEnaRvrt+1-ctlWSetEna:]) == timerSeconds(revert)
+	})
+}
+
+// disableIf looks at the control registers, and ends their setpoint if it is ours.
+func (v *Inverter) disableIf(ours func(control []uint16) bool) error {
 	return v.with(func(l *layout) error {
-		if last.running() {
-			control, err := v.readControl(l)
-			if err == nil && last.replacedBy(setpoint(control)) && revertIn(control) > 0 {
-				return nil
-			}
+		control, err := v.readControl(l)
+		if err != nil || !ours(control) {
+			return err
 		}
 		return v.link.Write(l.control+ctlWSetEna, disabled)
 	})
 }
+
+// timerSeconds is at least 1, since zero would mean for ever.
+func timerSeconds(revert time.Duration) uint32 { return uint32(max(1, math.Ceil(revert.Seconds()))) }
 
 // Close hangs up.
 func (v *Inverter) Close() error { return v.link.Close() }

@@ -172,3 +172,57 @@ func TestASetpointThatWasCancelledOrReplacedIsNotWrittenOver(t *testing.T) {
 		}
 	}
 }
+
+// A flaky link to a clipper can be silent.
+type flaky struct {
+	clipper
+	silent bool
+}
+
+func (f *flaky) Read(table modbus.Table, address, count uint16) ([]uint16, error) {
+	if f.silent {
+		return nil, errors.New("timed out")
+	}
+	return f.clipper.Read(table, address, count)
+}
+
+func (f *flaky) Write(address uint16, values ...uint16) error {
+	if f.silent {
+		return errors.New("timed out")
+	}
+	return f.clipper.Write(address, values...)
+}
+
+func TestAReleaseThatIsTriedAgainEndsOnlyOurSetpoint(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		link := &flaky{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}
+		inverter := &Inverter{link: link}
+		if err := inverter.Hold(t.Context(), -5000, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = inverter.Read(t.Context())
+		link.silent = true
+		if inverter.Hold(t.Context(), -3000, time.Hour) == nil || inverter.Release(t.Context()) == nil {
+			t.Fatal("a silent inverter took a command")
+		}
+		if link.silent = false; replaced {
+			link.control()[ctlWSet+1] = 1000
+		}
+		if err := inverter.Release(t.Context()); err != nil || (link.control()[ctlWSetEna] == enabled) != replaced {
+			t.Errorf("replaced: %v; it is left with %v, %v", replaced, link.control()[ctlWSetEna:ctlWSet+2], err)
+		}
+	}
+}
+
+func TestOnlyASetpointWithOurTimerIsReclaimed(t *testing.T) {
+	for _, timer := range []time.Duration{10 * time.Second, time.Minute} {
+		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+		if err := (&Inverter{link: link}).Hold(t.Context(), -3000, timer); err != nil {
+			t.Fatal(err)
+		}
+		err := (&Inverter{link: link}).Reclaim(t.Context(), 10*time.Second)
+		if on := link.control()[ctlWSetEna] == enabled; err != nil || on != (timer == time.Minute) {
+			t.Errorf("with a timer of %v it is enabled: %v, %v", timer, on, err)
+		}
+	}
+}

@@ -40,9 +40,12 @@ func (h *hold) see(s setpoint) {
 
 func (h *hold) running() bool { return time.Now().Before(h.ends) }
 
+// mayBe reports whether a setpoint that the inverter shows could be ours.
+func (h *hold) mayBe(s setpoint) bool { return h.unseen || slices.Contains(h.ours, s) }
+
 // replacedBy reports whether the inverter shows another controller's setpoint in place of ours.
 func (h *hold) replacedBy(s setpoint) bool {
-	return h.running() && !h.unseen && s.enabled() && !slices.Contains(h.ours, s)
+	return h.running() && s.enabled() && !h.mayBe(s)
 }
 
 // lostTo reports whether our setpoint has been replaced, or cancelled at the inverter.
