@@ -45,6 +45,8 @@ type Relay struct {
 	holding bool // we turned it off, so we may turn it on
 	// Until doubtEnds, a hold that got no answer may be what turned it off.
 	doubtEnds time.Time
+	// Until shedUntil, a hold that was answered keeps it off, unless somebody switches it.
+	shedUntil time.Time
 	// timer is the length of our last.
 	timer time.Duration
 	// lookTimeout is firstLookTimeout, except in tests.
@@ -117,19 +119,28 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
-	if r.holding && r.takenOver(ctx) || !r.holding && r.boosted(ctx) {
-		r.holding = false
+	renewal := r.holding || r.shed()
+	if renewal && r.takenOver(ctx) || !renewal && r.boosted(ctx) {
+		r.holding, r.shedUntil = false, time.Time{}
 		return driver.ErrTakenOver
 	}
 	ours := r.mayHold()
 	r.timer = revert
 	r.holding = true // even if the answer is lost
+	ends := time.Now().Add(revert)
 	wasOn, err := r.set(ctx, setting{ToggleAfter: revert.Seconds()})
-	if err != nil {
+	switch {
+	case err != nil:
 		r.doubtEnds = time.Now().Add(maxLateness)
-	}
-	if err != nil || wasOn || ours {
 		return err
+	case wasOn && r.shed():
+		// The owner has switched it on since the look. If this fails, our timer does it.
+		r.holding, r.shedUntil = false, time.Time{}
+		_, err = r.set(ctx, setting{On: true})
+		return errors.Join(driver.ErrTakenOver, err)
+	case wasOn || ours:
+		r.shedUntil = ends
+		return nil
 	}
 	// The owner had it off, and our timer would turn it on.
 	r.holding = false
@@ -140,8 +151,11 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 // takenOver looks whether our timer has been replaced or cancelled. If the look fails, the next command's own answer says more.
 func (r *Relay) takenOver(ctx context.Context) bool {
 	status, err := r.status(ctx)
-	return err == nil && (r.replaced(status) || status.offForGood())
+	return err == nil && (r.replaced(status) || status.offForGood() || status.Output && r.shed())
 }
+
+// shed reports whether a relay that is on must have been switched by somebody else. A hold that was lost leaves it on too.
+func (r *Relay) shed() bool { return time.Now().Before(r.shedUntil) }
 
 // boosted looks whether the owner has set a timer since the last reading. A response cannot wait long for that.
 func (r *Relay) boosted(ctx context.Context) bool {
@@ -156,12 +170,22 @@ func (r *Relay) mayHold() bool { return r.holding || time.Now().Before(r.doubtEn
 
 // Release closes the relay, if it was we who opened it, and nobody has switched it since.
 func (r *Relay) Release(ctx context.Context) error {
+	r.shedUntil = time.Time{}
 	if !r.holding || r.takenOver(ctx) {
 		r.holding = false
 		return nil
 	}
 	_, err := r.set(ctx, setting{On: true})
 	r.holding = err != nil
+	return err
+}
+
+// Reclaim closes a relay that is open by a timer of that length.
+func (r *Relay) Reclaim(ctx context.Context, revert time.Duration) error {
+	status, err := r.status(ctx)
+	if err == nil && !status.Output && math.Abs(status.Timer-revert.Seconds()) < 1 {
+		_, err = r.set(ctx, setting{On: true})
+	}
 	return err
 }
 

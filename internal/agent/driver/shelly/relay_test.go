@@ -306,3 +306,33 @@ func FuzzAnswers(f *testing.F) {
 		}
 	})
 }
+
+// Promise 7.
+func TestARenewalLeavesAHeaterThatTheOwnerHasSwitchedOn(t *testing.T) {
+	for _, before := range []string{http.MethodGet, http.MethodPost} {
+		relay, peer := start(t)
+		must(t, relay.Hold(t.Context(), 0, time.Hour))
+		var pressed atomic.Bool
+		behind(t, relay, func(r *http.Request) {
+			if r.Method == before && !pressed.Swap(true) {
+				peer.Press(true)
+			}
+		})
+		if err := relay.Hold(t.Context(), 0, time.Hour); !errors.Is(err, driver.ErrTakenOver) {
+			t.Errorf("pressed before its %s, the renewal gets %v", before, err)
+		}
+		if s := read(t, relay); s.Draw == 0 || s.Held {
+			t.Errorf("pressed before its %s, it is %+v", before, s)
+		}
+	}
+}
+
+func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
+	for _, timer := range []time.Duration{0, time.Hour, 2 * time.Hour} {
+		relay, peer := start(t)
+		peer.PressFor(false, timer)
+		if must(t, relay.Reclaim(t.Context(), time.Hour)); (peer.Draw() > 0) != (timer == time.Hour) {
+			t.Errorf("with a timer of %v it draws %d W", timer, peer.Draw())
+		}
+	}
+}
