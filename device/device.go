@@ -65,6 +65,9 @@ type Equipment struct {
 	// Idle says that a load is known to want no power, as when the car has left.
 	// Keeping it off then delivers nothing.
 	Idle bool
+	// Unread says that the equipment could not be read, so Draw is the baseline. If the next reading shows that the
+	// response went on, the gap counts after all. The shell must end a response before such a gap gets long.
+	Unread bool
 	// RunningOut says that the owner's limits will not allow the present draw for
 	// another [RunningOutHorizon]. It is heeded only during a response.
 	RunningOut bool

@@ -39,6 +39,7 @@ type activation struct {
 
 	energy float64 // joules
 	power  polyline
+	gap    *gap // while the equipment is unread
 }
 
 func (a *activation) use(version plan.Version, curve plan.Curve) {

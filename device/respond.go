@@ -36,6 +36,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	delivered := d.delivered(now)
+	d.bridgeGap(now, e, delivered)
 	d.resumption.exports = d.resumption.exports || e.Least < 0
 	switch {
 	case !d.affectsDraw(now):
