@@ -14,6 +14,7 @@ import (
 var (
 	errForeign    = errors.New("something else is controlling the equipment")
 	errOverridden = errors.New("the equipment was taken back during the response")
+	errInherited  = errors.New("the equipment has just been handed back, after an agent that died in a response")
 	errNoTimer    = errors.New("the equipment took a command without its revert timer: run prearm-agent probe")
 )
 
@@ -28,6 +29,8 @@ type observation struct {
 	driver.State
 	failure error // the read or the last command failed, so State is not known
 	refusal error // State is known, but we must not command the equipment
+	// took is how long the read took, or the one before if that was quicker.
+	took time.Duration
 }
 
 // An actuator is the only goroutine that talks to the equipment. It renews a command only when the
@@ -38,6 +41,10 @@ type actuator struct {
 	commands  chan command // the newest only
 	// onAccepted is told of each command once the equipment has accepted it.
 	onAccepted func(command)
+	// holding, if set, gets true with each hold, and false once none can be in force. It has the newest only.
+	holding chan bool
+	// inherited is until when the command of an agent that died may be in force.
+	inherited time.Time
 
 	sent     command // what the equipment may be following
 	failure  error   // of the last command, which is then sent again
@@ -46,6 +53,7 @@ type actuator struct {
 	switched time.Time // when sent.hold last changed
 	refusal  error
 	lastRead time.Time
+	lastTook time.Duration
 	// timed says that the equipment has shown our revert timer since sent.hold last changed.
 	timed bool
 	// foreign is when a command that was not ours was last seen.
@@ -113,6 +121,7 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	defer cancel()
 	a.sent = c
 	if c.hold {
+		a.noteHolding(true)
 		a.failure = a.equipment.Hold(ctx, c.draw, revertTimeout)
 	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertTimeout {
 		a.failure = nil // the revert timer has released it by now
@@ -123,18 +132,44 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	}
 	if a.failure == nil {
 		a.accepted = now
+		a.noteHolding(a.sent.hold)
 	}
 	return true
+}
+
+func (a *actuator) noteHolding(held bool) {
+	if a.holding != nil {
+		replace(a.holding, held)
+	}
+}
+
+// reclaim hands back what an agent that died has left held, since nothing else would keep it to the owner's limits.
+func (a *actuator) reclaim(ctx context.Context) error {
+	if !time.Now().Before(a.inherited) {
+		return nil
+	}
+	if err := a.equipment.Reclaim(ctx, revertTimeout); err != nil {
+		return err
+	}
+	a.inherited = time.Time{}
+	a.refusal, a.foreign = errInherited, time.Now()
+	return nil
 }
 
 func (a *actuator) read(ctx context.Context) observation {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
+	if err := a.reclaim(ctx); err != nil {
+		return observation{failure: err}
+	}
+	began := time.Now()
 	state, err := a.equipment.Read(ctx)
+	took := min(time.Since(began), a.lastTook)
+	a.lastTook = time.Since(began)
 	if err != nil || a.failure != nil {
 		return observation{failure: errors.Join(err, a.failure)}
 	}
-	ourTimer := state.RevertIn > 0 && state.RevertIn <= 2*revertTimeout
+	ourTimer := state.RevertIn > 0 && state.RevertIn <= revertTimeout+timerSlack
 	a.timed = a.timed || a.sent.hold && ourTimer
 	switch {
 	case errors.Is(a.refusal, errNoTimer):
@@ -159,7 +194,7 @@ func (a *actuator) read(ctx context.Context) observation {
 	default:
 		a.refusal = nil
 	}
-	return observation{State: state, refusal: a.refusal}
+	return observation{State: state, refusal: a.refusal, took: took}
 }
 
 // replace puts v in a channel of capacity one, in place of any value that is still there. The channel

@@ -23,6 +23,7 @@ import (
 
 var (
 	errSlowSensor = errors.New("the frequency readings are late")
+	errSlowLink   = errors.New("the equipment answers more slowly than in its probe, and could not respond within a second")
 	errUnread     = errors.New("it has not been read lately")
 )
 
@@ -36,6 +37,8 @@ type world struct {
 	saveKept   func(handshake.Kept) error
 	save       func(state []byte) error
 	saveOptOut func(out bool) error
+	// markHolding records, for the next agent, whether the equipment is being held.
+	markHolding func(held bool)
 }
 
 // A setup is what an agent knows when it starts.
@@ -50,6 +53,10 @@ type setup struct {
 	seed          uint64
 	// actuation is the probe's time from a decision to full power.
 	actuation time.Duration
+	// probedRead is the probe's slowest read of the equipment.
+	probedRead time.Duration
+	// lastHeld is when an earlier agent last gave a command that it did not release.
+	lastHeld time.Time
 }
 
 type write struct {
@@ -84,6 +91,7 @@ type agent struct {
 	checkpoints device.Checkpoints
 	sensorFault error
 	sensorLate  bool
+	linkSlow    bool
 	diskFault   error
 	limited     string // which of the owner's limits leaves nothing to offer
 	logged      summary
@@ -117,7 +125,10 @@ func (a *agent) boot() {
 
 // run returns once ctx has ended, the equipment has been handed back and the state is written.
 func (a *agent) run(ctx context.Context) {
-	actuator := &actuator{equipment: a.equipment, commands: a.commands}
+	actuator := &actuator{equipment: a.equipment, commands: a.commands, holding: make(chan bool, 1)}
+	if left := revertTimeout + commandTimeout + timerSlack - a.clock.Wall().Sub(a.lastHeld).Abs(); left > 0 {
+		actuator.inherited = time.Now().Add(left)
+	}
 	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
 	actuator.settle(ctx, a.actuation)
 	a.boot()
@@ -132,6 +143,12 @@ func (a *agent) run(ctx context.Context) {
 		actuator.run(ctx, func(o observation) {
 			a.post(ctx, func(now unit.Instant) { a.observe(now, o) })
 		})
+		close(actuator.holding)
+	})
+	workers.Go(func() {
+		for held := range actuator.holding {
+			a.markHolding(held)
+		}
 	})
 	workers.Go(func() { a.keepWriting(ctx) })
 	workers.Go(func() { a.sender.keepSaving(ctx) })
@@ -193,8 +210,11 @@ func (a *agent) noteSilence(now unit.Instant) {
 
 // step does what the device asks for after any event. It commands the equipment first, and then sends and writes.
 func (a *agent) step(ctx context.Context, now unit.Instant) {
-	if late := a.filterTime(now) > maxResponseDelay-a.actuation; late != a.sensorLate {
-		a.sensorLate = late
+	spare := maxResponseDelay - a.actuation - a.filterTime(now)
+	// A slower link delays a command twice: it may wait behind a read, and must then cross the link itself.
+	late, slow := spare < 0, 2*(a.seen.took-a.probedRead) > max(spare, 0)
+	if late != a.sensorLate || slow != a.linkSlow {
+		a.sensorLate, a.linkSlow = late, slow
 		a.updateEquipment(now)
 	}
 	send, gateway := a.device.Tick(now, &a.request)
@@ -251,10 +271,10 @@ func (a *agent) observe(now unit.Instant, o observation) {
 	if o.failure == nil {
 		a.answered = now
 	} else {
-		// Judge the owner's limits by the last known state. But count nothing as delivered, since
-		// nothing was read.
+		// Judge the owner's limits by the last known state. But count nothing as delivered, unless
+		// a later reading shows that the response went on.
 		o.State = a.seen.State
-		o.refusal = a.seen.refusal
+		o.refusal, o.took = a.seen.refusal, a.seen.took
 		o.Draw = a.device.Baseline()
 	}
 	a.seen = o
@@ -268,7 +288,8 @@ func (a *agent) updateEquipment(now unit.Instant) {
 	o.lease, o.sustain = a.device.Terms()
 	var e device.Equipment
 	e, a.limited = a.limits.apply(a.seen.State, o)
-	if a.seen.failure != nil || a.sensorLate {
+	e.Unread = a.seen.failure != nil
+	if e.Unread || a.sensorLate || a.linkSlow {
 		e.Lasting = device.OffLimits
 	}
 	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceTimeout {

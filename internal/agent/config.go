@@ -35,6 +35,8 @@ type Equipment interface {
 	// Hold commands a draw. The equipment's own timer must drop the command after revert.
 	Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error
 	Release(context.Context) error
+	// Reclaim releases a command that an earlier agent may have left, if it looks like Hold's with that revert.
+	Reclaim(ctx context.Context, revert time.Duration) error
 	io.Closer
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -330,6 +331,8 @@ func (b *noisyBattery) Release(ctx context.Context) error {
 	return b.Hold(ctx, ownDraw, 0)
 }
 
+func (b *noisyBattery) Reclaim(context.Context, time.Duration) error { return nil }
+
 func (b *noisyBattery) Close() error { return nil }
 
 // playDroop plays a trace to one battery on the droop line, whose sensor has the usual 5 mHz of noise.
@@ -408,5 +411,126 @@ func TestEquipmentIsReadOftenWhileItMayBeResuming(t *testing.T) {
 		if time.Sleep(2 * time.Second); reads.Load() < 30 {
 			t.Errorf("it was read %d times in 2 s", reads.Load())
 		}
+	})
+}
+
+// Promise 7. Nothing else would keep that command to the owner's limits.
+func TestWhatADeadAgentHeldIsHandedBackByTheNext(t *testing.T) {
+	inBubble(t, "so that an opt-out is obeyed", func(t *testing.T) {
+		h := armedHome(t)
+		h.grid(dip, 5*time.Second)
+		h.kill()
+		h.start()
+		_, _ = h.agent.ask(t.Context(), h.agent.opt(true))
+		h.pass(time.Second)
+		h.wantDelivering(0, "a second after the opt-out")
+	})
+	for name, end := range map[string]func(*home){
+		"a clean stop":       func(h *home) { h.stop() },
+		"a kill, long since": func(h *home) { h.kill(); h.pass(15 * time.Second) },
+	} {
+		inBubble(t, "but not another's command after "+name, func(t *testing.T) {
+			h := armedHome(t)
+			h.grid(dip, 5*time.Second)
+			end(h)
+			h.set(func(f *facts) { f.setpoint, f.until = 1000, time.Now().Add(revertTimeout) })
+			h.start()
+			h.pass(revertTimeout - time.Second)
+			h.wantDelivering(1000, "under the other controller's command")
+		})
+	}
+}
+
+func TestAFolderKnowsWhenTheEquipmentWasLastHeld(t *testing.T) {
+	dir := folder(t.TempDir())
+	dir.markHolding(true)
+	old := time.Now().Add(-24 * time.Hour)
+	if err := os.Chtimes(dir.path(heldFile), old, old); err != nil {
+		t.Fatal(err)
+	}
+	if dir.markHolding(true); time.Since(dir.lastHeld()) > time.Hour {
+		t.Errorf("after a renewal it says %v", dir.lastHeld())
+	}
+	if dir.markHolding(false); !dir.lastHeld().IsZero() {
+		t.Errorf("after a release it says %v", dir.lastHeld())
+	}
+}
+
+// A blip is the home's battery behind a link that can refuse every read and command.
+type blip struct {
+	*home
+	away atomic.Bool
+}
+
+func (l *blip) Read(ctx context.Context) (driver.State, error) {
+	if l.away.Load() {
+		return driver.State{}, errBroken
+	}
+	return l.home.Read(ctx)
+}
+
+// Promise 10.
+func TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		away        time.Duration
+		cancelled   bool
+		least, most time.Duration
+	}{
+		"it is held throughout": {away: 1500 * ms, least: 10_700 * ms, most: 11_100 * ms},
+		"the owner cancels it":  {away: 1500 * ms, cancelled: true, least: 3700 * ms, most: 5 * time.Second},
+		"the link stays away":   {away: 5 * time.Second, least: 3700 * ms, most: 5 * time.Second},
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			h := newHome(t)
+			link := &blip{home: h}
+			h.startOn(link, 200*ms)
+			h.pass(10 * time.Second)
+			h.grid(dip, 4*time.Second)
+			link.away.Store(true)
+			if c.cancelled {
+				h.set(func(f *facts) { f.until = time.Time{} })
+			}
+			h.pass(c.away)
+			link.away.Store(false)
+			h.pass(6*time.Second - c.away)
+			h.grid(calm, time.Minute)
+			if r := h.now().reports; len(r) != 1 || r[0].Energy < share.For(c.least) || r[0].Energy > share.For(c.most) {
+				t.Errorf("want %v to %v at %d W, got %+v", c.least, c.most, share, r)
+			}
+		})
+	}
+}
+
+// A slowing battery's reads take as long as the home's linkDelay.
+type slowing struct{ *home }
+
+func (b slowing) Read(ctx context.Context) (driver.State, error) {
+	b.pass(b.now().linkDelay)
+	return b.home.Read(ctx)
+}
+
+// Promise 1.
+func TestEquipmentThatAnswersTooSlowlyIsNotOffered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.startOn(slowing{h}, 200*ms)
+		for _, delay := range []time.Duration{0, 200 * ms, 600 * ms, 0} {
+			h.set(func(f *facts) { f.linkDelay = delay })
+			h.pass(5 * time.Second)
+			if offer := h.status().Offer; (offer == 0) != (delay == 600*ms) {
+				t.Errorf("with %v for a read it offers %d W", delay, offer)
+			}
+			h.pass(lease)
+		}
+	})
+}
+
+// Promise 7: the owner's reserve allows for our timer, and no more.
+func TestEquipmentThatLengthensItsTimerIsHandedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.set(func(f *facts) { f.revertTimes = 2 })
+		h.grid(dip, 3*time.Second)
+		h.wantDelivering(0, "with a timer of 20 s")
 	})
 }

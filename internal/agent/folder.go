@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"prearm/device"
 	"prearm/internal/agent/flash"
@@ -20,6 +21,7 @@ type folder string
 const (
 	optOutFile = "opted-out"
 	probeFile  = "probe.json"
+	heldFile   = "holding"
 	keysFile   = "keys.json"
 )
 
@@ -73,6 +75,25 @@ func (f folder) setOptedOut(out bool) error {
 		return err
 	}
 	return durable.SyncDir(durable.OS, string(f))
+}
+
+// markHolding touches or removes an empty file. It need not outlast a power cut, since the revert timer is
+// quicker than a boot. If it fails, the next agent leaves the equipment to that timer.
+func (f folder) markHolding(held bool) {
+	if held {
+		_ = os.WriteFile(f.path(heldFile), nil, 0o600)
+	} else {
+		_ = os.Remove(f.path(heldFile))
+	}
+}
+
+// lastHeld returns when that file was last touched, or zero if there is none.
+func (f folder) lastHeld() time.Time {
+	info, err := os.Stat(f.path(heldFile))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 func (f folder) write(name string, content []byte) error {

@@ -48,12 +48,14 @@ type facts struct {
 	setpoint              unit.Watts
 	from, until           time.Time // of the hold
 	commands              int
+	revert                time.Duration // of the last hold
 
 	diskDead bool
 	diskHung chan struct{}
 	disk     []byte
 	writes   int
 	optedOut bool
+	lastHeld time.Time
 	kept     handshake.Kept
 	hellos   int
 
@@ -164,8 +166,16 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 		udp: h.carrier(false), https: h.carrier(true), save: h.save,
 		saveKept:   func(kept handshake.Kept) error { return h.act(func(f *facts) bool { f.kept = kept; return true }) },
 		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
+		markHolding: func(held bool) {
+			_ = h.act(func(f *facts) bool {
+				if f.lastHeld = (time.Time{}); held {
+					f.lastHeld = time.Now()
+				}
+				return true
+			})
+		},
 	}, setup{
-		key: ownKey, kept: h.now().kept,
+		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld,
 		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -233,7 +243,7 @@ func (h *home) Hold(_ context.Context, draw unit.Watts, revert time.Duration) er
 		if fresh || !f.keepsTimer {
 			f.until = now.Add(revert * f.revertTimes)
 		}
-		f.setpoint = -draw
+		f.setpoint, f.revert = -draw, revert
 		f.commands++
 		return true
 	})
@@ -248,6 +258,13 @@ func (h *home) Release(context.Context) error {
 		}
 		return !f.mute
 	})
+}
+
+func (h *home) Reclaim(ctx context.Context, revert time.Duration) error {
+	if h.now().revert != revert {
+		return nil
+	}
+	return h.Release(ctx)
 }
 
 func (h *home) save(state []byte) error {

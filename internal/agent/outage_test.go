@@ -104,7 +104,8 @@ func playOutage(t *testing.T, bench *virtual.Bench, homes, left int, https bool)
 	var dialled atomic.Int64
 	for i, credential := range credentials {
 		w := world{
-			clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: idleHome{}, equipment: idleHome{}, udp: wire.send,
+			markHolding: func(bool) {},
+			clock:       clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: idleHome{}, equipment: idleHome{}, udp: wire.send,
 			save: func([]byte) error { return nil }, saveKept: func(handshake.Kept) error { return nil },
 		}
 		if https {
@@ -183,6 +184,7 @@ type idleHome struct{}
 func (idleHome) Close() error                                          { return nil }
 func (idleHome) Release(context.Context) error                         { return nil }
 func (idleHome) Hold(context.Context, unit.Watts, time.Duration) error { return nil }
+func (idleHome) Reclaim(context.Context, time.Duration) error          { return nil }
 func (idleHome) Read(context.Context) (driver.State, error)            { return driver.State{}, nil }
 
 func (idleHome) Frequency(ctx context.Context) (unit.Millihertz, error) {

@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"prearm/internal/agent/driver"
+	"prearm/protocol/checkin"
 )
 
 func TestAProbe(t *testing.T) {
@@ -25,6 +27,7 @@ func TestAProbe(t *testing.T) {
 		{"refuses half the rating", func(f *facts) { f.most = rating / 2 }, "gave 2500 W of 5000 W"},
 		{"refuses a timer that is not shown", func(f *facts) { f.hidesTimer = true }, "no revert timer"},
 		{"refuses a timer that does not run out", func(f *facts) { f.revertTimes = 1000 }, "had not run out"},
+		{"refuses a timer that runs for 18 s", func(f *facts) { f.revertTimes = 6 }, "had not run out"},
 		{"refuses a timer that cannot be renewed", func(f *facts) { f.keepsTimer = true }, "does not restart"},
 	} {
 		inBubble(t, c.name, func(t *testing.T) {
@@ -47,4 +50,36 @@ func TestAProbe(t *testing.T) {
 			t.Errorf("%d commands, error %v", h.now().commands, err)
 		}
 	})
+}
+
+// A sleeper draws the rating, but not until 8 s after a hold has ended.
+type sleeper struct{ *home }
+
+func (l sleeper) Read(ctx context.Context) (driver.State, error) {
+	s, err := l.home.Read(ctx)
+	if s.Draw = rating; time.Since(l.now().until) < 8*time.Second {
+		s.Draw = 0
+	}
+	return s, err
+}
+
+func TestOnlyALoadThatHasBeenLetGoMayBeSlowToResume(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind        checkin.Kind
+		revertTimes time.Duration
+		refused     bool
+	}{
+		"a car":                       {checkin.EVCharger, 1, false},
+		"a car whose charger is late": {checkin.EVCharger, 2, true},
+		"a battery":                   {checkin.Battery, 1, true},
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			h, applicant := newHome(t), enrolled.Applicant
+			h.revertTimes, applicant.Kind = c.revertTimes, c.kind
+			f, err := probe(t.Context(), h, sleeper{h}, applicant, Limits{})
+			if err != nil || (len(f.Refusals) > 0) != c.refused {
+				t.Errorf("got %+v, %v", f, err)
+			}
+		})
+	}
 }

@@ -101,6 +101,9 @@ func (a *agent) notes() []string {
 		note("", errSlowSensor)
 		note("sensor: ", a.sensorFault)
 	}
+	if a.linkSlow {
+		note("", errSlowLink)
+	}
 	note("equipment: ", a.seen.failure)
 	note("", a.seen.refusal)
 	note("disk, without which no plan can be taken: ", a.diskFault)
@@ -113,14 +116,14 @@ func (a *agent) notes() []string {
 // A summary is the part of the status that is logged when it changes. Renewals are not logged: a log
 // on the same SD card would wear it more than the state does.
 type summary struct {
-	mode                         Mode
-	late, silent, unsynced, http bool
-	refusal                      error
+	mode                               Mode
+	late, slow, silent, unsynced, http bool
+	refusal                            error
 }
 
 func (a *agent) logChange(now unit.Instant) {
 	mode, curve, _ := a.mode(now)
-	s := summary{mode, a.sensorLate, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
+	s := summary{mode, a.sensorLate, a.linkSlow, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
 	if s != a.logged {
 		a.logged = s
 		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}

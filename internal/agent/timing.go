@@ -20,6 +20,8 @@ const (
 	// revertTimeout is sent with every command. The equipment drops the command by
 	// itself after this long, so a dead agent holds it for at most 10 s.
 	revertTimeout = 10 * time.Second
+	// timerSlack is how much longer a revert timer may run, or say that it will: some count in whole seconds.
+	timerSlack = time.Second
 	// renewInterval is how often a command is sent again, to restart its revert timer.
 	renewInterval = 3 * time.Second
 	// followTimeout is how long the equipment may take to show a new command in its state.

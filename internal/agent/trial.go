@@ -93,7 +93,9 @@ func (t *trial) abandon(ctx context.Context) error {
 	if err := t.hold(ctx); err != nil {
 		return err
 	}
+	due := time.Now().Add(trialRevertTimeout + timerSlack + fastPollInterval)
 	for time.Since(renewed) < trialRevertTimeout+trialResumeWait {
+		overdue := time.Since(due)
 		state, err := t.read(ctx)
 		if err != nil {
 			return err
@@ -105,8 +107,13 @@ func (t *trial) abandon(ctx context.Context) error {
 			}
 			return nil
 		}
+		// Only a load may be slow to resume, and only once it has been let go.
+		if overdue > 0 && state.Held || overdue > maxResponseDelay && !t.Switched {
+			break
+		}
 	}
-	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back", trialRevertTimeout, trialRevertTimeout+trialResumeWait)
+	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back in time",
+		trialRevertTimeout, time.Since(renewed).Round(time.Second))
 	return nil
 }
 

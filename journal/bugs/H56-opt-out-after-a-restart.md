@@ -1,0 +1,10 @@
+# An opt-out just after a restart left the equipment held
+
+- **Status.** Mended.
+- **Found by** a tester of the clients and connectors.
+- **Symptom.** The agent was killed in a response, and started at once. After an opt-out the equipment stayed held for 7 s, until the old timer ran out.
+- **Cause.** The new agent took the old one's command for another controller's, or did not see it.
+- **Fix.** An agent touches the empty file `holding` with each command, and removes it at the release. One that starts within 12 s of that hands the equipment back, if the command has a timer of our length or, at a charger, our profile's id.
+- **Tests.** `agent.TestWhatADeadAgentHeldIsHandedBackByTheNext`, `shelly.TestOnlyARelayThatIsOffByOurTimerIsReclaimed` and `sunspec.TestOnlyASetpointWithOurTimerIsReclaimed` fail without it. `TestAFolderKnowsWhenTheEquipmentWasLastHeld` checks the file.
+- **Run again.** With real agents the battery, the heater and the charger are back within 0.5 s of the start, before the opt-out. The time between the kill and the start is still not paid (H2).
+- **Cost.** The old response ends up to 9 s sooner, and the fallback follows some 3 s later. Another controller's command is ended if it came in those 12 s with a timer of exactly 10 s. With a disk that cannot be written, the timer hands back as before.
