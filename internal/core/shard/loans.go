@@ -18,6 +18,9 @@ type Neighbour struct {
 	Share, Overdue unit.Watts
 	Lending        bool
 	Loans          []Loan // only its loans with the shard that receives this
+	// Unheard says that the summary is stale, or missing. ShareNow is then that shard's share by the fleet config.
+	Unheard  bool
+	ShareNow unit.Watts
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
@@ -29,28 +32,6 @@ func (m *Summary) NewsFor(id ID) Neighbour {
 		}
 	}
 	return n
-}
-
-// Overdrafts returns, as news from a lender that cannot be heard, the recalls that it would make if its share has shrunk
-// below what it has lent. Borrowers would otherwise go on renewing plans that are in no contract (promise 5).
-// The loans are taken from the borrowers' summaries, which every node must give in the same order.
-func Overdrafts(lender ID, a Assignment, summaries []*Summary) Summary {
-	news := Summary{Shard: lender, Assignment: Assignment{Epoch: a.Epoch}}
-	left := a.Share
-	for _, m := range summaries {
-		for _, l := range m.Loans {
-			if l.Lender != lender || l.Borrower != m.Shard || m.Assignment.Epoch != a.Epoch {
-				continue
-			}
-			kept := min(left, l.unrecalled())
-			left -= kept
-			if kept < l.unrecalled() {
-				l.Recalled = l.Lent - kept
-				news.Loans = append(news.Loans, l)
-			}
-		}
-	}
-	return news
 }
 
 // loans holds one shard's copies of its loan accounts. A lender learns late of a return, and a
@@ -107,6 +88,30 @@ func (ls *loans) doubt() {
 	}
 }
 
+// When a lender's share shrinks below what it has lent, borrowers must not go on renewing plans that are in no
+// contract (promise 5). Any of them may be out of its hearing, and out of each other's. So every loan is cut in
+// proportion: by the lender, and at least as deeply by each borrower that does not hear it.
+
+// shrink is the lender's part.
+func (ls *loans) shrink(share unit.Watts) {
+	lent := ls.lent().outstanding
+	for i := range ls.accounts {
+		if l := &ls.accounts[i]; l.Lender == ls.self && lent > share {
+			l.recallDownTo(handover.Portion(l.Outstanding(), share, lent))
+		}
+	}
+}
+
+// followUnheard is the borrower's part. It cannot know how much others have borrowed, so it allows for the whole share.
+func (l *Loan) followUnheard(share unit.Watts) {
+	if share < l.Share {
+		l.recallDownTo(handover.Portion(l.unrecalled(), share, l.Share))
+	}
+	l.Share = share
+}
+
+func (l *Loan) recallDownTo(kept unit.Watts) { l.Recalled = max(l.Recalled, l.Lent-kept) }
+
 // handover returns the shard as the policy for hand-overs sees it.
 func (s *Shard) handover() handover.Shard {
 	l := &s.ledger
@@ -130,12 +135,20 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			if theirs.Lender == s.id {
 				ours.Returned = max(ours.Returned, theirs.Returned)
 			} else {
+				if !n.Unheard || theirs.Lent > ours.Lent {
+					ours.Share = n.Share
+				}
 				ours.Lent = max(ours.Lent, theirs.Lent)
 				ours.Recalled = max(ours.Recalled, theirs.Recalled)
 				ours.Returned = max(ours.Returned, theirs.Returned)
 			}
 			// Only forged news makes a lender hear of more returned than either knows of. The two copies then go on from that total.
 			ours.Lent = max(ours.Lent, ours.Returned)
+		}
+		for i := range s.loans.accounts {
+			if l := &s.loans.accounts[i]; n.Unheard && l.Lender == n.Shard {
+				l.followUnheard(n.ShareNow)
+			}
 		}
 	}
 	fleet := s.survey(neighbours)
@@ -246,7 +259,7 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	policy, lent := s.handover(), s.loans.lent()
 	wanted := lent.notRecalled - policy.Gap()
 	s.loans.recalling = !policy.Ignores(wanted) || lent.outstanding-lent.notRecalled > policy.Step()
-	if policy.Ignores(wanted) && lent.notRecalled <= s.assignment.Share {
+	if policy.Ignores(wanted) {
 		return
 	}
 	transit := policy.Transit(fleet.shares, fleet.lendersShares)
@@ -265,9 +278,6 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	for i := range s.loans.accounts {
 		weights += weight(&s.loans.accounts[i])
 	}
-	// If the share has shrunk below what is lent, recall the excess at once: the change of
-	// contract waits for it.
-	overdrawn := max(0, lent.notRecalled-s.assignment.Share)
 	for i := range s.loans.accounts {
 		l := &s.loans.accounts[i]
 		if weight(l) == 0 {
@@ -275,10 +285,9 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 		}
 		awaited := l.Outstanding() - l.unrecalled()
 		allowed := handover.Portion(max(0, transit), weight(l), weights) - awaited
-		back := min(wanted, l.unrecalled(), max(allowed, overdrawn, unfilledOf(l, neighbours)))
+		back := min(wanted, l.unrecalled(), max(allowed, unfilledOf(l, neighbours)))
 		l.Recalled = max(l.Recalled, l.Returned) + back
 		wanted -= back
-		overdrawn = max(0, overdrawn-back)
 	}
 }
 

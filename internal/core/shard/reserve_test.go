@@ -339,3 +339,25 @@ func TestDroopPlansAreNotAvailableToAStaticContract(t *testing.T) {
 		t.Errorf("the same plans count for %d watt-milliseconds under droop, and %d under static", droop, static)
 	}
 }
+
+func TestLoansFitAShareThatShrinksWhicheverBorrowersHearTheirLender(t *testing.T) {
+	for deaf := range 4 { // a bit for each borrower
+		w := armed(t, 4, static, 600, 1800, 1800)
+		north, borrowers := w.regions[0], w.regions[1:]
+		w.run(100 * time.Second)
+		north.cut = true
+		w.until("cover", 3*time.Minute, func() bool { return north.Summary().Lent > north.assignment.Share.Percent(90) })
+		w.run(10 * time.Second)
+		for i, r := range borrowers {
+			if deaf&(1<<i) != 0 {
+				r.deafTo = north
+			}
+		}
+		w.reorder(north, func(o *shard.Assignment) { o.Share /= 2 })
+		w.run(static.Lease)
+		borrowed := borrowers[0].Summary().Borrowed + borrowers[1].Summary().Borrowed
+		if share := north.assignment.Share; borrowed > share || borrowed < share.Percent(90) {
+			t.Errorf("with borrowers %02b deaf, %d W are borrowed of a share of %d W", deaf, borrowed, share)
+		}
+	}
+}

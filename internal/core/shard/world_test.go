@@ -37,6 +37,7 @@ type world struct {
 }
 
 type region struct {
+	deafTo *region // whose news does not reach it
 	*shard.Shard
 	id         shard.ID
 	assignment shard.Assignment
@@ -300,7 +301,9 @@ func (w *world) serve(r *region) {
 		e.CheckIns = e.CheckIns.Append(p.home.ID, p.body)
 	}
 	for _, other := range w.regions {
-		if other != r && w.now%(5*tick) == 0 && w.dice.Float64() >= w.loss {
+		if other == r.deafTo {
+			e.Neighbours = append(e.Neighbours, shard.Neighbour{Shard: other.id, Epoch: other.assignment.Epoch, Unheard: true, ShareNow: other.assignment.Share})
+		} else if other != r && w.now%(5*tick) == 0 && w.dice.Float64() >= w.loss {
 			summary := other.Summary()
 			e.Neighbours = append(e.Neighbours, summary.NewsFor(r.id))
 		}

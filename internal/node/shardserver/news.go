@@ -101,42 +101,38 @@ func (n *news) dropRemoved(t topology.Topology) {
 	})
 }
 
-// neighbours returns what one shard needs to know of the others.
-func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour) {
+// neighbours returns what one shard needs to know of the others: of all that have been heard, and of its lenders.
+func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment) (all []shard.Neighbour) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for id, b := range n.heard {
-		neighbour := b.NewsFor(of)
-		if now.Sub(b.stamped) > newsTimeout {
-			neighbour.SpareCover = 0
-		}
-		if id != of {
-			all = append(all, neighbour)
+	ids := slices.Collect(maps.Keys(n.heard))
+	for _, loan := range own.Loans {
+		if loan.Outstanding() > 0 {
+			ids = append(ids, loan.Lender)
 		}
 	}
-	slices.SortFunc(all, func(a, b shard.Neighbour) int { return cmp.Compare(a.Shard, b.Shard) })
-	return all
-}
-
-// overdrafts returns what a borrower must give back to those of its lenders that cannot be heard.
-func (n *news) overdrafts(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment) (all []shard.Neighbour) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, loan := range own.Loans {
-		b := n.heard[loan.Lender]
-		if loan.Borrower != own.Shard || loan.Outstanding() == 0 || b != nil && now.Sub(b.stamped) <= newsTimeout {
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if id == own.Shard {
 			continue
 		}
-		var summaries []*shard.Summary
-		for _, id := range slices.Sorted(maps.Keys(n.heard)) {
-			summaries = append(summaries, &n.heard[id].Summary)
+		b, heard := n.heard[id]
+		if heard && now.Sub(b.stamped) <= newsTimeout {
+			all = append(all, b.NewsFor(own.Shard))
+			continue
 		}
-		// A node whose fleet config is older than the shard's may know only an earlier share.
-		if a := assignment(loan.Lender); a.Revision >= own.Assignment.Revision {
-			if recalls := shard.Overdrafts(loan.Lender, a, summaries); len(recalls.Loans) > 0 {
-				all = append(all, recalls.NewsFor(own.Shard))
-			}
+		a := assignment(id)
+		last := &shard.Summary{Shard: id, Assignment: a}
+		if heard && b.Assignment.Epoch >= a.Epoch {
+			last = &b.Summary
 		}
+		neighbour := last.NewsFor(own.Shard)
+		neighbour.SpareCover = 0
+		// A node whose fleet config is older than either shard's may know only an earlier share.
+		if a.Revision >= max(own.Assignment.Revision, last.Assignment.Revision) {
+			neighbour.Unheard, neighbour.ShareNow = true, a.Share
+		}
+		all = append(all, neighbour)
 	}
 	return all
 }
@@ -152,7 +148,8 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	if now.Sub(p.neighboursSentAt) >= interval {
 		p.neighboursSentAt = now
 		own, _ := p.server.news.of(p.id)
-		e.Neighbours = append(p.server.news.neighbours(p.id, now), p.server.news.overdrafts(&own.Summary, now, p.server.cfg.Assignment)...)
+		own.Shard = p.id // even before its first summary
+		e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment)
 	}
 }
 

@@ -50,12 +50,13 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
 	n := news{heard: map[shard.ID]*bulletin{}}
 	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 5}, {Lender: 3, Borrower: 2, Lent: 7}}
+	unassigned := func(shard.ID) shard.Assignment { return shard.Assignment{} }
 	n.note(shard.Summary{Shard: 2, Index: 9, SpareCover: 100, Loans: loans}, 0, 1)
 	n.note(shard.Summary{Shard: 2, Index: 8, SpareCover: 900}, 0, 1)
-	if got := n.neighbours(1, 0); len(got) != 1 || got[0].SpareCover != 100 || len(got[0].Loans) != 1 {
+	if got := n.neighbours(&shard.Summary{Shard: 1}, 0, unassigned); len(got) != 1 || got[0].SpareCover != 100 || len(got[0].Loans) != 1 {
 		t.Errorf("shard 1 is told %+v", got)
 	}
-	if got := n.neighbours(1, unit.Instant(newsTimeout+1)); got[0].SpareCover != 0 || len(got[0].Loans) != 1 {
+	if got := n.neighbours(&shard.Summary{Shard: 1}, unit.Instant(newsTimeout+1), unassigned); got[0].SpareCover != 0 || len(got[0].Loans) != 1 {
 		t.Errorf("after a silence it is told %+v", got)
 	}
 }
