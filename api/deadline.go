@@ -14,6 +14,14 @@ const (
 	DeadlineHeader = "Prearm-Deadline"
 )
 
+// A sender that goes on before its deadline, because a connection broke, could still be undone. So it also sends
+// back the TurnHeader of GET /healthz. If it or the authority has changed the same thing since, the answer
+// is 412 and nothing is done. A sender that still wants the change asks again, up to MaxTurns times.
+const (
+	TurnHeader = "Prearm-Turn"
+	MaxTurns   = 100
+)
+
 // A Moment is a reading of one node's monotonic clock.
 type Moment struct {
 	Clock uint64

@@ -21,41 +21,61 @@ func givingUpIn(ctx context.Context, timeout time.Duration) context.Context {
 }
 
 // A deadlineTransport gives each change an [api.DeadlineHeader], by the clock of the node that it goes
-// to. A redirect passes through it again.
+// to, and an [api.TurnHeader]. A redirect passes through it again.
 type deadlineTransport struct{ *http.Transport }
 
 func (t deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	// A live meter posts every second, and is spared the round trip. An import, which has a query, is not.
-	exempt := r.Method == http.MethodGet || r.Method == http.MethodPost && r.URL.RequestURI() == "/v1/meter"
 	giveUp, timed := r.Context().Value(giveUpKey{}).(time.Time)
-	if exempt || !timed {
+	if r.Method == http.MethodGet || !timed {
 		return t.Transport.RoundTrip(r)
 	}
-	now, err := t.askTime(r.Context(), r.URL.Host)
+	for try := 1; ; try++ {
+		answer, err := t.send(r, giveUp)
+		if err != nil || answer.StatusCode != http.StatusPreconditionFailed || try == api.MaxTurns {
+			return answer, err
+		}
+		_ = discard(answer) // at worst the next try needs a new connection
+	}
+}
+
+// send sends a copy of a change, as of now.
+func (t deadlineTransport) send(r *http.Request, giveUp time.Time) (*http.Response, error) {
+	health, err := t.askHealth(r.Context(), r.URL.Host)
 	if err != nil {
 		return nil, err
 	}
+	r = r.Clone(r.Context())
+	if r.GetBody != nil {
+		if r.Body, err = r.GetBody(); err != nil {
+			return nil, err
+		}
+	}
 	// Whatever does not give the time is no node, and its answer to the change will say more.
-	if deadline, err := api.ParseMoment(now); err == nil {
+	if deadline, err := api.ParseMoment(health.Get(api.NowHeader)); err == nil {
 		// The last twentieth is for the node to commit in, and for clocks that run at different rates.
 		deadline.At = deadline.At.Add(time.Until(giveUp) / 20 * 19)
-		r = r.Clone(r.Context())
 		r.Header.Set(api.DeadlineHeader, deadline.String())
+		r.Header.Set(api.TurnHeader, health.Get(api.TurnHeader))
 	}
 	return t.Transport.RoundTrip(r)
 }
 
-func (t deadlineTransport) askTime(ctx context.Context, node string) (string, error) {
-	const longestAnswer = 1 << 10
+func (t deadlineTransport) askHealth(ctx context.Context, node string) (http.Header, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node+"/healthz", nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	answer, err := t.Transport.RoundTrip(r)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
+	return answer.Header, discard(answer)
+}
+
+// discard reads a short answer to its end, so that the next request can use its connection.
+func discard(answer *http.Response) error {
+	const longestAnswer = 1 << 10
 	defer answer.Body.Close()
-	_, err = io.Copy(io.Discard, io.LimitReader(answer.Body, longestAnswer)) // so that the change can use this connection
-	return answer.Header.Get(api.NowHeader), err
+	_, err := io.Copy(io.Discard, io.LimitReader(answer.Body, longestAnswer))
+	return err
 }

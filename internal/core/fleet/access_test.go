@@ -63,7 +63,7 @@ func TestAMetersTokenCanSlipNothingInBesideItsReadings(t *testing.T) {
 	for field := range reflect.TypeFor[Command]().Fields() {
 		var c Command
 		switch value := reflect.ValueOf(&c).Elem().FieldByIndex(field.Index); {
-		case field.Name == "ID", field.Name == "Time", field.Name == "Clocks", field.Name == "Actor", field.Name == "Bearer", field.Name == "Measure", field.Name == "Run", field.Name == "Trips":
+		case field.Name == "ID", field.Name == "Time", field.Name == "Clocks", field.Name == "Actor", field.Name == "Bearer", field.Name == "After", field.Name == "Measure", field.Name == "Run", field.Name == "Trips":
 			continue
 		case value.Kind() == reflect.Pointer:
 			value.Set(reflect.New(field.Type.Elem()))

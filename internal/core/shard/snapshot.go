@@ -97,7 +97,7 @@ func appendContact(b []byte, c contact) []byte {
 	f := c.filing
 	b = wire.List(wire.List(b, f.stubs, appendDatedStub), f.fingerprints, wire.Fixed)
 	b = wire.Int(wire.Int(wire.Uint(b, f.count), f.quotaFull), f.activeUntil)
-	b = wire.Uint(b, f.lastPart)
+	b = wire.Uint(wire.Uint(b, f.lastPart), c.ordered)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
 }
 
@@ -114,6 +114,7 @@ func readContact(r *wire.Reader) contact {
 		count:     checkin.ReportNumber(r.Uint()),
 		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()), lastPart: uint32(r.UpTo(math.MaxUint32)),
 	}
+	c.ordered = r.Uint()
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))
 	c.breachedAt = time.Duration(r.Int())
 	return c

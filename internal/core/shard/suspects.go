@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -104,6 +105,8 @@ func (s *Shard) namedSuspects() (named []Suspect) {
 type Suspension struct {
 	Action SuspensionAction
 	Device checkin.DeviceID // not for ResumeAll
+	// Turn is the number of the fleet group's turn that the order's sender had seen. Its later orders have higher ones.
+	Turn uint64
 }
 
 // A SuspensionAction is what a Suspension does. Zero is nothing.
@@ -116,9 +119,16 @@ const (
 	ResumeAll
 )
 
+// errOvertaken is the outcome of an order that was held up on its way to the shard, and would undo a later one (promise 6).
+var errOvertaken = errors.New("a later order to suspend or resume has overtaken this one")
+
 func (s *Shard) applySuspension(order Suspension) error {
 	if order.Action == ResumeAll {
+		if slices.ContainsFunc(s.contacts, func(c contact) bool { return c.ordered > order.Turn }) {
+			return errOvertaken
+		}
 		for position := range s.contacts {
+			s.contacts[position].ordered = order.Turn
 			s.setSuspended(position, false)
 		}
 		return nil
@@ -127,6 +137,10 @@ func (s *Shard) applySuspension(order Suspension) error {
 	if !ok || s.contacts[position].rating == 0 {
 		return ErrNotEnrolled
 	}
+	if s.contacts[position].ordered > order.Turn {
+		return errOvertaken
+	}
+	s.contacts[position].ordered = order.Turn
 	s.setSuspended(position, order.Action == Suspend)
 	s.expireSuspects()
 	return nil

@@ -152,3 +152,23 @@ func TestALateRequestIsNotHeldAgainstTheNextDip(t *testing.T) {
 		t.Errorf("suspects: %+v", s.NamedSuspects)
 	}
 }
+
+// The first order is held up between the fleet group's leader and the shard.
+func TestALateOrderDoesNotLiftASuspension(t *testing.T) {
+	w := armed(t, 1, static, 10)
+	r := w.regions[0]
+	id := r.homes[0].ID
+	lifts := func(action shard.SuspensionAction) bool {
+		err := w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: action, Device: id, Turn: 4}}).Err
+		return err == nil || r.Summary().Suspended == 0
+	}
+	w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.Suspend, Device: id, Turn: 5}})
+	if lifts(shard.Resume) || lifts(shard.ResumeAll) {
+		t.Error("a late order was taken")
+	}
+	w.restore(r, r.Snapshot())
+	w.run(time.Second)
+	if !lifts(shard.Resume) {
+		t.Error("in a new epoch, an order is held to the turns of the last")
+	}
+}

@@ -92,6 +92,9 @@ func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	}
 	defer cancel()
 	c.Secret = who.secret
+	if turn, ok := turnOf(ctx); ok {
+		c.After = &turn
+	}
 	return s.cfg.Fleet.Do(ctx, who.Name, c)
 }
 

@@ -25,9 +25,10 @@ func (s *Server) clusterRoutes() {
 		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) { return reply(s.cluster(ctx), nil) })
 
 	// These two need no token, since load balancers and init systems have none. They reveal only
-	// whether the node is up and ready, and its monotonic clock.
+	// whether the node is up and ready, its monotonic clock, and how many changes have been made.
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(api.NowHeader, s.moment().String())
+		w.Header().Set(api.TurnHeader, s.turnHeader())
 		fmt.Fprintln(w, "alive")
 	})
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {

@@ -2,12 +2,15 @@ package apiserver_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -101,10 +104,83 @@ func TestAChangeThatWasGivenUpDoesNotLandLater(t *testing.T) {
 
 // Something between the two tells the client that the connection is broken, and yet delivers the change.
 func TestAChangeOnABrokenConnectionDoesNotLandLater(t *testing.T) {
+	inWorld(t, 5, func(w *world) { w.undoLate(w.armedFleet()[0], 1, true) })
+}
+
+// The operator interrupts a command, and gives the opposite one, which finds nothing to do.
+func TestAnInterruptedChangeDoesNotUndoOneThatChangedNothing(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		w.ok(w.Suspend(w.ctx, h.ID))
+		heal := w.cutOff(&cutLink{}, 1, func(c *client.Client) error {
+			ctx, interrupt := context.WithCancel(w.ctx)
+			time.AfterFunc(time.Second, interrupt)
+			if err := c.Resume(ctx, h.ID); !errors.Is(err, context.Canceled) {
+				w.Errorf("the interrupted change ended with %v", err)
+			}
+			return nil
+		})
+		w.ok(w.Suspend(w.ctx, h.ID))
+		heal()
+		if d := must(w.Device(w.ctx, h.ID)); d.State != "suspended" {
+			w.Errorf("a confirmed change was undone: the suspended device is %s", d.State)
+		}
+	})
+}
+
+func TestALiveMetersLatePostDoesNotUndoAnErasure(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		for writes := range 2 {
+			time.Sleep(time.Minute)
+			from := time.Now().Add(-30 * time.Second)
+			wrong := recording(from, 50, 49.7, 49.5, 49.7, 50, 50, 50, 50, 50, 50)
+			heal := w.cutOff(&cutLink{resets: true}, writes, func(c *client.Client) error { return c.PostMeter(w.ctx, wrong) })
+			must(w.authority.ReplaceMeter(w.ctx, api.Recording{Reason: "a faulty meter", From: from, To: time.Now()}))
+			heal()
+			if events := must(w.Events(w.ctx)); len(events) != 0 {
+				w.Fatalf("after the erasure there are %+v", events)
+			}
+		}
+	})
+}
+
+// Two of the nodes have no seat in the fleet group, and hear of no turn until they ask.
+func TestChangesOfOneThingAtOnceAllGetTheirTurn(t *testing.T) {
+	inWorld(t, 7, func(w *world) {
+		h := w.armedFleet()[0]
+		var group errgroup.Group
+		for i := range 21 {
+			group.Go(func() error { return w.At(i%7).Suspend(w.ctx, h.ID) })
+		}
+		w.ok(group.Wait())
+		for _, node := range w.profile.Nodes {
+			r := must(http.NewRequestWithContext(w.ctx, http.MethodDelete, "https://"+node+"/v1/suspensions", nil))
+			r.Header.Set("Authorization", "Bearer "+w.profile.Token)
+			answer := must(w.web.Do(r))
+			answer.Body.Close()
+			if answer.StatusCode != http.StatusNoContent {
+				w.Errorf("with no turn, %s answers %s", node, answer.Status)
+			}
+		}
+	})
+}
+
+// A script sends a change with neither header, and a proxy delivers it after the script's next.
+func TestALateChangeWithNoTurnUndoesNothing(t *testing.T) {
 	if known.Bug(t, "O17", "a confirmed change was undone") {
 		return
 	}
-	inWorld(t, 5, func(w *world) { w.undoLate(w.armedFleet()[0], 1, true) })
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		late := must(http.NewRequestWithContext(w.ctx, http.MethodDelete, "https://"+w.profile.Nodes[0]+"/v1/suspensions", nil))
+		late.Header.Set("Authorization", "Bearer "+w.profile.Token)
+		w.ok(w.Suspend(w.ctx, h.ID))
+		must(w.web.Do(late)).Body.Close()
+		if d := must(w.Device(w.ctx, h.ID)); d.State != "suspended" {
+			w.Errorf("a confirmed change was undone: the suspended device is %s", d.State)
+		}
+	})
 }
 
 func TestADeadlineIsByTheNodesOwnClock(t *testing.T) {

@@ -21,9 +21,10 @@ var (
 	limitCall      = rpc.LeaderJSON[relayed[map[shard.ID]shard.FallbackLimit], map[shard.ID]handedOut, *huma.ErrorModel]("api.limit-fallbacks")
 )
 
-// A relayed is a request on its way to the leader, with the secret of the caller's token.
+// A relayed is a request on its way to the leader, with the secret of the caller's token and the turn that it had seen.
 type relayed[In any] struct {
 	Secret string
+	After  fleet.Turn
 	Input  In
 }
 
@@ -41,7 +42,8 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
 		return run(ctx, in)
 	}
-	return call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, in})
+	turn, _ := turnOf(ctx)
+	return call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, turn, in})
 }
 
 // HandleRelayed has the server run the requests that other nodes relay to it.
@@ -68,7 +70,7 @@ func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(con
 		return call.Serve(request, func(r relayed[In]) (out Out, err error) {
 			ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
 			if err == nil {
-				out, err = run(ctx, r.Input)
+				out, err = run(withTurn(ctx, r.After), r.Input)
 			}
 			if err != nil {
 				return out, problem(err)

@@ -92,7 +92,7 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 			return nil, problem(err)
 		}
 		cancel()
-		out, err := handler(ctx, in)
+		out, err := inTurn(ctx, s, func(ctx context.Context) (*O, error) { return handler(ctx, in) })
 		if method == http.MethodGet && errors.Is(ctx.Err(), context.Canceled) {
 			err = errStopping // the read was cut short, and would say that nothing is armed
 		}
@@ -123,6 +123,9 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 		s.cfg.Authorized(request)
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx, err := noteDeadline(context.WithValue(h.Context(), callerKey{}, who), request)
+		if err == nil {
+			ctx, err = noteTurn(ctx, request)
+		}
 		if err != nil {
 			s.refuse(h, problem(err))
 			return
@@ -185,6 +188,7 @@ func problem(err error) huma.StatusError {
 		return huma.NewError(map[fleet.Ground]int{
 			fleet.Invalid: http.StatusUnprocessableEntity, fleet.Unknown: http.StatusNotFound, fleet.Conflict: http.StatusConflict,
 			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden, fleet.TooLarge: http.StatusRequestEntityTooLarge,
+			fleet.Overtaken: http.StatusPreconditionFailed,
 		}[refusal.Ground], refusal.Reason)
 	}
 	if errors.Is(err, settler.ErrExpired) || errors.Is(err, settler.ErrLost) {

@@ -69,9 +69,6 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 	if !d.Revoked.IsZero() {
 		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
 	}
-	if suspend == (d.State == stateSuspended) {
-		return nil
-	}
 	verb, action := "resumed", shard.Resume
 	if suspend {
 		verb = "suspended"
@@ -81,18 +78,23 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 	if len(d.Breaches) > 0 {
 		note += ", after " + strings.Join(d.Breaches, ", ")
 	}
-	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+	if suspend == (d.State == stateSuspended) {
+		note = "" // there is nothing to audit, but an opposite order that is still on its way must be overtaken
+	}
+	if err := s.do(ctx, fleet.Command{Note: note, Suspension: &d.ID}); err != nil {
 		return err
 	}
-	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID})
+	turn, _ := turnOf(ctx)
+	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID, Turn: turn.Number})
 }
 
 func (s *Server) resumeAll(ctx context.Context) error {
-	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device"}); err != nil {
+	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device", Suspension: new(checkin.DeviceID)}); err != nil {
 		return err
 	}
+	turn, _ := turnOf(ctx)
 	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
-		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll}); err != nil {
+		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll, Turn: turn.Number}); err != nil {
 			return err
 		}
 	}

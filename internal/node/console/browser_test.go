@@ -146,6 +146,8 @@ func (s shift) loseTheQuorum() {
 	s.Eval(`location.hash = "#/events/1"`)
 	s.Await(".event .wide .stale", "Not known")
 	s.Await(".statement", "Not known")
+	s.Click(`nav a[href="#/books"]`)
+	s.Await("main", "Not confirmed")
 	s.Click(`nav a[href="#/"]`)
 }
 

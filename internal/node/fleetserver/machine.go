@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync/atomic"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
@@ -18,18 +19,21 @@ type machine struct {
 	applied func(*fleet.Config)
 	// committed is told of the latest commands.
 	committed func([]fleet.Outcome)
+	// turn takes the turn after each command.
+	turn *atomic.Pointer[fleet.Turn]
 }
 
 // NewMachine returns an empty state, for replaying the log of a stopped node.
 // Each fleet config that it meets is given to applied.
 func NewMachine(applied func(*fleet.Config)) multiraft.Machine {
-	return &machine{build: format.Shipped, applied: applied, committed: func([]fleet.Outcome) {}}
+	return &machine{build: format.Shipped, applied: applied, committed: func([]fleet.Outcome) {}, turn: new(atomic.Pointer[fleet.Turn])}
 }
 
-// An outcome is the result of a command, with the edition of the fleet config just after it.
+// An outcome is the result of a command, with the edition of the fleet config and the turn just after it.
 type outcome struct {
 	Refusal *fleet.Refusal `json:",omitempty"`
 	Edition fleet.Edition
+	Turn    fleet.Turn
 }
 
 func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, err error) {
@@ -44,13 +48,14 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 		return applied, err
 	}
 	after := m.state.Config
-	out.Edition = after.Edition()
+	out.Edition, out.Turn = after.Edition(), m.state.Turn()
 	if audited := m.state.LastAudit; audited.Number != auditedBefore {
 		applied.Block, err = json.Marshal(audited)
 		applied.Minutes = []int64{int64(audited.Number)}
 	}
 	applied.Result = out
 	applied.Publish = func() {
+		m.turn.Store(new(out.Turn))
 		m.committed(m.state.Outcomes)
 		if after != before {
 			m.applied(after)

@@ -20,12 +20,12 @@ export class Problem extends Error {
   }
 }
 
-async function send(method, path, seconds) {
+async function send(method, path, seconds, headers = {}) {
   let response;
   try {
     response = await fetch(path, {
       method,
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
+      headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
       signal: AbortSignal.timeout(1000 * seconds),
     });
   } catch {
@@ -40,8 +40,25 @@ export async function get(path, seconds = 30) {
   return (await send("GET", path, seconds)).json();
 }
 
-export async function post(path) {
+// press presses one of the demo's buttons, which must work with every node down.
+export async function press(path) {
   await send("POST", path, 120);
+}
+
+// post sends a change with a deadline and a turn, so that if it is held up on its way it undoes no later one.
+export async function post(path) {
+  const SECONDS = 120, TRIES = 3;
+  for (let tried = 1; ; tried++) {
+    const { headers } = await send("GET", "healthz", 30);
+    const [clock, now] = headers.get("Prearm-Now").split(" ");
+    const deadline = BigInt(now) + BigInt(0.95e9 * SECONDS);
+    try {
+      await send("POST", path, SECONDS, { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") });
+      return;
+    } catch (problem) {
+      if (problem.status !== 412 || tried === TRIES) throw problem;
+    }
+  }
 }
 
 // download saves a file only once all of it has come, so that a broken export

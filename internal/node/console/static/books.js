@@ -39,10 +39,11 @@ function availability(periods, now) {
   ];
 }
 
-function terms({ contract, changing }) {
+function terms({ contract, changing, unconfirmed }) {
   const total = (shares) => Object.values({ ...contract.shares_w, ...shares }).reduce((sum, w) => sum + w, 0);
   const power = powerScale(total());
   return [
+    unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
     figures([
       ["Standing", power.text(total()), power.unit], ["Product", contract.product], ["Lease", duration(contract.lease_s)],
       ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],

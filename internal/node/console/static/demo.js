@@ -1,7 +1,7 @@
 // Buttons that break things. Only the demo answers at /demo; a node has no such
 // routes, so there is nothing to hide.
 import { action } from "./action.js";
-import { get, post } from "./api.js";
+import { get, press } from "./api.js";
 import { el, fill } from "./dom.js";
 import { Feed } from "./feed.js";
 
@@ -19,7 +19,7 @@ export function demoControls(node) {
     ...world.value.regions.filter((r) => r.cut).map((r) => `regions/${r.name}/heal`),
   ];
   const button = (id, label, paths) => action(label, outcome, async () => {
-    await Promise.all(paths().map((path) => post(`demo/${path}`)));
+    await Promise.all(paths().map((path) => press(`demo/${path}`)));
     world.value = await get("demo", 5);
     update();
   }, { id });

@@ -1,0 +1,114 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A change that its sender has given up may still be on its way: in a proxy, or between two nodes. It must not
+// undo what the sender does next (promise 6). So it says which Turn its sender had seen, and the log refuses it if
+// the same sender, or the authority, has touched the same thing since. A sender that is still waiting sends it again.
+// Other tokens' changes do not count, or a thief could keep the operator from ever making one.
+
+// maxMarks bounds the changes that a Fence remembers.
+const maxMarks = 1024
+
+// A Turn counts the changes that have passed the fence. The count can go back when an epoch begins.
+type Turn struct{ Epoch, Number uint64 }
+
+// A Fence remembers who last touched what.
+type Fence struct {
+	// Last is the number of the newest mark, and Forgotten that of the newest that was dropped for room.
+	Last, Forgotten uint64
+	Marks           []Mark
+}
+
+// A Mark is an actor's last change of one subject.
+type Mark struct {
+	Number         uint64
+	Actor, Subject string
+}
+
+// Turn returns the turn that a change may name if it is sent now.
+func (s *State) Turn() Turn { return Turn{s.Config.Edition().Epoch, s.Fence.Last} }
+
+// subject returns what a command touches, as a path that covers all those below it. It is empty for a
+// command that can undo no other.
+func (c *Command) subject() string {
+	switch {
+	case c.Reshape != nil:
+		return "nodes/"
+	case c.Amend != nil:
+		return "contract/"
+	case c.Grant != nil:
+		return tokenSubject(c.Grant.Name)
+	case c.Withdraw != "":
+		return tokenSubject(c.Withdraw)
+	case c.ResetTokens != nil:
+		return "tokens/"
+	case c.PostsMeter(), c.Replace != nil:
+		return "meter/"
+	case c.Link != nil, c.TrustWall != nil:
+		return "clock/"
+	case c.Declare != nil:
+		return "declarations/"
+	case c.Exclude != nil:
+		return fmt.Sprintf("exclusions/%d/%v/", c.Exclude.Event, c.Exclude.Device)
+	case c.Close != nil:
+		return fmt.Sprintf("closings/%d/", c.Close.Event)
+	case c.Reopen != 0:
+		return fmt.Sprintf("closings/%d/", c.Reopen)
+	case c.Retain != nil:
+		return "retention/"
+	case c.Bar != nil:
+		return fmt.Sprintf("bars/%v/", c.Bar.Device)
+	case c.Suspension == nil:
+		return ""
+	case *c.Suspension == 0:
+		return "suspensions/"
+	default:
+		return fmt.Sprintf("suspensions/%v/", *c.Suspension)
+	}
+}
+
+func tokenSubject(name string) string {
+	if CheckTokenName(name) != nil {
+		return "" // there can be no such token, and the name may be of any length
+	}
+	return "tokens/" + name + "/"
+}
+
+// passFence refuses a command that a later one has overtaken, and otherwise marks it. One that then
+// changes nothing, or is refused, is marked too: its sender has been told how things stand.
+func (s *State) passFence(c *Command) *Refusal {
+	subject := c.subject()
+	if c.After == nil || subject == "" {
+		return nil
+	}
+	if c.After.Epoch != s.Turn().Epoch || s.Fence.touched(subject, c.Actor, c.After.Number) {
+		return refuse(Overtaken, "a later change has overtaken this one, which would undo it: if it is still wanted, send it again")
+	}
+	if !c.PostsMeter() { // posts may come in any order
+		s.Fence.mark(subject, c.Actor)
+	}
+	return nil
+}
+
+// touched reports whether the actor or the authority may have touched a subject since the given number.
+func (f *Fence) touched(subject, actor string, since uint64) bool {
+	return since < f.Forgotten || since > f.Last || slices.ContainsFunc(f.Marks, func(m Mark) bool {
+		return m.Number > since && (m.Actor == actor || m.Actor == AuthorityActor) &&
+			(strings.HasPrefix(m.Subject, subject) || strings.HasPrefix(subject, m.Subject))
+	})
+}
+
+func (f *Fence) mark(subject, actor string) {
+	f.Last++
+	f.Marks = slices.DeleteFunc(f.Marks, func(m Mark) bool { return m.Actor == actor && m.Subject == subject })
+	f.Marks = append(f.Marks, Mark{f.Last, actor, subject})
+	if len(f.Marks) > maxMarks {
+		f.Forgotten = f.Marks[0].Number
+		f.Marks = f.Marks[1:]
+	}
+}

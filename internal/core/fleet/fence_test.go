@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+
+	"prearm/internal/core/settlement"
+	"prearm/protocol/checkin"
+)
+
+// overtaken applies a command that an actor sent at a turn.
+func (g *group) overtaken(actor string, sent Turn, c Command) bool {
+	c.Actor, c.After = actor, &sent
+	refusal := g.Apply(g.entry(c))
+	return refusal != nil && refusal.Ground == Overtaken
+}
+
+// The log itself judges, so it does not matter where the command was held up.
+func TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority(t *testing.T) {
+	grant := Command{Grant: new(NewToken("meter", Meter, "a", zero))}
+	suspend := func(id checkin.DeviceID) Command { return Command{Suspension: &id} }
+	post := Command{Measure: []settlement.Sample{{At: zero, Frequency: 50_000}}}
+	for name, c := range map[string]struct {
+		late, next Command
+		by         string
+		refused    bool
+	}{
+		"the same token":        {Command{Withdraw: "meter"}, grant, "ann", true},
+		"another token":         {Command{Withdraw: "other"}, grant, "ann", false},
+		"a thief's change":      {Command{Withdraw: "meter"}, grant, "thief", false},
+		"a refused revocation":  {grant, Command{Withdraw: "meter"}, "ann", true},
+		"a reset":               {grant, Command{ResetTokens: new(NewToken("admin", Administer, "b", zero))}, AuthorityActor, true},
+		"one of all":            {suspend(0), suspend(7), "ann", true},
+		"another device":        {suspend(8), suspend(7), "ann", false},
+		"a reopening":           {Command{Close: &Close{Event: 1}}, Command{Reopen: 1}, AuthorityActor, true},
+		"another event":         {Command{Close: &Close{Event: 1}}, Command{Reopen: 11}, AuthorityActor, false},
+		"the meter's next post": {post, post, "ann", false},
+	} {
+		g := founded(t)
+		sent := g.Turn()
+		if g.overtaken(c.by, sent, c.next) || g.overtaken("ann", sent, c.late) != c.refused {
+			t.Errorf("%s: want refused to be %v", name, c.refused)
+		}
+		if g.overtaken("ann", g.Turn(), c.late) {
+			t.Errorf("%s: it is refused when it is sent again", name)
+		}
+	}
+}
+
+func TestATurnThatTheFenceCannotJudgeIsRefused(t *testing.T) {
+	g := founded(t)
+	first := g.Turn()
+	for i := range maxMarks + 1 {
+		g.overtaken("bob", g.Turn(), Command{Withdraw: fmt.Sprint("t", i)})
+	}
+	now := g.Turn()
+	for _, turn := range []Turn{first, {now.Epoch + 1, now.Number}, {now.Epoch, now.Number + 1}} {
+		if !g.overtaken("ann", turn, Command{Withdraw: "meter"}) {
+			t.Errorf("at %v, %v is taken", now, turn)
+		}
+	}
+	if len(g.Fence.Marks) != maxMarks {
+		t.Errorf("%d marks are kept", len(g.Fence.Marks))
+	}
+}
