@@ -137,7 +137,7 @@ type Token struct {
 type TokenRequest struct {
 	Name string  `json:"name"`
 	Role string  `json:"role" enum:"meter,read,operate,administer"`
-	Life Seconds `json:"life_s,omitempty" doc:"How long it lasts: 90 days unless given, and 366 at most."`
+	Life Seconds `json:"life_s,omitempty" exclusiveMinimum:"0" doc:"How long it lasts: 90 days unless given, and 366 at most."`
 }
 
 // Keys is the public side of what protects the devices' traffic.

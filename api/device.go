@@ -212,6 +212,7 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 		fault := func(format string, args ...any) {
 			faults = append(faults, DeviceFault(i, fmt.Sprintf(format, args...)))
 		}
+		key := a.PublicKey.Canonical()
 		switch {
 		case !validDeviceName.MatchString(a.Name):
 			fault("name %q: use 1 to 64 letters, digits and _ . : / @ -, starting with a letter or digit", a.Name)
@@ -221,13 +222,15 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
 		case a.PublicKey == checkin.PublicKey{}:
 			fault("%q has no public key: prearm device keygen makes one, on the device", a.Name)
+		case key.HasLowOrder():
+			fault("%q has a public key of low order, which keeps nothing secret: prearm device keygen makes a sound one, on the device", a.Name)
 		case seen[a.Name]:
 			fault("%q is listed twice: give each device its own name", a.Name)
-		case keyOwners[a.PublicKey] != "":
-			fault("%q has the same public key as %q: each device makes its own, with prearm device keygen", a.Name, keyOwners[a.PublicKey])
+		case keyOwners[key] != "":
+			fault("%q has the same public key as %q: each device makes its own, with prearm device keygen", a.Name, keyOwners[key])
 		default:
 			seen[a.Name] = true
-			keyOwners[a.PublicKey] = a.Name
+			keyOwners[key] = a.Name
 		}
 		if len(faults) == MaxFaults {
 			break

@@ -171,6 +171,7 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 		Curve:      d.held(now),
 		Left:       max(d.expires.Sub(now), 0),
 		Holding:    d.holding(),
+		Horizon:    d.disk.Horizon,
 	}
 	d.addReports(now, q)
 	if !x.accepted {
@@ -224,6 +225,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	saved := d.disk.dropSaved(min(a.Saved, x.lastReport))
 	saved = x.notePartSaved(a) || saved
 	d.noteEpoch(a.EpochMark)
+	d.disk.keepHorizon(a.Horizon)
 	dated := d.learnTime(now, gateway, a)
 	refused := a.Plan.Version != 0 && !d.takePlan(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {

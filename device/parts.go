@@ -12,7 +12,7 @@ import (
 // The largest encoded sizes, in bytes, of a signed request less its reports, of a report with no power points,
 // of one power point, and of one further date.
 const (
-	requestBytes    = 62 + checkin.SignatureBytes
+	requestBytes    = 68 + checkin.SignatureBytes
 	reportBytes     = 84
 	breakpointBytes = 8
 	otherDateBytes  = 17

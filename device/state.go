@@ -26,6 +26,8 @@ type State struct {
 	LastTheft uint64
 	// EpochMark is that of the last reply, and so of the cluster that saved the receipts.
 	EpochMark uint32
+	// Horizon is the last that a reply gave.
+	Horizon time.Duration
 
 	// Passed is a lower bound on the cluster's time when the state was written. After a reboot it is
 	// all that the device knows of the time.
@@ -93,6 +95,14 @@ func (k *disk) dropSaved(saved checkin.ReportNumber) bool {
 	return n > 0
 }
 
+// keepHorizon keeps a reply's horizon, if it has one.
+func (k *disk) keepHorizon(horizon time.Duration) {
+	if horizon > 0 && horizon != k.Horizon {
+		k.Horizon = horizon
+		k.changes++
+	}
+}
+
 const stateFormat = 3
 
 // Append appends the encoded state to b. It adds no checksum, so the shell should.
@@ -103,7 +113,7 @@ func (s *State) Append(b []byte) []byte {
 	b = s.Passed.Append(b)
 	b = appendReports(b, s.Reports)
 	b = appendReports(b, s.Receipts)
-	return wire.Uint(wire.Uint(b, s.LastTheft), s.EpochMark)
+	return wire.Millis(wire.Uint(wire.Uint(b, s.LastTheft), s.EpochMark), s.Horizon)
 }
 
 func appendReports(b []byte, reports []checkin.Report) []byte {
@@ -136,5 +146,6 @@ func (s *State) Decode(b []byte) error {
 	s.Receipts = readReports(&r, maxReceipts)
 	s.LastTheft = r.Uint()
 	s.EpochMark = uint32(r.UpTo(math.MaxUint32))
+	s.Horizon = r.Millis()
 	return r.End()
 }

@@ -151,6 +151,25 @@ func TestAReportUnderAForgedNumberIsSaved(t *testing.T) {
 	}
 }
 
+func TestTheLastHorizonIsSentBackAfterAReboot(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	var want time.Duration
+	for _, horizon := range []time.Duration{time.Hour, 0, time.Minute, 0} {
+		r.boot()
+		for !r.exchange.open {
+			r.run(time.Second, plan.Nominal)
+		}
+		if r.request.Horizon != want {
+			t.Errorf("it sent %v, want %v", r.request.Horizon, want)
+		}
+		r.answer(checkin.Reply{Horizon: horizon})
+		r.run(time.Second, plan.Nominal)
+		if horizon != 0 {
+			want = horizon
+		}
+	}
+}
+
 func TestReceiptsAreSentAgainOnceInEachEpoch(t *testing.T) {
 	r := armedRig(1, plan.Curve{Watts: 1000})
 	r.swallow(3)

@@ -234,7 +234,7 @@ func (c *Client) ResetTokens(ctx context.Context) (api.Token, error) {
 
 // RevokeToken ends a token.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil, nil)
+	return c.call(ctx, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name), removes: true}, nil)
 }
 
 // Keys returns the signed directory, and the epochs of the secrets.

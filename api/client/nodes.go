@@ -73,11 +73,13 @@ func (c *Client) callEach(cluster api.Cluster, call func(one *Client) error) []e
 // Backup copies a backup to w. If it fails, what w got is not whole.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	body, err := c.Open(ctx, http.MethodGet, "/v1/backup")
-	if err != nil {
-		return err
+	if err == nil {
+		defer body.Close()
+		_, err = io.Copy(w, body)
 	}
-	defer body.Close()
-	_, err = io.Copy(w, body)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the backup broke off: its node stopped, or says why in its log; see prearm status, and try again: %w", err)
+	}
 	return err
 }
 

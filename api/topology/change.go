@@ -19,6 +19,15 @@ func (t Topology) Add(s Site) (Topology, error) {
 	return t, nil
 }
 
+// SkipIDs returns t with up to n more ids used up, as if nodes without names had been added and removed.
+func (t Topology) SkipIDs(n int) Topology {
+	t.Nodes = slices.Clip(t.Nodes)
+	for range min(n, math.MaxUint16-len(t.Nodes)) {
+		t.Nodes = append(t.Nodes, Node{ID: NodeID(len(t.Nodes) + 1), State: Removed})
+	}
+	return t
+}
+
 // Drain marks a node whose seats are all to move elsewhere.
 func (t Topology) Drain(name string) (Topology, error) {
 	n, err := t.Named(name)
@@ -55,7 +64,7 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 	for _, g := range t.Held(dead.ID) {
 		next = next.withHolder(g, slices.Index(t.Groups[g][:], dead.ID), Nobody)
 		if next.Groups[g].vacant() > Voters/2 {
-			return t, fmt.Errorf("replacing %q would leave %v without a majority: let the last replacement finish", name, g)
+			return t, fmt.Errorf("replacing %q would leave %v without a majority: let the last replacement finish, or use prearm recover if three of its machines are gone for good", name, g)
 		}
 	}
 	if next, err = next.Add(with); err != nil {

@@ -120,6 +120,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"no node named":      func() (Topology, error) { return five.Drain("node9") },
 		"drain it first":     func() (Topology, error) { return must(six.Drain("node1")).Remove("node1") },
 		"without a majority": func() (Topology, error) { return twice.Replace("node3", site(8)) },
+		"prearm recover":     func() (Topology, error) { return twice.Replace("node3", site(8)) },
 		"cannot go":          func() (Topology, error) { return six.Take(Step{From: 1, To: 6}) },
 	} {
 		if _, err := try(); err == nil || !strings.Contains(err.Error(), want) {

@@ -111,6 +111,7 @@ class Controller {
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
       calm: ackOnly ? undefined : this.#calm(),
+      horizon: this.#disk.state.horizon,
     };
     while (!fits(request)) reports.pop();
     request.canDateAgain = this.#reports.canDateAgain(reports);
@@ -164,6 +165,7 @@ class Controller {
     const firstSinceRelease = taken && this.#rearming !== undefined && this.#rearming.version === undefined;
     if (taken) this.#take(grant, sentAt);
     const moreReports = this.#settleReports(reply, request, sentAt);
+    if (reply.horizon) this.#disk.state.horizon = reply.horizon; // rule 6
     this.#disk.sync(); // rules 5 and 16: before the next request names the version, or carries a new date
     this.#noteRearmed(reply);
 

@@ -438,6 +438,15 @@ test('a report beyond the quota waits for next, and a theft makes saved ones uns
   assert.deepEqual(bench.request.reports, refused.reports);
 });
 
+test('rule 6: the last horizon is kept on disk, and sent back', () => {
+  const bench = armed({ curve: { w: 0 } });
+  bench.dip();
+  bench.reply({ saved: 1, horizon: 600_000 });
+  bench.dip();
+  bench.reply({ saved: 2 });
+  assert.deepEqual([bench.request.horizon, JSON.parse(bench.home.disk.synced).horizon], [600_000, 600_000]);
+});
+
 test('a new epoch mark makes saved reports unsaved, once', () => {
   const bench = armed({ curve: { w: 0 } });
   bench.dip();

@@ -12,6 +12,7 @@ const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd
 const FORMAT = 3;
 const MAX_COUNTER = 2 ** 32 - 1;
 const MAX_LAST_REPORT = 2 ** 52 - 1;
+const MAX_HORIZON = 3_600_000;
 const LAST_SLOT = 127;
 const MAX_REQUEST_BYTES = 1100;
 const REPORTS_PER_REQUEST = 8;
@@ -26,7 +27,7 @@ const padded = (bytes, size) => join(bytes, Buffer.alloc(Math.max(size - bytes.l
 // Bodies.
 
 function encodeRequest(request) {
-  const { nonce, calm, part } = request;
+  const { nonce, calm, part, horizon } = request;
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
     flags(request.ackOnly, request.frozen, request.unanswered, request.canDateAgain),
@@ -35,6 +36,7 @@ function encodeRequest(request) {
     nonce ? option(1, hex(nonce)) : [],
     calm ? option(4, uint(calm.seconds), uint(Math.floor(calm.sincePlan / 10))) : [],
     part ? option(6, encodeReport(part)) : [],
+    horizon ? option(7, uint(horizon)) : [],
     0,
   );
 }
@@ -96,6 +98,7 @@ function decodeReply(body) {
   if (options.has(8)) reply.restart = options.get(8).uint(MAX_COUNTER);
   if (options.has(9)) reply.lastReport = options.get(9).uint(MAX_LAST_REPORT);
   if (options.has(10)) reply.epochMark = options.get(10).uint(MAX_COUNTER);
+  if (options.has(11)) reply.horizon = options.get(11).uint(MAX_HORIZON);
   read.end();
   return reply;
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -51,6 +52,9 @@ func tokenCreateCommand() *cobra.Command {
 	var save bool
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print its secret", Args: cobra.ExactArgs(1)}
 	remote(cmd, func(s session, args []string) error {
+		if days == 0 { // the API would take that for no life given
+			return errors.New("a token cannot last 0 days: give --days from a minute to 366")
+		}
 		token, err := s.RequestToken(s.ctx, api.TokenRequest{Name: args[0], Role: role, Life: api.Seconds(days * secondsInDay)})
 		if err != nil {
 			return err

@@ -70,6 +70,7 @@ func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
 	go func() {
 		followed <- command.Execute(ctx, rootCommand(), strings.Fields("audit copy audit.jsonl --follow"), io.Discard, io.Discard)
 	}()
+	o.types("token create wall --days 0", command.ExitFailed, "cannot last 0 days")
 	o.types("token create wall", command.ExitOK)
 	o.types("backup prearm.backup", command.ExitOK)
 	o.awaits("the copy names the backup", func() bool { return strings.Contains(o.reads("audit.jsonl"), "finished the backup") })

@@ -1,12 +1,16 @@
 # O16: after a restore, a region shows an old cover as its loan
 
-- **Status.** Open. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
+- **Status.** Mended if the share was lowered before the backup. Open if it is lowered after the restore. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
 - **Found by** the review of 4872d94, as a symptom, which was traced while O2 was being mended.
 - **Symptom.** A share is lowered shortly before the backup, or just after the restore. `borrowed_w` is then the old contract's cover until the shards have relearnt their plans, though the change was confirmed over a lease ago. In those runs no plans were over their limit.
 - **Cause.** A region that is learning publishes the most that it can be covering, and a change of contract cannot finish while any shard is learning.
-- **Test.** `virtual.TestARestorePublishesNoCoverOfAContractThatHasEnded` is expected to fail.
-- **Why it was left.** A response that began on the old loan may run for its sustain time. The restored shard has forgotten its loans, and does not know whether the grid has been calm.
-  To publish the new cover would understate the limit in just that case, and the present figure errs on the safe side.
+- **Fix.** A shard that forgets its loans keeps the most that they can be: what it had borrowed, or the cover of the assignment that it had. The region publishes their sum, or the new cover if that is more.
+  If a shard is not heard, or may have missed an assignment, the region publishes the old cover as before.
+- **Test.** `virtual.TestARestorePublishesNoCoverOfAContractThatHasEnded` was the expected failure, and passes unchanged.
+- **Cost.** A new field in a shard's snapshot and summary. The random restores were not run again.
 - **The attempt that failed.** A learning region published the cover of the contract that is ordered. The expected failure then passed. But where a dip had begun on a loan of 25 kW, and the share was lowered in it, the restored cluster published 15 kW.
   That broke promise 5: 129,125 W were in force, against a limit of 128,110 W. The change was dropped, and `virtual.TestARestorePublishesALoanThatResponsesStillHold` keeps that case.
-- **What is left to try.** Lower the figure once every forgotten plan of the old contract must have ended, which can be sooner than the end of the learning. That would shorten the fault and not end it: in its first moments a restored cluster has heard no home.
+- **Still open.** If the share is lowered after the restore, the old cover held for all of the forgotten time. `TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns` is expected to fail.
+- **Why that part cannot be mended while the region is silent.** Take two histories with one backup. In the first the region borrows nothing. In the second it borrows its whole cover after the backup, and a local dip starts responses on that loan, which run for the sustain time.
+  In both its homes are then cut off, the cluster is restored, and the share is lowered. The cluster sees the same in both. Any figure under the old cover understates the second, and any over the new cover overstates the first, so it gives the one that is safe.
+  Once homes say that the grid is calm, the shard stops learning, and the figure falls. It could fall sooner in a shard that is calm but waits for half of its homes, as in the test. That was not tried.

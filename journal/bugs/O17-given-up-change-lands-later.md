@@ -25,6 +25,6 @@ The deadline only bounded the fault: after a broken connection or an interrupt t
 - **Tests.** `TestAChangeOnABrokenConnectionDoesNotLandLater` was the expected failure, and passes unchanged. `TestAnInterruptedChangeDoesNotUndoOneThatChangedNothing`, `TestALiveMetersLatePostDoesNotUndoAnErasure`,
   `fleet.TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority` and `shard.TestALateOrderDoesNotLiftASuspension` fail with the checks taken out. `TestChangesOfOneThingAtOnceAllGetTheirTurn` holds that none starves.
 - **Cost.** One more round trip for a live meter's post. Changes of one thing by one token at once go in turn, each with up to 100 tries. An order to suspend that changes nothing now takes two log entries. Commands, entries and snapshots have new fields.
-- **What it does not order.** A change that was given up, and never sent again, may take effect until its deadline, after *another* token's. Its sender was told that it might.
+- **What it does not order.** A change that was given up, and never sent again, may take effect after *another* token's: until its deadline, or some seconds more if a link between nodes stalls. Its sender was told that it might.
 - **Still open, and why no node can mend it.** Take a request with no turn and no deadline. In one history a script sends it, gives up, makes the opposite change, and a proxy then delivers it. In the other the script makes that change, and then sends the request.
   The nodes get the same bytes at the same times. The first must be refused and the second obeyed, so only the sender can tell them apart. To refuse both would shut out every plain `curl`. `TestALateChangeWithNoTurnUndoesNothing` is expected to fail.

@@ -6,11 +6,15 @@
 - **What was done.** A restored cluster that hears under half of its homes, while most of its nodes get hellos with a newer serial, now gives the critical warning `directory_superseded`. Its remedy is to restore that backup again, which signs a newer directory.
 - **Tests.** `virtual.TestARestoreThatALaterOneHasSupersededSaysSo` fails without the warning, and shows that the remedy brings every home back. `TestHomesComeBackToARestoreThatALaterOneHasSuperseded` is expected to fail.
 - **Run again.** `operator-restore-order.sh`, on real nodes, **still exits 1**. Its first warning is the new one.
-- **Why the nodes cannot mend it.** The earlier restore's folders hold only what the authority signed before the later restore. So do the folders of a cluster that was stolen and then replaced by a restore.
-  A home that believed the first would believe the second (promise 9). Only a new signature tells them apart, and the authority is off line. That holds for homes that never go back to an older directory; it does not show that they could not safely do so.
+- **Why no fix can spare the operator a step.** Restores A and B are both made, and B runs and arms the homes. Take two histories from there.
+  In the first, the operator stops B and starts A's folders. In the second B runs on, while a stranger starts a copy of A's folders, and passes some homes' packets to that in place of B.
+  Nobody uses the authority in either, and B is given no last word, since it may be dead. So those homes get the same bytes in both, from folders that are the same, whatever the protocol.
+  If they ever obey A, then in the second history the stranger commands them, and B gives their shares to others (promise 5). The operator can declare the theft to B, but those homes never hear B again, so only a visit would end it (promise 9).
+  A node that is stolen from the running cluster can hold homes in the same way only if it can also drop their packets, and its key is one that the operator knows to be live. To obey A would give that power to every folder that was ever restored, for good.
+  So the choice is between that, and a new signature after B's. This needs no theft to have been declared, which was the gap in the [earlier proof](checker.md#proofs-that-no-fix-is-possible). Nobody else has checked it.
 - **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
 - **The attempt that failed.** After 50 unanswered sends, a home took any directory that was no older than the last theft it knew of. The expected failure then passed, and so did the client's tests of declared thefts.
   But at the 51st try a home believed the nodes of a cluster that an ordinary restore had replaced. Whoever finds such a machine and can drop a home's packets would command that home. A shortfall that is warned of, and has a remedy, is the lesser harm, so the change was dropped.
   `handshake.TestNoSilenceMakesAHomeBelieveARetiredCluster` keeps that case. This shows that one fix is unsafe, not that all are.
   *By reasoning only:* to allow just directories that the home has never held would still leave an abandoned restore's folders good for ever, and two restores that both ran could each arm the whole contract.
-- **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes. The proof above has a gap: see the [verdict](checker.md#proofs-that-no-fix-is-possible).
+- **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes.

@@ -15,6 +15,7 @@ const (
 	MaxReports = 8    // in one request
 	MaxWatts   = unit.Megawatt
 	MaxHeldFor = time.Hour
+	MaxHorizon = time.Hour
 )
 
 // A Number orders one device's requests. The high 32 bits are its boot count, and the low 32 count
@@ -81,6 +82,9 @@ type Request struct {
 	// HeldFor says when Calm was measured, and is sent only with it. It is the time from taking the
 	// plan named by Version until the latest reading.
 	HeldFor time.Duration
+
+	// Horizon is the last [Reply.Horizon] that the device has on disk, or zero.
+	Horizon time.Duration
 }
 
 // Answered reports whether the running activation has had its one response,
@@ -107,6 +111,9 @@ type Reply struct {
 	LastReport ReportNumber
 	// EpochMark changes whenever the cluster may have lost reports that it had saved. It is zero until then.
 	EpochMark uint32
+	// Horizon, unless zero, is a time within which every plan of the shard ends. The device keeps it on disk and sends
+	// it back, so that a cluster that is restored from an older backup learns how long to wait.
+	Horizon time.Duration
 	// Restart, unless zero, says that the request was not served, because its number has been used or
 	// is too high. It is the boot count that the device must use from now on.
 	Restart uint32

@@ -17,9 +17,10 @@ const endOfOptions = 0
 
 // The options of a request.
 const (
-	optionNonce optionTag = 1
-	optionCalm  optionTag = 4
-	optionPart  optionTag = 6
+	optionNonce       optionTag = 1
+	optionCalm        optionTag = 4
+	optionPart        optionTag = 6
+	optionKeptHorizon optionTag = 7
 	// optionSignature is always the last, and covers the request as it is without it.
 	optionSignature optionTag = 127
 )
@@ -57,6 +58,7 @@ const (
 	optionRestart    optionTag = 8
 	optionLastReport optionTag = 9
 	optionEpochMark  optionTag = 10
+	optionHorizon    optionTag = 11
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -102,7 +104,18 @@ func (q *Request) appendOptions(b []byte) []byte {
 	if q.Part != nil {
 		b = appendOption(b, optionPart, q.Part.Append(nil))
 	}
-	return append(b, endOfOptions)
+	return append(appendHorizon(b, optionKeptHorizon, q.Horizon), endOfOptions)
+}
+
+func appendHorizon(b []byte, tag optionTag, horizon time.Duration) []byte {
+	if horizon < time.Millisecond {
+		return b
+	}
+	return appendOption(b, tag, wire.Millis(make([]byte, 0, 4), min(horizon, MaxHorizon)))
+}
+
+func readHorizon(r *wire.Reader) time.Duration {
+	return time.Duration(r.UpTo(uint64(MaxHorizon/time.Millisecond))) * time.Millisecond
 }
 
 func (q *Request) readOptions(r *wire.Reader) {
@@ -110,6 +123,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 	q.Calm = 0
 	q.HeldFor = 0
 	q.Part = nil
+	q.Horizon = 0
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {
@@ -119,6 +133,8 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.readCalm(&options.value)
 		case optionPart:
 			q.readPart(&options.value)
+		case optionKeptHorizon:
+			q.Horizon = readHorizon(&options.value)
 		default: // skipped
 		}
 	}
@@ -156,7 +172,7 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.EpochMark != 0 {
 		b = appendOption(b, optionEpochMark, wire.Uint(make([]byte, 0, 8), a.EpochMark))
 	}
-	return append(b, endOfOptions)
+	return append(appendHorizon(b, optionHorizon, a.Horizon), endOfOptions)
 }
 
 func (a *Reply) readOptions(r *wire.Reader) {
@@ -173,6 +189,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
 		case optionEpochMark:
 			a.EpochMark = uint32(options.value.UpTo(math.MaxUint32))
+		case optionHorizon:
+			a.Horizon = readHorizon(&options.value)
 		default: // skipped
 		}
 	}

@@ -46,6 +46,8 @@ func (s *State) answerLoss(l *Loss) string {
 		s.NamesInDoubt = true
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
 		next.Keys.Revision++
+		// A node whose adding was lost still has its identity, which goes by its id.
+		next.Topology = next.Topology.SkipIDs(serialsPerLoss)
 	}
 	next.Epoch++
 	next.Rollout = next.Rollout.relearn(s.Time)

@@ -16,6 +16,7 @@ type KeyOwner struct {
 
 // OwnerOf returns the KeyOwner for a device.
 func OwnerOf(key checkin.PublicKey, name string) KeyOwner {
+	key = key.Canonical()
 	return KeyOwner{PublicKey: KeyOf(string(key[:])), Name: KeyOf(name)}
 }
 

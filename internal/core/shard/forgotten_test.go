@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,11 +79,8 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 }
 
 // After the backup the lease is lengthened. Some homes are cut off with such plans, and it is shortened again.
-// The homes that the restored shard can hear then tell of nothing.
+// The plans of the homes that the restored shard can hear then tell of nothing.
 func TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *testing.T) {
-	if known.Bug(t, "O2", "in force") {
-		return
-	}
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	backup := r.Snapshot()
@@ -99,6 +97,71 @@ func TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *testing.T)
 			t.Fatalf("%d W are in force, of a share of %d W", inForce, r.assignment.Share)
 		}
 	}))
+}
+
+// staysWithinItsShare runs a region, and fails if too much is in force.
+func (w *world) staysWithinItsShare(r *region, d time.Duration) {
+	w.run(d, w.every(time.Second, func() {
+		if inForce := w.inForce(r, plan.Full); inForce > r.assignment.Share.Percent(110) {
+			w.t.Fatalf("%d W are in force, of a share of %d W", inForce, r.assignment.Share)
+		}
+	}))
+}
+
+func darken(homes []*home, dark bool) {
+	for _, h := range homes {
+		h.dark = dark
+	}
+}
+
+// Only some homes are there when the lease is lengthened, and only the others after the restore.
+func TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt(t *testing.T) {
+	for _, there := range []int{30, 50, 59, 60, 70} {
+		w := armed(t, 1, static, 100)
+		r := w.regions[0]
+		backup := r.Snapshot()
+		darken(r.homes[there:], true)
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease, o.Terms.CheckIn = 20*time.Minute, 200*time.Second })
+		w.run(5 * time.Minute)
+		for _, h := range r.homes[:there] {
+			if long := h.plan.Lease > static.Lease; long != (there >= 60) || h.left(w.now) == 0 {
+				t.Fatalf("with %d homes there, one has %v left of a lease of %v", there, h.left(w.now), h.plan.Lease)
+			}
+		}
+		darken(r.homes, false)
+		darken(r.homes[:min(there, 50)], true)
+		r.assignment.Terms = static
+		for range 2 { // the first restore goes wrong
+			w.restore(r, backup)
+			w.staysWithinItsShare(r, 5*time.Minute)
+		}
+		darken(r.homes, false)
+		w.until("learning", 20*time.Minute, func() bool { return !r.Summary().Learning })
+	}
+}
+
+// The homes that hold long plans were enrolled after the backup, and none that it knows has heard of them.
+func TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew(t *testing.T) {
+	if known.Bug(t, "O2", "in force") {
+		return
+	}
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	backup := r.Snapshot()
+	darken(r.homes, true)
+	for i := range 200 {
+		name := fmt.Sprint("late-", i)
+		late := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: 5000}
+		member := w.commit(r, shard.Entry{Enroll: []shard.Applicant{late}}).Enrolled[0]
+		r.homes = append(r.homes, &home{Member: member, offer: 2000})
+	}
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.run(5 * time.Minute)
+	darken(r.homes[:100], false)
+	darken(r.homes[100:], true)
+	r.assignment.Terms = static
+	w.restore(r, backup)
+	w.staysWithinItsShare(r, 5*time.Minute)
 }
 
 func TestReceiptsThatAreHeldAreNotStoredAgain(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
 // A backup knows nothing of a lease that was lengthened after it was taken, and a silent home may hold
 // such a plan (promise 5). To wait out the longest lease that there can be would freeze the reserve for
 // an hour after every restore. So the shard asks the homes that it can hear, which had the same terms.
+// They keep a horizon for it: see horizon.go.
 
 // longerPercent of the homes that are heard must name a longer lease, so that a few liars delay nothing (promise 8).
 const longerPercent = 10
@@ -22,7 +24,7 @@ type inquiry struct {
 	until unit.Instant
 	// restored says that the fleet config may have forgotten a change of terms too.
 	restored bool
-	// heard counts the homes heard since, and longer those of them that had more than lease left. The last of those ends at latest.
+	// heard counts the homes heard since, and longer those of them that told of more than lease. The last of those ends at latest.
 	heard, longer int
 	latest        unit.Instant
 }
@@ -35,7 +37,7 @@ func (s *Shard) beginInquiry(lease time.Duration, restored bool) {
 	}
 }
 
-// testify takes note of how long the plan lasts that a home names in its first request.
+// testify takes note of how long a home's first request says that its own plan, or any other, may last.
 func (s *Shard) testify(c *contact, q *checkin.Request) {
 	in := &s.inquiry
 	if in.until == 0 || c.testified {
@@ -43,9 +45,12 @@ func (s *Shard) testify(c *contact, q *checkin.Request) {
 	}
 	c.testified = true
 	in.heard++
-	if q.Left > in.lease {
+	if max(q.Left, q.Horizon) > in.lease {
 		in.longer++
 		in.latest = max(in.latest, s.ledger.Now.Slow.Add(q.Left+q.Left/8)) // a silent home's may be a little newer
+		// Every forgotten plan was granted before the inquiry began.
+		began := in.until.Add(-contract.MaxLease)
+		in.latest = max(in.latest, began.Add(q.Horizon+plan.Drift(q.Horizon)))
 	}
 }
 

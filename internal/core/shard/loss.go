@@ -25,6 +25,7 @@ func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 // plan can have.
 func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
+	s.forgottenLoan = max(s.forgottenLoan, s.loans.borrowed().outstanding, s.assignment.Share.Percent(s.assignment.Cover))
 	s.loans = loans{self: s.id}
 	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
 }

@@ -20,6 +20,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = s.inquiry.append(wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor))
+	b = wire.Uint(s.horizon.append(b), s.forgottenLoan)
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = s.limit.append(wire.Uint(b, s.loans.widestGap))
 	b = wire.Int(wire.Uint(wire.Uint(b, s.staticPeak), s.heardPeak), s.outlastedSince)
@@ -45,6 +46,8 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.calm.read(&r)
 	s.epochMark, s.versionFloor = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
 	s.inquiry.read(&r)
+	s.horizon.read(&r)
+	s.forgottenLoan = unit.Watts(r.Uint())
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.loans.widestGap, s.limit = unit.Watts(r.Uint()), readFallbackLimit(&r)
@@ -91,7 +94,7 @@ func readMember(r *wire.Reader) Member {
 func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
-	b = wire.Flags(b, c.confirm, c.suspended, c.testified)
+	b = wire.Flags(b, c.confirm, c.suspended, c.testified, c.aware)
 	b = wire.Uint(b, c.granted)
 	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
@@ -106,7 +109,7 @@ func readContact(r *wire.Reader) contact {
 		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), heard: unit.UTC(r.Uint()),
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 	}
-	r.Flags(&c.confirm, &c.suspended, &c.testified)
+	r.Flags(&c.confirm, &c.suspended, &c.testified, &c.aware)
 	c.granted = plan.Version(r.Uint())
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
@@ -129,6 +132,15 @@ func (in *inquiry) read(r *wire.Reader) {
 	in.lease, in.until, in.latest = time.Duration(r.Int()), unit.Instant(r.Int()), unit.Instant(r.Int())
 	in.heard, in.longer = int(r.Uint()), int(r.Uint())
 	r.Flags(&in.restored)
+}
+
+func (h *horizon) append(b []byte) []byte {
+	return wire.Flags(wire.Uint(wire.Int(wire.Int(b, h.allowed), h.lastEnd), h.aware), h.told)
+}
+
+func (h *horizon) read(r *wire.Reader) {
+	h.allowed, h.lastEnd, h.aware = time.Duration(r.Int()), unit.Instant(r.Int()), int(r.Uint())
+	r.Flags(&h.told)
 }
 
 func appendStub(b []byte, s stub) []byte {

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -70,6 +71,7 @@ type home struct {
 	offer          unit.Watts
 	plan           plan.Plan
 	acked          plan.Version
+	horizon        time.Duration
 	taken, expires time.Duration
 	boot, sequence uint32
 	ppm            int64 // how fast its clock runs
@@ -231,7 +233,7 @@ func (w *world) live(r *region, h *home) {
 		h.sequence++
 		q := checkin.Request{
 			Number: h.number(), AckOnly: h.confirm && h.left(w.now) > 0, Offer: h.offer,
-			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.left(w.now),
+			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.left(w.now), Horizon: h.horizon,
 		}
 		if w.quiet {
 			q.Calm, q.HeldFor = plan.QuietAfter, w.now-h.taken
@@ -280,6 +282,7 @@ func (w *world) receive(h *home, body []byte) {
 		return
 	}
 	h.open, h.next = nil, w.now+a.Next
+	h.horizon = cmp.Or(a.Horizon, h.horizon)
 	if a.Plan.Version == 0 {
 		return
 	}

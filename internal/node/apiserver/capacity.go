@@ -109,6 +109,23 @@ func (s *Server) stream(h huma.Context) {
 	}
 }
 
+// forgottenLoans returns the most that a region which is learning can be covering. That is less than the
+// rollout's limit if its shards had left an old contract's cover behind before the part that they forgot.
+func forgottenLoans(config *fleet.Config, readings []reading, region string) (loans unit.Watts) {
+	rollout := config.Rollout
+	limit := rollout.BorrowLimit(region)
+	for i := range readings {
+		switch r := &readings[i]; {
+		case r.region != region:
+		case !r.heard || r.Assignment.Epoch != config.Epoch:
+			return limit
+		default:
+			loans += min(limit, max(r.ForgottenLoan, r.Borrowed))
+		}
+	}
+	return min(limit, max(loans, rollout.Due.Shares[region].Percent(rollout.Due.Cover(region))))
+}
+
 func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capacity {
 	rollout := config.Rollout
 	c := api.Capacity{Time: now.Time(), Product: rollout.Due.Product, Loans: loans(config, readings)}
@@ -118,7 +135,7 @@ func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capa
 		// After a restore or an accepted loss the loans are forgotten, while plans that rest on them
 		// are still in force. So report the most that they can be (promise 5).
 		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
-			region.Borrowed = max(region.Borrowed, rollout.BorrowLimit(name))
+			region.Borrowed = max(region.Borrowed, forgottenLoans(config, readings, name))
 		}
 		c.Regions = append(c.Regions, region)
 	}

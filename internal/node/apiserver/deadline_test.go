@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,6 +164,43 @@ func TestChangesOfOneThingAtOnceAllGetTheirTurn(t *testing.T) {
 			if answer.StatusCode != http.StatusNoContent {
 				w.Errorf("with no turn, %s answers %s", node, answer.Status)
 			}
+		}
+	})
+}
+
+// A deafLink delivers what the client writes, and breaks in place of bringing the answer to a change.
+type deafLink struct {
+	net.Conn
+	writes *atomic.Int64 // until that change
+}
+
+func (l deafLink) Write(b []byte) (int, error) {
+	l.writes.Add(-1)
+	return l.Conn.Write(b)
+}
+
+func (l deafLink) Read(b []byte) (int, error) {
+	n, err := l.Conn.Read(b)
+	if l.writes.CompareAndSwap(0, -1) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func TestARevocationWhoseAnswerWasLostIsNotCalledRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		must(w.CreateToken(w.ctx, "meter", "meter"))
+		var writes atomic.Int64
+		writes.Store(-1)
+		c := must(client.NewWithDialer(w.profile, func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := w.bench.Dial(ctx, network, address)
+			return deafLink{conn, &writes}, err
+		}))
+		defer c.Close()
+		must(c.Whoami(w.ctx))
+		writes.Store(2) // the client asks the time first
+		if err := c.RevokeToken(w.ctx, "meter"); err == nil || !strings.Contains(err.Error(), "may have removed it") {
+			w.Errorf("it ends with %v", err)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package apiserver_test
 
 import (
+	"crypto/ecdh"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -178,4 +180,41 @@ func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *t
 			w.Errorf("the fallbacks are %d W, where the limit is %d W", coast.Fallbacks, limit)
 		}
 	})
+}
+
+func TestAKeyIsEnrolledOnceHoweverItIsSpelt(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		list := applicants("north", 2)
+		list[1].PublicKey = list[0].PublicKey
+		list[1].PublicKey[31] ^= 0x80
+		if _, err := w.Enroll(w.ctx, list, nil); err == nil {
+			w.Fatal("both were enrolled at once")
+		}
+		must(w.Enroll(w.ctx, list[:1], nil))
+		if _, err := w.Enroll(w.ctx, list[1:], nil); err == nil {
+			w.Error("the second was enrolled after the first")
+		}
+	})
+}
+
+func TestAKeyOfLowOrderIsNotEnrolled(t *testing.T) {
+	ones := strings.Repeat("ff", 30)
+	private := must(ecdh.X25519().NewPrivateKey(make([]byte, 32)))
+	for _, text := range []string{
+		"00" + strings.Repeat("0", 62), "01" + strings.Repeat("0", 62), "ec" + ones + "7f", "ed" + ones + "7f", "ee" + ones + "7f",
+		"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800", "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	} {
+		for _, top := range []byte{0, 0x80} {
+			list := applicants("north", 1)
+			key := &list[0].PublicKey
+			copy(key[:], must(hex.DecodeString(text)))
+			key[31] |= top
+			if _, err := private.ECDH(must(ecdh.X25519().NewPublicKey(key[:]))); err == nil {
+				t.Errorf("%x is sound", *key)
+			}
+			if api.CheckApplicants(list, []string{"north"}) == nil {
+				t.Errorf("%x is taken", *key)
+			}
+		}
+	}
 }

@@ -2,6 +2,8 @@ package apiserver_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"reflect"
 	"slices"
 	"strings"
@@ -142,4 +144,16 @@ func nudge(v reflect.Value) {
 	default:
 		nudge(v.Index(0))
 	}
+}
+
+func TestABackupThatBreaksOffSaysWhatToDo(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.answerAsFirstNode(http.HandlerFunc(func(answer http.ResponseWriter, _ *http.Request) {
+			_ = http.NewResponseController(answer).Flush()
+			panic(http.ErrAbortHandler) // as a node does
+		}))
+		if err := w.At(0).Backup(w.ctx, io.Discard); err == nil || !strings.Contains(err.Error(), "in its log") {
+			w.Errorf("it ends with %v", err)
+		}
+	})
 }

@@ -60,7 +60,7 @@ func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
 				w.Errorf("a home was sent to %v", c.Gateways)
 			}
 		}
-		if warnings := must(w.Cluster(w.ctx)).Warnings; !slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "directory_stale" }) {
+		if warnings := must(w.Cluster(w.ctx)).Warnings; !slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "directory_stale" && strings.Contains(w.Remedy, "--stolen") }) {
 			w.Errorf("the warnings are %+v", warnings)
 		}
 	})

@@ -85,6 +85,12 @@ func TestARestoreAllowsForALeaseThatWasLengthenedAfterTheBackup(t *testing.T) {
   faults: [{at: 20s, do: cut_region, region: south, for: 150s}]}`,
 			[]chore{at(time.Second), backUp, at(2 * time.Second), setLease(5 * time.Minute), at(25 * time.Second)},
 		},
+		"shortened again": {
+			`{name: longer-lease-for-a-while, duration: 150s, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}],
+  faults: [{at: 20s, do: cut_region, region: north, share: 0.3, for: 100s}]}`,
+			[]chore{at(2 * time.Second), backUp, setLease(2 * time.Minute), at(21 * time.Second), setLease(12 * time.Second), at(40 * time.Second)},
+		},
 		"a few homes": {
 			`{name: longer-lease-and-restore, duration: 170s, contract: {lease: 12s},
   regions: [{name: north, devices: 300, mw: 0.18}],
@@ -141,12 +147,21 @@ func TestHomesComeBackToARestoreThatALaterOneHasSuperseded(t *testing.T) {
 
 // The backup is taken while a share is being halved. The restored cluster cannot know that the change was finished.
 func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
-	if known.Bug(t, "O16", "was published as covering") {
-		return
-	}
 	s := parsed(t, `{name: restore-in-a-change, duration: 45s, contract: {lease: 12s},
   regions: [{name: north, devices: 40, mw: 0.02}, {name: south, devices: 20, mw: 0.01}], amendments: [{at: 5s, mw: {north: 0.01}}]}`)
 	o := play(t, s, powerLoss, at(5200*time.Millisecond), backUp, at(25*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
+	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
+}
+
+// The share is halved just after the restore, so the forgotten time was all under the old cover.
+func TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns(t *testing.T) {
+	if known.Bug(t, "O16", "was published as covering") {
+		return
+	}
+	s := parsed(t, `{name: change-in-a-restore, duration: 60s, contract: {lease: 12s},
+  regions: [{name: north, devices: 40, mw: 0.02}, {name: south, devices: 20, mw: 0.01}], amendments: [{at: 16s, mw: {north: 0.01}}],
+  faults: [{at: 9s, do: cut_region, region: north, for: 40s}]}`)
+	o := play(t, s, powerLoss, at(5*time.Second), backUp, at(10*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
 	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
 
@@ -184,9 +199,6 @@ func TestADirectoryAfterAnAcceptedLossIsNewerThanOneThatWasLost(t *testing.T) {
 func TestANodeAddedAfterAnAcceptedLossHasAKeyOfItsOwn(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "O40", "has the key of the forgotten") {
-		return
-	}
 	if lost, later := addAroundALoss(t); later.Added.Key == lost.Added.Key {
 		t.Errorf("%s has the key of the forgotten %s", later.Added.Name, lost.Added.Name)
 	}
