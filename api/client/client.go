@@ -65,7 +65,7 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if p.Authority != nil {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
-	web := &http.Client{Transport: deadlineTransport{transport}, CheckRedirect: onlySameRequest}
+	web := &http.Client{Transport: &deadlineTransport{Transport: transport}, CheckRedirect: onlySameRequest}
 	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web}, nil
 }
 

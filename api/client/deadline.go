@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"prearm/api"
@@ -22,15 +23,26 @@ func givingUpIn(ctx context.Context, timeout time.Duration) context.Context {
 
 // A deadlineTransport gives each change an [api.DeadlineHeader], by the clock of the node that it goes
 // to, and an [api.TurnHeader]. A redirect passes through it again.
-type deadlineTransport struct{ *http.Transport }
+type deadlineTransport struct {
+	*http.Transport
+	// turn is the last that a node gave.
+	turn atomic.Pointer[string]
+}
 
-func (t deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+func (t *deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	giveUp, timed := r.Context().Value(giveUpKey{}).(time.Time)
 	if r.Method == http.MethodGet || !timed {
 		return t.Transport.RoundTrip(r)
 	}
 	for try := 1; ; try++ {
-		answer, err := t.send(r, giveUp)
+		stamped, err := t.stamp(r, giveUp, try)
+		if err != nil {
+			return nil, err
+		}
+		answer, err := t.Transport.RoundTrip(stamped)
+		if err == nil && answer.StatusCode == http.StatusUnprocessableEntity {
+			t.turn.Store(nil) // a stolen node may have given one that no other can read
+		}
 		if err != nil || answer.StatusCode != http.StatusPreconditionFailed || try == api.MaxTurns {
 			return answer, err
 		}
@@ -38,29 +50,38 @@ func (t deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
-// send sends a copy of a change, as of now.
-func (t deadlineTransport) send(r *http.Request, giveUp time.Time) (*http.Response, error) {
-	health, err := t.askHealth(r.Context(), r.URL.Host)
-	if err != nil {
-		return nil, err
-	}
+// stamp returns a copy of a change, with its headers as of now.
+func (t *deadlineTransport) stamp(r *http.Request, giveUp time.Time, try int) (_ *http.Request, err error) {
 	r = r.Clone(r.Context())
 	if r.GetBody != nil {
 		if r.Body, err = r.GetBody(); err != nil {
 			return nil, err
 		}
 	}
+	// A live meter posts every second, and is spared the round trip: an old turn is good until the trace is
+	// replaced, and a post is wanted however late. An import, which has a query, is not.
+	live := r.Method == http.MethodPost && r.URL.RequestURI() == "/v1/meter"
+	if turn := t.turn.Load(); live && turn != nil && try == 1 {
+		r.Header.Set(api.TurnHeader, *turn)
+		return r, nil
+	}
+	health, err := t.askHealth(r.Context(), r.URL.Host)
+	if err != nil {
+		return nil, err
+	}
 	// Whatever does not give the time is no node, and its answer to the change will say more.
 	if deadline, err := api.ParseMoment(health.Get(api.NowHeader)); err == nil {
 		// The last twentieth is for the node to commit in, and for clocks that run at different rates.
 		deadline.At = deadline.At.Add(time.Until(giveUp) / 20 * 19)
 		r.Header.Set(api.DeadlineHeader, deadline.String())
-		r.Header.Set(api.TurnHeader, health.Get(api.TurnHeader))
+		turn := health.Get(api.TurnHeader)
+		r.Header.Set(api.TurnHeader, turn)
+		t.turn.Store(&turn)
 	}
-	return t.Transport.RoundTrip(r)
+	return r, nil
 }
 
-func (t deadlineTransport) askHealth(ctx context.Context, node string) (http.Header, error) {
+func (t *deadlineTransport) askHealth(ctx context.Context, node string) (http.Header, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node+"/healthz", nil)
 	if err != nil {
 		return nil, err

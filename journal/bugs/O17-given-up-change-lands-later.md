@@ -19,12 +19,15 @@
 The deadline only bounded the fault: after a broken connection or an interrupt the sender goes on before it has passed. Nor did the console, a live meter or the hop to the leader have one.
 
 - **Fix.** A change names the *turn* that its sender had seen, which is a count in the fleet group's state (`fleet/fence.go`). The log refuses the change if the same token, or the authority, has touched the same thing since. A sender that is still waiting sends it again.
-  The log judges, so it does not matter where the copy was held up. A suspension takes its turn on to the shard, which refuses an older one. The console and a live meter now send a deadline and a turn.
+  The log judges, so it does not matter where the copy was held up. A suspension takes its turn on to the shard, which refuses an older one. The console now sends a deadline and a turn, and a live meter a turn.
+- **Run again.** On real nodes, a tester of the nodes stalled the link from a node to the leader for 1.8 s, and a revocation that had been given up killed the next token of its name, 4 times in 4. With the fence it is 0 in 4.
+- **What failed.** Asking the node before each of a live meter's posts, with a deadline or without. `TestTheContractCanBeChangedOnSlowDisks` then failed at 2 s in every run. A meter now keeps the last turn until it is refused, and that test passes.
+  It is close to its limit: a round trip in the meter's posts was enough to tip it. With such syncs a change that a node must forward was seen to time out before this fix too.
 - **Why not otherwise,** by reasoning. A request id stops a copy of a change that was sent again, but not one that was interrupted. To wait the deadline out stalls a change for 40 s whenever its node dies, and an interrupted command cannot wait.
   If every token's changes counted, a thief could keep its own token from being revoked.
 - **Tests.** `TestAChangeOnABrokenConnectionDoesNotLandLater` was the expected failure, and passes unchanged. `TestAnInterruptedChangeDoesNotUndoOneThatChangedNothing`, `TestALiveMetersLatePostDoesNotUndoAnErasure`,
   `fleet.TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority` and `shard.TestALateOrderDoesNotLiftASuspension` fail with the checks taken out. `TestChangesOfOneThingAtOnceAllGetTheirTurn` holds that none starves.
-- **Cost.** One more round trip for a live meter's post. Changes of one thing by one token at once go in turn, each with up to 100 tries. An order to suspend that changes nothing now takes two log entries. Commands, entries and snapshots have new fields.
+- **Cost.** Changes of one thing by one token at once go in turn, each with up to 100 tries. An order to suspend that changes nothing now takes two log entries. Commands, entries and snapshots have new fields.
 - **What it does not order.** A change that was given up, and never sent again, may take effect after *another* token's: until its deadline, or some seconds more if a link between nodes stalls. Its sender was told that it might.
 - **Still open, and why no node can mend it.** Take a request with no turn and no deadline. In one history a script sends it, gives up, makes the opposite change, and a proxy then delivers it. In the other the script makes that change, and then sends the request.
   The nodes get the same bytes at the same times. The first must be refused and the second obeyed, so only the sender can tell them apart. To refuse both would shut out every plain `curl`. `TestALateChangeWithNoTurnUndoesNothing` is expected to fail.

@@ -17,7 +17,7 @@ The homes that were heard could have nothing to tell: the lease had been shorten
 - **Fix.** The homes remember for the backup (`shard/horizon.go`). Once a lease has been lengthened, each reply has a `horizon`, within which every plan of the shard ends. A home keeps it on disk, and sends it in each request.
   No longer lease is granted until 60% of the shard's homes have sent it back. Any half of them then has a fifth that know, and the inquiry needs a tenth. A shard that is learning never lowers a home's horizon, so a second restore learns it too.
 - **Tests.** `shard.TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain` was the expected failure. It is unchanged, but that its homes now send the horizon back, as the protocol asks.
-  `TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt` hides from the restore the very homes that heard, and restores twice. The test in virtual time has a fourth case, "shortened again", with the real device. `device.TestTheLastHorizonIsSentBackAfterAReboot` holds the home's part.
+  `TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt` hides from the restore the very homes that heard, and restores twice. The test in virtual time has a fourth case, "shortened again", with the real device: 136.5% was in force when that kept no horizon. `device.TestTheLastHorizonIsSentBackAfterAReboot` holds the home's part.
 - **Cost.** The protocol has an option in the request and one in the reply, of up to 6 bytes each. They are sent once the lease has been lengthened, an epoch has begun or a node was stolen. The home's state file and the shards' snapshots change.
   A longer lease begins about two check-ins later, and not at all while over 40% of a shard's enrolled homes are away: they keep the old lease, and no warning says so. A restore from before a lengthening waits out the longer lease, even if the outage has already done so.
 - **Still open.** Fewer than two of the homes that are heard, or under a tenth, may know. That takes a shard of a few homes, disks that were rolled back, or a roster that grew after the backup, so that the 60% were newcomers.

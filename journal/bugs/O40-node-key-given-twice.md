@@ -6,5 +6,6 @@
 - **Cause.** An id is a place in the topology's list, which the loss took back. The authority derives the key from the id, and remembers nothing.
 - **Fix.** A loss in the fleet group uses up the next 100 ids, as removed nodes with no names. So g is node 106, and every node refuses f's certificate as a removed node's.
 - **Test.** `virtual.TestANodeAddedAfterAnAcceptedLossHasAKeyOfItsOwn` was the expected failure, and passes unchanged.
+- **Run again.** On real processes g is node 106 and takes seats. f, started with its identity, is told that it has been removed, and exits.
 - **Cost.** Some 8 kB in the fleet config for each such loss. A node whose adding was lost must be added again, with a new identity and an empty folder.
   Homes that took the lost directory believe f's key until the next one is signed.
