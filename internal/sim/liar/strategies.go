@@ -270,6 +270,7 @@ func (l *Liar) babble(q *checkin.Request) {
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
 	q.Nonce = pick(l, q.Nonce, q.Nonce, q.Nonce, math.MaxUint32)
 	q.Offer, q.Curve, q.Left, q.Holding = watts(), curve(), span(), curve()
+	q.Horizon = q.Left
 	q.Reports = nil
 	for range l.random.IntN(3) {
 		r := l.plausibleReport()

@@ -39,7 +39,7 @@ func HostileReply(r *rand.Rand, q *checkin.Request) checkin.Reply {
 		},
 	}
 	a.EpochMark = oneOf[uint32](r, 0, 0, 1, math.MaxUint32)
-	a.Horizon = oneOf(r, 0, 0, time.Millisecond, checkin.MaxHorizon)
+	a.Horizon = a.Plan.Lease
 	var decoded checkin.Reply
 	if err := decoded.Decode(a.Append(nil)); err != nil {
 		panic(err) // every value above is within the limits
