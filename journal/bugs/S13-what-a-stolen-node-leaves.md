@@ -26,7 +26,7 @@
   Earlier fixes remain: a forged report takes no true one's place ([S5](S5-forged-numbers-hide-true-reports.md)), and a theft renews each home's quota.
 - **Tests.** `apiserver.TestAForgedReportIsInNoStatementOnceTheTheftIsKnown` was expected to fail, and passes. `handshake.TestOnlyADevicesOwnSignatureOfThatRequestIsGood` tries wrong keys and every damaged byte.
 - **Cost.** It is large. A request with a report is 66 bytes longer, and takes about 45 µs to sign and 55 µs to check, which about doubles a node's work in a storm. With 48,000 homes and one core a node, on a busy machine,
-  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. Checking signatures in batches would win some back.
+  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. The full size was not run. Checking signatures in batches would win some back.
 - **Beyond it.** A thief that leads a shard can put what it likes in the log, as can any node that [lies inside Raft](../../docs/security.md#limits).
 
 ## A report that was thrown away is lost after 42 more
