@@ -8,7 +8,7 @@
 - **Fix.** For a lease before a block's start or end, a region that others will wait for gets shorter leases. They end from a half to two thirds of a lease after it, or five sixths if they are staggered (`handover.LeaseAfterBlock`). Its homes check in often enough that four periods still fit.
   And while a region waits during a hand-over, its homes check in three times as often, so that it replans sooner. [C24](C24-refill-waits-for-a-cut-off-region.md) and [C60](C60-shares-cut-for-expired-plans.md) were part of the delay too.
 - **Tests.** `virtual.TestABlockIsWholeWithinALeaseThoughAShrinkingRegionIsCutOff` failed before in all four cases. `TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff` is still expected to fail.
-- **Run again,** in virtual time. The `amend` trial of seed 8842617, at 30% of its size, failed before and passes. With the default lease, and a share halved just as its region is cut off, the other region was static and whole after:
+- **Run again,** in virtual time. The `amend` trial of seed 8842617, at 30% of its size, failed before and passes. Of seven other seeds, one still fails, by what is left below. It was not run again on real processes. With the default lease, and a share halved just as its region is cut off, the other region was static and whole after:
 
   | | before | now |
   |---|---|---|
