@@ -120,17 +120,29 @@ func (s *Sum) RoomAbove(watts unit.Watts, form plan.Curve, size unit.Watts) unit
 // Within reports whether the sum is, at each level, under the product's curve of the given size or no more than
 // another sum.
 func (s *Sum) Within(product contract.Product, size unit.Watts, other *Sum) bool {
-	limit := plan.Curve{Watts: size}
-	if product == contract.Droop {
-		limit.Shape = plan.Line
-	}
-	others := other.Profile()
+	limit, others := curveOf(product, size), other.Profile()
 	for level, watts := range s.Profile() {
 		if watts > max(others[level], limit.At(plan.Level(level).Frequency())) {
 			return false
 		}
 	}
 	return true
+}
+
+// Over returns the most by which the sum passes the product's curve of the given size, at any level.
+func (s *Sum) Over(product contract.Product, size unit.Watts) (over unit.Watts) {
+	limit := curveOf(product, size)
+	for level, watts := range s.Profile() {
+		over = max(over, watts-limit.At(plan.Level(level).Frequency()))
+	}
+	return over
+}
+
+func curveOf(product contract.Product, size unit.Watts) plan.Curve {
+	if product == contract.Droop {
+		return plan.Curve{Watts: size, Shape: plan.Line}
+	}
+	return plan.Curve{Watts: size}
 }
 
 // most returns a curve that is nowhere under a or b.

@@ -17,6 +17,8 @@ type Totals struct {
 	Responses Sum
 	// Planned is the newest plans sent, as far as devices can deliver them.
 	Planned Sum
+	// Leased is every plan that may still be valid. It is what the ceiling would come to if all responses ended.
+	Leased Sum
 
 	PlannedSwitched unit.Watts
 	Offered         unit.Watts
@@ -132,6 +134,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.MissedPlan, a.MissedPlan())
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
+	t.Leased.add(most(a.Held.Curve, a.Sent.Curve), sign)
 	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
 	t.UnplannedResponses += sign * max(0, holding-planned.Watts)
 	t.Offered += sign * a.Offer

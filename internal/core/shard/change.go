@@ -126,6 +126,9 @@ func (s *Shard) plansFit() bool {
 		return false
 	case l.AboutToLeave() > s.handover().Step():
 		return false // other shares would be cut, to leave room for responses that there are not
+	case l.Leased.Over(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent)) > s.roster.largest:
+		// A home that has yet to take its cut may hold its old plan for longer than its response runs (promise 5).
+		return false
 	case s.outlasted():
 		staticPlans := l.Ceiling.Steps[0] > l.Responses.Steps[0]
 		// A larger droop share could not take the place of such a loan: it adds next to nothing near the trigger.

@@ -388,6 +388,25 @@ amendments: [{at: 18s, product: droop}]`, second, second+3)), crash)
 	}
 }
 
+// The north is cut off in a dip, just before its share shrinks. Its old plans outlive its responses by over half
+// a minute, so the south may not grow as if only those responses were left.
+func TestNoShareGrowsBesideOldPlansThatOutliveTheirResponses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, products := range map[string][2]string{"static": {"static", "static"}, "droop": {"droop", "droop"}, "to-droop": {"static", "droop"}, "to-static": {"droop", "static"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, fmt.Sprintf(`
+name: old-plans-outlive-responses-%s
+duration: 220s
+contract: {product: %s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 250, mw: 0.1}]
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.45], [45s, 49.45], [45.5s, 50]]}
+amendments: [{at: 41s, product: %s, mw: {north: 0.09, south: 0.18}}]
+faults: [{at: 40s, do: cut_region, region: north, for: 130s}]`, name, products[0], products[1])), crash).demandRecovery(t)
+		})
+	}
+}
+
 // A part of the north's share moves to the south in a dip. The north's loads come back over the 45 s after it.
 func TestAShareGrowsWithinALeaseThoughAnotherShrankInADip(t *testing.T) {
 	depth.SkipUnlessLong(t)
