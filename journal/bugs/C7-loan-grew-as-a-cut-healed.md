@@ -1,6 +1,6 @@
 # A loan grew as a cut healed, and a dip then held it
 
-- **Status.** Mended in part: the loan no longer grows. **Open** for what is already lent when the dip begins.
+- **Status.** Mended in part: the loan no longer grows, and comes back as fast under droop as under the static product ([C21](C21-droop-beside-static-loads.md)). **Open** for what is already lent when the dip begins, where [the promises contradict each other](#why-the-rest-cannot-be-mended).
 - **Found by.** The review of 4872d94.
 - **Symptom.** A cut healed just before a dip. The region's loan went on growing, and it was short until the borrowers' loads were back, up to 45 s after the release. In slow schedule 9700035 the loan went from 41 to 70 kW in the second after the healing.
 - **Cause.** A shard lent each share as its lease ended for as long as any gap was left, however fast its homes were coming back. And it recalled only as fast as they filled, even budget that the borrower had yet to plan for.
@@ -9,4 +9,39 @@
 - **Cost.** If only a part of a cut heals, the hand-over of the rest pauses for 3 s. The log entry and the snapshot changed.
 - **What failed.** Slow schedule 9700035 still fails `contained`, under four of orders 1 to 6, so it is not among the kept schedules. In the order that we traced, 41 kW were lent before any home could be heard again. The promise check's `heal` trial still fails `contained` too, on real processes, with seed 730051. There the loan did not grow after the healing. The checker is unchanged.
 - **What is left.** A response that began under a loan holds it until its load is back. No server can end a response, promise 5 counts it, and load may return at only 2.5% of the contract a second: see [a dip as the cut heals](../loans.md#a-dip-as-the-cut-heals). In that trial 1.45 MW of a contract of 3.4 MW were in the borrowers' responses, which takes 17 s to restore at that rate. The region's grace ended 10 s after the release, and it was whole after 21 s. Lending less would leave the whole fleet short for as long as each cut lasts. A smaller `cover_percent` makes that trade.
-- **Attacked.** By reading only. The argument holds that some shortfall is unavoidable: the lender cannot plan for watts that are still in others' responses, and those may come back only so fast. It does not show that this shortfall is the least. The page's own bound is 17 s, and it took 21 s. Giving the earliest slots of restoring to plans that stand on a loan was not tried.
+- **Attacked.** By reading only. The argument holds that some shortfall is unavoidable: the lender cannot plan for watts that are still in others' responses, and those may come back only so fast. It does not show that this shortfall is the least. The page's own bound is 17 s, and it took 21 s. The earliest slots were tried later: see below.
+
+## Why the rest cannot be mended
+
+Let the contract be *C*, the healed region's share *B*, and the other regions' responses *R*.
+
+1. The others must cover for the region while it is cut off. So when a dip begins as the cut heals, their plans hold the loan, and they must respond under them (promise 1).
+2. Those responses are in force until their loads are back, and the fleet may have 1.05 *C* in force (promise 5). So the region can hold 0.97 *B* only once *R* + 0.97 *B* − 1.05 *C* has been restored.
+3. Load may come back at 0.025 *C* a second, so at most 0.25 *C* in the first 10 s.
+4. The region owes 97% again 30 s after the healing, or 1 to 4 s after the release if that is later.
+
+| | *C*, *B*, *R* in kW | to be restored, less the checker's allowances | time given | most that can be restored by then |
+|---|---|---|---|---|
+| the test | 260, 120, at least 252 | 88 kW | 1 s | 65 kW, even if all 10 s of the limit were spent at once |
+| `heal`, seed 8842617, in virtual time | 3,400, 1,600, 3,340 | 1,282 kW | 11.5 s | 978 kW at a steady 2.5%. With 850 kW in 10 s, and then every home in the earlier of its slots, 1,036 kW |
+
+So the `heal` trial must fail when it draws a cover of 100%, and the north, 47% of the contract, lends most of its share for the second and longer cut. Seeds 8842617, 730051 and 2 do. In virtual time they fail then, and at no other time.
+Five other seeds' scenarios pass (93641529, 73519, 3, 5 and 7), with either cover. One run each.
+
+**How near the system comes.** With 8842617 the rate alone needs 15 s, an even ramp over 45 s needs 17 s, and it took 20 s. The last 3 s go on passing budget between shards, 3% of the contract at a time, which keeps the fleet's own reserve whole meanwhile. Saving them would not reach 11.5 s.
+
+**The earliest slots.** Any load that a borrower restores frees room, whichever plan it stood on. So slots can help only by making the borrowers' ramp steeper, and when a whole share is lent, theirs is the whole fleet's.
+We gave borrowers' plans the earlier of their two slots, and the lender's the later. With 2,600 homes and a dip of 15 s, one run each, and rates from samples a second apart:
+
+| earlier slots for | cover 25%: whole after the release, and rate | cover 100% |
+|---|---|---|
+| none | 6.5 s, 2.4% a second | 18.5 s, 2.4% |
+| as many of the borrower's homes as the loan is of its budget | 6.5 s, **3.0%** | 18.5 s, **2.7%** |
+| all of the borrower's homes | 5.5 s, **2.7%** | 13.5 s, **3.2%** |
+
+What time that wins is paid for with the limit on the rate, so we did not keep it.
+
+**Slow schedule 9700035** has a second dip 6 s after the first release. The borrower's loads that are still off hold plans on the loan, since the lender has no room for them yet. They respond again, and wait for their slots anew.
+In one order the borrower then had 120 kW off, and had to be at 95 kW 6 s after the release. An even ramp gives 16 of those 25 kW, and its homes with early slots had been restored already. The rate would allow it, so this is no contradiction, but the homes' two slots do not.
+We let a released home take its earlier slot for the next dip, where that evened the ramp. The schedule failed in 4 orders of 12 with that, and in 2 of 6 without, so we dropped it. It would fail now and then, and is still not kept.
+Taking the loan out of those plans at the first release should mend it. But the fleet's reserve would then fall by the loan, and `handover-in-event` demands that it does not. We did not try that.

@@ -1,10 +1,19 @@
 # H20: load comes back a little too fast after the sustain time
 
-- **Status.** Open. One fix was tried, and did not help.
+- **Status.** Open. Two fixes were tried, and neither helped enough.
 - **Found by** the author of the checker's tightening, in virtual time.
 - **Symptom.** Held to the promised 2.5% of the contract a second, `TestScenarios/just-outlasted` passed at 2.46% and failed at 2.51%, with 12,000 homes. It had always allowed 3%.
 - **Cause.** A response that outlasts the sustain time ends at a moment that the home's id fixes. A perfect ramp from 105% is 2.33% a second, and chance adds to that. A shard evens out restore slots, but not these moments.
 - **Test.** `virtual.TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime` is expected to fail. It has 400 homes, so that it does so every time.
 - **The attempt that failed.** A home took its moment from the restore slot that its shard had chosen, shifted round the 45 s to fit the sustain time. With 400 homes load came back at 3.4% to 3.6% a second in five runs, where it had been 2.7% to 2.8%.
   With 12,000 it was 2.49%, in one run. Why the small fleet did worse was not found. The change was dropped.
+- **A second attempt.** The shard summed its plans by their homes' own moments, and raised no share that would put over 24.5% of its budget in any 10 s. That needs no change in the homes. With 400 homes, three seeds and a dip 4 s or 304 s after arming:
+
+  | | load came back at | least deliverable |
+  |---|---|---|
+  | as it is | 2.8 to 3.1% a second | 100% |
+  | the cap, but not for filling a gap | 2.7 to 3.7% | 98% |
+  | the cap, always | 2.6 to 2.7% | **91%** |
+
+  The margin between an even ramp and the limit is 2% of the contract, which in this fleet is one charger. The cap cost the reserve, and still missed. It was dropped.
 - **What is left to try.** Let the shard choose between two moments, and even those out apart from the slots. That needs a new field in each plan. [That gives a thief more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time).
