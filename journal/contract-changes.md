@@ -60,7 +60,8 @@ When the loads came back, the old plans were still in force, at up to twice the 
 The new shares go to the loads that are restored last. Cutting all evenly would leave the first loads' plans in force beside the later responses, over both the new limit and those responses.
 
 **Others grow by all but the excess.** Each shard says when only responses and loans are left over its assignment, and how much budget they take. Once all say so, the fleet group raises the growing shares by
-what that leaves of the new contract, and does so again as the excess falls.
+what that leaves of the new contract, and does so again as the excess falls. Between two static contracts, responses first take [what the earlier one leaves](bugs/C22-growth-waits-for-responses.md).
+A home that has yet to take its cut [does not count as a response](bugs/C70-old-plans-outlived-their-responses.md).
 
 **From droop to static.** The product used to change only at the last step, since a static plan beside droop responses can pass both contracts near the trigger. The whole fleet then took droop plans at the release,
 and a region that had not changed was at 37 to 48% of its share for a check-in period. Now all regions turn static as soon as the plans fit, at shares that are cut to leave room.

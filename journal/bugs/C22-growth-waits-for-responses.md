@@ -1,9 +1,16 @@
 # A share grew late, because another region's responses held the room
 
-- **Status.** **Open.** We see no fix that keeps promise 5.
+- **Status.** Mended in part: under the static product a share now grows into all the room that promise 5 leaves. **Open** for the rest.
 - **Found by.** A tester of the core, in [random runs](C21-droop-beside-static-loads.md#the-testers-random-runs) on real processes.
 - **Symptom.** One share shrank and another grew, in or just after a dip. When the change's lease was over, the growing region had 78 to 91% of its new share, for up to 10 s. In virtual time it is 82% with a lease of 12 s, and 81% with the default lease and a dip of two minutes. It keeps all of its old share.
 - **Cause.** The shrinking region's responses run on, so others grow only by [all but their excess](../contract-changes.md). The checker excuses that in `waits_count`, but promise 15 has no such exception.
-- **Tests.** `virtual.TestAShareGrowsWithinALeaseThoughAnotherShrankInADip` is expected to fail.
+  The excess was also measured against the new contract, though promise 5 allows the larger of the two while those responses run.
+- **Fix.** If the contract has shrunk, and neither is droop, old responses take the difference first (`Summary.Outlasting`). Only what is in no plan counts, so it ends with them.
+- **Tests.** `virtual.TestAShareGrowsIntoWhatTheEarlierContractLeaves` fails without the fix, at 86%. `virtual.TestAShareGrowsWithinALeaseThoughAnotherShrankInADip` is expected to fail.
+- **Run again.** In the first case the south was within one rating of 97% about 4 s after the release, where it had taken 14 s. The fleet then had nearly all of the 294 kW that are allowed in force. Thirty drawn static changes near dips, most with a cut, kept every promise.
+- **Cost.** Until the old loads are back, a dip may get up to 105% of the earlier contract, as it could in the lease after the change. The shards' summaries and the fleet config changed.
 - **What failed.** With the excess left out of `Rollout.room`, the region was whole in 1 s. But the fleet then had 301.6 kW in force, where promise 5 allows 294 kW.
-- **What is left.** No server can end a response, and promise 5 counts it until its load is back. Those loads are still off, so the fleet as a whole is not short of them.
+- **What cannot be mended.** No server can end a response, and promise 5 counts it until its load is back. Let *R* be the other regions' responses, *B* the new share and *C* the larger contract. The region can hold 0.97 *B* only once *R* + 0.97 *B* − 1.05 *C* has been restored.
+  If the dip outlasts the change's lease, it owes that 1 to 4 s after the release. In the test that is 143 + 167 − 294 = 16 kW in 1 s, allowing one rating, where 2.5% of the contract is 6 kW. If over about a third of the contract moves, even 10 s of that rate are too little.
+  Those loads are still off, so the fleet as a whole is not short of them.
+- **What is left to try.** The same room is not used if either contract is droop, since the limit then differs at each level. And a borrower whose static responses hold a loan grows under droop only once the loan is back. In the `heal` trial's scenario with seed 73519, that left it at 90% of its new share for about 2 s.

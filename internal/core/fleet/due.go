@@ -71,7 +71,7 @@ func (c *Config) begin(now Now, since unit.UTC) Rollout {
 	for _, run := range runs[1:] {
 		other := c.beginAfter(run, due, since)
 		r.Ordered = other.Ordered.Within(r.Ordered)
-		r.Before = min(r.Before, other.Before)
+		r.Before, r.SawDroop = min(r.Before, other.Before), r.SawDroop || other.SawDroop
 	}
 	r.Revision, r.Lead = c.Rollout.Revision+1, now.lead()
 	return r

@@ -34,6 +34,8 @@ type Rollout struct {
 	Replaced unit.Watts `json:",omitempty"`
 	// Before is the least total of the contracts that have been due since the last change finished, but for the present one.
 	Before unit.Watts `json:",omitempty"`
+	// SawDroop says that the present contract, or one of those, is droop.
+	SawDroop bool `json:",omitempty"`
 	// Limit and CoverLimit hold the shares and covers that bound the plans in force.
 	Limit      map[string]unit.Watts
 	CoverLimit map[string]int `json:",omitempty"`
@@ -48,6 +50,7 @@ func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	if !r.Shrinking || r.Due.Total() < r.Before && !r.Due.Equal(due) {
 		r.Before = r.Due.Total()
 	}
+	r.SawDroop = r.SawDroop || r.Due.Product == contract.Droop || due.Product == contract.Droop
 	r.Due = due
 	if r.Ordered.Product == contract.Static && due.Product == contract.Droop {
 		r.Replaced = r.Ordered.Total()
@@ -139,7 +142,7 @@ func (r Rollout) finish() Rollout {
 	r.Relearning = false
 	r.Shrinking = false
 	r.Ordered = r.Due
-	r.LoanCut, r.Replaced, r.Before = 0, 0, 0
+	r.LoanCut, r.Replaced, r.Before, r.SawDroop = 0, 0, 0, false
 	r.Limit = r.Due.Shares
 	r.CoverLimit = r.Due.Covers
 	return r
@@ -191,7 +194,7 @@ func (c *Config) Shrunk(s *shard.Summary) bool {
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
 	r := &c.Rollout
 	shrunk, plansFit := true, true
-	var excess, harmless unit.Watts
+	var excess, harmless, outlasting unit.Watts
 	for i, id := range c.Topology.Shards() {
 		s := &summaries[i]
 		if region, _ := c.Topology.RegionOf(id); !c.isCurrent(s) && r.takesNothingFrom(region.Name) {
@@ -201,6 +204,11 @@ func (c *Config) NextStep(summaries []shard.Summary) *Advance {
 		plansFit = plansFit && s.PlansFit && c.isCurrent(s)
 		excess = min(excess+s.Excess, ledger.Unbounded)
 		harmless += r.harmless(s)
+		outlasting += s.Outlasting
+	}
+	if !r.SawDroop {
+		// Old static responses may have the rest of the earlier contract too, since it applies for as long as they run.
+		harmless = max(harmless, min(harmless+outlasting, r.Before-r.Due.Total()))
 	}
 	switch {
 	case shrunk:

@@ -134,7 +134,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.MissedPlan, a.MissedPlan())
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
-	t.Leased.add(most(a.Held.Curve, a.Sent.Curve), sign)
+	t.Leased.add(a.plans(), sign)
 	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
 	t.UnplannedResponses += sign * max(0, holding-planned.Watts)
 	t.Offered += sign * a.Offer

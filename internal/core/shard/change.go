@@ -153,6 +153,12 @@ func (s *Shard) excess() unit.Watts {
 	return overdrawn + s.doubt() + max(0, inUse-s.budgetWith(s.loans.borrowed().outstanding))
 }
 
+// outlasting returns how much of that excess only responses take, under the static product.
+func (s *Shard) outlasting() unit.Watts {
+	l := &s.ledger
+	return max(0, s.budgetFor(l.Ceiling.Total)-max(s.budgetFor(l.Leased.Total), s.budgetWith(s.loans.borrowed().outstanding)))
+}
+
 // budgetWith returns the shard's own budget, and what the assignment leaves of a loan.
 func (s *Shard) budgetWith(loan unit.Watts) unit.Watts {
 	return s.ownBudget() + loan*unit.Watts(WholeCut-s.assignment.LoanCut)/WholeCut

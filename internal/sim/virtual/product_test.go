@@ -407,6 +407,20 @@ faults: [{at: 40s, do: cut_region, region: north, for: 130s}]`, name, products[0
 	}
 }
 
+// The contract shrinks in a dip, and the south's share grows. While the north's responses run the fleet may keep to the larger
+// contract, which has room for the south long before the smaller one has.
+func TestAShareGrowsIntoWhatTheEarlierContractLeaves(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: growth-under-the-earlier-contract
+duration: 90s
+contract: {lease: 12s}
+regions: [{name: north, devices: 600, mw: 0.42}, {name: south, devices: 400, mw: 0.2}]
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [14s, 49.6], [14.5s, 50]]}
+amendments: [{at: 12s, mw: {north: 0.22, south: 0.245}}]`), crash).demandWholeRegions(t)
+}
+
 // A part of the north's share moves to the south in a dip. The north's loads come back over the 45 s after it.
 func TestAShareGrowsWithinALeaseThoughAnotherShrankInADip(t *testing.T) {
 	depth.SkipUnlessLong(t)
