@@ -44,4 +44,7 @@ What time that wins is paid for with the limit on the rate, so we did not keep i
 **Slow schedule 9700035** has a second dip 6 s after the first release. The borrower's loads that are still off hold plans on the loan, since the lender has no room for them yet. They respond again, and wait for their slots anew.
 In one order the borrower then had 120 kW off, and had to be at 95 kW 6 s after the release. An even ramp gives 16 of those 25 kW, and its homes with early slots had been restored already. The rate would allow it, so this is no contradiction, but the homes' two slots do not.
 We let a released home take its earlier slot for the next dip, where that evened the ramp. The schedule failed in 4 orders of 12 with that, and in 2 of 6 without, so we dropped it. It would fail now and then, and is still not kept.
-Taking the loan out of those plans at the first release should mend it. But the fleet's reserve would then fall by the loan, and `handover-in-event` demands that it does not. We did not try that.
+
+**Recalling the whole loan at once,** and not 3% of the contract at a time, passed that schedule in 12 orders of 12. In the run above with a cover of 100%, whose cut healed half a second before the dip, it halved what responded under the loan, and the region was whole after 8.5 s.
+But the borrowers then give up their plans before the lender's homes have taken any. The fleet's reserve, which counts plans, fell to 56% in that dip, where it had been 97%. The tests of hand-overs demand 97% throughout. We did not keep it.
+So step 1 above assumes either that the fleet's reserve is kept whole, or that the dip follows the healing within a round trip. A recall that is prompt only for loads that are already off, and released, is left to try. It too would lower the fleet's reserve as that is measured.
