@@ -290,3 +290,61 @@ func TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes(t *testing.T) {
 		t.Errorf("its power is %v", got)
 	}
 }
+
+// memberAnHourAfterTheBackup enrols a device after a gap of two hours. It reports whether settling takes it for a member in the middle of that.
+func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), holds *plan.Curve) bool {
+	w := armed(t, 1, static, 10)
+	r := w.regions[0]
+	dip := r.Summary().Time.Add(time.Hour)
+	w.now += 2 * time.Hour
+	forget(w, r)
+	w.run(time.Second)
+	late := r.homes[0].Applicant
+	late.ID, late.Name, late.Holds = late.ID+1<<40, "late", holds
+	if out := w.commit(r, shard.Entry{Enroll: []shard.Applicant{late}}); out.Err != nil {
+		t.Fatal(out.Err)
+	}
+	s, err := shard.Restore(r.Snapshot())
+	if err != nil {
+		t.Fatal(err)
+	}
+	x := s.BeginExtract(shard.Query{Through: 1 << 60, Device: late.ID})
+	enrolled, _ := x.Members[0].Told(&x.Timeline)
+	if enrolled.Time < dip.Add(-time.Hour-time.Minute) {
+		t.Errorf("it is said to have been enrolled at %v, before the backup", enrolled.Time)
+	}
+	return enrolled.Time < dip
+}
+
+func restoreNow(w *world, r *region) { w.restore(r, r.Snapshot()) }
+
+func TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup(t *testing.T) {
+	for name, forget := range map[string]func(*world, *region){"a restore": restoreNow, "a loss": func(_ *world, r *region) { r.NoteLoss(1) }} {
+		if !memberAnHourAfterTheBackup(t, forget, &plan.Curve{}) {
+			t.Errorf("after %s, a home that holds a credential was no member in the forgotten time", name)
+		}
+		if memberAnHourAfterTheBackup(t, forget, nil) {
+			t.Errorf("after %s, a new home was a member in the forgotten time", name)
+		}
+	}
+}
+
+// The shard is told the same whether the forgotten enrolment came before the dip or, as here, after it.
+func TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment(t *testing.T) {
+	if known.Bug(t, "B71", "before it was first enrolled") {
+		return
+	}
+	if memberAnHourAfterTheBackup(t, restoreNow, &plan.Curve{}) {
+		t.Error("it has a record in a dip before it was first enrolled")
+	}
+}
+
+// The shard is told the same as of a home that is new.
+func TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup(t *testing.T) {
+	if known.Bug(t, "B71", "has no record") {
+		return
+	}
+	if !memberAnHourAfterTheBackup(t, restoreNow, nil) {
+		t.Error("until its report is in, it has no record in a dip since the backup")
+	}
+}

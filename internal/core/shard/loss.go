@@ -13,7 +13,7 @@ import (
 // (promise 5) until its assignment shows that the whole fleet has begun a new epoch for that loss.
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
-		s.loss = number
+		s.loss, s.forgottenSince = number, s.moment()
 		s.forget(s.assignment.Terms.Lease)
 	}
 }

@@ -21,7 +21,7 @@ func (s *Shard) Snapshot() []byte {
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = s.inquiry.append(wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor))
 	b = wire.Uint(s.horizon.append(b), s.forgottenLoan)
-	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
+	b = wire.Flags(wire.Uint(s.forgottenSince.Append(b), s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = s.limit.append(wire.Uint(b, s.loans.widestGap))
 	b = wire.Int(wire.Uint(wire.Uint(b, s.staticPeak), s.heardPeak), s.outlastedSince)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
@@ -48,7 +48,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.inquiry.read(&r)
 	s.horizon.read(&r)
 	s.forgottenLoan = unit.Watts(r.Uint())
-	s.loss = r.Uint()
+	s.forgottenSince, s.loss = checkin.ReadMoment(&r), r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.loans.widestGap, s.limit = unit.Watts(r.Uint()), readFallbackLimit(&r)
 	s.staticPeak, s.heardPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Watts(r.Uint()), unit.Instant(r.Int())
@@ -81,13 +81,14 @@ func Restore(snapshot []byte) (*Shard, error) {
 func appendMember(b []byte, m Member) []byte {
 	b = checkin.AppendCurve(appendApplicant(b, m.Applicant), m.Fallback)
 	b = wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked)
-	return wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.RevokedIndex), m.DisownedIndex)
+	return m.Earliest.Append(wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.RevokedIndex), m.DisownedIndex))
 }
 
 func readMember(r *wire.Reader) Member {
 	return Member{
 		Applicant: readApplicant(r), Fallback: checkin.ReadCurve(r),
 		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(), RevokedIndex: r.Uint(), DisownedIndex: r.Uint(),
+		Earliest: checkin.ReadMoment(r),
 	}
 }
 
