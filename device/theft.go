@@ -18,27 +18,46 @@ const (
 	receiptBytes = 3900
 	// maxReceipts is about seven weeks of events.
 	maxReceipts = receiptBytes / (reportBytes + breakpointBytes)
+	// redatingBytes lets a receipt grow, as when it gets another date.
+	redatingBytes = 12
 )
 
-// keepReceipts remembers reports that the device has been told are saved. To make
-// room, the oldest receipts first keep only their mean power, and then are dropped.
+// keepReceipts remembers the last reports that the device has been told are saved. The newest
+// keep their points for as long as those fit, and the others only their mean power.
 func (k *disk) keepReceipts(saved []checkin.Report) {
-	for _, report := range saved {
-		if len(report.Power) > stretchPoints {
-			report.Flatten() // it would take the room of all the others
-		}
-		k.Receipts = append(k.Receipts, report)
+	if len(saved) == 0 {
+		return
 	}
+	k.Receipts = append(k.Receipts, saved...)
 	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
-	size := 0
+	room := receiptBytes
 	for i := range k.Receipts {
-		size += maxEncodedSize(&k.Receipts[i])
+		room -= flatSize(k.Receipts[i])
 	}
-	for i := 0; size > receiptBytes && i < len(k.Receipts); i++ {
-		size -= maxEncodedSize(&k.Receipts[i])
-		k.Receipts[i].Flatten()
-		size += maxEncodedSize(&k.Receipts[i])
+	for i := range slices.Backward(k.Receipts) {
+		if more := max(pointsSize(k.Receipts[i].Power)-breakpointBytes, 0); more <= room {
+			room -= more
+		} else {
+			k.Receipts[i].Flatten()
+		}
 	}
+}
+
+// flatSize returns the room that a receipt needs with one point of power.
+func flatSize(r checkin.Report) int {
+	var scratch [2 * reportBytes]byte
+	r.Power = nil
+	return min(len(r.Append(scratch[:0]))+redatingBytes, maxEncodedSize(&r)) + breakpointBytes
+}
+
+func pointsSize(points []checkin.Breakpoint) (size int) {
+	var scratch [2 * breakpointBytes]byte
+	var before checkin.Breakpoint
+	for _, point := range points {
+		size += len(point.Append(scratch[:0], before))
+		before = point
+	}
+	return size
 }
 
 // NoteDirectory takes the LastTheft of the directory that the shell holds. Call it after Boot, and

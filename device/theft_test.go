@@ -259,3 +259,25 @@ func TestEveryReportThatAThiefThrewAwayIsSentAgain(t *testing.T) {
 		t.Errorf("only %d of %d reports were sent again", len(resent), maxReceipts+1)
 	}
 }
+
+func TestTheNewestReceiptKeepsItsShapeHoweverManyCameBefore(t *testing.T) {
+	report := checkin.Report{
+		Nonce: 1, Number: 300, Version: 1 << 20, Curve: plan.Curve{Watts: 5000, Shape: plan.Line}, Baseline: 900, Depth: 300,
+		Crossing: epoch, Dating: checkin.Dating{Era: 1 << 31}, ToFull: time.Second, Duration: time.Minute, Energy: 1 << 27,
+	}
+	for i := range 4 * stretchPoints {
+		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * 200 * time.Millisecond, Watts: unit.Watts(15 * i)})
+	}
+	var k disk
+	for n := range 2 * maxReceipts {
+		k.keepReceipts([]checkin.Report{report})
+		if newest := k.Receipts[len(k.Receipts)-1]; !slices.Equal(newest.Power, report.Power) {
+			t.Fatalf("receipt %d has %d of its %d points", n+1, len(newest.Power), len(report.Power))
+		}
+		for _, r := range k.Receipts {
+			if r.Flattened != (len(r.Power) == 1) {
+				t.Fatalf("a receipt with %d points says that it is flattened: %v", len(r.Power), r.Flattened)
+			}
+		}
+	}
+}

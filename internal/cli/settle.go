@@ -50,7 +50,7 @@ until it is closed. The exit status is 1 if it lacks a shard.`,
 	// in. --reopen lets a closed one be corrected, and is off because that one may have been paid. Neither gain was
 	// measured. See journal/access.md.
 	flags.BoolVar(&f.close, "close", false, "make the statement final")
-	flags.StringVar(&f.acceptGap, "accept-gap", "", "with --close: close it though the meter missed the event's end, for this `REASON`")
+	flags.StringVar(&f.acceptGap, "accept-gap", "", "with --close: close it though the meter missed the event's end, or its power is estimated, for this `REASON`")
 	flags.BoolVar(&f.reopen, "reopen", false, "first reopen the statement, if it is closed; needs --authority")
 	flags.StringVar(&f.csv, "csv", "", "write one record for each device to `FILE`")
 	flags.StringVar(&f.parquet, "parquet", "", "write the same records as Parquet to `FILE`")
@@ -166,6 +166,9 @@ func printStatement(t table, st api.Statement) {
 	}
 	for _, gap := range st.Unmeasured {
 		t.line("not measured, and not scored: %s to %s", when(gap.From), when(gap.To))
+	}
+	if st.Estimated > 0 {
+		t.line("THE POWER IS ESTIMATED: homes with %s MW kept only their mean, so the peak and the score may be wrong; the energy is right", megawatts(st.Estimated))
 	}
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",

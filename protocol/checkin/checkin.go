@@ -176,6 +176,8 @@ type Report struct {
 	// Power is the delivery against the baseline, as points in order of time
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint
+	// Flattened says that Power is only the mean: see [Report.Flatten].
+	Flattened bool
 	// Skipped is how many points come before those in Power. They went ahead in parts.
 	Skipped int
 	// Partial says that this is such a part. Only its identity, date and points are used.

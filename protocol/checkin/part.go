@@ -31,7 +31,7 @@ func (p *Report) Flatten() {
 		mean = min(mean, p.Peak()) // a brief response's mean can be rounded far up
 	}
 	p.Power = []Breakpoint{{After: start, Watts: min(mean, MaxWatts)}}
-	p.Skipped = 0
+	p.Skipped, p.Flattened = 0, true
 }
 
 // Peak returns the highest of the report's points, or zero.

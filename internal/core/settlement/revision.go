@@ -61,7 +61,12 @@ type Revision struct {
 
 	Score, Lenient Score
 	Peak           unit.Watts
+	// Estimated is [Series.Estimated].
+	Estimated unit.Watts `json:",omitempty"`
 }
+
+// PowerInDoubt reports whether the power on which it is scored may be out by over 2% (promise 10).
+func (r *Revision) PowerInDoubt() bool { return r.Estimated > r.Peak.Percent(2) }
 
 // A Cut is an index in one shard's log, and the totals of the reports up to it.
 type Cut struct {
@@ -106,7 +111,7 @@ func (r *Revision) MayHold(cut Cut, x *shard.Extract) bool {
 func (r *Revision) Same(other *Revision) bool {
 	return r.Epoch == other.Epoch && r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis && r.Unmeasured == other.Unmeasured &&
 		r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
-		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
+		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak && r.Estimated == other.Estimated &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }
 

@@ -25,6 +25,8 @@ type Series struct {
 	From unit.UTC
 	// Baseline is what the reporting devices drew before they responded.
 	Baseline unit.Watts
+	// Estimated is how far it can be out, because some reports have only their mean power.
+	Estimated unit.Watts
 
 	jumps, bends []int64 // changes, at each tick, of the value and of its slope
 }
@@ -46,6 +48,7 @@ func (s *Series) Add(records []Record) {
 	for _, r := range records {
 		from := s.From
 		reports := r.running()
+		var estimated unit.Watts
 		for i, report := range reports {
 			if i == 0 {
 				s.Baseline += min(max(report.Baseline, -r.Rating), r.Rating)
@@ -58,13 +61,18 @@ func (s *Series) Add(records []Record) {
 			}
 			s.addReport(report, from, limit)
 			from = limit
+			if report.Flattened {
+				estimated = max(estimated, report.Curve.Watts, report.Peak())
+			}
 		}
+		s.Estimated += estimated
 	}
 }
 
 // Merge adds another series of the same event.
 func (s *Series) Merge(other *Series) {
 	s.Baseline += other.Baseline
+	s.Estimated += other.Estimated
 	for i := range s.jumps {
 		s.jumps[i] += other.jumps[i]
 		s.bends[i] += other.bends[i]

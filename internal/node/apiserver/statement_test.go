@@ -278,3 +278,26 @@ func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatementSaysHowMuchOfItsPowerIsEstimated(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		for _, h := range homes {
+			report := h.report(1, crossing)
+			report.Power = append(report.Power, checkin.Breakpoint{After: report.Duration})
+			report.Flatten()
+			w.checkIn(h, report)
+		}
+		if statement := must(w.Settle(w.ctx, 1)); statement.Estimated == 0 || statement.Estimated < statement.Peak {
+			w.Errorf("all of %d W is a mean, and the statement says %d W", statement.Peak, statement.Estimated)
+		}
+		_, err := w.CloseStatement(w.ctx, 1, 1)
+		w.refused(err, 409, "only their mean power")
+		must(w.CloseDespiteGap(w.ctx, 1, 1, "the buyer agrees"))
+		audit := must(w.Audit(w.ctx, 0))
+		if last := audit[len(audit)-1].Action; !strings.Contains(last, "estimated (the buyer agrees)") {
+			w.Errorf("the audit log ends with %q", last)
+		}
+	})
+}

@@ -193,6 +193,7 @@ function standing(s) {
 function totals(s) {
   const row = (name, t) => [name, count(t.records), count(t.delivered), count(t.no_share), count(t.fallback), missing(t.unplaced), missing(t.missing), kWh(t.energy_j)];
   return [
+    s.estimated_w > 0 && el("p.stale", "The power is estimated: some homes kept only their mean, so the peak and the score may be wrong. The energy is right."),
     s.share_source === "assumed" && el("p.stale", "The contract is assumed: a restore or an accepted loss has forgotten what was sold then. See prearm contract declare."),
     s.unmeasured && el("p.stale",
       `Not measured, and not scored: ${s.unmeasured.map((gap) => `${gap.from} to ${gap.to}`).join(", and ")}.`),
