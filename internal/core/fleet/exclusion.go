@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -92,9 +93,14 @@ func (b *Books) copyExclusions(from, to settlement.EventID) {
 // movedExclusions says which new event is the same dip as each that a replacement would withdraw with exclusions. Dips are paired
 // in order, if it shows as many as it withdraws. Otherwise nothing says where the exclusions belong, and it is refused.
 func (b *Books) movedExclusions(r *Replace) (moves [][2]settlement.EventID, refusal *Refusal) {
-	near := b.Meter.Near(r.Span)
-	if !slices.ContainsFunc(near, func(e settlement.Event) bool { return len(b.Exclusions[e.ID]) > 0 }) {
+	near := b.Meter.Near(cmp.Or(r.Whole, r.Span))
+	first := slices.IndexFunc(near, func(e settlement.Event) bool { return len(b.Exclusions[e.ID]) > 0 })
+	if first < 0 {
 		return nil, nil
+	}
+	if r.Whole != (settlement.Span{}) { // a dip may have moved to another part
+		return nil, refuse(Conflict, "event %d leaves out devices, and a recording of over %d samples comes in parts, which cannot show which dip is which: "+
+			"thin it out, or put the devices back with prearm device include, replace the trace, and then leave them out again", near[first].ID, MaxSamples)
 	}
 	after := b.Meter.AsReplaced(r.Span, r.Samples)
 	withdrawn := slices.DeleteFunc(slices.Clone(near), func(e settlement.Event) bool { return len(heirs(after, e)) > 0 })

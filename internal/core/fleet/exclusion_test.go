@@ -112,3 +112,17 @@ func TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone(t *testing.T) {
 		t.Error("the device is left out of the first dip")
 	}
 }
+
+func TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(8 * time.Minute))
+	part := Command{Replace: replacing(dipAt(time.Minute)[:200])}
+	part.Replace.Whole = settlement.Span{From: zero, To: zero.Add(10 * time.Minute)}
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	g.refuses(part, "comes in parts")
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
+	g.closeWithAnyGap(1)
+	g.refuses(part, "is closed")
+	part.Replace.Reopen = true
+	g.must(part)
+}

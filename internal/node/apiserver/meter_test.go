@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 )
 
 // recording is a sample a second from the given time.
@@ -99,6 +100,40 @@ func TestAReportFromBeforeTheMeterCameBackIsNotMissing(t *testing.T) {
 		}
 		if n := strings.Count(w.export(w.Client, 1, client.RecordsCSV), "unplaced"); n != len(homes)-1 {
 			w.Errorf("the export has %d unplaced records", n)
+		}
+	})
+}
+
+// The meter was 70 s slow. The second part of the true recording withdraws the second dip, and shows the first.
+func TestALongRecordingGivesNoExclusionToAnotherDip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		liar := w.homes("north", 1)[0]
+		start := time.Now()
+		time.Sleep(4 * time.Minute)
+		record := func(first, step time.Duration) (samples []api.Sample) {
+			for at := time.Duration(0); at < 4*time.Minute; at += step {
+				sample := api.Sample{Time: start.Add(at), Hz: 50}
+				if (at-first).Abs() < time.Second || (at-first-76*time.Second).Abs() < time.Second {
+					sample.Hz = 49.6
+				}
+				samples = append(samples, sample)
+			}
+			return samples
+		}
+		w.ok(w.ImportMeter(w.ctx, record(70*time.Second, 100*time.Millisecond)))
+		exclusion := "/v1/events/2/exclusions/" + liar.ID.String()
+		w.ok(w.Call(w.ctx, http.MethodPut, exclusion, api.Grounds{Reason: "it lied"}, nil))
+
+		truth := api.Recording{Reason: "the meter was slow", Samples: record(140*time.Second, time.Millisecond)}
+		_, err := w.authority.ReplaceMeter(w.ctx, truth)
+		w.refused(err, 409, "event 2 leaves out devices")
+		if events := must(w.Events(w.ctx)); len(events) != 2 || events[0].ID != 1 || events[1].ID != 2 {
+			w.Fatalf("the refused recording has left the events %+v", events)
+		}
+		w.ok(w.Call(w.ctx, http.MethodDelete, exclusion, nil, nil))
+		if replaced := must(w.authority.ReplaceMeter(w.ctx, truth)); len(replaced.Events) != 2 || len(replaced.Withdrawn) != 2 {
+			w.Errorf("with the device put back it gave %+v", replaced)
 		}
 	})
 }
