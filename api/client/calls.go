@@ -92,7 +92,7 @@ func (c *Client) CancelBlock(ctx context.Context, from time.Time) (api.ContractS
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano), removes: true})
 }
 
-// DeclareSale states what was sold in a time that a restore or an accepted loss has forgotten. It needs the authority.
+// DeclareSale states what was sold in a past time that the books have forgotten, or have wrong. It needs the authority.
 func (c *Client) DeclareSale(ctx context.Context, d api.Declaration) error {
 	return c.Call(ctx, http.MethodPost, "/v1/contract/declarations", d, nil)
 }

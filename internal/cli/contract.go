@@ -124,12 +124,13 @@ func contractDeclareCommand() *cobra.Command {
 	)
 	cmd := byAuthority(&cobra.Command{
 		Use:   "declare --from TIME --to TIME --product NAME --mw TOTAL --reason TEXT",
-		Short: "State what was sold in a time that a restore has forgotten",
+		Short: "State what was sold in a past time that the books have wrong",
 		Long: `State what was sold in a period after a backup, or in one that an accepted loss has
 forgotten. Until then its contract is only assumed, and no statement of it can be closed.
-Then settle again.
+Do the same for a time in which a thief's contract was in force. Then settle again.
 
-This changes the books alone, and only in time that is already forgotten. Where
+This changes the books alone. It counts for all of the period that is past, whatever was
+set for it, so give only the time in which just this was sold. Where
 declarations overlap, the later one counts. A statement that rests on one says so.`,
 	}, func(s session, _ []string) error {
 		if from.IsZero() || to.IsZero() || d.Reason == "" || !(mw >= 0 && mw <= contract.MaxShare.MW()) {
@@ -142,7 +143,7 @@ declarations overlap, the later one counts. A statement that rests on one says s
 		if err := s.DeclareSale(s.ctx, d); err != nil {
 			return err
 		}
-		return s.show(d, func(t table) { t.line("done: settle the events of that period again") })
+		return s.show(d, func(t table) { t.line("done, for all of that period that is past: settle its events again") })
 	})
 	cmd.Flags().Var(&from, "from", "the start of the period")
 	cmd.Flags().Var(&to, "to", "the end of the period")

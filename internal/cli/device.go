@@ -47,7 +47,8 @@ gives the same credentials, so after a failure just repeat the command. Each pub
 key is the 64 hex digits that prearm device keygen printed on that device.
 
 A restore forgets the fallbacks that were given since the backup. So when you enrol
-those devices again, give the credentials that they hold, with --held.
+those devices again, give the credentials that they hold, with --held. They then have
+records in the events since the backup.
 
 name,region,kind,rating_w,public_key
 home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a

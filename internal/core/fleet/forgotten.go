@@ -29,7 +29,7 @@ type Declaration struct {
 	Share    unit.Watts
 }
 
-// A Declare makes a declaration. It counts only in time that is already forgotten, and there it overrides earlier ones.
+// A Declare makes a declaration. It counts only in the past, and there it overrides the schedules, which a thief may have set, and earlier declarations.
 type Declare struct {
 	Declaration
 	Reason string
@@ -54,6 +54,15 @@ func (s *State) forgetSince(last checkin.Moment) {
 	s.Sales.Forgotten = append(s.Sales.Forgotten, Forgotten{last, s.moment()})
 }
 
+// confirmSchedule follows each setting of the schedule. If the first since a restore has changed it, then the backup's was not
+// what was sold, and the forgotten time lasted until now.
+func (s *State) confirmSchedule(changed bool) {
+	if s.Sales.Unconfirmed && changed {
+		s.Sales.Forgotten[len(s.Sales.Forgotten)-1].To = s.moment()
+	}
+	s.Sales.Unconfirmed = false
+}
+
 func (s *Sales) forgotten(times *timeline.Map) (spans []settlement.Span) {
 	for _, f := range s.Forgotten {
 		spans = append(spans, settlement.Span{From: times.Locate(f.From).Best, To: times.Locate(f.To).Best})
@@ -61,39 +70,38 @@ func (s *Sales) forgotten(times *timeline.Map) (spans []settlement.Span) {
 	return spans
 }
 
-func (b *Books) declare(d *Declare) (string, *Refusal) {
+func (b *Books) declare(d *Declare, now checkin.Moment) (string, *Refusal) {
 	if d.From <= 0 || d.From >= d.To || d.To > unit.LastUTC || d.Share < 0 || d.Share > contract.MaxShare {
 		return "", refuse(Invalid, "%g MW from %v to %v: give a period with from before to, and from 0 to %g MW", d.Share.MW(), d.From, d.To, contract.MaxShare.MW())
 	}
-	// It ends with the last forgotten time that it meets, since it cannot speak for one that is still to come.
-	var end unit.UTC
-	for _, s := range b.Sales.history(b.Meter.Evidence()).forgotten {
-		if s.From < d.To && d.From < s.To {
-			end = max(end, min(s.To, d.To))
-		}
-	}
-	if end == 0 {
-		return "", refuse(Conflict, "the books know what was sold from %v to %v: declare only a time that a restore or an accepted loss has forgotten", d.From, d.To)
+	// It cannot speak for a time that is still to come, in which the contract may be changed, or forgotten.
+	end := min(d.To, b.Sales.Timeline.Map(b.Meter.Evidence()).Locate(now).Best)
+	if end <= d.From {
+		return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract set for the rest", d.From)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Sales.Declared), func(old Declaration) bool { return d.From <= old.From && old.To <= d.To })
 	if len(kept) == maxDeclared {
 		return "", refuse(Conflict, "there are already %d declarations: give a period that takes the place of some", maxDeclared)
 	}
 	b.Sales.Declared = append(kept, Declaration{From: d.From, To: end, Product: d.Product, Share: d.Share})
-	return fmt.Sprintf("declared that %g MW %v was sold from %v to %v (%s)", d.Share.MW(), d.Product, d.From, d.To, d.Reason), nil
+	return fmt.Sprintf("declared that %g MW %v was sold from %v to %v (%s)", d.Share.MW(), d.Product, d.From, end, d.Reason), nil
 }
 
 // at returns the contract that was due at t, and says how that is known.
 func (h salesHistory) at(t unit.UTC) settlement.Sale {
 	sale := h.scheduled(t)
-	if !slices.ContainsFunc(h.forgotten, func(s settlement.Span) bool { return s.From < t && t < s.To }) {
-		return sale
+	if slices.ContainsFunc(h.forgotten, func(s settlement.Span) bool { return s.From < t && t < s.To }) {
+		sale.Source = settlement.Assumed
 	}
 	for _, d := range slices.Backward(h.declared) {
-		if d.From <= t && t < d.To {
-			return settlement.Sale{From: d.From, Product: d.Product, Share: d.Share, Source: settlement.Declared}
+		if t < d.From || d.To <= t {
+			continue
 		}
+		if declared := (settlement.Sale{From: d.From, Product: d.Product, Share: d.Share}); !declared.SameTerms(sale) {
+			sale = declared
+			sale.Source = settlement.Declared
+		}
+		break
 	}
-	sale.Source = settlement.Assumed
 	return sale
 }

@@ -14,7 +14,7 @@ func (s *State) found(c *Config) string {
 		return ""
 	}
 	s.adopt(c)
-	s.NamesInDoubt = !first
+	s.NamesInDoubt, s.Sales.Unconfirmed = !first, !first
 	if first {
 		return fmt.Sprintf("founded cluster %q", c.Name)
 	}
@@ -63,7 +63,9 @@ func (s *State) amend(schedule contract.Schedule, version uint64, now Now) (stri
 		s.Config.Rollout = s.Config.begin(now, s.Time) // shards have already come down by the old schedule
 	}
 	s.Config.Schedule = schedule
+	made := len(s.Sales.Made)
 	s.Sales.sell(schedule, now.Cluster, max(now.Cluster, now.Meter))
+	s.confirmSchedule(len(s.Sales.Made) > made)
 	s.advance(&Advance{}, now)
 	return action, nil
 }

@@ -32,7 +32,7 @@ func (s *Server) contractRoutes() {
 		})
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/contract/blocks/{from}", id: "cancel-block", summary: "Cancel a booked block"}, s.cancelBlock)
-	serve(s, route{role: fleet.Authority, pattern: "POST /v1/contract/declarations", id: "declare-sale", summary: "State what was sold in a time that a restore has forgotten"}, s.declareSale)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/contract/declarations", id: "declare-sale", summary: "State what was sold in a past time that the books have wrong"}, s.declareSale)
 }
 
 func (s *Server) contractStatus() api.ContractStatus {
