@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/settlement"
@@ -52,6 +53,14 @@ func (c *Config) followsGap(old *Config, by *Command) bool {
 // forgetSince records that entries may be missing between a moment and the present command.
 func (s *State) forgetSince(last checkin.Moment) {
 	s.Sales.Forgotten = append(s.Sales.Forgotten, Forgotten{last, s.moment()})
+	s.skipEventIDs(s.Time.Sub(last.Time))
+}
+
+// skipEventIDs puts later events' ids above those that lost entries may have given, which are in files that people
+// hold. It goes by the time that was forgotten, so it also clears the ids of an earlier restore of the same backup.
+func (b *Books) skipEventIDs(forgotten time.Duration) {
+	const perSecond = 1000
+	b.Meter.LastID = (b.Meter.LastID/perSecond + 2 + settlement.EventID(max(forgotten, 0)/time.Second)) * perSecond
 }
 
 // confirmSchedule follows each setting of the schedule. If the first since a restore has changed it, then the backup's was not

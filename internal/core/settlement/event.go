@@ -10,7 +10,7 @@ import (
 // mergeGap is the least time between two stays. Closer ones are merged.
 const mergeGap = 5 * time.Second
 
-// An EventID numbers events, from 1, in the order that they became known.
+// An EventID numbers events, from 1, in the order that they became known. Many are skipped after a restore.
 type EventID uint64
 
 // An Event is a stay that reaches plan.Trigger (49.8 Hz). A stay is a time for which
