@@ -1,0 +1,14 @@
+# A home that was enrolled again after a restore had no record in a dip since the backup
+
+- **Status.** Mended for homes that are enrolled again with `--held`, as the guide says. Open, with proof, for the rest.
+- **Found by** a tester of the operator's tools.
+- **Symptom.** 300 of 600 homes were enrolled after the backup, and enrolled again after the restore. Half of all were off line. A dip in between had 442 records, and nothing said that reports were still to come.
+- **Cause.** The second enrolment was taken for the first. A report with no date was also taken to be from after it.
+- **Fix.** A shard remembers the time of its last entry before a restore or a loss. A home that comes with the fallback that it holds is a member from then on.
+- **Test.** `shard.TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup` fails without the fix.
+- **Run again.** On real processes, with `--held` added, there are 600 records. The tester's script as it was, without `--held`, still gives 442.
+- **Cost.** A new field in a shard's snapshot, and one in each member. After two restores, only the later one's forgotten time counts.
+- **Open, with proof.** The time of a forgotten enrolment or revocation is on no disk and in no credential. Without `--held`, the cluster is told just what it is told of a new home, which must have no record; so the home has none until its report is placed.
+  With `--held`, it is told the same whether the home was first enrolled before the dip or after; so it has a record, with no energy, either way. So has one that is revoked again, up to then.
+  `shard.TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup` and `shard.TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment` are expected to fail.
+  Credentials that carried the time of enrolment would narrow the second. That was not tried.
