@@ -14,3 +14,5 @@
   If the dip outlasts the change's lease, it owes that 1 to 4 s after the release. In the test that is 143 + 167 − 294 = 16 kW in 1 s, allowing one rating, where 2.5% of the contract is 6 kW. If over about a third of the contract moves, even 10 s of that rate are too little.
   Those loads are still off, so the fleet as a whole is not short of them.
 - **What is left to try.** The same room is not used if either contract is droop, since the limit then differs at each level. And a borrower whose static responses hold a loan grows under droop only once the loan is back. In the `heal` trial's scenario with seed 73519, that left it at 90% of its new share for about 2 s.
+
+Of 36 more drawn changes to droop, one was short. Both shares were to grow, in a fleet of batteries, and a shallow dip began 1.5 s after the change. They grew some 3 to 6 s late, and had 83 to 85% until then. It was not traced, and has no test of its own.
