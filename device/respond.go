@@ -48,6 +48,9 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	case e.Draw != d.equipment.Draw:
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
+	if e.Draw != d.equipment.Draw && d.affectsDraw(now) {
+		d.followBattery(now, e.Draw)
+	}
 	d.watchForStall(now, e.Draw)
 	lastResponseOver := d.resumption.done && !d.activation.answered
 	if d.activated && delivered > 0 && (e.Idle || lastResponseOver) {
@@ -237,6 +240,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 	}
 	d.resumption.command(now, w, !d.affectsDraw(now) || d.resumption.done)
 	d.resumption.level = d.equipment.Draw
+	d.resumption.ramp = batteryRamp{watching: w == 0 && !d.isLoad(), baseline: d.baseline}
 	d.setpoint = w
 	d.due = now
 	d.resumesBy = now.Add(resumeTimeout)

@@ -46,6 +46,8 @@ type resumption struct {
 	// stood is when it was last read at level. On a ramp it would rise again by nextRise, and stalled says that it has not.
 	stood, nextRise unit.Instant
 	stalled         bool
+	// A battery may come back gradually too.
+	ramp batteryRamp
 }
 
 // noteRest takes the change in the draw between two readings under no command. Up to small, it may be noise.
@@ -122,7 +124,7 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	switch {
 	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
-	case r.handedBack():
+	case r.handedBack() && !r.rising:
 		r.done = true
 		r.shown = true
 	}
@@ -214,13 +216,13 @@ func (r *resumption) readSince() bool {
 // command after the same lag. Its draw may not show it, if the home's own demand has fallen by the
 // amount of a recent setpoint.
 func (r *resumption) overdue(now unit.Instant) bool {
-	return r.handedBack() && !r.done && !r.timing && r.hadTimeToObey(now)
+	return r.handedBack() && !r.done && !r.rising && !r.timing && r.hadTimeToObey(now)
 }
 
 // mayHaveResumed reports whether a battery's last reading fell between its least lag
 // and its lag. That draw may be the response's own, or what the home now wants.
 func (r *resumption) mayHaveResumed() bool {
-	return r.handedBack() && !r.done && !r.timing && r.commands[1] > 0 && r.read.Sub(r.commanded) > r.leastLag+SamplePeriod/2
+	return r.handedBack() && !r.done && !r.rising && !r.timing && r.commands[1] > 0 && r.read.Sub(r.commanded) > r.leastLag+SamplePeriod/2
 }
 
 // hadTimeToObey reports whether the newest command is older than the equipment's lag, plus 25 ms for

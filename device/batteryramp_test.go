@@ -1,0 +1,118 @@
+package device
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"prearm/internal/sys/known"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A softBattery obeys a command at once. When it is handed back, its own controller moves at a limited rate.
+type softBattery struct {
+	*rig
+	perSecond unit.Watts
+	noise     unit.Watts // of its meter
+	// measureEvery, unless zero, is how often its meter has something new to say.
+	measureEvery time.Duration
+
+	wants, draw, measured unit.Watts
+	joules                float64 // truly delivered, during activations
+}
+
+// afterADip returns the battery as it is handed back, having given 3 kW.
+func (b softBattery) afterADip() *softBattery {
+	b.rig = armedRig(1, plan.Curve{Watts: 3000})
+	b.Device.resumption.actuation = 500 * time.Millisecond
+	b.drive(time.Second, plan.Nominal)
+	b.drive(3*time.Second, 49_600)
+	for b.Setpoint() > 0 {
+		b.drive(SamplePeriod, plan.Nominal)
+	}
+	b.joules = 0
+	return &b
+}
+
+func (b *softBattery) drive(d time.Duration, f unit.Millihertz) {
+	for end := b.now.Add(d); b.now < end; {
+		b.now = b.now.Add(SamplePeriod)
+		if b.draw = min(b.draw+b.perSecond/20, b.wants); b.Setpoint() > 0 {
+			b.draw = b.Baseline() - b.Setpoint()
+		}
+		if b.Activated() {
+			b.joules += float64(b.wants-b.draw) * SamplePeriod.Seconds()
+		}
+		if b.Setpoint() > 0 || b.measureEvery == 0 || time.Duration(b.now)%b.measureEvery == 0 {
+			b.measured = b.draw + b.noise*(unit.Watts(time.Duration(b.now)/SamplePeriod%3)-1)
+		}
+		b.Observe(b.now, Equipment{Draw: b.measured, Least: -5000, Lasting: -5000})
+		b.Sample(b.now, f)
+		b.serve()
+	}
+}
+
+// answersTruly has another dip, and wants its report to be of what the battery gave.
+func (b *softBattery) answersTruly(t *testing.T, what string) {
+	t.Helper()
+	b.drive(20*time.Second, 49_600)
+	b.drive(2*time.Second, plan.Nominal)
+	reports := b.stored().Reports
+	if r := reports[len(reports)-1]; math.Abs(r.Energy.Joules()/b.joules-1) > 0.02 {
+		t.Errorf("%s: it delivered %.0f J, and reports %.0f J against %d W", what, b.joules, r.Energy.Joules(), r.Baseline)
+	}
+}
+
+// Promise 10.
+func TestABatteryThatResumesGraduallyKeepsItsBaseline(t *testing.T) {
+	for name, c := range map[string]struct {
+		softBattery
+		from time.Duration
+	}{
+		"at 1 kW/s":              {softBattery{perSecond: 1000}, 0},
+		"at 2.5 kW/s":            {softBattery{perSecond: 2500}, 0},
+		"past 5 s":               {softBattery{perSecond: 400}, 0},
+		"on a noisy meter":       {softBattery{perSecond: 1000, noise: 10}, 0},
+		"measured once a second": {softBattery{perSecond: 500, measureEvery: time.Second}, 2 * time.Second},
+	} {
+		for gap := c.from; gap < 9*time.Second; gap += 150 * time.Millisecond {
+			b := c.afterADip()
+			b.drive(gap, plan.Nominal)
+			b.answersTruly(t, name+", after "+gap.String())
+		}
+	}
+}
+
+// Promise 10. The home's demand fell by half of the response while that ran.
+func TestABatteryThatResumesAtAnotherDemandHasThatAsItsBaseline(t *testing.T) {
+	for name, c := range map[string]struct {
+		softBattery
+		from  time.Duration
+		drift unit.Watts
+	}{
+		"in a step":              {softBattery{perSecond: unit.Megawatt}, 0, 0},
+		"in a step, and drifts":  {softBattery{perSecond: unit.Megawatt}, 0, 20},
+		"in a step, amid noise":  {softBattery{perSecond: unit.Megawatt, noise: 10}, 600 * time.Millisecond, 0},
+		"by a ramp":              {softBattery{perSecond: 1000}, 2 * time.Second, 0},
+		"by a ramp, amid noise ": {softBattery{perSecond: 1000, noise: 10}, 2 * time.Second, 0},
+	} {
+		for gap := c.from; gap < 6*time.Second; gap += 150 * time.Millisecond {
+			b := c.afterADip()
+			for b.wants = -1500; b.now < b.resumption.commanded.Add(gap); b.wants += c.drift / 2 {
+				b.drive(SamplePeriod, plan.Nominal)
+			}
+			b.answersTruly(t, name+", after "+gap.String())
+		}
+	}
+}
+
+// Promise 10. Every reading is that of a battery which has stepped to a new demand.
+func TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline(t *testing.T) {
+	if known.Bug(t, "H70", "and reports") {
+		return
+	}
+	b := softBattery{perSecond: 500, measureEvery: time.Second}.afterADip()
+	b.drive(time.Second, plan.Nominal)
+	b.answersTruly(t, "measured once")
+}
