@@ -326,3 +326,18 @@ func TestASlowSensorRecordsItsDipsOrIsSaidToBeTooSlow(t *testing.T) {
 		})
 	}
 }
+
+// The first meter is stopped before the second starts, so they share no sample.
+func TestAMeterThatTakesOverAfterAGapDoesNotLengthenTheDip(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-50 * s, -20 * s, -2 * s, -s / 2, 0, 2 * s, 20 * s, 50 * s} {
+		for _, gap := range []time.Duration{s / 10, 3 * s / 2} {
+			synctest.Test(t, func(t *testing.T) {
+				events := twoMetersApart(t, 33*s+gap, 33*s, ahead, 160*s).Events
+				if len(events) != 2 || events[0].End.Sub(events[0].Crossing) > 11*s || events[1].End.Sub(events[1].Crossing) > 11*s {
+					t.Errorf("the second meter starts %v later, and is %v ahead: two dips of 10 s make the events %+v", gap, ahead, events)
+				}
+			})
+		}
+	}
+}

@@ -3,6 +3,7 @@ package settlement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"prearm/internal/core/timeline"
 	"prearm/protocol/plan"
@@ -26,7 +27,7 @@ func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []time
 	}
 	ahead, known := m.ahead(run, other.ID, trips)
 	first := samples.search(other.Left.To + ahead + 1)
-	if !known || !m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) {
+	if !known || !m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) && !m.goesOnByAnotherClock(other, samples, ahead) {
 		return samples, nil
 	}
 	rest := samples[first:]
@@ -41,6 +42,16 @@ func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []time
 	}
 	m.addToRun(other.ID, m.notReplaced(rest.shifted(-max(ahead, 0))))
 	return nil, nil
+}
+
+// goesOnByAnotherClock reports whether samples begin soon after a run that stopped in a dip, still in it, by a clock
+// that would make it longer or be refused.
+func (m *Meter) goesOnByAnotherClock(other Run, samples Trace, ahead unit.UTC) bool {
+	const alike = 500 * time.Millisecond
+	ended, began := other.Left.To, samples[0]
+	gap := (began.At - ahead).Sub(ended)
+	stoppedInADip := slices.ContainsFunc(m.Trace.during(Span{ended.Add(-grain), ended}), Sample.low) && len(m.EventsMeeting(Span{ended.Add(-maxStep), ended})) > 0
+	return stoppedInADip && began.low() && gap > 0 && gap <= MaxGap && (ahead.Add(-alike) > 0 || began.At <= ended)
 }
 
 // low reports whether a sample is in a stay.
