@@ -54,8 +54,9 @@ func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 	c.Owed = owed(c.Frequency, sale)
 	lowest, highest := slices.Clone(c.Frequency), slices.Clone(c.Frequency)
 	for i := range c.Frequency {
-		if ends := trace.Around(Span{c.Time(i), c.Time(i)}); len(ends) == 2 && ends.coarse() {
-			lowest[i], highest[i] = min(ends[0].Frequency, ends[1].Frequency), max(ends[0].Frequency, ends[1].Frequency)
+		if next := trace.search(c.Time(i)); next > 0 && next < len(trace) && trace[next].At != c.Time(i) && trace.coarse(next) {
+			from, to := trace[next-1].Frequency, trace[next].Frequency
+			lowest[i], highest[i] = min(from, to), max(from, to)
 		}
 	}
 	c.leastOwed, c.mostOwed = owed(highest, sale), owed(lowest, sale)
@@ -63,12 +64,27 @@ func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 	return c
 }
 
-// coarse reports whether frequency moved between two samples faster than a grid's does for long, so that nothing says when.
+// coarse reports whether nothing says when frequency moved between sample i and the one before: it did so faster than a
+// grid's does for long, or in a brief step between two far gentler stretches.
 // Samples that are closer leave less doubt than the band allows for, and a silence is not scored at all.
-func (tr Trace) coarse() bool {
-	const closeEnough, steepHzPerSecond = 500 * time.Millisecond, 0.2
-	moved, took := tr[1].Frequency-tr[0].Frequency, tr.span().length()
-	return took > closeEnough && !tr.silent(1) && max(moved, -moved) > unit.FromHz(steepHzPerSecond*took.Seconds())
+func (tr Trace) coarse(i int) bool {
+	const closeEnough, steep, leastStep = 300 * time.Millisecond, 200, 50 // in mHz a second, and mHz
+	took := tr[i].At.Sub(tr[i-1].At)
+	if took <= closeEnough || tr.silent(i) {
+		return false
+	}
+	rate := tr.rate(i)
+	step := took < maxStep && rate*took.Seconds() > leastStep && rate > 3*max(tr.rate(i-1), tr.rate(i+1))
+	return rate > steep || step
+}
+
+// rate returns how fast frequency moved up to sample i, in mHz a second, or zero beyond the trace.
+func (tr Trace) rate(i int) float64 {
+	if i < 1 || i >= len(tr) {
+		return 0
+	}
+	moved := tr[i].Frequency - tr[i-1].Frequency
+	return float64(max(moved, -moved)) / tr[i].At.Sub(tr[i-1].At).Seconds()
 }
 
 // band returns the bounds on a response that lags by least ticks or more, and

@@ -330,3 +330,22 @@ func TestAFleetIsNotPenalisedForWhatACoarseTraceCannotShow(t *testing.T) {
 		t.Errorf("a response that is late for any crossing has the pay factor %.2f", k)
 	}
 }
+
+// Frequency falls at once, just after one sample or just before the next.
+func TestAFleetIsNotPenalisedForAShallowStepOrTwoSamplesASecond(t *testing.T) {
+	for _, period := range []float64{0.4, 0.5, 1, 1.25} {
+		for _, low := range []float64{49.79, 49.75, 49.2} {
+			trace := corners(0, 49.9, 20, 49.9, 20+period, low, 30, low, 30+period, 50, 50, 50).sampled(seconds(period))
+			e := metered(trace).Events[0]
+			for crossing, want := range map[float64]float64{20.02: 1, 19.98 + period: 1, 21 + period: 0} {
+				report := step(1, 7, unit.Megawatt, crossing, 300*time.Millisecond)
+				report.Power[1].After, report.Duration = 700*time.Millisecond, 13*time.Second
+				series := NewSeries(e)
+				series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+				if k := series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K(); k != want {
+					t.Errorf("with samples %v s apart, a response at %.2f s to %v Hz has the pay factor %.2f", period, crossing, low, k)
+				}
+			}
+		}
+	}
+}
