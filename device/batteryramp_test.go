@@ -25,7 +25,7 @@ type softBattery struct {
 // afterADip returns the battery as it is handed back, having given 3 kW.
 func (b softBattery) afterADip() *softBattery {
 	b.rig = armedRig(1, plan.Curve{Watts: 3000})
-	b.Device.resumption.actuation = 500 * time.Millisecond
+	b.resumption.actuation = 500 * time.Millisecond
 	b.drive(time.Second, plan.Nominal)
 	b.drive(3*time.Second, 49_600)
 	for b.Setpoint() > 0 {

@@ -10,3 +10,4 @@
 - **Cost.** None.
 - **What failed.** The rule was first applied to merged reports too, whose activations lie on either side of the others. That left records `missing`, which `virtual.TestAFullBacklogIsMergedSavedAndSettled` showed. Their exception came after the attack.
 - **Attacked.** By reading, and by playing the schedule in orders 1 and 2, which pass. It had not been kept, and now is.
+- **Attacked again.** The exception for merged reports was only read. Such a report is placed in no event, so it rules nothing out for its neighbours either. Nothing was found.

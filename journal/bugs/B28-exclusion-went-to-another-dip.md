@@ -14,3 +14,4 @@
   `fleet.TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime` failed before. The cost is that a missed or false dip beside such an event must be replaced by itself, or the devices put back first.
 - **Open, with proof.** If the replaced period holds only the old event, and another dip truly lay just there, the command is the one that puts a better recording in the place of a meter whose clock was right. That must keep the exclusions. For two like dips the samples are the same too, so nothing tells the two apart.
   `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` is expected to fail.
+- **Attacked again,** by reading and by its tests. Nothing was found. The proof holds for the command as it is. Refusing every replacement of an event with exclusions would end the remainder, at the cost of redoing them each time.

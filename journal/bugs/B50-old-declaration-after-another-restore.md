@@ -7,4 +7,5 @@
 - **Fix.** It is cut to end with the last forgotten time that it meets.
 - **Test.** `fleet.TestADeclarationSaysNothingOfATimeThatIsForgottenLater`, which failed before.
 - **Run again.** On five real nodes the second dip's contract is assumed, and closing is refused.
-- **Cost.** If a clock is put right afterwards, the end of the forgotten time may have to be declared again. Nobody else has attacked this fix.
+- **Cost.** If a clock is put right afterwards, the end of the forgotten time may have to be declared again.
+- **Attacked,** only by reading and by its test. A backup that holds a declaration was made after it, so a restore forgets only later time. Nothing was found.

@@ -7,5 +7,6 @@
 - **Fix.** If a closed revision of an earlier epoch can no longer be replayed, it is taken to hold every report in the log that its own clocks place in its event.
 - **Test.** `settler.TestAReportThatWasSentAgainAfterALossIsNotPaidTwice`, which failed before.
 - **Run again.** Twice on six real nodes: closing is refused.
-- **Cost.** A report that the lost revision never had can be refused too, until that event is reopened. Nobody else has attacked this fix.
+- **Cost.** A report that the lost revision never had can be refused too, until that event is reopened.
 - **Not tried.** The nodes' clocks being set after the loss, so that the reports come back with other dates than the lost revision knew.
+- **Attacked,** only by reading and by its test. Nothing was found.

@@ -7,4 +7,5 @@
 - **Fix.** The list of what was paid is lost, so the answer now says what is known: if the revision is of an earlier epoch, the stray is `late_or_paid`.
 - **Test.** `apiserver.TestAfterALossNoReportIsSaidToBeSurelyLate`, which failed before.
 - **Run again.** Twice on six real nodes: 200 strays are listed, and the first, which was looked at, is `late_or_paid`.
-- **Cost.** The API has a new value. After any new epoch, a truly late report of an older statement is marked so too. Nobody else has attacked this fix.
+- **Cost.** The API has a new value. After any new epoch, a truly late report of an older statement is marked so too.
+- **Attacked,** only by reading and by its test. Nothing was found.

@@ -8,3 +8,4 @@
 - **How far it reaches.** The bound can be moved, but not removed. It is over three years of events with no check-in, or a faulty sensor, whose false trips are merged first (`device.TestAFlappingSensorCostsARealDipNothing`).
   An event is over 2% short only if such homes gave over 2% of it. No energy goes unreported, and `prearm strays` lists it.
 - **Test.** `device.TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff` is expected to fail.
+- **Attacked,** by reading. The proof holds for any fixed disk. The 1,024 is a choice, as the page says.

@@ -8,3 +8,4 @@
 - **Test.** `refmeter.TestASlowSensorRecordsItsDipsOrIsSaidToBeTooSlow`, which failed before.
 - **Run again.** A real meter with such a sensor made an event of 10.2 s of a dip of 10 s, and all 100 records were placed.
 - **Cost.** None to a faster sensor. That event was then scored wrongly: see [B64](B64-coarse-trace-cost-the-pay.md). The driver logs each wait of over a second.
+- **Attacked,** by reading and by its test. Nothing new was found. The median of five hides a dip that is shorter than three readings, which is 4 s at the slowest rate allowed.

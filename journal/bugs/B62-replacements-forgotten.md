@@ -8,3 +8,4 @@
 - **Test.** `fleet.TestARecordingWithManyGapsDoesNotUndoAnEarlierReplacement`, which failed before.
 - **Run again.** That test is the first case.
 - **Cost.** At the bound, an older period must first be replaced by a recording with no gaps, or erased.
+- **Attacked,** only by reading and by its test. Nothing was found.

@@ -8,3 +8,4 @@
 - **Test.** `settlement.TestAMeterThatKeepsRestartingInADipLeavesAnEarlierEventMeasured`, which failed before.
 - **Run again.** That test is the first case.
 - **Cost.** None. With 1,024 runs that all date open events, the shortest is still forgotten. That only widens dates.
+- **Attacked,** only by reading and by its test. Nothing was found.

@@ -9,3 +9,4 @@
 - **Run again.** With the first form of the fix, which is the same for samples a second apart, two such dips had errors of 1.8% and 1.7%, and were paid in full.
 - **Cost.** Against such a trace, a fleet that is up to a second late may be paid. A gentler fall is still taken to be a straight line.
 - **What failed.** The first form took any step of over 0.2 Hz for steep, and so excused a late fleet on a gentle slope with samples 2 s apart.
+- **Attacked,** by test and on real nodes. That found [B86](B86-steps-that-the-band-missed.md).

@@ -23,3 +23,6 @@
   - *Cost.* The rest of a dip that is taken over is posted 5 s after it ends, or after 100 s if it is longer. From then on a long dip goes by the second's clock.
   - *What failed.* Leaving the shared samples out, and taking the rest by the second's own clock, made the event 14 s too long when that was 1 s slow.
 - **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.
+- **Attacked a third time.** On real processes, two meters ran side by side for a minute, and the first was killed in a dip of 10 s. It was one event of 10.0 s, and the next dip was right too.
+  In virtual time, 280 mixes of start, stop and a clock up to 20 s out found [B85](B85-takeover-after-a-gap.md). They also showed two costs. A second meter that is 2 s slow shortens the event by up to 2 s.
+  One that is 20 s slow, and has run for over a minute, cannot post the rest of the dip, and its later dips wait until its clock is set.

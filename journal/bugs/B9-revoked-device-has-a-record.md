@@ -15,3 +15,5 @@
   - *Cost.* A shard's answer to the settler has two more numbers for each home, which changes that format.
 - **Open, with proof.** With no such reports, nothing but wall clocks relates the revocation to the dip: the meter read that node's clock only before its own reboot, which may have taken any time. A run in which the dip came just before the revocation, and the meter's clock was fast, leaves the same evidence, and there the device must have a record.
   A few homes cannot be believed, since they may lie (promise 8). So the record stays, with no energy, until more reports come or `prearm clock link` settles it. `virtual.TestADeviceRevokedBeforeADipThatNoHomeSawHasNoRecord` is expected to fail.
+- **Attacked again,** by reading and by its tests. Statements and their records are made by one path, so they drop the same devices. Nothing was found.
+  The proof holds where no home has a dated report. Where only a few have, it rests on promise 8, as it says.

@@ -13,3 +13,5 @@
   `shelly.TestAResponseLeavesABoostThatHasJustBegun` failed before, and `TestAResponseDoesNotWaitForALookThatHangs` is a guard. A heater is shed one round trip later.
 - **Open, with proof.** `Switch.Set` has no condition, wipes the timer, and answers only whether the relay was on. So a timer that is set after the last look leaves no trace in anything that the agent can read. That window is one round trip before each command, or a second if the first look is too slow to wait for (promise 1).
   `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` is expected to fail.
+- **Attacked again.** With real agents, boosts that began 0.2 s before a dip, and at its crossing, were left alone and ended by their timers. Nothing was found.
+  The proof holds for the calls that the driver makes. It does not cover a script on the relay, or its notifications over a WebSocket. Neither was tried, since only an emulator was at hand.

@@ -8,3 +8,4 @@
 - **Test.** `shelly.TestAReleaseLeavesWhatTheOwnerHasJustDone`, which failed before.
 - **Run again.** All eight heaters end up off.
 - **Cost.** A release takes two round trips, not one. What the owner does between the two is still lost.
+- **Attacked.** With real agents, one shed heater was switched off in a response, and one on for 20 s. Neither got another command, and both ended off. By reading, a release still goes ahead if its look fails.

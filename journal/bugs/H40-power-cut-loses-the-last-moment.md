@@ -11,3 +11,5 @@
 - **Open, with proof.** Let a reading and a write take *w*. A cut at *t* and one at *t* + *w* can leave the same disk, and so the same report, though the energies are as *t* to *t* + *w*. A home is paid only for what it gave, so the report is at most the first, and that is within 2% of the second only if *t* is over 49 *w*.
   That is 2.5 s for readings 50 ms apart, and 0.5 s more for each 10 ms that the disk takes. Faster writes only shorten it: a cut before the first leaves nothing. What is lost is that last *w*, of the homes that lost power. Only a box that outlasts the cut can cure it.
   `device.TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds` is expected to fail.
+- **Attacked.** A real agent was killed 4 s into a dip and started again, and was settled 1.7% short. No power was cut.
+  The proof holds. An estimate that may overpay by as much as it may underpay would halve the 49, but not remove it.

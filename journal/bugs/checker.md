@@ -95,3 +95,14 @@ These are by the author of the fixes of C24 and C61, and await another reader.
 | 9e91e50 and ad17c4c gave `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, with its cut of 30 s, a floor of 60% and a look at 89.5 s in place of the checker's deadline | **Looser, and undone.** The system was wrong ([C24](C24-refill-waits-for-a-cut-off-region.md)). The test demands the deadline again, with the same scenario. It keeps the floor, the look and the shorter cut as well | It passes with the fix. So does C24's first test, whose look at 80 s had hidden its own demand of the deadline |
 | `TestALendersShareShrinksWhileItCannotBeHeard` also plays its change as a block, and looks at what is armed | Its contract is [now confirmed later](C61-smaller-contract-confirmed-unheard.md), which would have put off the checker's deadline. A block's deadline does not move | Both cases pass |
 | two planted bugs follow `Shard.grant` and `Account.widest` | Each plants the same bug | Both were built and played, and are caught |
+
+## Tests that changed with B8, H14 and H40
+
+By a tester who wrote none of them.
+
+| what | verdict | what was tried |
+|---|---|---|
+| 7be55df: the meter's stand-in for the API passes trips on | Right, and no looser. The real API does so, and no assertion or time changed. Its ties are exact to 3 ms, which is kinder than a slow link | Read. A takeover on real processes gave the same one event |
+| 8915616: H14's test of two cases is split | No looser. Both keep their numbers and their assertion. The mended one no longer has the mark, and a third, with a slow meter, is added | Compared line by line, and run |
+| 484ce71: the example's report lasts 2,050 ms, not 2,000 | Right, and as strict. It is still an exact value, with the same workload. The last checkpoint is 50 ms newer, and `notAfter` moves by the same | Read |
+| 69dc779: "the owner's limits are ignored" is planted in `Device.allowed` | As strict. It is the same expression, which has moved | With `PREARM_LONG`, the incident `owners` breaks `owner` |

@@ -1,0 +1,13 @@
+# A battery that resumed gradually took its own last response for its baseline
+
+- **Status.** Mended, but for a second dip that comes before the ramp has been measured twice.
+- **Found by** a tester, on real processes.
+- **Symptom.** An inverter's own controller took over at 1 kW/s, and a second dip came 1.5 s after the hand-back. It was settled 31 kJ for 105 kJ.
+- **Cause.** The first change in its draw was taken for what the home wants. [H14](H14-gradual-resume-loses-the-baseline.md) was mended for loads only.
+- **Fix.** A home's demand changes all the time, so one rise is still taken for that. A second within 1.5 s, of over half the size and more than the meter's noise, shows a ramp.
+  The battery then keeps its baseline, and counts as delivering, until it is back there or stops rising.
+- **Tests.** `device.TestABatteryThatResumesGraduallyKeepsItsBaseline` failed before. `TestABatteryThatResumesAtAnotherDemandHasThatAsItsBaseline` is a guard.
+- **Run again.** With a real agent and nodes the tester's case was 68.5% short before, and is 0.3% short. With 15 W of noise on its meter it is 0.8% short. The tester's droop case was not run again.
+- **Cost.** A battery that steps to a lower demand, which then rises by half as much again, keeps its old baseline if it is called in the next 1.5 s. So does one that is still on a ramp to a lower demand.
+- **Open.** Until the second measurement, a ramp reads just as a step to a new demand, and is paid as one. That is 0.1 s with a fast, quiet meter, and up to 2 s with one that measures once a second, which promise 1 leaves no time to wait for.
+  Nor is a ramp seen that leads away from the old baseline. `TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline` is expected to fail. Remembering that a battery has ramped before would narrow this, and was not tried.
