@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +17,7 @@ import (
 
 type clusterStatus struct {
 	Cluster  api.Cluster  `json:"cluster"`
-	Capacity api.Capacity `json:"capacity,omitzero"`
+	Capacity api.Capacity `json:"capacity"`
 }
 
 func statusCommand() *cobra.Command {
@@ -26,18 +25,16 @@ func statusCommand() *cobra.Command {
 	cmd := remote(&cobra.Command{
 		Use:   "status",
 		Short: "Show the reserve, the nodes, and what needs doing",
-		Long: `Show the reserve, the nodes, and what needs doing. Any one node can answer, with or without a quorum.
-One that has not caught up since it started takes no token. With --authority it shows all but the reserve.`,
+		Long:  "Show the reserve, the nodes, and what needs doing. Any one node can answer, with or without a quorum.",
 	}, func(s session, _ []string) error {
 		var status clusterStatus
 		var calls errgroup.Group
 		calls.Go(func() (err error) { status.Cluster, err = s.Cluster(s.ctx); return err })
-		var noReserve error
-		calls.Go(func() error { status.Capacity, noReserve = s.Capacity(s.ctx); return nil })
+		calls.Go(func() (err error) { status.Capacity, err = s.Capacity(s.ctx); return err })
 		if err := calls.Wait(); err != nil {
 			return err
 		}
-		if err := cmp.Or(s.show(status, status.print), noReserve); err != nil {
+		if err := s.show(status, status.print); err != nil {
 			return err
 		}
 		if i := slices.IndexFunc(status.warnings(), func(w api.Warning) bool { return w.Severity != api.Notice }); check && i >= 0 {
@@ -62,16 +59,13 @@ func (s clusterStatus) print(t table) {
 		spare = "NO QUORUM in some groups"
 	}
 	t.line("%s at %s, as node %s sees it; format %d", c.Name, when(c.Time), s.nodeName(c.Node), c.Format)
-	if len(s.Capacity.Regions) == 0 {
-		t.line("The reserve is not known; %s", spare)
-	} else {
-		t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
-		t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
-		for _, r := range s.Capacity.Regions {
-			printReserve(t, r.Name, r.Reserve)
-		}
-		printReserve(t, "all", fleet)
+	t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
+
+	t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
+	for _, r := range s.Capacity.Regions {
+		printReserve(t, r.Name, r.Reserve)
 	}
+	printReserve(t, "all", fleet)
 
 	t.line("")
 	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "HOMES", "PACKETS/S", "NEWEST FORMAT")

@@ -111,7 +111,7 @@ type Node struct {
 	signatures                  signatures
 	holders                     holders
 	vouchedFor                  atomic.Pointer[[]topology.NodeID] // see TakeSurvivorsConfig
-	caughtUp                    atomic.Bool                       // see standing
+	compared, caughtUp          atomic.Bool                       // see standing
 	removalNotices              removalNotices
 
 	ctx     context.Context

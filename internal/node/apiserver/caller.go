@@ -69,12 +69,12 @@ func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.St
 	if r.id == "decide" && s.cfg.FleetConfig() == nil && mesh.HoldsAuthority(request.TLS) {
 		return theAuthority(request), nil
 	}
-	caughtUp, _ := s.cfg.CaughtUp()
+	trusted := s.cfg.Standing() >= r.needs()
 	who, refusal := s.authorize(request, r.role)
-	if caughtUp || refusal != nil || r.servesOldDisk(mesh.HoldsAuthority(request.TLS)) {
+	if trusted || refusal != nil {
 		return who, refusal
 	}
-	if err := s.awaitCaughtUp(request.Context()); err != nil {
+	if err := s.awaitStanding(request.Context(), r.needs()); err != nil {
 		return principal{}, problem(err)
 	}
 	return s.authorize(request, r.role)

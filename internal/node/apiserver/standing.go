@@ -2,34 +2,48 @@ package apiserver
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"strings"
 	"time"
 
 	"prearm/api/topology"
-	"prearm/internal/core/fleet"
 	"prearm/internal/sys/clock"
 )
 
-// A node cannot tell whether it was started on an old disk, with a token that it had seen revoked, or a
-// contract that it had seen changed (promise 6). So it takes no token until it has caught up. No disk can
-// be out of date about the authority, which may always see why the node waits, and tell it to go on.
+// A Standing says how far a node's fleet config can be trusted. A node cannot tell whether it was started on
+// an old disk, with a token that it had seen revoked, or a contract that it had seen changed (promise 6).
+type Standing int
 
-// standingTimeout is how long a request waits for a node that has just started.
+const (
+	// Unchecked is the standing of a node that has just started.
+	Unchecked Standing = iota
+	// Compared says that three other nodes have held no newer config, and that none had caught up.
+	// That may be all that can be had after a blackout.
+	Compared
+	// CaughtUp says that the config has every change that was confirmed before the node started.
+	CaughtUp
+)
+
+// standingTimeout is how long a read waits for a node that has just started.
 const standingTimeout = 2 * time.Second
 
 // confirmTimeout is how long a read that needs no quorum waits for the fleet group's leader to confirm it.
 const confirmTimeout = time.Second
 
-// servesOldDisk reports whether a route is served by a node that has not caught up.
-func (r route) servesOldDisk(isAuthority bool) bool {
+var errMayBeOld = errors.New("this node has not heard from enough others since it started, and its disk may be old: ask another")
+
+// needs returns the standing without which a route is not served. The fleet group checks the token of a change itself.
+func (r route) needs() Standing {
 	switch r.id {
-	case "read-clock":
-		return true // /healthz shows anyone the clock, and the meter must not lose a reading
-	case "get-cluster", "get-metrics":
-		return isAuthority
+	case "get-cluster", "get-capacity", "watch-capacity", "get-metrics", "read-clock":
+		return Unchecked // they show why the node waits, and the meter must not lose a reading
+	case "get-contract", "list-tokens", "get-keys":
+		return CaughtUp // they show the config itself
 	}
-	return r.role == fleet.Authority && !strings.HasPrefix(r.pattern, "GET ")
+	if strings.HasPrefix(r.pattern, "GET ") {
+		return Compared
+	}
+	return Unchecked
 }
 
 // restsOnConfig reports whether a route needs a quorum, and yet answers or refuses from this node's fleet config.
@@ -41,19 +55,15 @@ func (r route) restsOnConfig() bool {
 	return false
 }
 
-func (s *Server) awaitCaughtUp(ctx context.Context) error {
+func (s *Server) awaitStanding(ctx context.Context, needed Standing) error {
 	ctx, cancel := context.WithTimeout(ctx, standingTimeout)
 	defer cancel()
-	for {
-		caughtUp, unheard := s.cfg.CaughtUp()
-		if caughtUp {
-			return nil
-		}
+	for s.cfg.Standing() < needed {
 		if !clock.Sleep(ctx, leaderPollInterval) {
-			return fmt.Errorf("this node's disk may be old: since it started, neither the fleet group's leader nor the nodes %q have borne it out. "+
-				"Ask another, start those, or see why it waits with: prearm status --authority FILE", unheard)
+			return errMayBeOld
 		}
 	}
+	return nil
 }
 
 // catchUp gives this node's fleet config every change that was confirmed before the request came.
@@ -72,6 +82,5 @@ func (s *Server) isCurrent(ctx context.Context) bool {
 
 // inTouch reports whether this node would have heard of a change: the leader hands on each config that it takes.
 func (s *Server) inTouch() bool {
-	caughtUp, _ := s.cfg.CaughtUp()
-	return caughtUp && s.cfg.Fleet.Leader() != topology.Nobody
+	return s.cfg.Standing() == CaughtUp && s.cfg.Fleet.Leader() != topology.Nobody
 }
