@@ -70,6 +70,7 @@ type Charger struct {
 	suspended   bool          // the charger has said that it obeys it
 	lingers     bool          // it has not said otherwise since, though the profile may have ended
 	declined    bool          // the car has wanted no power since it was paused
+	unwatched   bool          // a reading or a command has failed since the last profile was accepted
 }
 
 // Listen starts to wait for the charger.
@@ -157,7 +158,8 @@ func (c *Charger) session() (*session, error) {
 }
 
 // Read asks the charger for a fresh sample of its meter.
-func (c *Charger) Read(ctx context.Context) (driver.State, error) {
+func (c *Charger) Read(ctx context.Context) (_ driver.State, err error) {
+	defer func() { c.unwatched = c.unwatched || err != nil }()
 	m, err := c.sample(ctx)
 	if err != nil {
 		return driver.State{}, err
@@ -217,7 +219,11 @@ func (c *Charger) sample(ctx context.Context) (sample, error) {
 // Hold limits the running session to 0 A until revert has passed. The profile
 // is the transaction's own, so it cannot displace an installer's limit or
 // outlive the session.
-func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
+func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) (err error) {
+	defer func() { c.unwatched = err != nil }()
+	if err := c.checkStillHeld(ctx); err != nil {
+		return err
+	}
 	s, err := c.session()
 	if err != nil {
 		return err
@@ -245,6 +251,18 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	}
 	c.heldUntil = until
 	return nil
+}
+
+// checkStillHeld looks for an override that no reading may have shown, since a renewal would undo it.
+func (c *Charger) checkStillHeld(ctx context.Context) error {
+	if !c.unwatched || !time.Now().Before(c.heldUntil) {
+		return nil
+	}
+	state, err := c.Read(ctx)
+	if err != nil || state.Held {
+		return err
+	}
+	return errors.Join(driver.ErrTakenOver, c.Release(ctx))
 }
 
 // Release clears our profile. One that has already run out is "Unknown", which will do.

@@ -3,6 +3,7 @@ package ocpp
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -378,6 +379,27 @@ func TestAMeterThatFirstSaysZeroDoesNotFillTheCar(t *testing.T) {
 		charger.with(func() { charger.wattHours = c.meter })
 		if s := readState(t, central); int(s.Charged/driver.WattHour) != c.taken {
 			t.Errorf("at %d Wh: %+v", c.meter, s)
+		}
+	}
+}
+
+// Promises 7 and 10. A renewal would hide the override, and the gap would be paid.
+func TestAnOverrideWhileTheChargerWasUnreadIsNotUndone(t *testing.T) {
+	for _, overridden := range []bool{false, true} {
+		central, charger := plugIn(t, true)
+		holdFor(t, central, time.Hour)
+		readState(t, central)
+		link := central.current.Swap(nil)
+		if _, err := central.Read(t.Context()); err == nil {
+			t.Fatal("a charger that was away was read")
+		}
+		if overridden {
+			charger.with(func() { charger.pausedUntil = time.Time{} })
+		}
+		central.current.Store(link)
+		err := central.Hold(t.Context(), 0, time.Hour)
+		if s := readState(t, central); errors.Is(err, driver.ErrTakenOver) != overridden || s.Held == overridden || (s.Draw > 0) != overridden {
+			t.Errorf("overridden: %v; the renewal gets %v, and it reads %+v", overridden, err, s)
 		}
 	}
 }
