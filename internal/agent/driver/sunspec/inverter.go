@@ -65,7 +65,6 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 		if power[0] == noInt16 || store[0] == noUint16 || store[1] == noUint16 {
 			return errors.New("the inverter does not implement W, WHRtg or WHAvail, so no offer can be worked out")
 		}
-		v.hold.see(setpoint(control))
 		s = driver.State{
 			Draw:     -unit.Watts(math.Round(float64(int16(power[0])) * l.watts)),
 			Held:     control[0] == enabled,
@@ -79,9 +78,18 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 	return s, err
 }
 
-// readControl returns the registers from WSetEna to WSetRvrtRem.
+// readControl returns the registers from WSetEna to WSetRvrtRem, and shows them to the hold.
 func (v *Inverter) readControl(l *layout) ([]uint16, error) {
-	return v.link.Read(modbus.Holding, l.control+ctlWSetEna, ctlWSetRvrtRem+2-ctlWSetEna)
+	control, err := v.link.Read(modbus.Holding, l.control+ctlWSetEna, ctlWSetRvrtRem+2-ctlWSetEna)
+	if err == nil {
+		v.hold.see(control)
+	}
+	return control, err
+}
+
+// timerSetting returns the seconds that the revert timer was set to.
+func timerSetting(control []uint16) uint32 {
+	return modbus.Uint32(control[ctlWSetEnaRvrt+1-ctlWSetEna:])
 }
 
 // revertIn returns how long until a timer ends the setpoint in force, or zero if none will.
@@ -106,12 +114,10 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			v.hold = hold{}
 			return driver.ErrTakenOver
 		}
-		// If this command fails, the inverter may show anything, so nothing is taken for another's.
-		ends := time.Now().Add(revert)
-		v.hold.ends = time.Time{}
+		seconds := timerSeconds(revert)
+		v.hold.timer, v.hold.ends = seconds, time.Now().Add(revert) // even if this fails, so that the next try looks first
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
 		// no timer.
-		seconds := timerSeconds(revert)
 		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
 			return err
 		}
@@ -127,7 +133,6 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 		if err := v.link.Write(l.control+ctlWSetEna, block[:]...); err != nil {
 			return err
 		}
-		v.hold.ends = ends
 		if !first { // a response's first command is followed by a Read, which must not be held up
 			_, _ = v.readSetpoint(l) // if this fails, the next look will do
 		}
@@ -138,8 +143,8 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 // Release hands the inverter back to its own controller, unless another has commanded it with a timer.
 // Until that has succeeded our setpoints are remembered, so that each try can tell.
 func (v *Inverter) Release(context.Context) error {
-	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
 	err := v.disableIf(func(control []uint16) bool { return revertIn(control) == 0 || v.hold.mayBe(setpoint(control)) })
+	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
 	if err == nil {
 		v.hold = hold{}
 	}
@@ -149,7 +154,7 @@ func (v *Inverter) Release(context.Context) error {
 // Reclaim ends a setpoint whose timer was set to revert.
 func (v *Inverter) Reclaim(_ context.Context, revert time.Duration) error {
 	return v.disableIf(func(control []uint16) bool {
-		return revertIn(control) > 0 && modbus.Uint32(control[ctlWSetEnaRvrt+1-ctlWSetEna:]) == timerSeconds(revert)
+		return revertIn(control) > 0 && timerSetting(control) == timerSeconds(revert)
 	})
 }
 

@@ -226,3 +226,54 @@ func TestOnlyASetpointWithOurTimerIsReclaimed(t *testing.T) {
 		}
 	}
 }
+
+// A link that breaks goes silent after a number of requests.
+type breaking struct {
+	flaky
+	left int
+}
+
+func (b *breaking) count() { b.silent, b.left = b.left == 0, max(b.left-1, 0) }
+
+func (b *breaking) Read(table modbus.Table, address, count uint16) ([]uint16, error) {
+	b.count()
+	return b.flaky.Read(table, address, count)
+}
+
+func (b *breaking) Write(address uint16, values ...uint16) error {
+	b.count()
+	return b.flaky.Write(address, values...)
+}
+
+func TestWhatIsDoneAtTheInverterStandsWhereverARenewalBrokeOff(t *testing.T) {
+	const requests, unbroken = 4, 1000
+	for name, meddle := range map[string]func(control []uint16){
+		"nothing":            func([]uint16) {},
+		"the owner's cancel": func(r []uint16) { r[ctlWSetEna] = disabled },
+		"another's command":  func(r []uint16) { r[ctlWSet+1], r[ctlWSetRvrtRem-1], r[ctlWSetRvrtRem+1] = 1000, 60, 60 },
+	} {
+		for answered := range requests {
+			for _, release := range []bool{false, true} {
+				link := &breaking{flaky{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}, unbroken}
+				inverter := &Inverter{link: link}
+				if err := inverter.Hold(t.Context(), -3000, time.Hour); err != nil {
+					t.Fatal(err)
+				}
+				_, _ = inverter.Read(t.Context())
+				link.left = answered
+				_ = inverter.Hold(t.Context(), -5000, time.Hour)
+				meddle(link.control())
+				link.left = unbroken
+				before, meddled := slices.Clone(link.registers), name != "nothing"
+				if release {
+					_ = inverter.Release(t.Context())
+				} else {
+					_ = inverter.Hold(t.Context(), -2000, time.Hour)
+				}
+				if slices.Equal(before, link.registers) != meddled {
+					t.Errorf("after %d requests, %s and a release (%v), the setpoint is %v", answered, name, release, link.control()[ctlWSetEna:ctlWSet+2])
+				}
+			}
+		}
+	}
+}

@@ -3,8 +3,6 @@ package sunspec
 import (
 	"slices"
 	"time"
-
-	"prearm/internal/agent/driver/modbus"
 )
 
 // A setpoint is the registers from WSetEna to WSet.
@@ -21,6 +19,8 @@ type hold struct {
 	shown bool
 	// unseen says that the inverter has not been read since the last command.
 	unseen bool
+	// timer is the seconds that we gave the last command.
+	timer uint32
 	// ends is when the revert timer may have run out.
 	ends time.Time
 }
@@ -30,18 +30,19 @@ func (h *hold) add(s setpoint) {
 	h.ours = append(h.ours[max(len(h.ours)-remembered+1, 0):], s)
 }
 
-// see takes the first setpoint that is read after a command to be the result of that.
-func (h *hold) see(s setpoint) {
-	if h.unseen {
+// see takes the first setpoint that is read after a command to be the result of that, unless it has another timer.
+func (h *hold) see(control []uint16) {
+	if s := setpoint(control); h.unseen && (revertIn(control) == 0 || timerSetting(control) == h.timer) {
 		h.add(s)
-		h.shown, h.unseen = s.enabled(), false
+		h.shown = h.shown || s.enabled()
 	}
+	h.unseen = false
 }
 
 func (h *hold) running() bool { return time.Now().Before(h.ends) }
 
 // mayBe reports whether a setpoint that the inverter shows could be ours.
-func (h *hold) mayBe(s setpoint) bool { return h.unseen || slices.Contains(h.ours, s) }
+func (h *hold) mayBe(s setpoint) bool { return slices.Contains(h.ours, s) }
 
 // replacedBy reports whether the inverter shows another controller's setpoint in place of ours.
 func (h *hold) replacedBy(s setpoint) bool {
@@ -52,10 +53,9 @@ func (h *hold) replacedBy(s setpoint) bool {
 func (h *hold) lostTo(s setpoint) bool { return h.replacedBy(s) || h.shown && !s.enabled() }
 
 func (v *Inverter) readSetpoint(l *layout) (s setpoint, err error) {
-	r, err := v.link.Read(modbus.Holding, l.control+ctlWSetEna, uint16(len(s)))
+	control, err := v.readControl(l)
 	if err == nil {
-		s = setpoint(r)
-		v.hold.see(s)
+		s = setpoint(control)
 	}
 	return s, err
 }
