@@ -334,3 +334,27 @@ func TestAHandBackIsTimedFromWhenTheShellTakesIt(t *testing.T) {
 		t.Errorf("it gives %d W against %d W, want 996 W against -1074 W", r.Setpoint(), r.Baseline())
 	}
 }
+
+// Promise 10. A noisy meter keeps the open stretch full, so one is due to close in some of these gaps.
+func TestAGapIsPaidWhereverInAStretchItFalls(t *testing.T) {
+	const length, away = 30 * time.Second, 2 * time.Second
+	for from := 2 * time.Second; from < length/2; from += SamplePeriod {
+		r := newRig(1)
+		r.boot()
+		r.run(5*time.Second, plan.Nominal)
+		r.run(time.Second, 49_400)
+		r.activation.power.horizon = length
+		for at := time.Duration(0); at < length; at += SamplePeriod {
+			r.run(SamplePeriod, 49_400)
+			e := r.natural
+			e.Draw = r.Baseline() - r.Setpoint() + unit.Watts(at/SamplePeriod%2*10)
+			if at >= from && at < from+away {
+				e.Draw, e.Unread = r.Baseline(), true
+			}
+			r.Observe(r.now, e)
+		}
+		if got, want := r.activation.energy, 295*(length+time.Second).Seconds(); got < 0.98*want {
+			t.Errorf("with a gap from %v it counts %.0f J of %.0f", from, got, want)
+		}
+	}
+}

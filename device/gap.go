@@ -28,11 +28,11 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 		a.gap.power.points = slices.Clone(a.power.points)
 	case !e.Unread && g != nil:
 		a.gap = nil
-		// A stretch that has closed since may have been sent ahead, and cannot change.
-		if least := min(g.delivered, d.baseline-e.Draw); least > 0 && a.power.closed == g.power.closed {
+		if least := min(g.delivered, d.baseline-e.Draw); least > 0 {
 			a.energy, a.power = g.energy, g.power
 			a.addPoint(g.began, least)
 			a.addPoint(now, least)
 		}
 	}
+	a.power.tentative = a.gap != nil
 }

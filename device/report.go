@@ -102,6 +102,8 @@ type polyline struct {
 	points []checkin.Breakpoint
 	// closed counts the points of the closed stretches. Those never change, and so can be sent ahead.
 	closed int
+	// tentative says that the newest points may yet be taken back, so no stretch may close.
+	tentative bool
 	// horizon is how long after the crossing the response can last.
 	horizon time.Duration
 	// shallowest and steepest bound the slope of such a line, in watts per nanosecond.
@@ -134,7 +136,7 @@ func (o *polyline) makeRoom(at time.Duration) {
 	open := o.points[o.closed:]
 	switch {
 	case len(open) < stretchPoints:
-	case at-open[0].After >= o.leastStretch() && len(o.points) < checkin.MaxPoints:
+	case at-open[0].After >= o.leastStretch() && len(o.points) < checkin.MaxPoints && !o.tentative:
 		o.closed = len(o.points)
 	default:
 		o.dropLeastCorner()
