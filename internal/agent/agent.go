@@ -85,6 +85,7 @@ type agent struct {
 
 	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
+	intake      intake
 	answered    unit.Instant // when the equipment last answered
 	stepped     unit.Instant // when the device was last called
 	heard       time.Time    // when the cluster last answered
@@ -270,6 +271,7 @@ func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
 func (a *agent) observe(now unit.Instant, o observation) {
 	if o.failure == nil {
 		a.answered = now
+		o.Charged = a.intake.bound(now, o.State)
 	} else {
 		// Judge the owner's limits by the last known state. But count nothing as delivered, unless
 		// a later reading shows that the response went on.

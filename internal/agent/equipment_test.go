@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"prearm/internal/agent/driver"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -456,7 +457,7 @@ func TestAFolderKnowsWhenTheEquipmentWasLastHeld(t *testing.T) {
 	}
 }
 
-// A blip is the home's battery behind a link that can refuse every read and command.
+// A blip is the home's battery behind a link that can refuse every read.
 type blip struct {
 	*home
 	away atomic.Bool
@@ -532,5 +533,64 @@ func TestEquipmentThatLengthensItsTimerIsHandedBack(t *testing.T) {
 		h.set(func(f *facts) { f.revertTimes = 2 })
 		h.grid(dip, 3*time.Second)
 		h.wantDelivering(0, "with a timer of 20 s")
+	})
+}
+
+// Promise 10. When the report is made, no reading has shown whether the equipment was still held.
+func TestAGapThatNoReadingEndsInTimeIsPaid(t *testing.T) {
+	if known.Bug(t, "H55", "was reported for") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		link := &blip{home: h}
+		h.startOn(link, 200*ms)
+		h.pass(10 * time.Second)
+		h.grid(dip, 9*time.Second)
+		link.away.Store(true)
+		h.pass(time.Second)
+		h.grid(calm, 1500*ms)
+		link.away.Store(false)
+		h.pass(time.Minute)
+		if r, given := h.now().reports[0], share.For(10_900*ms); r.Energy < given*98/100 {
+			t.Errorf("%d was reported for %d", r.Energy, given)
+		}
+	})
+}
+
+// Promises 1 and 2. Only a response can show this.
+func TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered(t *testing.T) {
+	if known.Bug(t, "H57", "a second into the dip") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.set(func(f *facts) { f.lag = 1200 * ms })
+		h.pass(2 * lease)
+		offered := h.status().Offer > 0
+		if h.grid(dip, time.Second); offered {
+			h.wantDelivering(share, "a second into the dip")
+		}
+	})
+}
+
+// A car draws the rating, and its charger says that it has taken 900 kWh.
+type overstatedCar struct{ idleHome }
+
+func (overstatedCar) Read(context.Context) (driver.State, error) {
+	return driver.State{Draw: rating, Charged: 900_000 * driver.WattHour}, nil
+}
+
+// Promise 7.
+func TestAnEnergyFigureThatThePowerDoesNotBearOutIsNotBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.startOn(overstatedCar{}, 200*ms)
+		h.pass(time.Minute)
+		var taken unit.Joules
+		_, _ = h.agent.ask(t.Context(), func(unit.Instant) { taken = h.agent.seen.Charged })
+		if taken > energy(rating, time.Minute) || taken < energy(rating, 55*time.Second) {
+			t.Errorf("after a minute it is thought to have taken %d J", taken)
+		}
 	})
 }

@@ -101,3 +101,21 @@ func (l Limits) untilDeparture(now time.Time) time.Duration {
 }
 
 func energy(w unit.Watts, d time.Duration) unit.Joules { return unit.Joules(float64(w) * d.Seconds()) }
+
+// An intake checks what a charger's meter says that a car has taken, against the power that was read. That figure
+// is counted from the session's first value, and one that was too low would make an empty car look full.
+type intake struct {
+	last   driver.State
+	read   unit.Instant
+	joules float64
+}
+
+// bound takes each reading, and returns the lesser of the two figures.
+func (in *intake) bound(now unit.Instant, s driver.State) unit.Joules {
+	in.joules += float64(max(min(in.last.Draw, s.Draw), 0)) * now.Sub(in.read).Seconds()
+	if s.Charged == 0 || s.Charged < in.last.Charged { // a new session
+		in.joules = 0
+	}
+	in.last, in.read = s, now
+	return min(s.Charged, unit.Joules(in.joules))
+}

@@ -50,3 +50,27 @@ func TestAnIdleLoadIsNotOfferedAtItsOldBaseline(t *testing.T) {
 		t.Errorf("got %+v, %q", e, why)
 	}
 }
+
+// Promise 7: the departure limit would take the car to have all that it needs.
+func TestACarHasTakenNoMoreThanItsMeterOrItsPowerShows(t *testing.T) {
+	const kWh = 1000 * driver.WattHour
+	var in intake
+	now := unit.Instant(0)
+	for _, c := range []struct {
+		name          string
+		draw          unit.Watts
+		metered, want unit.Joules
+	}{
+		{"as it is plugged in", 7000, 0, 0},
+		{"when the meter's first value was far too low", 7000, 900 * kWh, 7 * kWh},
+		{"an hour later", 7000, 907 * kWh, 14 * kWh},
+		{"when it has stopped at some time in the hour", 0, 910 * kWh, 14 * kWh},
+		{"in the next session", 7000, kWh, 0},
+		{"when the meter shows less than the power", 7000, 6 * kWh, 6 * kWh},
+	} {
+		now = now.Add(time.Hour)
+		if got := in.bound(now, driver.State{Draw: c.draw, Charged: c.metered}); got != c.want {
+			t.Errorf("%s it has taken %d J, want %d", c.name, got, c.want)
+		}
+	}
+}

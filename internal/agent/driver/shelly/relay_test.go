@@ -336,3 +336,18 @@ func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
 		}
 	}
 }
+
+// The relay shows nothing but its timer's length to tell this command from a dead agent's.
+func TestAnothersCommandWithATimerLikeOursIsNotReclaimed(t *testing.T) {
+	if known.Bug(t, "H56", "another's command was ended") {
+		return
+	}
+	relay, peer := start(t)
+	must(t, relay.Hold(t.Context(), 0, time.Hour))
+	peer.PressFor(false, time.Hour)
+	next, err := New(relay.Config)
+	must(t, err)
+	if must(t, next.Reclaim(t.Context(), time.Hour)); peer.Draw() != 0 {
+		t.Error("another's command was ended")
+	}
+}
