@@ -9,3 +9,4 @@
 - **Run again.** With real nodes and the real meter the event is `unsettled`, and closes.
 - **Cost.** Five more samples for each dip, and up to five more writes after it.
 - **What failed.** A count of samples was tried first. It needed spare ones to be sure of 5 s, so the time is measured instead.
+- **Attacked.** With real nodes and the real meter: the first case, and a slow recovery with a SIGKILL 7 s after the release. Both events closed, and were settled within 1.1%. The changed test has [a verdict](checker.md#b80s-test).

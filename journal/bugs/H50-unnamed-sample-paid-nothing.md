@@ -8,3 +8,4 @@
 - **Tests.** `ocpp.TestASampleThatNamesNoTransactionDoesNotEndTheSession` and `TestOnlyItsOwnStopEndsASession`, which failed before.
 - **Run again.** With real agents, four such chargers are settled within 0.3%, as their controls are.
 - **Cost.** A charger that ends a session with neither message, which OCPP does not allow, is no longer seen to be idle.
+- **Attacked.** The first case again, with real agents: all six are 0.2 to 0.3% short. By reading only: late and missing messages, a second connector, and a restart in a session. Nothing came of it.

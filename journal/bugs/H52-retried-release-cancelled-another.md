@@ -8,3 +8,4 @@
 - **Tests.** `sunspec.TestAReleaseThatIsTriedAgainEndsOnlyOurSetpoint`, which failed before.
 - **Run again.** The real agent writes nothing, and the other controller's 2,000 W stay.
 - **Cost.** A release whose look fails is not written. It is tried again, or, if the agent is stopping, left to the revert timer.
+- **Attacked.** The first case passed again with real agents. It did not if the link broke in the middle of a renewal: see [H76](H76-broken-renewal-undid-another.md).

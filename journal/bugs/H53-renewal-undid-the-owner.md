@@ -8,3 +8,4 @@
 - **Tests.** `shelly.TestARenewalLeavesAHeaterThatTheOwnerHasSwitchedOn`, which failed before.
 - **Run again.** The real agent writes nothing more, and the heater stays on.
 - **Cost.** A press between the look and the command is undone for one round trip.
+- **Attacked.** With real agents: the first case, and a press while the link was away for 1.5 s over a renewal. The heater stayed on each time.

@@ -8,3 +8,4 @@
 - **Tests.** A row of `agent.TestAProbe`, `TestOnlyALoadThatHasBeenLetGoMayBeSlowToResume`, `TestEquipmentThatLengthensItsTimerIsHandedBack` and `ocpp.TestAChargerThatOutstaysItsProfileIsHeld`, which failed before.
 - **Run again.** The real probe refuses that inverter, and accepts its control. Cars that take 8 s to wake still pass.
 - **Cost.** Equipment whose least timer is between 4 and 10 s is refused, though it would have been safe. A late charger that never says `SuspendedEVSE` cannot be told from a slow car.
+- **Attacked.** The real probe again refused that inverter, and accepted its control. The rest was only read, and nothing came of it.

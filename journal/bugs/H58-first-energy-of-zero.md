@@ -7,4 +7,7 @@
 - **Fix.** An energy of 0 is taken for no reading.
 - **Tests.** `ocpp.TestAMeterThatFirstSaysZeroDoesNotFillTheCar`, which failed before.
 - **Run again.** The real agent offers nothing and says why, as its control does.
-- **Cost.** A meter that truly starts at 0 is counted from its next value, which errs on the owner's side. A wrong first value other than 0 is still believed.
+- **Cost.** A meter that truly starts at 0 is counted from its next value, which errs on the owner's side.
+- **Attacked.** With real agents, a first value of 1 Wh and then 900 kWh had the car offered again.
+- **Second fix.** A car has taken the lesser of what its meter shows and what its readings of power add up to. Between two readings the lower power counts, so this errs on the owner's side, most of all after a long silence.
+  `agent.TestACarHasTakenNoMoreThanItsMeterOrItsPowerShows` and `TestAnEnergyFigureThatThePowerDoesNotBearOutIsNotBelieved` show it. The real agent now offers nothing, and still offers a car that has what it needs.

@@ -106,3 +106,11 @@ By a tester who wrote none of them.
 | 8915616: H14's test of two cases is split | No looser. Both keep their numbers and their assertion. The mended one no longer has the mark, and a third, with a slow meter, is added | Compared line by line, and run |
 | 484ce71: the example's report lasts 2,050 ms, not 2,000 | Right, and as strict. It is still an exact value, with the same workload. The last checkpoint is 50 ms newer, and `notAfter` moves by the same | Read |
 | 69dc779: "the owner's limits are ignored" is planted in `Device.allowed` | As strict. It is the same expression, which has moved | With `PREARM_LONG`, the incident `owners` breaks `owner` |
+
+## B80's test
+
+By a tester of the fix, who did not write it.
+
+| change | verdict | what was tried |
+|---|---|---|
+| 7fdd300: `TestAFullBacklogGivesUpCalmFirst` wants 9 samples kept, not 4 | Right, and as strict. The old count demanded [the bug](B80-kept-dip-never-ended.md): one calm sample after a dip, where the cluster needs 5 s. The workload is the same, and both counts are still exact | It fails with a tail of 0, 4 or 6 s, and if the oldest samples are dropped in place of the calm ones |
