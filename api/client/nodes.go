@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,8 +39,8 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult
 		return api.DecisionResult{}, err
 	}
 	d.Time, d.Members = cluster.Time, nil
-	for _, n := range cluster.Nodes {
-		d.Members = append(d.Members, n.ID)
+	if d.AcceptLoss {
+		d.Members = c.undisputedMembers(ctx, cluster)
 	}
 	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
 	var told api.DecisionResult
@@ -55,6 +56,26 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult
 		return told, err
 	}
 	return told, nil
+}
+
+// undisputedMembers returns those of one node's list that every node of the profile lists too, if it answers.
+// The one may be a retired machine, which would name itself and another (promise 9).
+func (c *Client) undisputedMembers(ctx context.Context, listed api.Cluster) (members []int) {
+	views := make([]api.Cluster, len(c.nodes))
+	var calls sync.WaitGroup
+	for i := range c.nodes {
+		calls.Go(func() { views[i], _ = c.At(i).Cluster(ctx) }) // one that is down or empty disputes nothing
+	}
+	calls.Wait()
+	for _, n := range listed.Nodes {
+		disputes := func(view api.Cluster) bool {
+			return len(view.Nodes) > 0 && !slices.ContainsFunc(view.Nodes, func(m api.Node) bool { return m.ID == n.ID })
+		}
+		if !slices.ContainsFunc(views, disputes) {
+			members = append(members, n.ID)
+		}
+	}
+	return members
 }
 
 // callEach calls every node within reach at once, and returns their errors in the order of the nodes.

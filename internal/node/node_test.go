@@ -170,7 +170,11 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 func TestAWipedNodeGetsTheFleetConfigWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
 		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
-		wiped := b.start("/first", "f a b c")[0] // whose seats wait for the other two
+		nodes := b.start("/first", "f a b c") // whose seats wait for the other two
+		wiped := nodes[0]
+		if leader := nodes[1].FleetServer().Leader(); leader != 0 {
+			b.Errorf("node %d leads the fleet group", leader)
+		}
 		wiped.Close()
 		if again := b.start("/first", "f")[0]; wiped.FleetConfig() == nil || len(again.FleetConfig().Tokens) != 1 {
 			b.Errorf("it has %+v", wiped.FleetConfig())

@@ -141,9 +141,20 @@ func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 		thief := b.impostor("a")
 		time.Sleep(5 * time.Second)
 		o := b.signed(node.Offer{Config: b.marshal(forgery(honest[0].FleetConfig())), Held: true}, thief.Self())
-		if _, err := node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), o); err == nil || !strings.Contains(err.Error(), "waits for more") {
-			b.Errorf("the offer was answered with %v", err)
+		o.Proof = []mesh.Signature{o.Signature, b.signed(o, thief.Self()).Signature, b.signed(o, thief.Self()).Signature}
+		insist := func() {
+			for range 3 {
+				if _, err := node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), o); err == nil || !strings.Contains(err.Error(), "waits for more") {
+					b.Errorf("the offer was answered with %v", err)
+				}
+			}
 		}
+		insist()
+		// Nor is one enough once the authority has named it.
+		ctx, cancel := context.WithTimeout(b.Context(), 2*time.Second)
+		defer cancel()
+		time.AfterFunc(time.Second, insist)
+		_ = empty.TakeSurvivorsConfig(ctx, []topology.NodeID{thief.Self(), honest[0].Self().ID})
 		b.demandFleetConfig(nil, empty)
 		b.start("/first", "c")
 		b.demandFleetConfig(nil, empty)

@@ -16,6 +16,7 @@ Found by the review of 4872d94, in the README's claim.
 
   Each seems to have a mend: only a node that had caught up before the move may take a baton; and it must hear two peers first, while a census must fail if any answer names other holders. Those change the argument for promise 6, and were not built.
   Even then the group would stop if the leaver alone of those left had the last entries, and would commit nothing until the heir had copied the history. To end that, the heir must copy the leaver's whole disk beforehand.
+- **A second reader.** The example against letting the newcomer vote at once holds. Nothing here shows that no fix is possible: a leaver that still runs has what the others lack. Only read.
 - **Way round.** Move seats when all nodes are well. `prearm status` says how many may fail.
 
 ## If a third restarts: it cannot be otherwise while any three can commit
@@ -30,5 +31,8 @@ with only one old disk, which promise 6 forbids. So they must wait in both, unti
 Only something that survives a rollback, outside the disk, could tell the two apart, and we assume none.
 
 This covers a restart that comes with the two failures. For a later one, another design could rule out the second history: see [the verdict](checker.md#the-proof-of-n14-and-a-thief-that-answers-healthz).
+
+**A second reader: it holds,** within those two conditions. Only read. A and B still have the report, so another design could merge it in when they return. But until then every answer would lack what was confirmed,
+and a revoked token or a smaller contract cannot be made good afterwards.
 
 `multiraft.TestAWipedVoterWaitsForThoseWhoRemember` plays the second history with an empty disk. The alert `PrearmRestartWouldWait` warns beforehand.

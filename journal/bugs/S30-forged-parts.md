@@ -5,5 +5,5 @@
 - **Cause.** Where two parts overlapped, a reader kept the first.
 - **Fix.** Where they differ it keeps the later, and it joins to a report only the parts that were saved before it.
 - **Test.** `shard.TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes`, which failed before.
-- **Cost.** None known. While the node is still stolen it can put its parts after the home's: [S13](S13-what-a-stolen-node-leaves.md).
+- **Cost.** None known. Homes now [sign their parts](S13-what-a-stolen-node-leaves.md).
 - **Attacked.** Only by reading, which found nothing.

@@ -114,3 +114,15 @@ By a tester of the fix, who did not write it.
 | change | verdict | what was tried |
 |---|---|---|
 | 7fdd300: `TestAFullBacklogGivesUpCalmFirst` wants 9 samples kept, not 4 | Right, and as strict. The old count demanded [the bug](B80-kept-dip-never-ended.md): one calm sample after a dip, where the cluster needs 5 s. The workload is the same, and both counts are still exact | It fails with a tail of 0, 4 or 6 s, and if the oldest samples are dropped in place of the calm ones |
+
+## Changed tests of skips and empty disks
+
+By a reader who wrote none of the changes. The two tightenings are that reader's own.
+
+| change | verdict | what was tried |
+|---|---|---|
+| 460bb96: `TestThreeReplicasThatAppliedASkippedEntryAreRefilled` writes the skip's record itself | Right, and as strict. The old one needed the very skip that N15 must refuse. The state that it reaches, and every demand, are the same | It passes, and fails with either of its two safeguards taken out |
+| 9f3d52d: `TestAWipedNodeGetsTheFleetConfigWithoutAQuorum` starts three peers, not two | The old one was wrong: it demanded S13. But three could be a quorum, and nothing checked that they were not. **Tightened:** it now demands that nobody leads | It passes |
+| 9f3d52d: `TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig` expects "waits for more" | As strict. It still demands that no config is taken, and the error shows that the offer was counted | It fails if an empty node believes a proof |
+| 9f3d52d: `TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer` | Stricter in that two true peers are too few. But **looser, and undone:** the thief had offered three times, with a proof of three of its own signatures, and now did so once with none. Nor did it meet the quorum of two any more. It does all that again | As changed, it passed with a quorum of one for survivors. Now it fails |
+| 2e95931: the guide's wait after a blackout uses `--authority`, and ignores the exit status | Right, and as strict: it still waits for exactly four nodes. The old one needed a token to be taken before a node had caught up, which is N8 | On real processes, the new wait does not end with three nodes up, and does with four. The old one ends only after the decision |

@@ -75,12 +75,13 @@ func beganAt(checkpoint *checkin.Report, saved checkin.Date) bool {
 }
 
 // redatedBy reports whether r is the same activation, with no date that fits the saved one. A home
-// sends such a report when it finds that a stolen node told it a wrong time (promise 10).
+// sends such a report when it finds that a stolen node told it a wrong time (promise 10). It has then dropped its other dates.
+// If they are full instead, the saved date was only crowded out, which a thief can bring about by naming eras (promise 9).
 func (s datedStub) redatedBy(r *checkin.Report) bool {
 	fits := func(d checkin.Date) bool {
 		return d.Time.Sub(s.date.Time).Abs() <= d.Uncertainty+s.date.Uncertainty+leastRedating
 	}
-	dated := s.date.Time != 0 && r.Crossing != 0
+	dated := s.date.Time != 0 && r.Crossing != 0 && len(r.Dating.Others) < checkin.MaxOtherDates
 	return dated && s.stub == stubOf(r) && !fits(r.Date()) && !slices.ContainsFunc(r.Dating.Others, fits)
 }
 

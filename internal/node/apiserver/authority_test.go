@@ -269,3 +269,24 @@ func TestTheAuthorityBelievesNoNodesThatAreOutOfDate(t *testing.T) {
 		w.bench.Net.Heal()
 	})
 }
+
+// A retired machine still answers at an address of the profile. It lists another retired identity as a member,
+// so that the two could give an empty node a false fleet config as a loss is accepted.
+func TestOneNodeCannotDictateWhomAnEmptyNodeBelieves(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		const accomplice = 99
+		decisions := make(chan api.Decision, 1)
+		w.answerAsFirstNode(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			var d api.Decision
+			if json.NewDecoder(r.Body).Decode(&d) == nil {
+				decisions <- d
+			}
+			_ = json.NewEncoder(out).Encode(api.Cluster{Nodes: []api.Node{{ID: 1, Reachable: true, API: w.profile.Nodes[0]}, {ID: accomplice}}})
+		}))
+		w.authority.Prefer(0)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		if d := <-decisions; slices.Contains(d.Members, accomplice) {
+			w.Errorf("the authority names %v as members", d.Members)
+		}
+	})
+}

@@ -113,6 +113,52 @@ func TestAForgedReportIsInNoStatementOnceTheTheftIsKnown(t *testing.T) {
 	})
 }
 
+// hearThief runs the home until it opens a request, and gives it a stolen node's reply.
+func (d *runningHome) hearThief(w *world, reply checkin.Reply) {
+	for clock := w.bench.Clock; ; time.Sleep(device.SamplePeriod) {
+		d.Sample(clock.Now(), 50_000)
+		if _, mark, changed := d.Unsynced(); changed {
+			d.Synced(clock.Now(), mark)
+		}
+		if send, _ := d.Tick(clock.Now(), &d.request); send == device.SendNew {
+			reply.Number, reply.Time = d.request.Number, reply.Time.Add(time.Since(d.replied))
+			d.Receive(clock.Now(), 0, &reply)
+			return
+		}
+	}
+}
+
+// Promise 9. The home answered the first dip, and not the second. A thief brings its receipt back, and names
+// one era after another until the true date is crowded out. The home itself then signs the second dip's date.
+func TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		victim := w.boot(w.homes("coast", 1)[0])
+		victim.run(w, 50_000, lease)
+		const apart = 5 * time.Minute
+		first := time.Now()
+		victim.run(w, 49_600, 4*time.Second)
+		victim.run(w, 50_000, apart+20*time.Second)
+		for _, crossing := range []time.Time{first, first.Add(apart)} {
+			w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		}
+
+		lie := checkin.Reply{Time: victim.reply.Time.Add(apart), EpochMark: 1}
+		for era := range checkin.Era(checkin.MaxOtherDates + 1) {
+			lie.Era = victim.reply.Era + checkin.MaxOtherDates - era + 1
+			victim.hearThief(w, lie)
+		}
+		lie.Era = victim.reply.Era
+		victim.hearThief(w, lie)
+		victim.run(w, 50_000, lease)
+
+		answered, other := must(w.Settle(w.ctx, 1)), must(w.Settle(w.ctx, 2))
+		if answered.Energy == 0 || other.Energy != 0 || victim.Backlog() > 0 {
+			w.Errorf("the home is credited with %v J and %v J, and has %d unsaved reports", answered.Energy, other.Energy, victim.Backlog())
+		}
+	})
+}
+
 // Promises 4 and 9. One request with a stolen disk's secret files empty reports under a home's next eight
 // numbers. The true ones must not pass for copies of those.
 func TestAReportMadeAfterAThiefWasReplacedIsSaved(t *testing.T) {
