@@ -151,7 +151,11 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 // takenOver looks whether our timer has been replaced or cancelled. If the look fails, the next command's own answer says more.
 func (r *Relay) takenOver(ctx context.Context) bool {
 	status, err := r.status(ctx)
-	return err == nil && (r.replaced(status) || status.offForGood() || status.Output && r.shed())
+	return err == nil && r.switchedByAnother(status)
+}
+
+func (r *Relay) switchedByAnother(s switchStatus) bool {
+	return r.replaced(s) || s.offForGood() || s.Output && r.shed()
 }
 
 // shed reports whether a relay that is on must have been switched by somebody else. A hold that was lost leaves it on too.
@@ -168,14 +172,22 @@ func (r *Relay) boosted(ctx context.Context) bool {
 // mayHold reports whether a relay that is off may be so by our command. Its timer must then be left running (promise 7).
 func (r *Relay) mayHold() bool { return r.holding || time.Now().Before(r.doubtEnds) }
 
-// Release closes the relay, if it was we who opened it, and nobody has switched it since.
+// Release closes the relay, if it was we who opened it, and nobody has switched it since. It sends
+// nothing without a look: the caller tries again, and at worst our timer closes the relay.
 func (r *Relay) Release(ctx context.Context) error {
 	r.shedUntil = time.Time{}
-	if !r.holding || r.takenOver(ctx) {
+	if !r.holding {
+		return nil
+	}
+	status, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	if r.switchedByAnother(status) {
 		r.holding = false
 		return nil
 	}
-	_, err := r.set(ctx, setting{On: true})
+	_, err = r.set(ctx, setting{On: true})
 	r.holding = err != nil
 	return err
 }

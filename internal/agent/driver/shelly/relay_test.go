@@ -175,6 +175,31 @@ func TestABoostThatBeginsBetweenALookAndACommandIsKept(t *testing.T) {
 }
 
 // Promise 7. The owner acts after the last reading of the response.
+func TestAReleaseWhoseLookFailsWaitsForTheNext(t *testing.T) {
+	for _, ownerWantsItOff := range []bool{true, false} {
+		relay, peer := start(t)
+		var blind atomic.Bool
+		behind(t, relay, func(r *http.Request) {
+			if blind.Load() && r.Method == http.MethodGet {
+				panic(http.ErrAbortHandler) // hangs up
+			}
+		})
+		must(t, relay.Hold(t.Context(), 0, time.Hour))
+		if ownerWantsItOff {
+			peer.PressFor(false, 0)
+		}
+		blind.Store(true)
+		if relay.Release(t.Context()) == nil {
+			t.Error("a release that saw nothing would not be tried again")
+		}
+		blind.Store(false)
+		must(t, relay.Release(t.Context()))
+		if s := read(t, relay); s.Held || (s.Draw == 0) != ownerWantsItOff {
+			t.Errorf("the owner wants it off: %v, and it is %+v", ownerWantsItOff, s)
+		}
+	}
+}
+
 func TestAReleaseLeavesWhatTheOwnerHasJustDone(t *testing.T) {
 	for _, boost := range []time.Duration{0, 90 * time.Minute} {
 		relay, peer := start(t)
