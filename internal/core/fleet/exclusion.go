@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -90,43 +89,14 @@ func (b *Books) copyExclusions(from, to settlement.EventID) {
 	}
 }
 
-// movedExclusions says which new event is the same dip as each that a replacement would withdraw with exclusions. Dips are paired
-// in order, if it shows as many as it withdraws. Otherwise nothing says where the exclusions belong, and it is refused.
-func (b *Books) movedExclusions(r *Replace) (moves [][2]settlement.EventID, refusal *Refusal) {
-	near := b.Meter.Near(cmp.Or(r.Whole, r.Span))
-	first := slices.IndexFunc(near, func(e settlement.Event) bool { return len(b.Exclusions[e.ID]) > 0 })
-	if first < 0 {
-		return nil, nil
-	}
-	if r.Whole != (settlement.Span{}) { // a dip may have moved to another part
-		return nil, refuse(Conflict, "event %d leaves out devices, and a recording of over %d samples comes in parts, which cannot show which dip is which: "+
-			"thin it out, or put the devices back with prearm device include, replace the trace, and then leave them out again", near[first].ID, MaxSamples)
-	}
-	after := b.Meter.AsReplaced(r.Span, r.Samples)
-	withdrawn := slices.DeleteFunc(slices.Clone(near), func(e settlement.Event) bool { return len(heirs(after, e)) > 0 })
-	shown := slices.DeleteFunc(slices.Clone(after.Near(r.Span)), func(e settlement.Event) bool { return len(heirs(&b.Meter, e)) > 0 })
-	// If some dips have moved, one that overlaps an old event may be another dip. Only the same order speaks against that.
-	movedAlike := func(old, now settlement.Event) bool {
-		return slices.Contains(withdrawn, old) == slices.Contains(shown, now)
-	}
-	// That is so too if dips only come, or only go: the others may have moved across an end of the span.
-	overwritten := slices.ContainsFunc(b.Meter.EventsMeeting(r.Span), func(e settlement.Event) bool {
-		return len(b.Exclusions[e.ID]) > 0 && !slices.Contains(withdrawn, e)
-	})
-	moved := len(withdrawn) > 0 && len(shown) > 0 || overwritten && len(withdrawn)+len(shown) > 0
-	if moved && !slices.EqualFunc(near, after.Near(r.Span), movedAlike) {
-		return nil, refuse(Conflict, "that would move dips so that nothing says which is which, and some leave out devices: "+
-			"put those back with prearm device include, replace the trace, and then leave them out again")
-	}
-	for i, e := range withdrawn {
-		switch n := len(b.Exclusions[e.ID]); {
-		case n == 0:
-		case len(shown) == len(withdrawn):
-			moves = append(moves, [2]settlement.EventID{e.ID, shown[i].ID})
-		default:
-			return nil, refuse(Conflict, "that would withdraw event %d, which leaves out %d devices: import a recording that has the same dips with --replace, "+
-				"or first put them back with prearm device include", e.ID, n)
+// refuseMovingExclusions refuses to replace the trace of events that leave out devices. Nothing in a recording says that its
+// dip is the one that the meter put at that time, even if their samples are the same (promise 10).
+func (b *Books) refuseMovingExclusions(near []settlement.Event) *Refusal {
+	for _, e := range near {
+		if n := len(b.Exclusions[e.ID]); n > 0 {
+			return refuse(Conflict, "event %d leaves out %d devices, and of the dips in a new trace nothing says which is which: put them back with prearm device include "+
+				"(reopen a closed statement first), replace the trace, and leave them out of the right event again", e.ID, n)
 		}
 	}
-	return moves, nil
+	return nil
 }

@@ -1,11 +1,12 @@
 package fleet
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"prearm/internal/core/settlement"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -25,15 +26,29 @@ func (g *group) wantExcludedEverywhere(events int) {
 	}
 }
 
-func TestAnExclusionFollowsItsDipToTheTrueTime(t *testing.T) {
+// replaceAround wants a replacement refused, with nothing changed, until the device is put back into the events.
+func (g *group) replaceAround(r *Replace, events ...settlement.EventID) {
+	g.t.Helper()
+	for _, id := range events {
+		before := slices.Clone(g.Meter.Events)
+		g.refuses(Command{Replace: r}, fmt.Sprintf("event %d leaves out 1 devices", id))
+		if !slices.Equal(g.Meter.Events, before) || len(g.Exclusions[id]) != 1 {
+			g.t.Fatalf("the refusal left the events %+v, with the exclusions %+v", g.Meter.Events, g.Exclusions)
+		}
+		g.must(Command{Exclude: &Exclude{Event: id, Device: 7}})
+	}
+	g.must(Command{Replace: r})
+}
+
+func TestADipIsNotMovedFromUnderItsExclusions(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
 	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-	g.must(Command{Replace: replacing(dipAt(100 * time.Second))})
-	g.wantExcludedEverywhere(1)
+	g.must(Command{Replace: replacing(dipAt(8 * time.Minute)[300:])}) // far from it
+	g.replaceAround(replacing(dipAt(100*time.Second)), 1)
 }
 
-func TestAnExclusionOutlastsAMergeAndASplit(t *testing.T) {
+func TestAnExclusionOutlastsAMergeAndIsNotDroppedByASplit(t *testing.T) {
 	g := founded(t)
 	long := lowBetween(time.Minute, 4*time.Minute)
 	g.post(long.record(0, 2*time.Minute, time.Second))
@@ -41,8 +56,7 @@ func TestAnExclusionOutlastsAMergeAndASplit(t *testing.T) {
 	g.must(Command{Exclude: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
 	g.post(long.record(2*time.Minute, 3*time.Minute, time.Second))
 	g.wantExcludedEverywhere(1)
-	g.must(Command{Replace: replacing(lowBetween(0, 0).record(2*time.Minute, 3*time.Minute, time.Second))})
-	g.wantExcludedEverywhere(2)
+	g.replaceAround(replacing(lowBetween(0, 0).record(2*time.Minute, 3*time.Minute, time.Second)), g.Meter.Events[0].ID)
 }
 
 func TestAnEventIsNotErasedFromUnderItsExclusions(t *testing.T) {
@@ -75,10 +89,7 @@ func TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace(t *testing.T) {
 	g := founded(t)
 	g.post(dips(time.Minute, 100*time.Second))
 	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-	g.must(Command{Replace: replacing(dips(100*time.Second, 100*time.Second))})
-	if events := g.Meter.Events; len(g.Exclusions[events[0].ID]) != 1 || len(g.Exclusions[events[1].ID]) != 0 {
-		t.Errorf("dips that are far apart became %+v, with the exclusions %+v", events, g.Exclusions)
-	}
+	g.replaceAround(replacing(dips(100*time.Second, 100*time.Second)), 1)
 }
 
 // slowMeter has two like dips, at 100 s and 140 s, from a meter that is 40 s slow. A device is left out of the second.
@@ -103,14 +114,8 @@ func TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime(t *test
 
 // The recording is the same as the trace that it replaces, sample for sample.
 func TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone(t *testing.T) {
-	if known.Bug(t, "B28", "is left out of the first dip") {
-		return
-	}
 	g, replace := slowMeter(t, 90*time.Second, 2*time.Minute)
-	g.must(replace)
-	if first := g.Meter.EventsMeeting(replace.Replace.Span)[0]; len(g.Exclusions[first.ID]) > 0 {
-		t.Error("the device is left out of the first dip")
-	}
+	g.replaceAround(replace.Replace, 2)
 }
 
 func TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne(t *testing.T) {
@@ -119,7 +124,7 @@ func TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne(t *testing.T) {
 	part := Command{Replace: replacing(dipAt(time.Minute)[:200])}
 	part.Replace.Whole = settlement.Span{From: zero, To: zero.Add(10 * time.Minute)}
 	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-	g.refuses(part, "comes in parts")
+	g.refuses(part, "event 1 leaves out")
 	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
 	g.closeWithAnyGap(1)
 	g.refuses(part, "is closed")

@@ -127,7 +127,7 @@ func TestALongRecordingGivesNoExclusionToAnotherDip(t *testing.T) {
 
 		truth := api.Recording{Reason: "the meter was slow", Samples: record(140*time.Second, time.Millisecond)}
 		_, err := w.authority.ReplaceMeter(w.ctx, truth)
-		w.refused(err, 409, "event 2 leaves out devices")
+		w.refused(err, 409, "event 2 leaves out 1 devices")
 		if events := must(w.Events(w.ctx)); len(events) != 2 || events[0].ID != 1 || events[1].ID != 2 {
 			w.Fatalf("the refused recording has left the events %+v", events)
 		}
