@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -39,7 +40,7 @@ func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.
 			}
 			firstClocks[post.Boot] = first
 		}
-		if books.AddLive(timeline.RunID{Boot: post.Boot, Stepped: timeline.Millis(post.Stepped)}, trace, ties) != nil {
+		if books.AddLive(timeline.RunID{Boot: post.Boot, Stepped: timeline.Millis(post.Stepped)}, trace, ties, unit.FromTime(time.Now())) != nil {
 			return &api.Problem{Status: http.StatusConflict}
 		}
 		return nil
@@ -336,6 +337,36 @@ func TestAMeterThatTakesOverAfterAGapDoesNotLengthenTheDip(t *testing.T) {
 				events := twoMetersApart(t, 33*s+gap, 33*s, ahead, 160*s).Events
 				if len(events) != 2 || events[0].End.Sub(events[0].Crossing) > 11*s || events[1].End.Sub(events[1].Crossing) > 11*s {
 					t.Errorf("the second meter starts %v later, and is %v ahead: two dips of 10 s make the events %+v", gap, ahead, events)
+				}
+			})
+		}
+	}
+}
+
+func TestAMeterThatTakesOverALittleSlowDoesNotShortenTheDip(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-2 * s, -3 * s / 2, -s, -3 * s / 5} {
+		for _, starts := range []time.Duration{10 * s, 33*s + s/2, 36*s + s/10, 37 * s} {
+			synctest.Test(t, func(t *testing.T) {
+				events := twoMetersApart(t, starts, 36*s, ahead, 160*s).Events
+				if len(events) != 2 || (events[0].End.Sub(events[0].Crossing)-10*s).Abs() > s/5 {
+					t.Errorf("the second meter starts at %v, and is %v ahead: two dips of 10 s make the events %+v", starts, ahead, events)
+				}
+			})
+		}
+	}
+}
+
+// The second meter is past the first minute of its boot, in which it would move its own samples. The first
+// stops before a dip, in it or after it.
+func TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-50 * s, -20 * s, -3 * s} {
+		for stops := 70 * s; stops < 120*s; stops += 3 * s {
+			synctest.Test(t, func(t *testing.T) {
+				events := twoMetersApart(t, s, stops, ahead, 100*s, 160*s).Events
+				if len(events) != 3 || slices.ContainsFunc(events, func(e settlement.Event) bool { return !e.Over || (e.End.Sub(e.Crossing)-10*s).Abs() > s/5 }) {
+					t.Errorf("the first meter stops at %v, and the second is %v ahead: three dips of 10 s make the events %+v", stops, ahead, events)
 				}
 			})
 		}

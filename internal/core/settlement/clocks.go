@@ -76,8 +76,8 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
 // For a dip that another meter has posted too, see [Meter.withoutSharedDip].
-func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie) error {
-	samples, err := m.withoutSharedDip(run, m.notReplaced(samples), trips)
+func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
+	samples, err := m.withoutSharedDip(run, m.notReplaced(samples), trips, now)
 	if err != nil {
 		return err
 	}

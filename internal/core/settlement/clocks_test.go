@@ -36,8 +36,8 @@ func TestARunNeverRepeatsATime(t *testing.T) {
 		"a dip repeats":                    {withDip, 0},
 	} {
 		var m Meter
-		_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
-		err := m.AddLive(boot(2), c.samples, []timeline.Tie{trip(7, 0, 95), trip(7, 0, 125)})
+		_ = m.AddLive(boot(1), calmFrom(0, 100), nil, LastTime)
+		err := m.AddLive(boot(2), c.samples, []timeline.Tie{trip(7, 0, 95), trip(7, 0, 125)}, LastTime)
 		switch {
 		case c.begins == 0 && (!errors.Is(err, ErrRepeats) || len(m.Runs) != 1 || len(m.Events)+len(m.Ties) > 0):
 			t.Errorf("%s: got %v, and the runs %v", name, err, m.Runs)
@@ -49,14 +49,14 @@ func TestARunNeverRepeatsATime(t *testing.T) {
 
 func TestAFastRunIsForgottenOnceItIsErased(t *testing.T) {
 	var m Meter
-	_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(7, 0, 50)})
-	_ = m.AddLive(boot(2), calmFrom(140, 160), []timeline.Tie{trip(7, 40, 150)})
-	if err := m.AddLive(boot(1), calmFrom(121, 130), nil); !errors.Is(err, ErrRepeats) {
+	_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(7, 0, 50)}, LastTime)
+	_ = m.AddLive(boot(2), calmFrom(140, 160), []timeline.Tie{trip(7, 40, 150)}, LastTime)
+	if err := m.AddLive(boot(1), calmFrom(121, 130), nil, LastTime); !errors.Is(err, ErrRepeats) {
 		t.Fatalf("the true clock's samples got %v", err)
 	}
 	m.Replace(Span{at(140), at(150)}, nil)
 	m.Replace(Span{at(150), at(160)}, nil)
-	if err := m.AddLive(boot(1), calmFrom(121, 130), nil); err != nil {
+	if err := m.AddLive(boot(1), calmFrom(121, 130), nil, LastTime); err != nil {
 		t.Fatal(err)
 	}
 	isFast := func(tie timeline.Tie) bool {
@@ -73,25 +73,25 @@ func TestTripsOutliveTheSamplesOfAWrongWallClock(t *testing.T) {
 	first := boot(2)
 	for name, play := range map[string]func(m *Meter){
 		"it boots a day fast, so its samples are refused, and is then set": func(m *Meter) {
-			_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
-			_ = m.AddLive(first, nil, tripsFrom(110, 140, day))
-			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, calmFrom(141, 200), nil)
+			_ = m.AddLive(boot(1), calmFrom(0, 100), nil, LastTime)
+			_ = m.AddLive(first, nil, tripsFrom(110, 140, day), LastTime)
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, calmFrom(141, 200), nil, LastTime)
 		},
 		"it boots 20 s fast, is set, and its samples are erased": func(m *Meter) {
-			_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
-			_ = m.AddLive(first, calmFrom(130, 160), tripsFrom(110, 140, 20))
+			_ = m.AddLive(boot(1), calmFrom(0, 100), nil, LastTime)
+			_ = m.AddLive(first, calmFrom(130, 160), tripsFrom(110, 140, 20), LastTime)
 			m.Replace(Span{at(130), at(160)}, nil)
-			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -20_000}, calmFrom(141, 200), nil)
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -20_000}, calmFrom(141, 200), nil, LastTime)
 		},
 		"it is a day fast for a whole boot, in which it reads a clock that it read before": func(m *Meter) {
-			_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(8, 0, 99)})
-			_ = m.AddLive(first, nil, append(tripsFrom(110, 140, day), trip(8, day, day+105)))
-			_ = m.AddLive(boot(3), calmFrom(170, 200), nil)
+			_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(8, 0, 99)}, LastTime)
+			_ = m.AddLive(first, nil, append(tripsFrom(110, 140, day), trip(8, day, day+105)), LastTime)
+			_ = m.AddLive(boot(3), calmFrom(170, 200), nil, LastTime)
 		},
 		"it goes a day slow, and reboots": func(m *Meter) {
-			_ = m.AddLive(first, calmFrom(0, 109), nil)
-			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, nil, tripsFrom(110, 140, -day))
-			_ = m.AddLive(boot(3), calmFrom(170, 200), nil)
+			_ = m.AddLive(first, calmFrom(0, 109), nil, LastTime)
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, nil, tripsFrom(110, 140, -day), LastTime)
+			_ = m.AddLive(boot(3), calmFrom(170, 200), nil, LastTime)
 		},
 	} {
 		var m Meter
@@ -126,7 +126,7 @@ func TestTiesAreBoundedAndARevisionKeepsFew(t *testing.T) {
 		for i := range 500 {
 			trips = append(trips, trip(uint64(hour), float64(i%2), from+float64(7*i)))
 		}
-		_ = m.AddLive(boot(1), corners(from, 50, from+1, 50), trips)
+		_ = m.AddLive(boot(1), corners(from, 50, from+1, 50), trips, LastTime)
 	}
 	if n := len(m.Ties); n > maxTies || n < maxTies/4 {
 		t.Errorf("the meter has %d ties", n)
@@ -239,7 +239,7 @@ func (d *deadDay) post(from float64, trace Trace) {
 	if from >= deadUntil {
 		run = 2
 	}
-	_ = d.meter.AddLive(boot(run), trace, trips)
+	_ = d.meter.AddLive(boot(run), trace, trips, LastTime)
 }
 
 // Believing no wall clock must not cost the ordinary case.
@@ -276,7 +276,7 @@ func TestReportsArePlacedThoughTheMeterWasDeadForADay(t *testing.T) {
 func TestTwoMetersInALongDipLeaveAnEarlierEventMeasured(t *testing.T) {
 	var m Meter
 	post := func(boot uint64, samples Trace) {
-		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil); err != nil {
+		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil, LastTime); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -293,7 +293,7 @@ func TestTwoMetersInALongDipLeaveAnEarlierEventMeasured(t *testing.T) {
 func TestAMeterThatKeepsRestartingInADipLeavesAnEarlierEventMeasured(t *testing.T) {
 	var m Meter
 	post := func(boot uint64, samples Trace) {
-		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil); err != nil {
+		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil, LastTime); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -314,14 +314,14 @@ func TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent(t *testing.T) {
 	tie := func(clock uint64, seconds float64, posted unit.UTC) timeline.Tie {
 		return timeline.Tie{Clock: clock, Zero: timeline.Range{From: at(seconds), To: at(seconds)}, Posted: posted}
 	}
-	if err := m.AddLive(run, corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick), []timeline.Tie{tie(1, 10, at(10))}); err != nil {
+	if err := m.AddLive(run, corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick), []timeline.Tie{tie(1, 10, at(10))}, LastTime); err != nil {
 		t.Fatal(err)
 	}
 	var forged []timeline.Tie
 	for i := range uint64(maxTies) {
 		forged = append(forged, tie(2+i, 15, theft))
 	}
-	if err := m.AddLive(run, nil, forged); err != nil || len(m.Ties) > maxTies {
+	if err := m.AddLive(run, nil, forged, LastTime); err != nil || len(m.Ties) > maxTies {
 		t.Fatalf("%d ties are kept; error: %v", len(m.Ties), err)
 	}
 	if m.ForgetTies(Span{theft, theft}); len(m.Ties) != 1 {

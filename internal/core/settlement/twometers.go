@@ -15,43 +15,58 @@ import (
 // maxHeldBack is how many samples a meter may be made to keep until a dip is over. It posts more than that at once.
 const maxHeldBack = 2000
 
+// maxAhead is how far in the future the API lets a sample be.
+const maxAhead = time.Minute
+
 // withoutSharedDip returns the samples that a run may post by its own clock. It leaves out those of a dip that
 // the last run, of another meter, has made an event. The nodes' clocks say which those are, since either wall clock may be wrong.
 //
 // If the other meter stopped in the dip, it takes in the rest by that meter's clock. That is done in one post, since
 // nothing would connect a later one to the dip. So until the samples show the end, it returns ErrRepeats and changes nothing.
-func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []timeline.Tie) (Trace, error) {
+func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) (Trace, error) {
 	other := m.runBefore(run)
 	if other.ID.Boot == 0 || other.ID.Boot == run.Boot || other != m.Runs[len(m.Runs)-1] || !slices.ContainsFunc(samples, Sample.low) {
 		return samples, nil
 	}
 	ahead, known := m.ahead(run, other.ID, trips)
 	first := samples.search(other.Left.To + ahead + 1)
-	if !known || !m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) && !m.goesOnByAnotherClock(other, samples, ahead) {
+	shared, rest := samples[:first].shifted(-ahead), samples[first:]
+	// By a slow clock, a dip soon after the other meter stopped is at times that are used, and would be refused for ever.
+	behind := m.ranBeside(run, other, ahead, trips) && !m.showsNewDip(shared) && slices.ContainsFunc(rest.during(Span{0, other.Left.To}), Sample.low)
+	if !known || !behind && !m.showsOnlyKnownDips(shared) && !m.goesOnByAnotherClock(other, samples, ahead) {
 		return samples, nil
 	}
-	rest := samples[first:]
-	if len(rest) == 0 || rest[0].Frequency >= plan.Release {
+	if !behind && (len(rest) == 0 || !rest[0].low()) {
 		return rest, nil
 	}
 	end := rest.span().To
 	over := !slices.ContainsFunc(rest.during(Span{end.Add(-mergeGap), end}), Sample.low)
-	// Samples are never moved forwards, or forged trips could put them in the future. A slow meter moves them itself.
-	if slow := ahead.Add(maxStep) < 0; slow || !over && len(samples) < maxHeldBack {
+	// Forged trips must not put samples further into the future than any post could.
+	if early := ahead < 0 && end-ahead > now.Add(maxAhead); early || !over && len(samples) < maxHeldBack {
 		return nil, fmt.Errorf("%w, or another meter is posting this dip", ErrRepeats)
 	}
-	m.addToRun(other.ID, m.notReplaced(rest.shifted(-max(ahead, 0))))
+	m.addToRun(other.ID, m.notReplaced(rest.shifted(-ahead)))
 	return nil, nil
 }
 
 // goesOnByAnotherClock reports whether samples begin soon after a run that stopped in a dip, still in it, by a clock
-// that would make it longer or be refused.
+// that would change its length or be refused.
 func (m *Meter) goesOnByAnotherClock(other Run, samples Trace, ahead unit.UTC) bool {
 	const alike = 500 * time.Millisecond
 	ended, began := other.Left.To, samples[0]
 	gap := (began.At - ahead).Sub(ended)
 	stoppedInADip := slices.ContainsFunc(m.Trace.during(Span{ended.Add(-grain), ended}), Sample.low) && len(m.EventsMeeting(Span{ended.Add(-maxStep), ended})) > 0
-	return stoppedInADip && began.low() && gap > 0 && gap <= MaxGap && (ahead.Add(-alike) > 0 || began.At <= ended)
+	return stoppedInADip && began.low() && gap > 0 && gap <= MaxGap && (max(ahead, -ahead).Add(-alike) > 0 || began.At <= ended)
+}
+
+// ranBeside reports whether a run that is up to maxAhead slow read a node's clock before another ended. One that
+// began later can move its own dips past the other's end, since they are in its first minute.
+func (m *Meter) ranBeside(run timeline.RunID, other Run, ahead unit.UTC, trips []timeline.Tie) bool {
+	before := func(t timeline.Tie, stepped timeline.Millis) bool {
+		return t.OnTrace().From+unit.UTC(stepped)-ahead < other.Left.To
+	}
+	return ahead < 0 && ahead.Add(maxAhead) >= 0 && (slices.ContainsFunc(trips, func(t timeline.Tie) bool { return before(t, 0) }) ||
+		slices.ContainsFunc(m.Ties, func(t timeline.Tie) bool { return t.Boot == run.Boot && before(t, run.Stepped) }))
 }
 
 // low reports whether a sample is in a stay.
@@ -59,10 +74,14 @@ func (s Sample) low() bool { return s.Frequency < plan.Release }
 
 // showsOnlyKnownDips reports whether some samples are in an event, and none has a dip elsewhere.
 func (m *Meter) showsOnlyKnownDips(samples Trace) bool {
-	inEvent := func(s Sample) bool { return len(m.EventsMeeting(s.span().widened(maxStep))) > 0 }
-	return slices.ContainsFunc(samples, func(s Sample) bool { return s.low() && inEvent(s) }) &&
-		!slices.ContainsFunc(samples, func(s Sample) bool { return s.Frequency <= plan.Trigger && !inEvent(s) })
+	return slices.ContainsFunc(samples, func(s Sample) bool { return s.low() && m.inEvent(s) }) && !m.showsNewDip(samples)
 }
+
+func (m *Meter) showsNewDip(samples Trace) bool {
+	return slices.ContainsFunc(samples, func(s Sample) bool { return s.Frequency <= plan.Trigger && !m.inEvent(s) })
+}
+
+func (m *Meter) inEvent(s Sample) bool { return len(m.EventsMeeting(s.span().widened(maxStep))) > 0 }
 
 func (tr Trace) shifted(by unit.UTC) Trace {
 	moved := slices.Clone(tr)
