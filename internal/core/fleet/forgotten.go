@@ -53,17 +53,22 @@ func (c *Config) followsGap(old *Config, by *Command) bool {
 // forgetSince records that entries may be missing between a moment and the present command.
 func (s *State) forgetSince(last checkin.Moment) {
 	s.Sales.Forgotten = append(s.Sales.Forgotten, Forgotten{last, s.moment()})
-	s.skipEventIDs(s.Time.Sub(last.Time))
+	if s.UnansweredLoss() == 0 {
+		s.LostSince = checkin.Moment{}
+	}
+	s.skipEventIDs(last.Time)
 }
 
-// skipEventIDs puts later events' ids above those that lost entries may have given, which are in files that people
-// hold. It goes by the time that was forgotten, so it also clears the ids of an earlier restore of the same backup.
-func (b *Books) skipEventIDs(forgotten time.Duration) {
+// skipEventIDs puts later events' ids above those that lost entries may have given, which are in files that people hold.
+// It goes by the cluster's age, so it also clears the ids of an earlier restore of any backup; or, if
+// that is more, as when the first clock was fast, by the time since the last entry.
+func (s *State) skipEventIDs(last unit.UTC) {
 	const perSecond = 1000
-	b.Meter.LastID = (b.Meter.LastID/perSecond + 2 + settlement.EventID(max(forgotten, 0)/time.Second)) * perSecond
+	since := func(t unit.UTC) settlement.EventID { return settlement.EventID(max(s.Time.Sub(t), 0) / time.Second) }
+	s.Meter.LastID = (max(since(s.Founded), s.Meter.LastID/perSecond+since(last)) + 2) * perSecond
 }
 
-// confirmSchedule follows each setting of the schedule. If the first since a restore has changed it, then the backup's was not
+// confirmSchedule follows each setting of the schedule. If the first since a restore or a loss has changed it, then the one kept was not
 // what was sold, and the forgotten time lasted until now.
 func (s *State) confirmSchedule(changed bool) {
 	if s.Sales.Unconfirmed && changed {

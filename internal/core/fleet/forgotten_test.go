@@ -7,6 +7,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/settlement"
 	"prearm/internal/sys/known"
+	"prearm/protocol/unit"
 )
 
 // goBack has the group go on from a snapshot, a minute later, in a new epoch.
@@ -51,5 +52,57 @@ func TestNoRevisionGetsTheNumberOfOneThatWasForgotten(t *testing.T) {
 	g.must(Command{Revise: g.cut(1, 4)})
 	if g.Statements[1][0].Number == downloaded.Number {
 		t.Errorf("two revisions are number %d", downloaded.Number)
+	}
+}
+
+func TestTwoBackupsThatAreRestoredAtTheSameAgeShareNoEventNumber(t *testing.T) {
+	g := founded(t)
+	older := g.Snapshot()
+	g.now = g.now.Add(time.Minute)
+	g.must(Command{TrustWall: new(true)})
+	newer := g.Snapshot()
+	g.goBack(older, false)
+	g.post(dipAt(time.Minute))
+	forgotten := g.Meter.LastID
+	g.goBack(newer, false)
+	g.post(dipAt(2 * time.Minute))
+	if g.Meter.LastID == forgotten {
+		t.Errorf("two dips are event %d", forgotten)
+	}
+}
+
+func TestACommandThatIsRefusedAfterALossHidesNoForgottenTime(t *testing.T) {
+	g := founded(t)
+	g.doAt(time.Minute, Command{TrustWall: new(true)})
+	g.NoteLoss(1)
+	g.now = zero.Add(40 * time.Minute)
+	if g.Apply(g.entry(Command{Measure: dipAt(time.Minute), Clocks: Clocks{Clock: 1, At: unit.Instant(40 * time.Minute)}})) == nil {
+		t.Fatal("a post was taken before the new epoch")
+	}
+	if err := g.Restore(g.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	g.doAt(40*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
+	g.doAt(70*time.Minute, Command{TrustWall: new(false)})
+	g.doAt(70*time.Minute, Command{TrustWall: new(true)})
+	g.doAt(80*time.Minute, Command{Found: g.Config.Restored(g.Config.Topology)})
+	got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
+	if got[0].Source != settlement.Assumed || got[1].Source != "" {
+		t.Errorf("the half hours are %+v", got)
+	}
+}
+
+func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testing.T) {
+	for first, want := range map[unit.Watts]settlement.Source{700: settlement.Assumed, 1000: ""} {
+		g := founded(t)
+		g.doAt(time.Minute, Command{TrustWall: new(true)})
+		g.doAt(2*time.Minute, selling(1000))
+		g.NoteLoss(1)
+		g.doAt(20*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
+		g.doAt(40*time.Minute, selling(first))
+		got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
+		if got[0].Source != want || got[1].Source != "" {
+			t.Errorf("with %d W set after the loss, the half hours are %+v", first, got)
+		}
 	}
 }

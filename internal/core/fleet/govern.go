@@ -16,6 +16,7 @@ func (s *State) found(c *Config) string {
 	s.adopt(c)
 	s.NamesInDoubt, s.Sales.Unconfirmed = !first, !first
 	if first {
+		s.Founded = s.Time
 		return fmt.Sprintf("founded cluster %q", c.Name)
 	}
 	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)

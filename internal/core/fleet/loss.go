@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -24,7 +25,12 @@ type Loss struct {
 
 // NoteLoss says that the fleet group's own log may lack committed entries. No
 // command has any effect until a [Loss] has answered that.
-func (s *State) NoteLoss(number uint64) { s.Loss = max(s.Loss, number) }
+func (s *State) NoteLoss(number uint64) {
+	s.Loss = max(s.Loss, number)
+	if s.UnansweredLoss() != 0 { // the commands that are refused meanwhile still move the time on
+		s.LostSince = cmp.Or(s.LostSince, s.moment())
+	}
+}
 
 // UnansweredLoss returns the number of such a loss for which no epoch has begun, or zero.
 func (s *State) UnansweredLoss() uint64 {
@@ -43,7 +49,7 @@ func (s *State) answerLoss(l *Loss) string {
 	}
 	next := s.Config.next()
 	if l.Group == topology.Fleet {
-		s.NamesInDoubt = true
+		s.NamesInDoubt, s.Sales.Unconfirmed = true, true
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
 		next.Keys.Revision++
 		// A node whose adding was lost still has its identity, which goes by its id.
