@@ -1,6 +1,6 @@
 # An exclusion went to another dip
 
-- **Status.** Mended, unless a replacement leaves every event where it was.
+- **Status.** Mended.
 - **Found by** a tester of the operator's tools, in the fix of B20.
 - **Symptom.** Two dips were 40 s apart, on a meter that was 40 s slow, and a home was left out of the first. After the true recording it was left out of the second instead, and nothing said so.
 - **Cause.** An old event kept whatever dip overlapped it, and only the rest were paired in order.
@@ -12,6 +12,8 @@
   Another tester ran the first case again, and it is refused. If only the later part of a slow meter's time is replaced, a true dip that lands on an old event takes its exclusions, since that looks like a dip that the meter missed.
 - **Second fix.** That was true, and so was its mirror, where only the earlier part is replaced. A replacement that overwrites an event with exclusions is now refused if it shows or withdraws any other.
   `fleet.TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime` failed before. The cost is that a missed or false dip beside such an event must be replaced by itself, or the devices put back first.
-- **Open, with proof.** If the replaced period holds only the old event, and another dip truly lay just there, the command is the one that puts a better recording in the place of a meter whose clock was right. That must keep the exclusions. For two like dips the samples are the same too, so nothing tells the two apart.
-  `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` is expected to fail.
+- **What that left.** If the replaced period holds only the old event, and another dip truly lay just there, the command is the one that puts a better recording in the place of a meter whose clock was right. That must keep the exclusions. For two like dips the samples are the same too, so nothing tells the two apart.
 - **Attacked again,** by reading and by its tests. Nothing was found. The proof holds for the command as it is. Refusing every replacement of an event with exclusions would end the remainder, at the cost of redoing them each time.
+- **Third fix.** That is now done, and the pairing of dips is gone. No trace within 35 s of an event that leaves out devices can be replaced or erased. The refusal names the event, and the way on.
+  - *Tests.* `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` has lost its mark. It, and three tests that wanted a replacement to carry exclusions along, now want it refused with nothing changed, and taken once the device is put back.
+  - *Cost.* Exclusions no longer follow a dip through a replacement. The operator puts each device back, and leaves it out again. Until then it is in that event's open revisions.

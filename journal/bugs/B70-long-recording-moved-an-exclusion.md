@@ -8,3 +8,4 @@
 - **Tests.** `apiserver.TestALongRecordingGivesNoExclusionToAnotherDip` and `fleet.TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne` fail without the fix.
 - **Run again.** On real processes the recording is refused, and the exclusion stays with its dip.
 - **Cost.** `PUT meter` and its command have two new fields. The operator thins out such a recording, or redoes its exclusions by hand. One that is made between two parts stops the rest, and the command must be repeated.
+- **Attacked.** On real processes the first case was refused, with nothing changed. Since the third fix of B28 a short recording is refused too, so thinning one out no longer helps.

@@ -12,3 +12,4 @@
   With `--held`, it is told the same whether the home was first enrolled before the dip or after; so it has a record, with no energy, either way. So has one that is revoked again, up to then.
   `shard.TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup` and `shard.TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment` are expected to fail.
   Credentials that carried the time of enrolment would narrow the second. That was not tried.
+- **Attacked.** On real processes, with `--held` and half of the homes off line, there were 600 records. Reading found nothing more. It was not tried after an accepted loss.

@@ -11,3 +11,4 @@
 - **Run again.** On real processes the statements are closed against 0.45 MW and 0.3 MW, as `declared`.
 - **Cost.** A new field in the books. A declaration that is too wide now overrules true contracts; statements and half hours then say `declared`, and another declaration undoes it.
   A statement that is closed after a restore, but before the contract is set again, has no mark, and must be reopened. An operator who sets no contract until it really changes must declare the time between.
+- **Attacked.** On real processes both first cases close against the declared contract. After an accepted loss the second still showed: [B77](B77-old-contract-after-a-loss.md). Reading found [B76](B76-refused-command-hid-forgotten-time.md).

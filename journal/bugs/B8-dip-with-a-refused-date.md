@@ -26,3 +26,8 @@
 - **Attacked a third time.** On real processes, two meters ran side by side for a minute, and the first was killed in a dip of 10 s. It was one event of 10.0 s, and the next dip was right too.
   In virtual time, 280 mixes of start, stop and a clock up to 20 s out found [B85](B85-takeover-after-a-gap.md). They also showed two costs. A second meter that is 2 s slow shortens the event by up to 2 s.
   One that is 20 s slow, and has run for over a minute, cannot post the rest of the dip, and its later dips wait until its clock is set.
+- **A slow second meter.** Both are mended. The cluster did not move samples forwards, for fear of forged trips. It now does, but no further into the future than any post may be.
+  A whole dip is also taken by the first meter's clock if the second ran beside it, is up to a minute slow, and dates the dip before the first stopped. That too held back every later dip.
+  - *Tests.* `TestAMeterThatTakesOverALittleSlowDoesNotShortenTheDip` and `TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops`, whose cases failed before. They are in virtual time; no real clock was set wrong.
+  - *What failed.* Taking such a dip from any slow meter also changed the date of one after a restart, and `TestEveryDipIsAnEventWhateverTheWallClockDoes` failed.
+  - *Cost.* Clocks within 0.5 s of each other are still taken to be alike after a gap. A second meter that is over a minute slow must still have its clock set before such a dip is posted.

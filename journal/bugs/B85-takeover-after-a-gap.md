@@ -7,4 +7,5 @@
 - **Fix.** It is also taken so if the first stopped in the dip, the second begins in it within 30 s, and its clock is over 0.5 s ahead or would be refused.
 - **Test.** `refmeter.TestAMeterThatTakesOverAfterAGapDoesNotLengthenTheDip`, which failed before.
 - **Run again.** That test is the first case. The 80 kept schedules that reboot the meter pass in order 1.
-- **Cost.** As in B8, that rest is posted only once the dip is over. A second meter that is slow by up to 2 s, or by less than the gap, still shortens the event by as much.
+- **Cost.** As in B8, that rest is posted only once the dip is over.
+- **Attacked,** in virtual time only. A second meter that was 2 s slow, and started 1 s after the first had stopped, made a dip of 10 s an event of 8 s. The rule now holds for a clock that is over 0.5 s slow too: see [B8](B8-dip-with-a-refused-date.md).

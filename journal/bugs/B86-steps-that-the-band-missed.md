@@ -9,3 +9,4 @@
 - **Run again.** On real nodes the pay factor is 1 against each of those traces.
 - **Cost.** Against such a trace, a fleet that is late by up to one sample may be paid. A gentle fall that takes 2 s, or spans several samples, is still taken to be a straight line.
 - **What failed.** With no limit of 2 s, `TestScore` paid a late fleet.
+- **Attacked,** only by reading and by its tests. Nothing was found.

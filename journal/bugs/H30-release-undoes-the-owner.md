@@ -9,3 +9,5 @@
 - **Run again.** All eight heaters end up off.
 - **Cost.** A release takes two round trips, not one. What the owner does between the two is still lost.
 - **Attacked.** With real agents, one shed heater was switched off in a response, and one on for 20 s. Neither got another command, and both ended off. By reading, a release still goes ahead if its look fails.
+- **Second fix.** A release whose look fails sends nothing, and is tried again. `shelly.TestAReleaseWhoseLookFailsWaitsForTheNext` failed before. It was not run with a real agent.
+  The cost is that a relay which answers no look is closed by its own timer, up to 10 s later.

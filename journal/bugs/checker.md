@@ -126,3 +126,15 @@ By a reader who wrote none of the changes. The two tightenings are that reader's
 | 9f3d52d: `TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig` expects "waits for more" | As strict. It still demands that no config is taken, and the error shows that the offer was counted | It fails if an empty node believes a proof |
 | 9f3d52d: `TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer` | Stricter in that two true peers are too few. But **looser, and undone:** the thief had offered three times, with a proof of three of its own signatures, and now did so once with none. Nor did it meet the quorum of two any more. It does all that again | As changed, it passed with a quorum of one for survivors. Now it fails |
 | 2e95931: the guide's wait after a blackout uses `--authority`, and ignores the exit status | Right, and as strict: it still waits for exactly four nodes. The old one needed a token to be taken before a node had caught up, which is N8 | On real processes, the new wait does not end with three nodes up, and does with four. The old one ends only after the decision |
+
+## Tests that changed with B73 and B74
+
+By a tester who wrote none of them. Each was compared line by line, and run.
+
+| what | verdict |
+|---|---|
+| a6ca41f: `TestADipInForgottenTimeIsClosedOnlyAgainstADeclaredContract` wants a declaration of the future refused, not one of known time, and declares minutes 1 to 59, not two hours | The test was wrong: it demanded B73, that known time cannot be corrected and that a wide declaration is cut. Its other demands, and the half hours that it wants, are the same. One guard is gone with the rule: nothing now stops a wide declaration from overruling true contracts, which the page gives as a cost |
+| a6ca41f: `TestADeclarationSaysNothingOfATimeThatIsForgottenLater` declares from minute 1, not 0 | As strict. The end, which is what it tests, is still a day ahead, and it wants the same half hours |
+| 1551a1c: the first of those asks for its event's number | As strict. It has one event, so the last number is that event's |
+
+That tester changed four tests for the third fix of [B28](B28-exclusion-went-to-another-dip.md), and the wording that two more expect. They await another reader.

@@ -1,0 +1,9 @@
+# After an accepted loss, a dip was closed against a contract that was no longer sold
+
+- **Status.** Mended.
+- **Found by** a tester of the fix of [B73](B73-contract-that-was-never-sold.md), on real processes.
+- **Symptom.** The contract was cut from 0.45 to 0.3 MW, and an accepted loss forgot that. A dip before it was set again closed against 0.45 MW, with no mark.
+- **Cause.** Only a restore made the forgotten time last until the contract was set again.
+- **Fix.** A loss in the fleet group does too.
+- **Test.** `fleet.TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace` fails without the fix.
+- **Cost.** As in B73, the operator must set the contract again after a loss, even if it is the same, or declare the time until it next changes.
