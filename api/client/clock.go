@@ -25,7 +25,7 @@ const maxListed, maxListers = 256, 3
 type ClockReader struct {
 	client *Client
 	listed []string // the nodes' addresses, by their last answers; the longest known first
-	// successors calls the listed nodes that last answered, if none of the profile's did.
+	// successors calls the nodes that last answered, the profile's first, if any of them is not in the profile.
 	successors atomic.Pointer[Client]
 }
 
@@ -74,14 +74,14 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 func (r *ClockReader) noteSuccessors(answered []string) {
 	switch old := r.successors.Load(); {
 	case len(answered) == 0:
-	case slices.Contains(r.client.nodes, answered[0]): // the profile's come first
+	case slices.Contains(r.client.nodes, answered[len(answered)-1]): // the profile's come first
 		r.successors.Store(nil)
 	case old == nil || !slices.Equal(old.nodes, answered):
 		r.successors.Store(&Client{nodes: answered, token: r.client.token, http: r.client.http})
 	}
 }
 
-// PostLive is [Client.PostLive], but follows the cluster to new nodes once the profile's are gone.
+// PostLive is [Client.PostLive], but goes on to the cluster's other nodes if the profile's are gone, or cannot take it.
 func (r *ClockReader) PostLive(ctx context.Context, trace api.Trace) error {
 	return cmp.Or(r.successors.Load(), r.client).PostLive(ctx, trace)
 }

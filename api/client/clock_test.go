@@ -84,12 +84,16 @@ func TestTheNodesThatAnswersNameDoNotMultiply(t *testing.T) {
 // A movedCluster names a new node, and its old one answers until it is gone. It notes where posts arrive.
 type movedCluster struct {
 	gone     bool
+	cutOff   bool // the old one reads its clock, but has no quorum
 	postedTo string
 }
 
 func (m *movedCluster) RoundTrip(r *http.Request) (*http.Response, error) {
 	if m.gone && r.URL.Host == "old:1" {
 		return nil, syscall.ECONNREFUSED
+	}
+	if m.cutOff && r.URL.Host == "old:1" && r.Method == http.MethodPost {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
 	}
 	if r.Method == http.MethodPost {
 		m.postedTo = r.URL.Host
@@ -107,6 +111,18 @@ func TestAMeterFollowsTheClusterToNewNodesOnceItsOwnAreGone(t *testing.T) {
 			if err := r.PostLive(t.Context(), api.Trace{Samples: []api.Sample{{Hz: 50}}}); err != nil || cluster.postedTo != want {
 				t.Errorf("it posted to %s, not %s: %v", cluster.postedTo, want, err)
 			}
+		}
+	})
+}
+
+func TestAMeterPostsToNewNodesWhileItsOwnHaveNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &movedCluster{cutOff: true}
+		r := (&Client{nodes: []string{"old:1"}, http: &http.Client{Transport: cluster}}).ClockReader()
+		r.Read(t.Context(), time.Now)
+		r.Read(t.Context(), time.Now)
+		if err := r.PostLive(t.Context(), api.Trace{Samples: []api.Sample{{Hz: 50}}}); err != nil || cluster.postedTo != "new:1" {
+			t.Errorf("it posted to %q: %v", cluster.postedTo, err)
 		}
 	})
 }

@@ -9,3 +9,4 @@
 - **Test.** `client.TestAMeterFollowsTheClusterToNewNodesOnceItsOwnAreGone`.
 - **Run again.** The tester's script passes on real processes.
 - **Cost.** None.
+- **Attacked.** The first script was run again on real processes, and passes. An old node that runs with no quorum broke it: [O61](O61-meter-held-by-a-node-with-no-quorum.md).
