@@ -9,3 +9,4 @@
 - **Test.** `shard.TestLoansFitAShareThatShrinksWhicheverBorrowersHearTheirLender` fails if either half of the rule is taken out.
 - **Run again.** The tester's partition of seven real nodes: 103% or less from the first look after a lease. C1's tests and kept schedules pass.
 - **Cost.** A borrower that cannot hear its lender gives back part of a loan even if the smaller share would have borne all of it. A loan's account and a shard's news each have one more number.
+- **Attacked.** The partition of seven real nodes was run again, and passes. A share that grows and shrinks unknown to a borrower broke it, on real processes: [C81](C81-growth-unknown-to-a-borrower.md). Two shrinkings in a row and old news were only read, and nothing came of them.

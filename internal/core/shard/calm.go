@@ -90,8 +90,8 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	c.votes++
 	if c.votes > s.ledger.Present/8 {
 		c.votes = 0
-		c.heard = s.ledger.Now.Slow
-		c.votesSince = c.heard
+		c.votesSince = s.ledger.Now.Slow
+		c.heard = max(c.heard, c.votesSince)
 	}
 	switch {
 	case !votesCalm:
@@ -189,12 +189,19 @@ func (s *Shard) noteCalm(word ledger.Calm) {
 // silent reports whether hardly any device has been heard for three quarters of a
 // check-in period. A shard of a few devices is given longer.
 func (s *Shard) silent() bool {
-	if s.enrolled() == 0 {
-		return false
+	return s.enrolled() > 0 && s.ledger.Now.Slow.Sub(max(s.calm.heard, s.roster.openedAt)) > s.silenceTimeout(s.assignment.Terms.CheckIn)
+}
+
+func (s *Shard) silenceTimeout(period time.Duration) time.Duration {
+	return max(minSilenceTimeout, period*3/4+4*period/time.Duration(max(1, s.enrolled())))
+}
+
+// allowForOldPeriod keeps the moment at which the shard would be silent, as the check-in period is
+// shortened. Each device learns of that only when it next checks in.
+func (s *Shard) allowForOldPeriod(period time.Duration) {
+	if sooner := s.silenceTimeout(s.assignment.Terms.CheckIn) - s.silenceTimeout(period); sooner > 0 {
+		s.calm.heard = max(s.calm.heard, s.roster.openedAt).Add(sooner)
 	}
-	period := s.assignment.Terms.CheckIn
-	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(s.enrolled()))
-	return s.ledger.Now.Slow.Sub(max(s.calm.heard, s.roster.openedAt)) > timeout
 }
 
 func (c *calm) instants() []*unit.Instant {

@@ -93,13 +93,31 @@ func (ls *loans) doubt() {
 // proportion: by the lender, and at least as deeply by each borrower that does not hear it.
 
 // shrink is the lender's part.
-func (ls *loans) shrink(share unit.Watts) {
-	lent := ls.lent().outstanding
+func (ls *loans) shrink(from, to unit.Watts) {
+	claims := ls.claims(from)
 	for i := range ls.accounts {
-		if l := &ls.accounts[i]; l.Lender == ls.self && lent > share {
-			l.recallDownTo(handover.Portion(l.Outstanding(), share, lent))
+		if l := &ls.accounts[i]; l.Lender == ls.self && claims > to {
+			l.recallDownTo(handover.Portion(l.claim(from), to, claims))
 		}
 	}
+}
+
+// claim returns how much of the lender's share a loan takes up. A borrower that has not heard of a growth will
+// not cut its loan when that is undone, so its loan keeps the same fraction of the share as it had before.
+func (l Loan) claim(share unit.Watts) unit.Watts {
+	if l.Share <= 0 || l.Share >= share {
+		return l.Outstanding()
+	}
+	return max(l.Outstanding(), handover.Portion(share, min(l.Outstanding(), l.Share), l.Share))
+}
+
+func (ls *loans) claims(share unit.Watts) (sum unit.Watts) {
+	for _, l := range ls.accounts {
+		if l.Lender == ls.self {
+			sum += l.claim(share)
+		}
+	}
+	return sum
 }
 
 // followUnheard is the borrower's part. It cannot know how much others have borrowed, so it allows for the whole share.
@@ -134,6 +152,9 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			ours := s.loans.account(theirs.Lender, theirs.Borrower)
 			if theirs.Lender == s.id {
 				ours.Returned = max(ours.Returned, theirs.Returned)
+				if theirs.Lent >= ours.Lent {
+					ours.Share = theirs.Share
+				}
 			} else {
 				if !n.Unheard || theirs.Lent > ours.Lent {
 					ours.Share = n.Share
@@ -212,7 +233,7 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
 		free := s.ownBudget() - s.mustKeep() - policy.SensorMargin(true)
-		s.lend(min(unlent, free), neighbours)
+		s.lend(min(unlent, free, s.assignment.Share-s.loans.claims(s.assignment.Share)), neighbours)
 	}
 }
 
@@ -234,7 +255,11 @@ func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
 	}
 	for _, n := range neighbours {
 		if watts := handover.Portion(min(amount, total), s.spareCoverOf(n), total); watts > 0 {
-			s.loans.account(s.id, n.Shard).Lent += watts
+			l := s.loans.account(s.id, n.Shard)
+			if l.Outstanding() == 0 || l.Share > s.assignment.Share {
+				l.Share = s.assignment.Share
+			}
+			l.Lent += watts
 		}
 	}
 }

@@ -361,3 +361,45 @@ func TestLoansFitAShareThatShrinksWhicheverBorrowersHearTheirLender(t *testing.T
 		}
 	}
 }
+
+func TestLoansFitAShareThatGrewAndShrankUnknownToABorrower(t *testing.T) {
+	w := armed(t, 4, static, 600, 1800, 1800)
+	north, borrowers := w.regions[0], w.regions[1:]
+	borrowed := func() unit.Watts { return borrowers[0].Summary().Borrowed + borrowers[1].Summary().Borrowed }
+	share := north.assignment.Share
+	w.run(100 * time.Second)
+	north.cut = true
+	w.until("cover", 3*time.Minute, func() bool { return borrowed() > share.Percent(90) })
+	w.run(10 * time.Second)
+	borrowers[0].apart = true
+	w.reorder(north, func(o *shard.Assignment) { o.Share = 2 * share })
+	w.run(static.Lease)
+	if borrowed() < share.Percent(120) {
+		t.Fatalf("only %d W are borrowed after a share of %d W has doubled", borrowed(), share)
+	}
+	w.reorder(north, func(o *shard.Assignment) { o.Share = share })
+	w.run(static.Lease)
+	if borrowed() > share || borrowed() < share.Percent(90) {
+		t.Errorf("%d W are borrowed of a share of %d W", borrowed(), share)
+	}
+}
+
+func TestAShorterCheckInPeriodNeitherRaisesNorHidesSilence(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		terms := static
+		terms.Lease, terms.CheckIn = 240*time.Second, 40*time.Second
+		w := armed(t, 1, terms, 600)
+		r := w.regions[0]
+		w.run(2 * terms.CheckIn)
+		r.cut = cut
+		w.run(terms.CheckIn)
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.CheckIn = 2 * time.Second })
+		w.run(terms.CheckIn, func() {
+			if r.Summary().Silent != cut {
+				t.Fatalf("cut off: %v; silent: %v", cut, !cut)
+			}
+		})
+		r.cut = true
+		w.until("silence", 5*time.Second, func() bool { return r.Summary().Silent })
+	}
+}

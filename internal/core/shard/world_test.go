@@ -39,6 +39,7 @@ type world struct {
 
 type region struct {
 	deafTo *region // whose news does not reach it
+	apart  bool    // nothing passes between it and the other shards, or the fleet group
 	*shard.Shard
 	id         shard.ID
 	assignment shard.Assignment
@@ -304,6 +305,9 @@ func (w *world) serve(r *region) {
 		e.CheckIns = e.CheckIns.Append(p.home.ID, p.body)
 	}
 	for _, other := range w.regions {
+		if r.apart || other.apart {
+			continue
+		}
 		if other == r.deafTo {
 			e.Neighbours = append(e.Neighbours, shard.Neighbour{Shard: other.id, Epoch: other.assignment.Epoch, Unheard: true, ShareNow: other.assignment.Share})
 		} else if other != r && w.now%(5*tick) == 0 && w.dice.Float64() >= w.loss {
