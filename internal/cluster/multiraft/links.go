@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"prearm/api/topology"
 	"prearm/internal/sys/clock"
 )
 
@@ -11,34 +12,47 @@ import (
 // would wait until it was mended. So nodes compare their connections in their probes: the peers that
 // they reach, and the leaders. A leader makes way for a replica that is better connected.
 
-// checkLinks notes, at every tick, whether this node misses a peer while another node has more connections.
+// fleetWeight makes the fleet group's leader count for more than all other connections. Every change needs it,
+// and where all nodes have lost as many links, it gives the other leaders one place to gather at.
+const fleetWeight = 1 << 14
+
+// checkLinks notes, at every tick, whether this node misses a peer while another node is better connected.
 // As in [Replica.outreached], the benefit of the doubt goes to this one.
 func (h *Host) checkLinks() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := h.ticks.Load()
-	var reached, best int
+	var reached int
 	for _, p := range h.peers {
 		if p.answeredWithin(lostPeerTicks, now) {
 			reached++
 		}
-		if p.steady(now) {
-			best = max(best, p.steadyReach+p.leaders)
+	}
+	leaders, fleet := h.leadersInReach(), h.routes[topology.Fleet]
+	for _, p := range h.peers {
+		better := p.steadyReach+p.leaders > reached+leaders
+		if fleet != nil && fleet.live && fleet.node == h.self {
+			// The others come to it. If it also went to them, they could change places for ever.
+			better = p.steadyReach > reached && p.leaders >= leaders
+		}
+		if better && p.steady(now) && reached < len(h.peers) {
+			return
 		}
 	}
-	if reached == len(h.peers) || reached+h.leadersInReach() >= best {
-		h.wellConnectedAt.Store(now)
-	}
+	h.wellConnectedAt.Store(now)
 }
 
-// leadersInReach counts the groups whose leader this node reaches, or is. The caller holds h.mu.
-func (h *Host) leadersInReach() (groups int) {
-	for _, r := range h.routes {
-		if r.live {
-			groups++
+// leadersInReach weighs the groups whose leader this node reaches, or is. The caller holds h.mu.
+func (h *Host) leadersInReach() (weight int) {
+	for id, r := range h.routes {
+		switch {
+		case r.live && id == topology.Fleet:
+			weight += fleetWeight
+		case r.live:
+			weight++
 		}
 	}
-	return groups
+	return weight
 }
 
 func (h *Host) badlyConnected() bool {

@@ -25,7 +25,7 @@ type probeReply struct {
 	reach  int           // how many other nodes answer its own probes
 	// steadyReach is how many of those are steady.
 	steadyReach int
-	leaders     int // how many groups' leaders it reaches
+	leaders     int // see [Host.leadersInReach]
 }
 
 // A peer is another node. The host's lock guards all but its channel.

@@ -1,0 +1,76 @@
+package apiserver_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/sys/known"
+)
+
+type link [2]topology.NodeID
+
+// leaders returns each group's leader, by its own word.
+func (w *world) leaders() []topology.NodeID {
+	var leaders []topology.NodeID
+	for id := range w.nodes {
+		groups := must(w.At(int(id) - 1).Cluster(w.ctx)).Groups
+		if leaders == nil {
+			leaders = make([]topology.NodeID, len(groups))
+		}
+		for i, g := range groups {
+			if g.Leader != nil && *g.Leader == int(id) {
+				leaders[i] = id
+			}
+		}
+	}
+	return leaders
+}
+
+// demandGatheredLeaders breaks links, and demands that the leaders come to rest where all reach each other.
+func (w *world) demandGatheredLeaders(broken ...link) {
+	for _, l := range broken {
+		w.bench.Net.Cut(l[0], l[1])
+		w.bench.Net.Cut(l[1], l[0])
+	}
+	time.Sleep(20 * time.Second)
+	leaders := w.leaders()
+	for _, l := range broken {
+		if slices.Contains(leaders, l[0]) && slices.Contains(leaders, l[1]) {
+			w.Fatalf("the leaders have not gathered: they are at %v", leaders)
+		}
+	}
+	for range 10 {
+		time.Sleep(time.Second)
+		if now := w.leaders(); !slices.Equal(now, leaders) || slices.Contains(now, topology.Nobody) {
+			w.Fatalf("the leaders have not gathered: they were at %v, and are at %v", leaders, now)
+		}
+	}
+}
+
+func TestLeadersGatherThoughEveryNodeHasLostALink(t *testing.T) {
+	for _, broken := range [][]link{{{1, 2}, {3, 4}}, {{1, 3}, {2, 4}}, {{1, 4}, {2, 3}}} {
+		t.Run(fmt.Sprint(broken), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.stop(5)
+				w.demandGatheredLeaders(broken...)
+				w.Prefer(int(w.leaders()[topology.Fleet]) - 1)
+				must(w.Enroll(w.ctx, append(applicants("north", 10), applicants("coast", 1)...), nil))
+			})
+		})
+	}
+}
+
+// The links that are left form a ring. Leaders gather by luck about one time in eight, so it is played eight times.
+func TestLeadersGatherThoughHalfOfTheLinksAreBroken(t *testing.T) {
+	if known.Bug(t, "N31", "the leaders have not gathered") {
+		return
+	}
+	for i := range 8 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) { w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3}, link{2, 5}, link{3, 4}) })
+		})
+	}
+}
