@@ -9,3 +9,4 @@
 - **Test.** `apiserver.TestAStatementMadeJustAfterAnExportStaysReadable` fails without it. `fleet.TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused` has the two races.
 - **Run again.** The tester's script passes on real processes.
 - **Cost.** A cut has three more numbers. Settling during an export can answer 409, "settle again".
+- **Attacked.** The first script was run again on real processes, and passes. The order of an export with a revision, an exclusion and a closing was only read. Nothing came of it.

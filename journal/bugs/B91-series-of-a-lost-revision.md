@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost` fails without it.
 - **Run again.** The tester's script passes on real processes.
 - **Cost.** None.
+- **Attacked.** The first script was run again on real processes, and passes. The key was read. Nothing came of it.

@@ -14,4 +14,4 @@
 - **Cost.** One more commit and round trip for a skip, two kinds of record and a call. With two nodes down, a skip is refused if one of the other three has applied the entry.
 - **What failed.** N9's fix stops a slow entry that finishes after the record has arrived, and N10's takes back its history. Neither helps a seat that has published it, or put it in a snapshot.
 - **Beyond it.** Two seats may still have applied a skipped entry, and are rewound or refilled. A held seat that then loses its disk forgets the hold, and can become a third if it can apply the entry and is sent it ahead of the hold.
-- **Attacked.** Not yet.
+- **Attacked.** Only by reading the hold, its release and its end with a term, and by running the package at the usual depth. Nothing came of it. No skip was tried on real processes.

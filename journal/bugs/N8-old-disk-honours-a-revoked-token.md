@@ -20,3 +20,4 @@
   so they take the token in both cases or in neither.
 - **Attacked.** The first fix always took three peers' word. A tester of the core broke it on real processes: two peers had missed the revocation, and the third had lost its disk. That script now gets 503 for `whoami` and `frequency`, and still 200 for `capacity`.
   A tester of the second fix got the same, and the guards passed. But what is left needs no full blackout: with the two peers killed and not paused, and the node that remembers only paused, `whoami` got 200 on real processes. The README now says so.
+  The third fix, before it was undone, held on real processes: through four blackouts just after a revocation, and at 52 routes on two old disks, where the token got only `GET clock`. That was not run on the present code.

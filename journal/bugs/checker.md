@@ -126,3 +126,11 @@ By a reader who wrote none of the changes. The two tightenings are that reader's
 | 9f3d52d: `TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig` expects "waits for more" | As strict. It still demands that no config is taken, and the error shows that the offer was counted | It fails if an empty node believes a proof |
 | 9f3d52d: `TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer` | Stricter in that two true peers are too few. But **looser, and undone:** the thief had offered three times, with a proof of three of its own signatures, and now did so once with none. Nor did it meet the quorum of two any more. It does all that again | As changed, it passed with a quorum of one for survivors. Now it fails |
 | 2e95931: the guide's wait after a blackout uses `--authority`, and ignores the exit status | Right, and as strict: it still waits for exactly four nodes. The old one needed a token to be taken before a node had caught up, which is N8 | On real processes, the new wait does not end with three nodes up, and does with four. The old one ends only after the decision |
+
+## N30's test
+
+By a reader who wrote neither the test nor the fix.
+
+| change | verdict | what was tried |
+|---|---|---|
+| 5b8220e replaced the last part of `TestAReturningNodeLeavesTheLeaderAlone` ([N30](N30-one-broken-link-stops-changes.md)) | The old part was wrong: it demanded that a leader stay for 20 s while two running nodes cannot call it and others could serve all, which is the bug. Its purpose was that a minority deposes nobody, and that is kept. The same two are deaf for the same 20 s, with the same demand, where no node could do better. The old cut itself, which is one way, must leave the leader alone for 2 s, and then cost exactly one election. Together they are **as strict** | Read, and run. Both fail if two replicas that have lost the leader may campaign, with or without the check that no other still leads |
