@@ -1,14 +1,14 @@
 # N31: with every node short of a link, changes waited
 
-- **Status.** Mended for up to three faults, as far as was tried. **Open** for four or more broken links.
+- **Status.** Mended for a node down and two broken links. **Open** for three or more broken links.
 - **Found by** a tester of the fix of N30, on real processes, at e76cecf. [N30](N30-one-broken-link-stops-changes.md)'s page gave it as a limit.
 - **Symptom.** One node of five was down, two links were broken, and each node led a group. A confirmed change from droop to static was not ordered, so 0.1% of what was sold was armed, and an enrolment failed at every node.
 - **Cause.** Every node had as many connections as every other, so no leader made way. By a model of the rule, from other starting places leaders could change places for ever.
 - **Fix.** A connection to the fleet group's leader outweighs all others, so the other leaders gather round it. It makes way itself only for a node that reaches more peers, and no fewer leaders.
-- **Test.** `apiserver.TestLeadersGatherThoughEveryNodeHasLostALink` fails without it. About 160 other sets of up to five broken links were played once each in virtual time. All with up to three passed, and four with more did not.
+- **Test.** `apiserver.TestLeadersGatherThoughEveryNodeHasLostALink` fails without it. About 160 other sets of up to five broken links were played once each in virtual time, from the leaders' first places. All with up to three passed, and four with more did not.
 - **Run again.** The same script on real processes: static was armed at the first look, after 10 s, and three of the four nodes enrolled. The fourth does not reach the fleet group's leader. N30's script still passes.
 - **Cost.** More elections while several links are down. The number in a probe's answer is two bytes longer.
-- **What is left.** With four or more links broken among five nodes, leaders can stay apart or keep moving. `apiserver.TestLeadersGatherThoughHalfOfTheLinksAreBroken` is expected to fail.
-  By the model, three broken links can also leave two shards' leaders apart, from some starting places: they cannot then lend to each other.
+- **What is left.** With four or more links broken among five nodes, leaders can stay apart or keep moving.
+  From some starting places, three can leave two shards' leaders apart, which cannot then lend to each other. `apiserver.TestLeadersGatherThoughThreeLinksAreBroken` shows that, and is expected to fail. Neither was run on real processes.
 - **What failed.** In the model, with every set of up to five broken links: the weight alone, and a fleet group's leader that moves for peers alone. Each left some sets apart or moving, as this rule does. A node sees only its neighbours' counts.
   Passing calls on through a third node should end this, and was not tried.

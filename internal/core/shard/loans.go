@@ -233,7 +233,8 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
 		free := s.ownBudget() - s.mustKeep() - policy.SensorMargin(true)
-		s.lend(min(unlent, free, s.assignment.Share-s.loans.claims(s.assignment.Share)), neighbours)
+		free = min(free, s.assignment.Share-s.loans.claims(s.assignment.Share))
+		s.lend(min(unlent, free), neighbours)
 	}
 }
 

@@ -12,6 +12,11 @@ import (
 
 type link [2]topology.NodeID
 
+func (w *world) cut(l link) {
+	w.bench.Net.Cut(l[0], l[1])
+	w.bench.Net.Cut(l[1], l[0])
+}
+
 // leaders returns each group's leader, by its own word.
 func (w *world) leaders() []topology.NodeID {
 	var leaders []topology.NodeID
@@ -32,8 +37,7 @@ func (w *world) leaders() []topology.NodeID {
 // demandGatheredLeaders breaks links, and demands that the leaders come to rest where all reach each other.
 func (w *world) demandGatheredLeaders(broken ...link) {
 	for _, l := range broken {
-		w.bench.Net.Cut(l[0], l[1])
-		w.bench.Net.Cut(l[1], l[0])
+		w.cut(l)
 	}
 	time.Sleep(20 * time.Second)
 	leaders := w.leaders()
@@ -63,14 +67,23 @@ func TestLeadersGatherThoughEveryNodeHasLostALink(t *testing.T) {
 	}
 }
 
-// The links that are left form a ring. Leaders gather by luck about one time in eight, so it is played eight times.
-func TestLeadersGatherThoughHalfOfTheLinksAreBroken(t *testing.T) {
+// The fleet group's leader has lost two links, and two shards' leaders the one between them. No node is then better
+// connected than any of the three. An election comes to the rescue about one time in fifteen, so it is played ten times.
+func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
 	if known.Bug(t, "N31", "the leaders have not gathered") {
 		return
 	}
-	for i := range 8 {
+	for i := range 10 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			inWorld(t, 5, func(w *world) { w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3}, link{2, 5}, link{3, 4}) })
+			inWorld(t, 5, func(w *world) {
+				time.Sleep(time.Duration(i) * 170 * time.Millisecond)
+				w.stop(4, 5) // so that nodes 1 to 3 lead
+				time.Sleep(5 * time.Second)
+				w.start(4)
+				w.start(5)
+				time.Sleep(10 * time.Second)
+				w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3})
+			})
 		})
 	}
 }
