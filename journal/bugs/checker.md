@@ -138,3 +138,11 @@ By a tester who wrote none of them. Each was compared line by line, and run.
 | 1551a1c: the first of those asks for its event's number | As strict. It has one event, so the last number is that event's |
 
 That tester changed four tests for the third fix of [B28](B28-exclusion-went-to-another-dip.md), and the wording that two more expect. They await another reader.
+
+## N30's test
+
+By a reader who wrote neither the test nor the fix.
+
+| change | verdict | what was tried |
+|---|---|---|
+| 5b8220e replaced the last part of `TestAReturningNodeLeavesTheLeaderAlone` ([N30](N30-one-broken-link-stops-changes.md)) | The old part was wrong: it demanded that a leader stay for 20 s while two running nodes cannot call it and others could serve all, which is the bug. Its purpose was that a minority deposes nobody, and that is kept. The same two are deaf for the same 20 s, with the same demand, where no node could do better. The old cut itself, which is one way, must leave the leader alone for 2 s, and then cost exactly one election. Together they are **as strict** | Read, and run. Both fail if two replicas that have lost the leader may campaign, with or without the check that no other still leads |
