@@ -68,7 +68,7 @@ func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 // grid's does for long, or in a brief step between two far gentler stretches.
 // Samples that are closer leave less doubt than the band allows for, and a silence is not scored at all.
 func (tr Trace) coarse(i int) bool {
-	const closeEnough, steep, leastStep = 300 * time.Millisecond, 200, 50 // in mHz a second, and mHz
+	const closeEnough, steep, leastStep = 100 * time.Millisecond, 200, 50 // in mHz a second, and mHz
 	took := tr[i].At.Sub(tr[i-1].At)
 	if took <= closeEnough || tr.silent(i) {
 		return false

@@ -349,3 +349,20 @@ func TestAFleetIsNotPenalisedForAShallowStepOrTwoSamplesASecond(t *testing.T) {
 		}
 	}
 }
+
+// The fleet is as quick as it may be, and frequency fell just after a sample.
+func TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond(t *testing.T) {
+	for _, period := range []float64{0.2, 0.25} {
+		trace := corners(0, 49.95, 20, 49.95, 20+period, 49.6, 30, 49.6, 30+period, 50, 50, 50).sampled(seconds(period))
+		e := metered(trace).Events[0]
+		for crossing, want := range map[float64]float64{20.01: 1, 21 + period: 0} {
+			report := step(1, 7, unit.Megawatt, crossing, 260*time.Millisecond)
+			report.Power[1].After, report.Duration = 500*time.Millisecond, 13*time.Second
+			series := NewSeries(e)
+			series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+			if k := series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K(); k != want {
+				t.Errorf("with samples %v s apart, a response at %.2f s has the pay factor %.2f", period, crossing, k)
+			}
+		}
+	}
+}

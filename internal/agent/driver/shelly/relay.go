@@ -119,8 +119,10 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
-	renewal := r.holding || r.shed()
-	if renewal && r.takenOver(ctx) || !renewal && r.boosted(ctx) {
+	switch taken, err := r.takenOver(ctx); {
+	case err != nil:
+		return err
+	case taken:
 		r.holding, r.shedUntil = false, time.Time{}
 		return driver.ErrTakenOver
 	}
@@ -148,10 +150,17 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 	return err
 }
 
-// takenOver looks whether our timer has been replaced or cancelled. If the look fails, the next command's own answer says more.
-func (r *Relay) takenOver(ctx context.Context) bool {
+// takenOver looks whether another has switched the relay. A hold that was answered is not renewed without a
+// look: the answer to a renewal is the same if the owner has switched the heater off, and our timer would turn it on.
+func (r *Relay) takenOver(ctx context.Context) (bool, error) {
+	if !r.holding && !r.shed() {
+		return r.boosted(ctx), nil
+	}
 	status, err := r.status(ctx)
-	return err == nil && r.switchedByAnother(status)
+	if err != nil && !r.shedUntil.IsZero() {
+		return false, err
+	}
+	return err == nil && r.switchedByAnother(status), nil
 }
 
 func (r *Relay) switchedByAnother(s switchStatus) bool {

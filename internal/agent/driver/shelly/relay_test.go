@@ -200,6 +200,27 @@ func TestAReleaseWhoseLookFailsWaitsForTheNext(t *testing.T) {
 	}
 }
 
+func TestARenewalWhoseLookFailsLeavesAHeaterThatItsOwnerHasSwitchedOff(t *testing.T) {
+	relay, peer := start(t)
+	var blind atomic.Bool
+	behind(t, relay, func(r *http.Request) {
+		if blind.Load() && r.Method == http.MethodGet {
+			panic(http.ErrAbortHandler) // hangs up
+		}
+	})
+	must(t, relay.Hold(t.Context(), 0, time.Hour))
+	peer.PressFor(false, 0)
+	blind.Store(true)
+	if relay.Hold(t.Context(), 0, time.Hour) == nil {
+		t.Error("a renewal that saw nothing would not be tried again")
+	}
+	blind.Store(false)
+	must(t, relay.Release(t.Context()))
+	if s := read(t, relay); s.Held || s.Draw > 0 {
+		t.Errorf("the owner wants it off, and it is %+v", s)
+	}
+}
+
 func TestAReleaseLeavesWhatTheOwnerHasJustDone(t *testing.T) {
 	for _, boost := range []time.Duration{0, 90 * time.Minute} {
 		relay, peer := start(t)
