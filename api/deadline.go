@@ -22,6 +22,10 @@ const (
 	MaxTurns   = 100
 )
 
+// ChangeHeader is any text that names one change, and is the same each time that is sent again. A change that is
+// a single command of the fleet group then takes effect once, and a repeat gets the first answer.
+const ChangeHeader = "Prearm-Change"
+
 // A Moment is a reading of one node's monotonic clock.
 type Moment struct {
 	Clock uint64

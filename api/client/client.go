@@ -4,6 +4,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -110,6 +111,7 @@ type request struct {
 	method, path string
 	body         any
 	timeout      time.Duration // defaultTimeout if zero
+	change       string        // the [api.ChangeHeader] of every try
 	// removes says that a repeat of the request gets a 404, which then does not show that nothing was done.
 	removes    bool
 	once       bool    // not idempotent, so never sent again once it may have arrived
@@ -128,6 +130,9 @@ func (c *Client) Open(ctx context.Context, method, path string) (io.ReadCloser, 
 }
 
 func (c *Client) call(ctx context.Context, r request, out any) error {
+	if r.method != http.MethodGet {
+		r.change = rand.Text()
+	}
 	var err error
 	for range c.nodes {
 		var body io.ReadCloser
@@ -173,6 +178,9 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 		}
 		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
 			c.Prefer(node)
+			if answered && inDoubt != nil && r.change != "" {
+				problem.Detail += "; but an earlier try, at another node, may have taken effect"
+			}
 			if r.answeredBy != nil {
 				*r.answeredBy = c.nodes[node]
 			}
@@ -218,6 +226,9 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // checked before the cluster deletes anything for being old
+	if r.change != "" {
+		req.Header.Set(api.ChangeHeader, r.change)
+	}
 	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })
 	resp, err := c.http.Do(req)
 	timer.Stop()

@@ -14,3 +14,6 @@
 - **Why that part cannot be mended while the region is silent.** Take two histories with one backup. In the first the region borrows nothing. In the second it borrows its whole cover after the backup, and a local dip starts responses on that loan, which run for the sustain time.
   In both its homes are then cut off, the cluster is restored, and the share is lowered. The cluster sees the same in both. Any figure under the old cover understates the second, and any over the new cover overstates the first, so it gives the one that is safe.
   Once homes say that the grid is calm, the shard stops learning, and the figure falls. It could fall sooner in a shard that is calm but waits for half of its homes, as in the test. That was not tried.
+- **The proof, checked** by a tester of this fix, by reading only. It holds while the region is silent. It also covers the shard that is calm but waits for half of its homes: the silent ones may hold plans on the old cover, under a lease that was
+  lengthened after the backup ([O2](O2-lease-lengthened-after-the-backup.md)). So it would not be safe to lower the figure there, unless the envelope forbids a longer lease. No cure was seen.
+- **Attacked.** By reading only: shards that are not heard, that missed an assignment, or that lose entries twice. Each gives the old cover or the larger figure. Nothing was found.

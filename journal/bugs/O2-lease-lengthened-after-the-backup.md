@@ -1,6 +1,6 @@
 # O2: a restore knew nothing of a longer lease
 
-- **Status.** Mended for the homes that the backup knows. Open if only later ones heard of the longer lease. Found by the review of 4872d94.
+- **Status.** Mended, but for backups of a few homes, and homes that were revoked since. Found by the review of 4872d94.
 - **Symptom.** The lease was lengthened after the backup, and some homes were cut off with such plans. The restored cluster gave their watts to others, and 133 to 143% of the contract was in force.
 - **Cause.** A restored shard learnt for the backup's lease.
 - **Fix.** It asks the homes that it can hear, which had the same terms (`shard/inquiry.go`). It goes on learning until half of its homes have been heard. If a tenth of those name a longer lease, it learns until that has ended. Neither wait passes an hour, which is the longest lease.
@@ -19,9 +19,18 @@ The homes that were heard could have nothing to tell: the lease had been shorten
 - **Tests.** `shard.TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain` was the expected failure. It is unchanged, but that its homes now send the horizon back, as the protocol asks.
   `TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt` hides from the restore the very homes that heard, and restores twice. The test in virtual time has a fourth case, "shortened again", with the real device: 136.5% was in force when that kept no horizon. `device.TestTheLastHorizonIsSentBackAfterAReboot` holds the home's part.
 - **Cost.** The protocol has an option in the request and one in the reply, of up to 6 bytes each. They are sent once the lease has been lengthened, an epoch has begun or a node was stolen. The home's state file and the shards' snapshots change.
-  A longer lease begins about two check-ins later, and not at all while over 40% of a shard's enrolled homes are away: they keep the old lease, and no warning says so. A restore from before a lengthening waits out the longer lease, even if the outage has already done so.
-- **Still open.** Fewer than two of the homes that are heard, or under a tenth, may know. That takes a shard of a few homes, disks that were rolled back, or a roster that grew after the backup, so that the 60% were newcomers.
-  `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` is expected to fail.
-- **Why that part cannot be mended.** Take two histories with one backup, whose homes are all cut off from then until the restore. In the first nothing else happens. In the second, newcomers are enrolled, get long plans for the whole share, and are cut off.
+  A longer lease begins about two check-ins later, and not at all while over 40% of a shard's enrolled homes are away: they keep the old lease ([O64](O64-longer-lease-held-back.md)). A restore from before a lengthening waits out the longer lease, even if the outage has already done so.
+- **Why newcomers must not be enough.** Take two histories with one backup, whose homes are all cut off from then until the restore. In the first nothing else happens. In the second, newcomers are enrolled, get long plans for the whole share, and are cut off.
   The restored cluster has the same disks and hears the same bytes in both, whatever the protocol. If it arms its homes before the envelope's lease has passed, it breaks promise 5 in the second. If not, every restore leaves the fleet on its fallbacks for that long.
   The only other ways are to forbid the second history, by never granting a longer lease while any possible backup's homes are away, or to be told by the operator. An `envelope` whose `lease` is the contract's does forbid it.
+
+## Homes that the backup never knew
+
+- **The proof, checked** by a tester of this fix. It holds, but it does not show that nothing can be done: its own way out, to forbid the second history, can be built. A roster grows only at its end, so every backup's homes are a first part of it.
+- **Fix.** A longer lease waits until 60% know of it in every first part of the roster, from 50 homes up.
+- **Test.** `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` was the expected failure, and passes with the same scenario. This part was not run on real processes.
+- **Cost.** Early homes that are gone hold a longer lease back until they are revoked, however many came later ([O64](O64-longer-lease-held-back.md)). While that lasts, each entry may look through the roster.
+- **Still open.** The backup may have under 50 homes in a shard, or homes that were revoked since and so did not count, or their disks may have been rolled back. `TestARestoreOfAFewHomesAllowsForLongLeasesOfThoseThatCameLater` is expected to fail.
+  The proof holds for these: a backup with no homes has nobody to remember for it, and a revoked home is told nothing.
+- **Attacked.** On real processes, with half of the homes away: O64. The horizon's counting was read, and no restore was run on real processes.
+  *Read only:* a stolen node can leave a horizon of an hour in its homes. A restore that follows before any honest reply has lowered it then raises no share for that hour.

@@ -9,3 +9,4 @@
 - **Run again.** On real processes g is node 106 and takes seats. f, started with its identity, is told that it has been removed, and exits.
 - **Cost.** Some 8 kB in the fleet config for each such loss. A node whose adding was lost must be added again, with a new identity and an empty folder.
   Homes that took the lost directory believe f's key until the next one is signed.
+- **Attacked.** By reading only: the skipped ids in the warnings, in the authority's check of an admission, and in a restore. Nothing was found beyond O50.

@@ -11,10 +11,12 @@
   Nobody uses the authority in either, and B is given no last word, since it may be dead. So those homes get the same bytes in both, from folders that are the same, whatever the protocol.
   If they ever obey A, then in the second history the stranger commands them, and B gives their shares to others (promise 5). The operator can declare the theft to B, but those homes never hear B again, so only a visit would end it (promise 9).
   A node that is stolen from the running cluster can hold homes in the same way only if it can also drop their packets, and its key is one that the operator knows to be live. To obey A would give that power to every folder that was ever restored, for good.
-  So the choice is between that, and a new signature after B's. This needs no theft to have been declared, which was the gap in the [earlier proof](checker.md#proofs-that-no-fix-is-possible). Nobody else has checked it.
+  So the choice is between that, and a new signature after B's. This needs no theft to have been declared, which was the gap in the [earlier proof](checker.md#proofs-that-no-fix-is-possible).
 - **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
 - **The attempt that failed.** After 50 unanswered sends, a home took any directory that was no older than the last theft it knew of. The expected failure then passed, and so did the client's tests of declared thefts.
   But at the 51st try a home believed the nodes of a cluster that an ordinary restore had replaced. Whoever finds such a machine and can drop a home's packets would command that home. A shortfall that is warned of, and has a remedy, is the lesser harm, so the change was dropped.
   `handshake.TestNoSilenceMakesAHomeBelieveARetiredCluster` keeps that case. This shows that one fix is unsafe, not that all are.
   *By reasoning only:* to allow just directories that the home has never held would still leave an abandoned restore's folders good for ever, and two restores that both ran could each arm the whole contract.
 - **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes.
+- **The proof, checked** by a further reader, by reading only. It holds: with no new signature, and no last word from B, a home cannot tell the operator's A from a stranger's. To let A's directory lapse unless it is used would not help, since A may be wanted at any time.
+  It shows that the operator needs a step, not that the step must be a restore. No cure was seen.

@@ -7,5 +7,8 @@
 - **Test.** `fleet.TestASecondLossSkipsWhatWasSignedAfterAFirstThatItNeverHeardOf` is expected to fail. It shows the two skips, and runs no nodes.
 - **Way round.** Wipe the forgotten node. A further change of the nodes moves past the serial. `prearm recover` makes new keys, and a serial from the clock.
 - **Why no larger skip helps.** The survivors and the authority hold the same whether or not the first loss happened. So whatever they work out from that, the first loss can have worked out too. Only the time differs.
-- **What is left to try.** A skip that grows with the time of the loss. It must stay below the serial of any theft that was lost, which is the time in milliseconds, so thefts and restores would need a coarser scale with room between.
-  Ids have 16 bits, so they would need a further number in the key and the certificate. Neither was tried.
+- **The attempt that failed.** A loss skipped one more serial for each 10 s since the directory's, up to ten years' worth, and a number of ids that went by the minute. The expected failure then passed.
+  But a theft must stay above any skip, which put its serial nine hours ahead of the clock. A restore from before the theft then got no higher a serial, and homes would refuse it: `bootstrap.TestARestoreFromBeforeATheftDisplacesItsDirectory` keeps that case.
+  With the theft's serial left as it was, a thief that claims a great skip gets an ordinary directory above it, and `TestNoSkipLiftsAnOrdinaryChangeOverATheft` failed. Both are worse than this bug, so the change was dropped. The ids, too, only came to differ by chance.
+- **What is left to try.** A serial in two parts, one for thefts and restores and one for the time of a loss, in directories, hellos and credentials.
+  Ids have 16 bits, so they would need a further number in the key and the certificate. Neither of these was tried.

@@ -6,3 +6,5 @@
 - **Fix.** It says "Not confirmed", and why.
 - **Test.** `console.TestAShiftInTheControlRoom` looks for that, in a browser and on real nodes, once the quorum is lost.
 - **Cost.** None.
+- **Attacked.** In a browser on real nodes, the first case now says "Not confirmed". But the overview still gave the old product and size with no mark. It now says "contract not confirmed" while the fleet group has no leader, and the same test looks for that.
+  The table of availability now marks a contract that is only assumed. That was found by reading, and has no test.

@@ -6,3 +6,4 @@
 - **Fix.** Keys are compared without the top bit, and modulo the prime. The five of low order are refused, in every spelling.
 - **Test.** `apiserver.TestAKeyIsEnrolledOnceHoweverItIsSpelt` and `TestAKeyOfLowOrderIsNotEnrolled` fail without the fix.
 - **Cost.** None. A key plus a point of low order still counts as another key: whoever can use that could as well make a new one.
+- **Attacked.** On real nodes, a revoked device's key with its top bit flipped gets a 409, and two spellings of a key of low order get a 422. Nothing was found.

@@ -6,3 +6,4 @@
 - **Fix.** The first names `prearm recover`, and the second `--stolen`. The third says that the backup broke off, and that the node's log has the reason.
 - **Test.** `apiserver.TestABackupThatBreaksOffSaysWhatToDo`, `TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes`, and a case among the topology's refusals, fail without the fix.
 - **Cost.** None.
+- **Attacked.** By reading only. Nothing was found.

@@ -134,3 +134,17 @@ By a reader who wrote neither the test nor the fix.
 | change | verdict | what was tried |
 |---|---|---|
 | 5b8220e replaced the last part of `TestAReturningNodeLeavesTheLeaderAlone` ([N30](N30-one-broken-link-stops-changes.md)) | The old part was wrong: it demanded that a leader stay for 20 s while two running nodes cannot call it and others could serve all, which is the bug. Its purpose was that a minority deposes nobody, and that is kept. The same two are deaf for the same 20 s, with the same demand, where no node could do better. The old cut itself, which is one way, must leave the leader alone for 2 s, and then cost exactly one election. Together they are **as strict** | Read, and run. Both fail if two replicas that have lost the leader may campaign, with or without the check that no other still leads |
+
+## The horizon and the turn
+
+By a tester of the fixes of O2 and O17, who wrote neither.
+
+| change | verdict | what was tried |
+|---|---|---|
+| bd62ecc: the shard tests' homes send the horizon back | Right, and no looser. It is what the protocol asks of a device, and no demand changed. Homes that did not would never get a longer lease, and the tests would pass for nothing | With the inquiry deaf to the horizon, `TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain` and `TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt` fail |
+| b97b5ef: `TestAMetersTokenCanSlipNothingInBesideItsReadings` exempts `After` | No looser for any field that it had. `After` can only get its own command refused, and a meter's commands leave no mark | Read |
+| 6d314d9: the liar's babble sets `Horizon` | Stricter. It draws no further random number. It always equals `Left`, so no liar tries a long horizon alone | Read |
+| bd62ecc: hostile replies set `Horizon` | No looser in what it demands, and every old value can still be drawn. But it draws one more random number, so each seed now plays other replies | `FuzzNoReplyWedgesADevice` also passes with that line taken out, and so with the old replies. The agent's test was not run that way |
+
+These two are by that tester, and await another reader. `TestARevocationWhoseAnswerWasLostIsNotCalledRefused` now demands that the revocation succeeds, and keeps its old demand for a name that no token has.
+The body of `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` moved into a function, with the same numbers.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
@@ -166,6 +167,7 @@ func (h *Host) tryLeader(ctx context.Context, id GroupID, method string, body []
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	if r.live {
+		rpc.NoteCopy(ctx)
 		reply, err := h.Mesh.Call(ctx, r.node, method, body)
 		if err == nil && len(reply) > 0 && reply[0] != replyNotLeader {
 			return reply

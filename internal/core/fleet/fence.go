@@ -39,7 +39,7 @@ func (c *Command) subject() string {
 	switch {
 	case c.Reshape != nil:
 		return "nodes/"
-	case c.Amend != nil:
+	case c.Amend != nil, c.NoBlock:
 		return "contract/"
 	case c.Grant != nil:
 		return tokenSubject(c.Grant.Name)

@@ -142,10 +142,32 @@ func TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt(t *testing.T) {
 
 // The homes that hold long plans were enrolled after the backup, and none that it knows has heard of them.
 func TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew(t *testing.T) {
+	restoreWithoutNewcomers(t, 100)
+}
+
+func TestARestoreOfAFewHomesAllowsForLongLeasesOfThoseThatCameLater(t *testing.T) {
 	if known.Bug(t, "O2", "in force") {
 		return
 	}
+	restoreWithoutNewcomers(t, 15)
+}
+
+func TestALongerLeaseComesIntoForceWhileHalfOfTheHomesAreAway(t *testing.T) {
+	if known.Bug(t, "O64", "still has the old lease") {
+		return
+	}
 	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	darken(r.homes[50:], true)
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.run(5 * time.Minute)
+	if r.homes[0].plan.Lease <= static.Lease {
+		t.Error("a home that is heard still has the old lease")
+	}
+}
+
+func restoreWithoutNewcomers(t *testing.T, homes int) {
+	w := armed(t, 1, static, homes)
 	r := w.regions[0]
 	backup := r.Snapshot()
 	darken(r.homes, true)
@@ -157,8 +179,8 @@ func TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew(t *testing.T) 
 	}
 	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(5 * time.Minute)
-	darken(r.homes[:100], false)
-	darken(r.homes[100:], true)
+	darken(r.homes[:homes], false)
+	darken(r.homes[homes:], true)
 	r.assignment.Terms = static
 	w.restore(r, backup)
 	w.staysWithinItsShare(r, 5*time.Minute)

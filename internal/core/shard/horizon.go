@@ -14,6 +14,9 @@ import (
 // awarePercent of the homes must know of a longer lease. Any half of the homes then has a fifth that do, which is twice longerPercent.
 const awarePercent = 60
 
+// leastRoster is the fewest homes that a backup is allowed for. With fewer, a handful that are away would hold the lease back.
+const leastRoster = 50
+
 type horizon struct {
 	// told says that replies carry the horizon. They need not until the lease has been lengthened, or homes may hold a wrong one.
 	told bool
@@ -44,18 +47,42 @@ func (s *Shard) noteLease(o *Assignment) {
 // awaitsHomes reports whether the terms have a longer lease than may be granted yet.
 func (s *Shard) awaitsHomes() bool { return s.horizon.allowed < s.assignment.Terms.Lease }
 
-// hearHorizon allows the longer lease once enough homes have given it back.
+// hearHorizon counts a home that gives the longer lease back.
 func (s *Shard) hearHorizon(c *contact, q *checkin.Request) {
-	if !s.awaitsHomes() {
-		return
-	}
-	if !c.aware && q.Horizon >= s.assignment.Terms.Lease {
+	if s.awaitsHomes() && !c.aware && q.Horizon >= s.assignment.Terms.Lease {
 		c.aware = true
 		s.horizon.aware++
 	}
-	if s.horizon.aware*100 >= s.enrolled()*awarePercent {
-		s.horizon.allowed = s.assignment.Terms.Lease
+}
+
+// pursueHorizon allows the longer lease once enough homes know of it. A restored shard hears only those
+// that its backup had. The roster grows at its end, so there must be enough in every first part of it.
+func (s *Shard) pursueHorizon() {
+	if !s.awaitsHomes() || s.horizon.aware == 0 || s.horizon.aware*100 < s.enrolled()*awarePercent {
+		return
 	}
+	var homes, aware int
+	for i := range s.contacts {
+		if s.roster.members[i].Revoked != 0 {
+			continue
+		}
+		homes++
+		if s.contacts[i].aware {
+			aware++
+		}
+		if homes >= leastRoster && aware*100 < homes*awarePercent {
+			return
+		}
+	}
+	s.horizon.allowed = s.assignment.Terms.Lease
+}
+
+// heldLease returns [Summary.HeldLease].
+func (s *Shard) heldLease() time.Duration {
+	if s.awaitsHomes() && s.enrolled() > 0 {
+		return s.horizon.allowed
+	}
+	return 0
 }
 
 // limit returns what may be granted of a lease, and notes when that ends.

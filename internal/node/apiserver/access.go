@@ -98,7 +98,7 @@ type tokenPath struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, in *tokenPath) (*struct{}, error) {
-	return nil, s.do(ctx, fleet.Command{Withdraw: in.Name})
+	return nil, s.doOnce(ctx, fleet.Command{Withdraw: in.Name})
 }
 
 type auditQuery struct {

@@ -19,7 +19,7 @@ func (s *Server) clockRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/clock/links", id: "link-clock", summary: "State how far cluster time was from the trace"}, s.linkClock)
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/clock/trust", id: "trust-clock", summary: "Say whether there is a live meter"},
 		func(ctx context.Context, in *body[api.ClockTrust]) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{TrustWall: new(in.Body.Trust == api.TrustWall)})
+			return nil, s.doOnce(ctx, fleet.Command{TrustWall: new(in.Body.Trust == api.TrustWall)})
 		})
 }
 

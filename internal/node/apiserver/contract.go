@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -83,11 +84,16 @@ type blockPath struct {
 	From time.Time `path:"from" doc:"When the block starts."`
 }
 
+// A noBlock is the refusal of a cancellation that finds nothing to cancel.
+type noBlock struct{ refusal error }
+
+func (n noBlock) Error() string { return n.refusal.Error() }
+
 func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.ContractStatus], error) {
 	from := unit.FromTime(in.From)
 	return s.amend(ctx, "", func(old contract.Schedule) (contract.Schedule, error) {
 		if _, ok := old.Booked(from); !ok {
-			return old, huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))
+			return old, noBlock{huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))}
 		}
 		return old.Without(func(b contract.Block) bool { return b.From == from }), nil
 	})
@@ -101,6 +107,14 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
 		ended := func(b contract.Block) bool { return b.To <= now }
 		schedule, err := edit(config.Schedule.Without(ended))
+		if absent, ok := errors.AsType[noBlock](err); ok {
+			// The caller will take the block as cancelled, so its booking must not land later.
+			err = s.do(ctx, fleet.Command{NoBlock: true, IfVersion: config.Version})
+			if isConflict(err) {
+				continue
+			}
+			err = cmp.Or(err, absent.refusal)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -116,13 +130,18 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 			return nil, err
 		}
 		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: config.Version})
-		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+		if !isConflict(err) {
 			if err == nil {
 				err = s.awaitShards(ctx)
 			}
 			return reply(s.contractStatus(), err)
 		}
 	}
+}
+
+func isConflict(err error) bool {
+	refusal, ok := errors.AsType[*fleet.Refusal](err)
+	return ok && refusal.Ground == fleet.Conflict
 }
 
 // awaitShards returns once each shard that the schedule takes something from is in touch, and has its assignment. One that is

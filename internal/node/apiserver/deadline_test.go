@@ -16,7 +16,9 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/internal/sys/known"
+	"prearm/protocol/unit"
 )
 
 // A cutLink is a client's link to the first node. From one write on it keeps what the client sends, and
@@ -187,20 +189,114 @@ func (l deafLink) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// losingAnAnswer returns a client that loses the answer to its next change. It calls meanwhile before it tries another node.
+func (w *world) losingAnAnswer(meanwhile func()) *client.Client {
+	var writes atomic.Int64
+	var connected atomic.Bool
+	writes.Store(-1)
+	c := must(client.NewWithDialer(w.profile, func(ctx context.Context, network, address string) (net.Conn, error) {
+		if connected.Swap(true) {
+			meanwhile()
+		}
+		conn, err := w.bench.Dial(ctx, network, address)
+		return deafLink{conn, &writes}, err
+	}))
+	w.Cleanup(c.Close)
+	must(c.Whoami(w.ctx))
+	writes.Store(2) // the client asks the time first
+	return c
+}
+
 func TestARevocationWhoseAnswerWasLostIsNotCalledRefused(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		must(w.CreateToken(w.ctx, "meter", "meter"))
-		var writes atomic.Int64
-		writes.Store(-1)
-		c := must(client.NewWithDialer(w.profile, func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := w.bench.Dial(ctx, network, address)
-			return deafLink{conn, &writes}, err
-		}))
-		defer c.Close()
-		must(c.Whoami(w.ctx))
-		writes.Store(2) // the client asks the time first
-		if err := c.RevokeToken(w.ctx, "meter"); err == nil || !strings.Contains(err.Error(), "may have removed it") {
+		w.ok(w.losingAnAnswer(func() {}).RevokeToken(w.ctx, "meter"))
+		if err := w.losingAnAnswer(func() {}).RevokeToken(w.ctx, "mistyped"); err == nil || !strings.Contains(err.Error(), "may have removed it") {
 			w.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestARotationWhoseAnswerWasLostMakesOneSecret(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		for _, want := range []int{2, 3} {
+			if keys := must(w.losingAnAnswer(func() {}).RotateKeys(w.ctx, api.Rotation{})); len(keys.Secrets) != want {
+				w.Fatalf("there are %d secrets, want %d", len(keys.Secrets), want)
+			}
+		}
+	})
+}
+
+func TestARefusalAfterALostAnswerSaysThatTheChangeMayBeDone(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		c := w.losingAnAnswer(func() { must(w.authority.ResetTokens(w.ctx)) })
+		_, err := c.RotateKeys(w.ctx, api.Rotation{})
+		w.refused(err, http.StatusUnauthorized, "may have taken effect")
+	})
+}
+
+// Another operator sees the suspension, and lifts it, before the client has sent it again.
+func TestASuspensionThatIsSentAgainTakesEffectOnce(t *testing.T) {
+	if known.Bug(t, "O65", "a confirmed change was undone") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		other := w.with(must(w.CreateToken(w.ctx, "other", "operate")).Secret)
+		w.ok(w.losingAnAnswer(func() { w.ok(other.Resume(w.ctx, h.ID)) }).Suspend(w.ctx, h.ID))
+		if d := must(w.Device(w.ctx, h.ID)); d.State == "suspended" {
+			w.Error("a confirmed change was undone: the resumed device is suspended")
+		}
+	})
+}
+
+// The leader carries out what a node relays, and its answer is lost. Another operator acts before the node relays it again.
+func TestARelayedChangeIsNeitherRepeatedNorCalledRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		token := must(w.CreateToken(w.ctx, "relayed", "operate")).Secret
+		play := func(change func(*client.Client) error, meanwhile func(*client.Client) error) {
+			w.awaitHealth()
+			leader := topology.NodeID(*must(w.Cluster(w.ctx)).Groups[0].Leader)
+			relay := leader%5 + 1
+			w.bench.Net.Cut(leader, relay)
+			answer := make(chan error)
+			go func() { answer <- change(w.with(token).At(int(relay) - 1)) }()
+			time.Sleep(time.Second)
+			w.ok(meanwhile(w.At(int(leader) - 1)))
+			time.Sleep(2 * time.Second)
+			w.bench.Net.Heal()
+			w.refused(<-answer, http.StatusServiceUnavailable, "may have carried this out")
+		}
+		play(func(c *client.Client) error { return c.Suspend(w.ctx, h.ID) }, func(c *client.Client) error { return c.Resume(w.ctx, h.ID) })
+		if d := must(w.Device(w.ctx, h.ID)); d.State == "suspended" {
+			w.Error("a confirmed change was undone: the resumed device is suspended")
+		}
+		play(func(c *client.Client) error {
+			return c.Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 4)[3:]}, nil)
+		}, func(c *client.Client) error { return c.RevokeToken(w.ctx, "relayed") })
+	})
+}
+
+// The operator interrupts a booking, cancels the block to be sure, and is told that there is none.
+func TestAnInterruptedBookingDoesNotLandAfterItsCancellation(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		contract, from := must(w.Contract(w.ctx)).Contract, time.Now().Add(2*time.Hour).Truncate(time.Hour)
+		contract.Blocks = []api.Block{{From: from, To: from.Add(time.Hour), Shares: map[string]unit.Watts{"north": 2 * share}}}
+		heal := w.cutOff(&cutLink{}, 1, func(c *client.Client) error {
+			ctx, interrupt := context.WithCancel(w.ctx)
+			time.AfterFunc(time.Second, interrupt)
+			if _, err := c.SetContract(ctx, contract); !errors.Is(err, context.Canceled) {
+				w.Errorf("the interrupted change ended with %v", err)
+			}
+			return nil
+		})
+		_, err := w.CancelBlock(w.ctx, from)
+		w.refused(err, http.StatusNotFound, "no block is booked")
+		heal()
+		if blocks := must(w.Contract(w.ctx)).Contract.Blocks; len(blocks) != 0 {
+			w.Errorf("after the cancellation there are %+v", blocks)
 		}
 	})
 }

@@ -57,7 +57,7 @@ func (s *Server) keys() (api.Keys, error) {
 
 // rotateKeys returns once the fleet group's leader has made the secret.
 func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[api.Keys], error) {
-	if err := s.do(ctx, fleet.Command{Rekey: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
+	if err := s.doOnce(ctx, fleet.Command{Rekey: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
 		return nil, err
 	}
 	for s.cfg.FleetConfig().Keys.Wanted {

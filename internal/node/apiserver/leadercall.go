@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -43,7 +44,13 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 		return run(ctx, in)
 	}
 	turn, _ := turnOf(ctx)
-	return call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, turn, in})
+	ctx, copies := rpc.CountCopies(ctx)
+	out, err := call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, turn, in})
+	if err != nil && copies.Load() > 1 {
+		// The refusal of a later copy does not show that nothing changed, so it is no 4xx.
+		return out, fmt.Errorf("the leader may have carried this out, though a repeat of it ended with: %s", err.Error())
+	}
+	return out, err
 }
 
 // HandleRelayed has the server run the requests that other nodes relay to it.

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/settler"
@@ -124,7 +125,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx, err := noteDeadline(context.WithValue(h.Context(), callerKey{}, who), request)
 		if err == nil {
-			ctx, err = noteTurn(ctx, request)
+			ctx, err = noteTurn(context.WithValue(ctx, changeKey{}, request.Header.Get(api.ChangeHeader)), request)
 		}
 		if err != nil {
 			s.refuse(h, problem(err))

@@ -35,7 +35,7 @@ func (s *Server) statementRoutes() {
 	}, s.closeStatement)
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/events/{event}/reopen", id: "reopen-statement", summary: "Let a closed statement have new revisions"},
 		func(ctx context.Context, in *EventPath) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{Reopen: in.Event})
+			return nil, s.doOnce(ctx, fleet.Command{Reopen: in.Event})
 		})
 	serve(s, route{role: fleet.Read, pattern: "GET " + one + "/series", id: "get-series", summary: "Get frequency and power, to plot", timeout: longTimeout}, s.series)
 

@@ -57,6 +57,12 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 		w.add("restored", api.Notice, "", "Nothing: it ends once every forgotten plan has expired.",
 			"The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans.")
 	}
+	for i := range readings {
+		if r := &readings[i]; r.heard && r.HeldLease != 0 {
+			w.add("lease_held_back", api.Notice, r.region, "Nothing, unless it outlasts a lease: then bring back the devices that are away, or revoke those that are gone.",
+				"Shard %d grants leases of %v, and not the contract's %v, until 60%% of its devices have heard of that, and as many of its earliest.", r.Shard, r.HeldLease, r.Assignment.Terms.Lease)
+		}
+	}
 	return w.worstFirst()
 }
 

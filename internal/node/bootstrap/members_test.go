@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"prearm/api"
@@ -38,4 +39,17 @@ func TestNoSkipLiftsAnOrdinaryChangeOverATheft(t *testing.T) {
 			t.Errorf("with a skip of %d, directory %d follows %d, where a theft gets %d", skip, got, last.Serial, overriding(last))
 		}
 	}
+}
+
+// A node is stolen a minute after the founding. A minute later, a backup from before that is restored.
+func TestARestoreFromBeforeATheftDisplacesItsDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founded := &directory.Directory{Serial: overriding(new(directory.Directory))}
+		time.Sleep(time.Minute)
+		theft := overriding(founded)
+		time.Sleep(time.Minute)
+		if restored := overriding(founded); restored <= theft {
+			t.Errorf("homes that hold directory %d refuse the restored cluster's %d", theft, restored)
+		}
+	})
 }

@@ -138,6 +138,7 @@ func (s shift) loseTheQuorum() {
 	s.Await("#verdict.stale", "^Not known$")
 	s.Await("#armed", `^\?`)
 	s.Await(".verdict .stale", `was armed there \d+ s ago`)
+	s.Await(".verdict", "contract not confirmed")
 	s.Await("#hz.stale", `^\?`)
 	s.Await("#warnings", "no leader")
 	s.want("zeros in the regions' table", s.Eval(`[...document.querySelectorAll(".regions td")].filter((td) => /^[0.%]+$/.test(td.innerText)).length`), "0")

@@ -27,11 +27,12 @@ export function booksPage({ watch, follow }) {
 function availability(periods, now) {
   if (periods.length === 0) return el("p.quiet", "None recorded yet.");
   const power = powerScale(Math.max(...periods.flatMap((period) => [period.share_w, period.armed_mean_w])));
-  const row = ({ from, share_w, armed_mean_w, armed_lowest_w }) => {
+  const row = ({ from, share_w, share_source, armed_mean_w, armed_lowest_w }) => {
     const floor = seconds(from) + HALF_HOUR > now
       ? ["running", "–", "–"].map((text) => el("span.quiet", text))
       : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, share_w ? percent(armed_mean_w, share_w) : "–")];
-    return [dateTime(from).slice(0, -3), share_w ? power.text(share_w) : "–", ...floor];
+    const sold = share_w ? power.text(share_w) : "–";
+    return [dateTime(from).slice(0, -3), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor];
   };
   return [
     table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract"], periods.toReversed().map(row)),

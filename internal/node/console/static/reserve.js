@@ -49,7 +49,7 @@ function lastKnown({ last_known, unknown_shards }, power) {
   return el("span.stale", `${plural(unknown_shards, "shard")} not heard${last}`);
 }
 
-export function verdictPanel({ capacity }) {
+export function verdictPanel({ capacity, cluster }) {
   const body = el("div.stack");
   const node = panel(".verdict", "Contract", "", body);
 
@@ -75,9 +75,12 @@ export function verdictPanel({ capacity }) {
 
   function update() {
     const { product, change } = capacity.value ?? {};
-    date(node, capacity, change
+    // Without the fleet group's leader, this node may have missed a change of contract.
+    const unconfirmed = cluster.value && !cluster.value.groups[0]?.leader;
+    const terms = change
       ? el("span.warning", `changing: waiting for ${plural(change.waiting_for_shards.length, "shard")} to shrink`)
-      : product && `${product} product`);
+      : product && `${product} product`;
+    date(node, capacity, unconfirmed ? el("span.stale", terms, ", contract not confirmed") : terms);
     show(body, capacity, draw);
   }
   return { node, update };
