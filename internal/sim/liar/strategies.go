@@ -220,6 +220,7 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
 	r.PowerLost = r.EarlyEnd != r.LateStart
+	r.Flattened = r.LateStart && r.EarlyEnd
 	r.Merged = pick[uint32](l, 0, 0, 0, math.MaxUint32)
 }
 
