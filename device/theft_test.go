@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -232,6 +233,20 @@ func TestAReportThatAThiefMisdatedAndTheClusterSavedIsDatedAgain(t *testing.T) {
 	crossing := h.misdated()
 	h.ask(h.request)
 	h.wantStoredAfterTheft(crossing)
+}
+
+func TestAReportThatIsDatedAgainIsWithdrawnFromItsWrongDate(t *testing.T) {
+	h := newServed(t)
+	crossing := h.misdated()
+	h.ask(h.request)
+	h.wantStoredAfterTheft(crossing)
+	x := shard.Extract{Reports: []shard.Filed{{Index: 1, Report: h.stored[0]}, {Index: 2, Report: h.stored[1]}}}
+	for _, part := range h.parts {
+		x.Parts = append(x.Parts, shard.Filed{Index: 2, Report: part})
+	}
+	if x.JoinParts(); len(x.Reports) != 1 || x.Reports[0].Index != 2 {
+		t.Errorf("a reader is left with %+v", x.Reports)
+	}
 }
 
 // A reboot loses the only clock that could tell how long ago the crossing was.

@@ -5,7 +5,7 @@
 - **Attacked.** The first fixes by reading only. Then the signatures, and the authority's naming of two survivors:
   - *On real processes,* the drill for a stolen node passed. A cluster became whole after losing two disks, and after losing three: with one of those stopped, after a blackout, and with survivors that differ.
   - *By test,* Go and JavaScript each took the other's signatures for 1,000 keys, among them all zeros and all ones, and none was good for another id.
-    A thief could still have the home itself sign a saved report for another dip ([S50](S50-home-signs-a-saved-report-for-another-dip.md)), and one node could name the members ([S51](S51-one-node-named-the-members.md)). Both are mended.
+    A thief could still have the home itself sign a saved report for another dip ([S50](S50-home-signs-a-saved-report-for-another-dip.md)), and one node could name the members ([S51](S51-one-node-named-the-members.md)). A report that was dated again was paid twice ([S52](S52-redated-report-paid-twice.md)). All three are mended.
   - *By reading only:* a replayed request is stale or a copy. No restore or rotation changes the key that signs. A key in hardware that can only agree on secrets cannot sign, so its home would be armed, and none of its reports saved.
     A thief that calls parts saved and throws them away leaves a report with only its mean power. `docs/security.md` claimed too much, and is corrected.
 
@@ -15,7 +15,7 @@
 - **Fix.** On hearing of a theft, a home holds back this boot's receipts until a true node has told the time, and drops any dates that this rules out.
   A shard saves such a report again. A reader takes it once: with the first of its dates that fits an event.
 - **Tests.** `device.TestAReportThatAThiefMisdatedAndThrewAwayIsDatedAgain` and `TestAReportThatAThiefMisdatedAndTheClusterSavedIsDatedAgain`, and `settlement.TestAReportWithTwoDatesIsPlacedOnceWhereItFits`, fail with the fix taken out.
-- **Cost.** Receipts wait one more round trip. The snapshot keeps a date with each of a home's last 8 reports. A wrong date far from the true one stays listed as a stray, or stays in another event if it hit one.
+- **Cost.** Receipts wait one more round trip. The snapshot keeps a date with each of a home's last 8 reports. The copy with the wrong date is [withdrawn](S52-redated-report-paid-twice.md).
 - **Still open.** After a reboot the home has no clock that says how long ago the crossing was: `device.TestAReportThatAThiefMisdatedBeforeARebootIsDatedAgain` is expected to fail. A saved report before the last 8 keeps its date too.
 - **Why no protocol can always date it.** Let two dips, A and B, have the same shape, and let a home have power for just one, hear only one node in that boot, and then reboot. In one world it ran through A, and a thief told it B's time.
   In the other it ran through B, and the same thief told the truth. Its disk is the same in both, and so is all that true nodes hear. A signed time does not help, since the thief is a node. So the report is misplaced in one world, or unplaced in both.

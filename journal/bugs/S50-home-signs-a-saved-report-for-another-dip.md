@@ -5,7 +5,7 @@
 - **Cause.** A reply with a new `epoch_mark` brings a home's receipts back, and each reply with a new era gives them another date. A report keeps six, so the true one is crowded out, and the home signs what is left.
   The shard took that for a report that had been dated again after a theft, and saved it anew.
 - **Fix.** A home that dates a report again after a theft drops its other dates, and one whose dates were crowded out has five. So a report with five other dates is only a copy.
-- **Test.** `apiserver.TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip`, which failed before.
+- **Test.** `apiserver.TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip` (long), which failed before. `shard.TestOnlyACopyOrACheckpointRepeatsAReport` holds the rule.
 - **Cost.** A misdated report that a home puts right stays misdated if five more eras pass before it is saved.
 - **What is left.** A thief who tells the wrong time before a report is first saved still [misplaces it](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports).
 - **Attacked.** Only by its author, by reading.

@@ -61,6 +61,10 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 		"another era too": {func(r *checkin.Report) {
 			r.Dating.Others, r.Crossing = []checkin.Date{r.Date()}, r.Crossing.Add(time.Hour)
 		}, true},
+		"a date crowded out": {func(r *checkin.Report) {
+			r.Crossing = r.Crossing.Add(time.Hour)
+			r.Dating.Others = slices.Repeat([]checkin.Date{r.Date()}, checkin.MaxOtherDates)
+		}, true},
 		"a checkpoint":    {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 150 }, true},
 		"an earlier peak": {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 9100 }, true},
 		"another energy":  {func(r *checkin.Report) { r.Energy++ }, false},

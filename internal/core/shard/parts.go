@@ -28,7 +28,9 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Block) bool 
 
 // JoinParts puts the points of the extract's parts in front of their reports' own. A report whose parts
 // are not all there, as after a restore from a backup, gets its mean power instead.
+// It first drops the reports that have been withdrawn.
 func (x *Extract) JoinParts() {
+	x.dropWithdrawn()
 	type key struct {
 		device checkin.DeviceID
 		report checkin.ReportID

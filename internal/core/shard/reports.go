@@ -176,6 +176,7 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		return false
 	}
 	f.activeUntil = activeUntil
+	s.withdrawMisdated(from, report, into)
 	f.add(report)
 	s.reports++
 	return true

@@ -20,6 +20,7 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -37,6 +38,8 @@ type runningHome struct {
 	// reply is the last, and replied is when it came.
 	reply   checkin.Reply
 	replied time.Time
+	// skew is what a stolen gateway adds to the time in each reply.
+	skew time.Duration
 }
 
 func (w *world) boot(h *home) *runningHome {
@@ -69,6 +72,7 @@ func (d *runningHome) run(w *world, f unit.Millihertz, length time.Duration) {
 				d.NoteTheft(clock.Now(), 0)
 			}
 			if result.Replied {
+				reply.Time = reply.Time.Add(d.skew)
 				d.Receive(clock.Now(), 0, &reply)
 				d.reply, d.replied = reply, time.Now()
 			}
@@ -131,11 +135,12 @@ func (d *runningHome) hearThief(w *world, reply checkin.Reply) {
 // Promise 9. The home answered the first dip, and not the second. A thief brings its receipt back, and names
 // one era after another until the true date is crowded out. The home itself then signs the second dip's date.
 func TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		victim := w.boot(w.homes("coast", 1)[0])
 		victim.run(w, 50_000, lease)
-		const apart = 5 * time.Minute
+		const apart = 3 * time.Minute
 		first := time.Now()
 		victim.run(w, 49_600, 4*time.Second)
 		victim.run(w, 50_000, apart+20*time.Second)
@@ -155,6 +160,36 @@ func TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip(t *testing.T) {
 		answered, other := must(w.Settle(w.ctx, 1)), must(w.Settle(w.ctx, 2))
 		if answered.Energy == 0 || other.Energy != 0 || victim.Backlog() > 0 {
 			w.Errorf("the home is credited with %v J and %v J, and has %d unsaved reports", answered.Energy, other.Energy, victim.Backlog())
+		}
+	})
+}
+
+// Promises 9 and 10. A thief's time puts a report of the second dip in the first, which the home did not answer.
+func TestAReportThatIsDatedAgainLeavesTheEventOfItsWrongDate(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		victim := w.boot(w.homes("coast", 1)[0])
+		victim.run(w, 50_000, lease)
+		const apart = 3 * time.Minute
+		first := time.Now()
+		victim.skew = -apart
+		victim.run(w, 50_000, apart)
+		victim.run(w, 49_600, 4*time.Second)
+		victim.run(w, 50_000, 20*time.Second)
+		for _, crossing := range []time.Time{first, first.Add(apart)} {
+			w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		}
+		if s := must(w.Settle(w.ctx, 1)); s.Energy == 0 {
+			w.Fatal("the thief has misplaced nothing")
+		}
+
+		victim.skew = 0
+		victim.NoteDirectory(w.bench.Clock.Now(), 2)
+		victim.NoteTheft(w.bench.Clock.Now(), 0)
+		victim.run(w, 50_000, lease)
+		if other, answered := must(w.Settle(w.ctx, 1)), must(w.Settle(w.ctx, 2)); other.Energy != 0 || answered.Energy == 0 {
+			w.Errorf("the home is credited with %v J and %v J", other.Energy, answered.Energy)
 		}
 	})
 }

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// Reports are looked up by date, so whoever reads a misdated one may not see that it was dated again, and
+// two events would pay it (promise 10). So the shard also stores a withdrawal under the old date: a part with no points.
+
+func isWithdrawal(r *checkin.Report) bool { return r.Partial && len(r.Power) == 0 }
+
+// withdrawMisdated withdraws the saved reports that r dates again. One that was only a little out stays,
+// since a reader sees both, and the first may have more of the power's shape.
+func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Block) {
+	for _, saved := range s.contacts[from.position].filing.stubs {
+		if saved.redatedBy(r) && r.Crossing.Sub(saved.date.Time).Abs() > MaxUncertainty {
+			s.store(from, &checkin.Report{
+				Nonce: r.Nonce, Number: r.Number, Duration: r.Duration, Energy: r.Energy, Partial: true,
+				Crossing: saved.date.Time, Dating: checkin.Dating{Era: saved.date.Era, Uncertainty: saved.date.Uncertainty},
+			}, into)
+		}
+	}
+}
+
+// dropWithdrawn drops the reports that a later withdrawal names.
+func (x *Extract) dropWithdrawn() {
+	type key struct {
+		device   checkin.DeviceID
+		stub     stub
+		crossing unit.UTC
+	}
+	keyOf := func(f *Filed) key { return key{f.Device, stubOf(&f.Report), f.Report.Crossing} }
+	withdrawnAt := map[key]uint64{}
+	for i := range x.Parts {
+		if f := &x.Parts[i]; isWithdrawal(&f.Report) {
+			withdrawnAt[keyOf(f)] = f.Index
+		}
+	}
+	if len(withdrawnAt) > 0 {
+		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return f.Index <= withdrawnAt[keyOf(&f)] })
+	}
+}
