@@ -182,6 +182,58 @@ func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *t
 	})
 }
 
+// The coast's shard loses its majority, and the fleet group keeps its own. The share may then fall only if the last that was heard of the shard counts all its devices.
+func TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("a late enrolment: ", late), func(t *testing.T) {
+			inWorld(t, 9, func(w *world) {
+				w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+				first := must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+				w.ok(w.authority.Revoke(w.ctx, first[0].ID))
+				sold := must(w.Contract(w.ctx)).Contract
+				sold.BasedOn, sold.Shares["coast"] = "", 10*share
+				must(w.SetContract(w.ctx, sold))
+				w.await("the larger share is ordered", func() bool { return !must(w.Contract(w.ctx)).Changing })
+				time.Sleep(2 * time.Second)
+
+				groups := must(w.Cluster(w.ctx)).Groups
+				sits := func(node, group int) bool {
+					return slices.ContainsFunc(groups[group].Seats, func(s api.Seat) bool { return s.Node == node })
+				}
+				var lost []topology.NodeID
+				var asked int
+				for node := 1; node <= 9; node++ {
+					if sits(node, 3) && !sits(node, 0) {
+						lost = append(lost, topology.NodeID(node))
+					} else if !sits(node, 3) {
+						asked = node
+					}
+				}
+				if len(lost) < 3 {
+					w.Fatalf("only %v have a seat in the shard and none in the fleet group", lost)
+				}
+				c := w.At(asked - 1)
+				if late {
+					for node := 1; node <= 9; node++ {
+						if sits(node, 3) && node != *groups[0].Leader {
+							w.isolate(topology.NodeID(asked), topology.NodeID(node))
+						}
+					}
+					must(w.At(*groups[0].Leader-1).Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+				}
+				w.stop(lost...)
+				time.Sleep(5 * time.Second)
+
+				sold.Shares["coast"] = share
+				_, err := c.SetContract(w.ctx, sold)
+				if set := must(c.Contract(w.ctx)).Contract.Shares["coast"] == share; set == late {
+					w.Errorf("the smaller share is set: %v; the answer was %v", set, err)
+				}
+			})
+		})
+	}
+}
+
 func TestAKeyIsEnrolledOnceHoweverItIsSpelt(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		list := applicants("north", 2)

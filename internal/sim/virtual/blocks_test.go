@@ -61,6 +61,28 @@ func TestASmallerContractIsNotConfirmedUntilItsShardHasHeard(t *testing.T) {
 	play(t, parsed(t, "name: smaller-and-unheard"+fleetGroupApart+"amendments: [{at: 20s, mw: {north: 0.08}}]"), crash).demandRecovery(t)
 }
 
+// The checker waits for the confirmation. But the contract is set, and shown as sold, long before this looks.
+func TestPlansKeepToAContractThatIsSetButNotConfirmed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C61", "are armed where") {
+		return
+	}
+	look := func(o *operator) error {
+		near, err := o.client.At(0).Capacity(o.ctx)
+		if err != nil {
+			return err
+		}
+		far, err := o.client.At(9).Capacity(o.ctx)
+		if err == nil && far.Fleet.Armed > near.Fleet.Share.Percent(105) {
+			return fmt.Errorf("%d W are armed where %d W are sold", far.Fleet.Armed, near.Fleet.Share)
+		}
+		return err
+	}
+	s := parsed(t, "name: set-and-unheard"+fleetGroupApart+"amendments: [{at: 20s, mw: {north: 0.08}}]")
+	play(t, s, crash, at(65*time.Second), look).demandRecovery(t)
+}
+
 // To the shard this looks just as when the fleet group is down. But the larger block has been cancelled.
 func TestAShareDoesNotGrowForABlockThatWasCancelledUnheard(t *testing.T) {
 	depth.SkipUnlessLong(t)
