@@ -14,3 +14,4 @@
   That holds for as long as a majority of the fleet group can confirm a cancellation alone. It could be made to wait for the shard, as [a smaller contract now does](C61-smaller-contract-confirmed-unheard.md).
   The fleet group would then have to count every growth that an unheard shard might have taken, and nodes would have to [doubt their clocks](C8-block-begun-by-wrong-clocks.md) without it. That was not built. So this is no proof that nothing can mend it.
 - **Attacked.** The review's three cases and its guard pass at 10da2df. On real processes, two blocks with no gap between them broke promise 5: that is [C40](C40-back-to-back-blocks-overshot.md), now mended.
+  Another tester read the argument under **Why**. It holds as far as it claims: for a cancellation that the fleet group confirms alone, which it still does. It is no proof that nothing can mend the rest.

@@ -24,3 +24,5 @@
   - Shorter plans were built: every lease was cut by the time to replan, from 12 s to 8.25 s and from 120 s to 109 s. The test then passed. But a restart of all nodes in 5 s, which lapses nobody today, lapsed 12 homes of 200 and left 89% of the share. Five tests of hand-overs and liars failed too, as they count on whole leases. So it was undone: a shorter lease is the operator's to choose.
   - Plans that switch by themselves would change every device, and were not tried.
 - **The way round.** Book the change as a block, at least a lease ahead. Or shrink in one change, and turn static a lease later.
+- **Attacked,** on real processes, with a lease of 12 s. The shrinking region's leader was killed or paused at each of four starts and ends of blocks, with 1% loss. In another run all nodes were dead for 5 s across a block's start. No home lapsed, and promise 5 held. One region dipped to 95.7%, which is within one rating.
+  The argument above was read. **It holds only for plans that last the whole lease, and is no proof that nothing can mend this.** Shorter plans did mend it, and were undone for what they cost in an outage. That is a choice, and blocks now make the opposite one.

@@ -15,3 +15,5 @@
   So a cluster that refills sooner for the one does so for the other, and breaks promise 5 there. Only a device that handed such loads back at once would end that, and that would break the limit on how fast load returns.
   It is late only if those loads alone are over the new share for more than a lease after the release, so it needs a lease of under a minute. `virtual.TestOtherRegionsAreRefilledWithinALeaseOfACutOffRegionsSwitchedLoads` is expected to fail.
   The same wait is kept for a load whose step the dip never reached, since no shard knows how deep it was. That could be learnt from other homes, and was not tried.
+- **Attacked,** on real processes. One share was halved and another doubled in a dip, and the first region was cut off as it ended, for 70 s of a lease of 48 s. The frequency then hovered 3, 6 or 9 mHz above the release, or came back, and dipped again. Promise 5 held in all five runs, two of them under droop.
+  The argument under **What is left** was read. **It is no proof.** It holds for a shard that knows only what the silent home said. But the ledger already takes other homes' word for the grid, with a margin for faulty sensors, and their word could also show that a dip shed no load twice. That was not tried.

@@ -7,6 +7,6 @@
 - **Fix.** A change that lowers a least share first commits that limit in each shard's log, and checks the fallbacks as of that entry (`shard.FallbackLimit`). Enrolments keep to it until the shard's leader holds a later fleet config, which says whether the change was made.
 - **What failed.** The first fix had the fleet group's leader pause enrolments. The pause was lost with that leader, and a shard's leader with an old fleet config ignored the new share.
 - **Test.** `apiserver.TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract`, which failed before. `TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet` failed in six runs of six with the pause. `shard.TestFallbacksKeepToAContractThatTheLeaderHasYetToHearOf` has the old config.
-- **Run again.** The tester's script passed with the pause, and has not been run since.
+- **Run again.** The tester's scripts pass: see below.
 - **Cost.** One more call and log entry for each such shard. Its entry and snapshot changed. If the change then fails, new homes' fallbacks keep to the smaller share until the fleet config next changes. A shard that cannot be reached gets no limit, and the change is then [not confirmed](C61-smaller-contract-confirmed-unheard.md).
-- **Attacked.** The pause was, on real processes, and held in eight races. The limit in the log has not been.
+- **Attacked.** The pause was, on real processes, and held in eight races. So was the limit in the log. It held in 12 races with the fleet group's leader paused, and twice with the asked node cut off from the shard's leader. A shard that went down just after an enrolment got past it: that is [C62](C62-old-summary-missed-an-enrolment.md), now mended.

@@ -9,4 +9,4 @@
 - **Run again.** On real processes the north stays down through the second block, and is whole after it.
 - **Cost,** by reading. While the clocks disagree, or just after, a share can be held down for a block that never applied, until the fleet group finishes the change. The fleet config changed.
 - **It assumes** that one of the two clocks is right, as blocks themselves do.
-- **Attacked.** Not yet.
+- **Attacked,** on seven real processes with 700 homes, two blocks back to back, and the fleet group's majority dead. The meter was an hour behind, 12 s ahead, set right from an hour ahead in the first block, or set an hour back in it. Each time the north stayed down through the second block, and was whole after it. This goes by the armed capacity, read every 4 s, not by exact sums.

@@ -7,3 +7,4 @@
 - **Fix.** On a quiet grid a shard waits for that evidence before it says that its plans fit (`Ledger.AboutToLeave`).
 - **Test.** The case `static` of `virtual.TestABlockIsWholeWithinALeaseThoughAShrinkingRegionIsCutOff`. Its scenario fell short in four runs of four before, and in none of four after.
 - **Cost.** If a dip begins just then, the step waits up to 4 s more. Within 50 s of a dip the grid is not yet quiet, and the cut is still made: that is the open part of [C24](C24-refill-waits-for-a-cut-off-region.md).
+- **Attacked,** by reading only. The change can only put off a step, and only while evidence of a quiet grid is fresh, so it cannot add to the plans in force. Nothing was found.

@@ -88,13 +88,18 @@ By a further reader, who wrote neither.
 
 ## C9's test
 
-These are by the author of the fixes of C24 and C61, and await another reader.
+These are by the author of the fixes of C24 and C61. Another reader's verdicts follow.
 
 | change | what it is | what was tried |
 |---|---|---|
 | 9e91e50 and ad17c4c gave `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, with its cut of 30 s, a floor of 60% and a look at 89.5 s in place of the checker's deadline | **Looser, and undone.** The system was wrong ([C24](C24-refill-waits-for-a-cut-off-region.md)). The test demands the deadline again, with the same scenario. It keeps the floor, the look and the shorter cut as well | It passes with the fix. So does C24's first test, whose look at 80 s had hidden its own demand of the deadline |
 | `TestALendersShareShrinksWhileItCannotBeHeard` also plays its change as a block, and looks at what is armed | Its contract is [now confirmed later](C61-smaller-contract-confirmed-unheard.md), which would have put off the checker's deadline. A block's deadline does not move | Both cases pass |
 | two planted bugs follow `Shard.grant` and `Account.widest` | Each plants the same bug | Both were built and played, and are caught |
+
+| test | verdict | what was tried |
+|---|---|---|
+| `TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess`, against its form before 9e91e50 | Stricter. Its cases with a cut of 30 s have the same scenario, name and faults, and demand recovery and the checker's deadline as before. The floor, the look and the shorter cut only add | Compared line by line. All four cases passed, in one run |
+| `TestALendersShareShrinksWhileItCannotBeHeard` | As strict, by its two cases together. `contract` alone is looser: the checker's deadline has moved, and its look is 3 s later than that was, and at the floor. `block` has the old deadline, and exact sums. Keep both | Both pass. With a borrower no longer told of an unheard lender's share, `block` breaks `overshoot` at 72.000 s, the old deadline, and `contract` fails by its look alone |
 
 ## Tests that changed with B8, H14 and H40
 
