@@ -16,4 +16,5 @@
 - **Attacked again,** by reading and by its tests. Nothing was found. The proof holds for the command as it is. Refusing every replacement of an event with exclusions would end the remainder, at the cost of redoing them each time.
 - **Third fix.** That is now done, and the pairing of dips is gone. No trace within 35 s of an event that leaves out devices can be replaced or erased. The refusal names the event, and the way on.
   - *Tests.* `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` has lost its mark. It, and three tests that wanted a replacement to carry exclusions along, now want it refused with nothing changed, and taken once the device is put back.
+  - *Run again.* On real processes a short recording that moves two dips is refused, and the way on leaves the home out of the right one.
   - *Cost.* Exclusions no longer follow a dip through a replacement. The operator puts each device back, and leaves it out again. Until then it is in that event's open revisions.

@@ -6,4 +6,5 @@
 - **Cause.** Only a restore made the forgotten time last until the contract was set again.
 - **Fix.** A loss in the fleet group does too.
 - **Test.** `fleet.TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace` fails without the fix.
+- **Run again.** On real processes that dip is `assumed`, and closing it is refused.
 - **Cost.** As in B73, the operator must set the contract again after a loss, even if it is the same, or declare the time until it next changes.

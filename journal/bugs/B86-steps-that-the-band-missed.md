@@ -9,4 +9,5 @@
 - **Run again.** On real nodes the pay factor is 1 against each of those traces.
 - **Cost.** Against such a trace, a fleet that is late by up to one sample may be paid. A gentle fall that takes 2 s, or spans several samples, is still taken to be a straight line.
 - **What failed.** With no limit of 2 s, `TestScore` paid a late fleet.
-- **Attacked,** only by reading and by its tests. Nothing was found.
+- **Attacked.** On real nodes, 600 homes answered a sheer dip, whose trace was then thinned out. Against samples 0.15 to 0.3 s apart, the pay factor that penalises being early was 0 in 6 of 18 phases. It was 1 at 0.1 s, and in the phases tried from 0.35 to 1.5 s.
+- **Second fix.** The band is widened for samples over 0.1 s apart. `settlement.TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond` fails without it, and on real nodes the factor is 1 in all 18. The cost above now holds for such traces too.

@@ -9,5 +9,7 @@
 - **Run again.** All eight heaters end up off.
 - **Cost.** A release takes two round trips, not one. What the owner does between the two is still lost.
 - **Attacked.** With real agents, one shed heater was switched off in a response, and one on for 20 s. Neither got another command, and both ended off. By reading, a release still goes ahead if its look fails.
-- **Second fix.** A release whose look fails sends nothing, and is tried again. `shelly.TestAReleaseWhoseLookFailsWaitsForTheNext` failed before. It was not run with a real agent.
-  The cost is that a relay which answers no look is closed by its own timer, up to 10 s later.
+- **Second fix.** A release whose look fails sends nothing, and is tried again. With real agents, two heaters that were switched off while the relay answered no look still ended on, because a renewal went ahead too, and set a new timer. So a hold that was answered is not renewed without a look either.
+  - *Tests.* `shelly.TestAReleaseWhoseLookFailsWaitsForTheNext` and `TestARenewalWhoseLookFailsLeavesAHeaterThatItsOwnerHasSwitchedOff` fail without it.
+  - *Run again.* With no look answered for 2 s or 8 s, both heaters stay off, and two that nobody touched end on.
+  - *Cost.* A relay that answers no look is closed by its own timer, within 10 s of the last renewal. That may be later than the release, or before it.

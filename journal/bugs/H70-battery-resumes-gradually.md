@@ -11,4 +11,4 @@
 - **Cost.** A battery that steps to a lower demand, which then rises by half as much again, keeps its old baseline if it is called in the next 1.5 s. So does one that is still on a ramp to a lower demand.
 - **Open.** Until the second measurement, a ramp reads just as a step to a new demand, and is paid as one. That is 0.1 s with a fast, quiet meter, and up to 2 s with one that measures once a second, which promise 1 leaves no time to wait for.
   Nor is a ramp seen that leads away from the old baseline. `TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline` is expected to fail. Remembering that a battery has ramped before would narrow this, and was not tried.
-- **Attacked,** only by reading. Nothing was found beyond the costs above.
+- **Attacked,** only by reading, which found nothing beyond the costs above. The first tester's script could not be run again as it is: the probe now refuses its slow battery, for a revert timer that seems late.
