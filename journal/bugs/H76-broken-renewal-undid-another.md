@@ -8,3 +8,4 @@
 - **Tests.** `sunspec.TestWhatIsDoneAtTheInverterStandsWhereverARenewalBrokeOff`, which failed before.
 - **Run again.** In all eight cases the real agent writes nothing, and the other controller's 2,000 W stay.
 - **Cost.** A look reads 13 registers, not 4. Another's command with a timer of just our length, given in such a silence, is still taken for ours, as in [H56](H56-opt-out-after-a-restart.md).
+- **Attacked.** With real agents, silent at each of a renewal's four requests. A command with a timer of 60 s and an owner's cancel stood in all eight cases. One with no timer was written over in one of four: see [H85](H85-untimed-command-written-over.md).

@@ -113,6 +113,13 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 		} else if v.hold.lostTo(found) {
 			v.hold = hold{}
 			return driver.ErrTakenOver
+		} else if v.hold.untimed {
+			// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
+			if err := v.link.Write(l.control+ctlWSetEna, disabled); err != nil {
+				return err
+			}
+			v.hold = hold{}
+			return driver.ErrTakenOver
 		}
 		seconds := timerSeconds(revert)
 		v.hold.timer, v.hold.ends = seconds, time.Now().Add(revert) // even if this fails, so that the next try looks first

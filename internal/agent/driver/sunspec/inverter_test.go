@@ -277,3 +277,23 @@ func TestWhatIsDoneAtTheInverterStandsWhereverARenewalBrokeOff(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandWithNoTimerIsNotWrittenOverAfterARenewalBrokeOff(t *testing.T) {
+	const requests, unbroken = 4, 1000
+	for answered := range requests {
+		link := &breaking{flaky{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}, unbroken}
+		inverter := &Inverter{link: link}
+		if err := inverter.Hold(t.Context(), -3000, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = inverter.Read(t.Context())
+		link.left = answered
+		_ = inverter.Hold(t.Context(), -3000, time.Hour)
+		r := link.control()
+		r[ctlWSet+1], r[ctlWSetRvrtRem-1], r[ctlWSetRvrtRem+1] = 1000, 0, 0
+		link.left = unbroken
+		if err := inverter.Hold(t.Context(), -3000, time.Hour); !errors.Is(err, driver.ErrTakenOver) || r[ctlWSet+1] != 1000 {
+			t.Errorf("after %d requests the next try gets %v, and the setpoint is %v", answered, err, r[ctlWSetEna:ctlWSet+2])
+		}
+	}
+}

@@ -21,6 +21,8 @@ type hold struct {
 	unseen bool
 	// timer is the seconds that we gave the last command.
 	timer uint32
+	// timed says that the inverter has shown that timer, and untimed that it now shows none.
+	timed, untimed bool
 	// ends is when the revert timer may have run out.
 	ends time.Time
 }
@@ -37,6 +39,8 @@ func (h *hold) see(control []uint16) {
 		h.shown = h.shown || s.enabled()
 	}
 	h.unseen = false
+	h.untimed = h.timed && timerSetting(control) == 0
+	h.timed = h.timed || h.shown && timerSetting(control) == h.timer
 }
 
 func (h *hold) running() bool { return time.Now().Before(h.ends) }
