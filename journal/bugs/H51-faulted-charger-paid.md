@@ -8,4 +8,4 @@
 - **Tests.** `ocpp.TestAConnectorThatCannotChargeOrWhoseCarIsFullIsIdle` and `agent.TestAnIdleLoadIsNotOfferedAtItsOldBaseline` failed before. `TestACarThatIsWakingAfterAHandBackIsNotIdle` is a guard.
 - **Run again.** With real agents both are settled 76.7 kJ, for 71.0.
 - **Cost.** The equipment is read once a second, so up to a second is still paid, as in H18. After an owner's override, the seconds that the car takes to wake may not be paid.
-- **Attacked.** The first case again, with real agents: both are settled 76.9 kJ for 70.7, which is that second. By reading: a fault that is reported only for connector 0, the whole charger, is ignored. OCPP does not tie that to a connector's state, and it was not tried.
+- **Attacked.** The first case again, with real agents: both are settled 76.9 kJ for 70.7, which is that second. By reading: a fault that is reported only for connector 0, the whole charger, was ignored. See [H87](H87-fault-of-the-whole-charger.md).

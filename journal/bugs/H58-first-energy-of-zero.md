@@ -11,3 +11,4 @@
 - **Attacked.** With real agents, a first value of 1 Wh and then 900 kWh had the car offered again.
 - **Second fix.** A car has taken the lesser of what its meter shows and what its readings of power add up to. Between two readings the lower power counts, so this errs on the owner's side, most of all after a long silence.
   `agent.TestACarHasTakenNoMoreThanItsMeterOrItsPowerShows` and `TestAnEnergyFigureThatThePowerDoesNotBearOutIsNotBelieved` show it. The real agent now offers nothing, and still offers a car that has what it needs.
+- **Attacked again.** With real agents, a meter that jumped by 900 kWh, and a car that was swapped while the link was away, were not offered. But one sample with no energy had a full car taken for an empty one: see [H86](H86-sample-with-no-energy.md).

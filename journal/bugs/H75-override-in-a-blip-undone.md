@@ -8,3 +8,5 @@
 - **Tests.** `ocpp.TestAnOverrideWhileTheChargerWasUnreadIsNotUndone`, which failed before.
 - **Run again.** All four cars go on charging, and are settled as one that is overridden with no blip. One that stayed held is 0.1% short.
 - **Cost.** One more sample after a failure.
+- **Attacked.** With real agents and nodes: 12 chargers, whose link dropped or hung for 1.5 s at three points between renewals, with and without statuses. Every override stood, twice, but for one.
+  That car took 2.5 s to wake, and its emulator never sent the status that showed the override, so nothing told it from a held one. What is paid for such a gap is in [H55](H55-blip-not-paid.md).

@@ -33,6 +33,8 @@ type State struct {
 	Charged unit.Joules
 	// Idle says that a load is known to want no power, as when the car has left.
 	Idle bool
+	// Vacant says that a charger's session is over, so the next car may be another.
+	Vacant bool
 }
 
 // WattHour is the unit in which equipment counts energy.

@@ -35,6 +35,7 @@ type sample struct {
 	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
 	status  string
 	unused  bool
+	vacant  bool
 	charged unit.Joules
 }
 
@@ -69,8 +70,11 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 			ConnectorID int
 			Status      string
 		}
-		if json.Unmarshal(payload, &n) == nil && n.ConnectorID == c.config.Connector {
+		switch err := json.Unmarshal(payload, &n); {
+		case err == nil && n.ConnectorID == c.config.Connector:
 			c.connector.notify(n.Status)
+		case err == nil && n.ConnectorID == 0:
+			c.connector.notifyCharger(n.Status)
 		}
 		return object{}, nil
 	case "DiagnosticsStatusNotification", "FirmwareStatusNotification":

@@ -185,7 +185,7 @@ func (c *Charger) Read(ctx context.Context) (_ driver.State, err error) {
 	}
 	return driver.State{
 		Draw: *m.power, Held: left > 0 || c.lingers, RevertIn: left,
-		Charged: m.charged, Idle: off && m.unused || c.declined,
+		Charged: m.charged, Idle: off && m.unused || c.declined, Vacant: off && m.vacant,
 	}, nil
 }
 

@@ -17,11 +17,14 @@ var (
 type connector struct {
 	mu     sync.Mutex
 	status string
+	// chargerDown says that the charger as a whole is out of order, and the connector has not been seen to work since.
+	chargerDown bool
 	// issued is the id that we gave the session, and named the one that its samples have. Either is zero if it is
 	// not known. A sample need not name its session, so one that names none says nothing.
 	issued, named int
 	stopped       bool
 	firstEnergy   *unit.Joules // the meter when we first saw this session
+	lastEnergy    unit.Joules
 }
 
 func (c *connector) start(id int) {
@@ -51,6 +54,14 @@ func (c *connector) notify(status string) {
 	}
 }
 
+// notifyCharger takes the status of the whole charger, which OCPP calls connector 0. A charger that is
+// Unavailable lets a running session go on, so only a fault counts.
+func (c *connector) notifyCharger(status string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.chargerDown = status == "Faulted"
+}
+
 // complete adds to a sample what the earlier messages say.
 func (c *connector) complete(s *sample) {
 	c.mu.Lock()
@@ -69,8 +80,13 @@ func (c *connector) complete(s *sample) {
 		if c.firstEnergy == nil {
 			c.firstEnergy = s.energy
 		}
-		s.charged = max(*s.energy-*c.firstEnergy, 0)
+		c.lastEnergy = *s.energy
+	}
+	if c.firstEnergy != nil {
+		s.charged = max(c.lastEnergy-*c.firstEnergy, 0)
 	}
 	s.status = c.status
-	s.unused = c.stopped || slices.Contains(vacant, c.status) || slices.Contains(outOfOrder, c.status)
+	c.chargerDown = c.chargerDown && *s.power <= chargingAbove
+	s.vacant = c.stopped || slices.Contains(vacant, c.status)
+	s.unused = s.vacant || c.chargerDown || slices.Contains(outOfOrder, c.status)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 
 	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
 )
 
 // A scriptedCharger is an OCPP charger with one connector. It answers at once, and its car takes 5 kW.
@@ -401,5 +402,52 @@ func TestAnOverrideWhileTheChargerWasUnreadIsNotUndone(t *testing.T) {
 		if s := readState(t, central); errors.Is(err, driver.ErrTakenOver) != overridden || s.Held == overridden || (s.Draw > 0) != overridden {
 			t.Errorf("overridden: %v; the renewal gets %v, and it reads %+v", overridden, err, s)
 		}
+	}
+}
+
+// Promise 10. OCPP lets a charger report a fault for connector 0 alone.
+func TestAChargerThatHasFailedAsAWholeIsIdle(t *testing.T) {
+	central, charger := plugIn(t, true)
+	whole := func(status string) {
+		charger.with(func() { charger.call("StatusNotification", object{"connectorId": 0, "status": status}) })
+	}
+	whole("Faulted")
+	readState(t, central) // it charges all the same, so that fault stops nothing
+	holdFor(t, central, time.Hour)
+	if s := readState(t, central); s.Idle {
+		t.Errorf("after a fault that it charged through: %+v", s)
+	}
+	for _, status := range []string{"Faulted", "Available", "Unavailable"} {
+		whole(status)
+		if s := readState(t, central); s.Idle != (status == "Faulted") {
+			t.Errorf("%s: %+v", status, s)
+		}
+	}
+}
+
+// The agent takes a fall in that figure for a new session.
+func TestASampleWithNoEnergyDoesNotEmptyTheCar(t *testing.T) {
+	var c connector
+	var s sample
+	for _, energy := range []*unit.Joules{new(unit.Joules(1000)), new(unit.Joules(1500)), nil} {
+		s = sample{power: new(unit.Watts(7000)), energy: energy}
+		c.complete(&s)
+	}
+	if s.charged != 500 {
+		t.Errorf("it has taken %d J", s.charged)
+	}
+}
+
+func TestAChargerIsVacantOnlyOnceItsSessionIsOver(t *testing.T) {
+	central, charger := plugIn(t, true)
+	readState(t, central)
+	holdFor(t, central, time.Hour)
+	charger.notify("Faulted")
+	if s := readState(t, central); s.Vacant {
+		t.Errorf("in a fault: %+v", s)
+	}
+	charger.with(charger.stopSession)
+	if s := readState(t, central); !s.Vacant {
+		t.Errorf("after the session: %+v", s)
 	}
 }
