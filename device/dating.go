@@ -93,10 +93,10 @@ func unbounded(r *checkin.Report) bool {
 	return r.Crossing == 0 && r.Dating.NotAfter.Time == 0 && r.Merged == 0
 }
 
-// sendable returns the reports before the first that waits for a fix.
+// sendable returns the reports before the first that waits for a fix, or is held back.
 func (k *disk) sendable() []checkin.Report {
 	for i := range k.Reports {
-		if _, waits := k.crossed(k.Reports[i].Number); waits || unbounded(&k.Reports[i]) {
+		if _, waits := k.crossed(k.Reports[i].Number); waits || unbounded(&k.Reports[i]) || k.heldBack && i == len(k.Reports)-1 {
 			return k.Reports[:i]
 		}
 	}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -355,6 +356,36 @@ func TestAGapIsPaidWhereverInAStretchItFalls(t *testing.T) {
 		}
 		if got, want := r.activation.energy, 295*(length+time.Second).Seconds(); got < 0.98*want {
 			t.Errorf("with a gap from %v it counts %.0f J of %.0f", from, got, want)
+		}
+	}
+}
+
+// Promises 4 and 10. The report is on disk at the release, and is sent only once it can no longer change.
+func TestAReportWaitsForTheReadingThatEndsItsGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*rig)
+		paid time.Duration
+	}{
+		"still held":      {func(r *rig) { r.Observe(r.now, Equipment{}) }, 11 * time.Second},
+		"taken back":      {func(r *rig) { r.Observe(r.now, Equipment{Draw: 3000}) }, 9 * time.Second},
+		"given up":        {func(r *rig) { r.Observe(r.now, Equipment{Draw: 3000, Unread: true, Least: OffLimits}) }, 9 * time.Second},
+		"a hand-back":     {func(r *rig) { r.run(time.Minute, plan.Nominal) }, 9 * time.Second},
+		"a second dip":    {func(r *rig) { r.run(time.Second, 49_400) }, 9 * time.Second},
+		"a loss of power": {func(r *rig) { r.boot() }, 9 * time.Second},
+	} {
+		r := armedLoad(0)
+		r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Recorded: 1, Next: time.Minute, Resend: time.Second})
+		r.run(9*time.Second+filterDelay, 49_400)
+		r.Observe(r.now, Equipment{Draw: 3000, Unread: true, Lasting: OffLimits})
+		r.run(time.Second-filterDelay, 49_400)
+		r.run(1200*time.Millisecond, plan.Nominal)
+		if len(r.stored().Reports) != 1 || !r.Device.disk.heldBack || len(r.request.Reports) > 0 || r.request.Frozen || r.request.Offer > 0 {
+			t.Fatalf("at the release it has stored %d reports, and sends %+v", len(r.stored().Reports), r.request)
+		}
+		c.then(r)
+		r.serve()
+		if got, want := r.stored().Reports[0].Energy.Joules(), 3000*c.paid.Seconds(); r.Device.disk.heldBack || math.Abs(got/want-1) > 0.02 {
+			t.Errorf("%s: it reports %.0f J of %.0f; held back: %v", name, got, want, r.Device.disk.heldBack)
 		}
 	}
 }

@@ -120,6 +120,7 @@ func (d *Device) currentCurve(now unit.Instant) (plan.Version, plan.Curve) {
 
 // activate opens an activation.
 func (d *Device) activate(now unit.Instant) {
+	d.dropGap()
 	d.disk.makeRoom()
 	d.activated = true
 	d.due = now
@@ -209,6 +210,7 @@ func (d *Device) allowed() unit.Watts { return max(d.baseline-d.equipment.Least,
 func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
 	d.fileReport(now)
+	d.holdReportForGap(now)
 	d.exchange.release(now)
 	d.retry.unanswered = 0 // reset the back-off, so that a lost renewal does not delay the report
 	d.activated = false
@@ -225,6 +227,7 @@ func (d *Device) release(now unit.Instant) {
 
 func (d *Device) handBack(now unit.Instant) {
 	d.changeSetpoint(now, 0)
+	d.dropGap()
 	d.responding = false
 	d.response.earlier = remainder{}
 	d.due = now

@@ -45,6 +45,8 @@ type disk struct {
 	changes, handed, synced Mark
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
+	// heldBack says that the newest report may yet be amended, and so must not be sent.
+	heldBack bool
 
 	// crossings are those of this boot's latest reports, and waiting those of the reports whose date the next fix will improve.
 	crossings, waiting []reportCrossing

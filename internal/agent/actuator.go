@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -31,6 +32,9 @@ type observation struct {
 	refusal error // State is known, but we must not command the equipment
 	// took is how long the read took, or the one before if that was quicker.
 	took time.Duration
+	// sent is the command in force, and sentFor how long the equipment had had it when the read began.
+	sent    command
+	sentFor time.Duration
 }
 
 // An actuator is the only goroutine that talks to the equipment. It renews a command only when the
@@ -50,6 +54,7 @@ type actuator struct {
 	failure  error   // of the last command, which is then sent again
 	accepted time.Time
 	changed  time.Time // when sent last changed
+	arrived  time.Time // when the equipment first accepted it
 	switched time.Time // when sent.hold last changed
 	refusal  error
 	lastRead time.Time
@@ -111,7 +116,7 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 		return false
 	}
 	if c != a.sent {
-		a.changed = now
+		a.changed, a.arrived = now, time.Time{}
 	}
 	if c.hold != a.sent.hold {
 		a.switched = now
@@ -132,6 +137,7 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	}
 	if a.failure == nil {
 		a.accepted = now
+		a.arrived = cmp.Or(a.arrived, time.Now())
 		a.noteHolding(a.sent.hold)
 	}
 	return true
@@ -194,7 +200,7 @@ func (a *actuator) read(ctx context.Context) observation {
 	default:
 		a.refusal = nil
 	}
-	return observation{State: state, refusal: a.refusal, took: took}
+	return observation{State: state, refusal: a.refusal, took: took, sent: a.sent, sentFor: began.Sub(a.arrived)}
 }
 
 // replace puts v in a channel of capacity one, in place of any value that is still there. The channel

@@ -39,6 +39,8 @@ type world struct {
 	saveOptOut func(out bool) error
 	// markHolding records, for the next agent, whether the equipment is being held.
 	markHolding func(held bool)
+	// markLate records whether the equipment has responded late since its probe.
+	markLate func(late bool)
 }
 
 // A setup is what an agent knows when it starts.
@@ -57,6 +59,8 @@ type setup struct {
 	probedRead time.Duration
 	// lastHeld is when an earlier agent last gave a command that it did not release.
 	lastHeld time.Time
+	// wasLate says that the equipment has responded late since its probe.
+	wasLate bool
 }
 
 type write struct {
@@ -70,6 +74,7 @@ type agent struct {
 	// events are run on the device's goroutine. The channel is unbuffered, so nothing queues.
 	events   chan func(now unit.Instant)
 	writes   chan write // the newest only
+	lateness chan bool  // the newest only
 	commands chan command
 	sender   *sender
 	// lines queues writes to the log, which may block. When it is full a line is dropped, and unlogged
@@ -86,6 +91,7 @@ type agent struct {
 	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
 	intake      intake
+	rise        riseWatch
 	answered    unit.Instant // when the equipment last answered
 	stepped     unit.Instant // when the device was last called
 	heard       time.Time    // when the cluster last answered
@@ -102,8 +108,8 @@ func newAgent(w world, s setup) *agent {
 	a := &agent{
 		world: w, setup: s,
 		events: make(chan func(unit.Instant)), writes: make(chan write, 1), commands: make(chan command, 1),
-		lines: make(chan func(), 16),
-		seen:  observation{failure: errors.New("the equipment has not been read yet")},
+		lines: make(chan func(), 16), lateness: make(chan bool, 1),
+		seen: observation{failure: errors.New("the equipment has not been read yet")},
 	}
 	a.sender = newSender(w, s, func(ctx context.Context, d delivery) {
 		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
@@ -151,6 +157,11 @@ func (a *agent) run(ctx context.Context) {
 			a.markHolding(held)
 		}
 	})
+	workers.Go(func() {
+		for late := range a.lateness {
+			a.markLate(late)
+		}
+	})
 	workers.Go(func() { a.keepWriting(ctx) })
 	workers.Go(func() { a.sender.keepSaving(ctx) })
 	workers.Go(func() {
@@ -178,6 +189,7 @@ func (a *agent) run(ctx context.Context) {
 		a.write(a.clock.Now())
 	}
 	close(a.writes)
+	close(a.lateness)
 	close(a.lines)
 	a.sender.drop()
 	a.sender.running.Wait()
@@ -272,6 +284,7 @@ func (a *agent) observe(now unit.Instant, o observation) {
 	if o.failure == nil {
 		a.answered = now
 		o.Charged = a.intake.bound(now, o.State)
+		a.judgeRise(now, o)
 	} else {
 		// Judge the owner's limits by the last known state. But count nothing as delivered, unless
 		// a later reading shows that the response went on.
@@ -291,7 +304,7 @@ func (a *agent) updateEquipment(now unit.Instant) {
 	var e device.Equipment
 	e, a.limited = a.limits.apply(a.seen.State, o)
 	e.Unread = a.seen.failure != nil
-	if e.Unread || a.sensorLate || a.linkSlow {
+	if e.Unread || a.sensorLate || a.linkSlow || a.wasLate {
 		e.Lasting = device.OffLimits
 	}
 	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceTimeout {

@@ -536,11 +536,27 @@ func TestEquipmentThatLengthensItsTimerIsHandedBack(t *testing.T) {
 	})
 }
 
-// Promise 10. When the report is made, no reading has shown whether the equipment was still held.
-func TestAGapThatNoReadingEndsInTimeIsPaid(t *testing.T) {
+// Promise 10. The agent has given the response up, but cannot tell the equipment so.
+func TestAGapOfOverThreeSecondsIsPaid(t *testing.T) {
 	if known.Bug(t, "H55", "was reported for") {
 		return
 	}
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.grid(dip, 4*time.Second)
+		h.set(func(f *facts) { f.mute = true })
+		h.pass(5 * time.Second)
+		h.wantDelivering(share, "in the gap")
+		h.set(func(f *facts) { f.mute = false })
+		h.grid(calm, time.Minute)
+		if r, given := h.now().reports[0], share.For(8800*ms); r.Energy < given*98/100 {
+			t.Errorf("%d was reported for %d", r.Energy, given)
+		}
+	})
+}
+
+// Promise 10. At the release, no reading has shown whether the equipment was still held.
+func TestAGapThatCoversTheReleaseIsPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHome(t)
 		link := &blip{home: h}
@@ -593,4 +609,59 @@ func TestAnEnergyFigureThatThePowerDoesNotBearOutIsNotBelieved(t *testing.T) {
 			t.Errorf("after a minute it is thought to have taken %d J", taken)
 		}
 	})
+}
+
+// Promises 1 and 2.
+func TestEquipmentThatHasRespondedLateIsNoLongerOffered(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*facts)
+		late   bool
+	}{
+		"it is late":         {func(f *facts) { f.lag = 1200 * ms }, true},
+		"it is very late":    {func(f *facts) { f.lag = 4 * time.Second }, true},
+		"it is just in time": {func(f *facts) { f.lag = 800 * ms }, false},
+		"its link is slow":   {func(f *facts) { f.linkDelay = 250 * ms; f.lag = 600 * ms }, false},
+		"it is a bit weak":   {func(f *facts) { f.most = share.Percent(85) }, false},
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			h := newHome(t)
+			h.startOn(slowing{h}, 200*ms)
+			h.pass(10 * time.Second)
+			h.set(c.change)
+			h.grid(dip, 10*time.Second)
+			h.wantDelivering(min(share, h.now().most), "in the dip")
+			h.grid(calm, time.Minute)
+			for _, when := range []string{"after the dip", "after a restart"} {
+				if s := h.status(); (s.Offer == 0) != c.late {
+					t.Errorf("%s: %+v", when, s)
+				}
+				h.stop()
+				h.start()
+				h.pass(5 * time.Second)
+			}
+			h.set(func(f *facts) { f.vacant = true })
+			if h.pass(2 * time.Second); h.status().Offer == 0 || h.now().wasLate {
+				t.Errorf("for the next car: %+v", h.status())
+			}
+		})
+	}
+}
+
+// Promise 10. With a sound link, up to a second is paid, since that is how often the equipment is read.
+func TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut(t *testing.T) {
+	if known.Bug(t, "H55", "it reports") {
+		return
+	}
+	for held := 4 * time.Second; held < 5*time.Second; held += 100 * ms {
+		synctest.Test(t, func(t *testing.T) {
+			h := armedHome(t)
+			h.grid(dip, held)
+			h.set(func(f *facts) { f.mute, f.until = true, time.Time{} })
+			h.pass(5 * time.Second)
+			h.grid(calm, time.Minute)
+			if r := h.now().reports[0]; r.Energy > share.For(held+1100*ms) {
+				t.Errorf("held for %v, it reports %d", held, r.Energy)
+			}
+		})
+	}
 }

@@ -22,6 +22,7 @@ const (
 	optOutFile = "opted-out"
 	probeFile  = "probe.json"
 	heldFile   = "holding"
+	lateFile   = "responded-late"
 	keysFile   = "keys.json"
 )
 
@@ -94,6 +95,20 @@ func (f folder) lastHeld() time.Time {
 		return time.Time{}
 	}
 	return info.ModTime()
+}
+
+// markLate makes or removes an empty file. If that fails, only a restart forgets.
+func (f folder) markLate(late bool) {
+	if late {
+		_ = f.write(lateFile, nil)
+	} else {
+		_ = os.Remove(f.path(lateFile))
+	}
+}
+
+func (f folder) wasLate() bool {
+	_, err := os.Stat(f.path(lateFile))
+	return err == nil
 }
 
 func (f folder) write(name string, content []byte) error {

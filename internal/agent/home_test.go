@@ -43,7 +43,7 @@ type facts struct {
 	most                  unit.Watts
 	hidesTimer            bool
 	keepsTimer            bool // a renewal does not restart it
-	mute                  bool
+	mute, vacant          bool
 	stored                unit.Joules
 	setpoint              unit.Watts
 	from, until           time.Time // of the hold
@@ -56,6 +56,7 @@ type facts struct {
 	writes   int
 	optedOut bool
 	lastHeld time.Time
+	wasLate  bool
 	kept     handshake.Kept
 	hellos   int
 
@@ -166,6 +167,7 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 		udp: h.carrier(false), https: h.carrier(true), save: h.save,
 		saveKept:   func(kept handshake.Kept) error { return h.act(func(f *facts) bool { f.kept = kept; return true }) },
 		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
+		markLate:   func(late bool) { _ = h.act(func(f *facts) bool { f.wasLate = late; return true }) },
 		markHolding: func(held bool) {
 			_ = h.act(func(f *facts) bool {
 				if f.lastHeld = (time.Time{}); held {
@@ -175,7 +177,7 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 			})
 		},
 	}, setup{
-		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld,
+		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld, wasLate: h.now().wasLate,
 		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -221,7 +223,7 @@ func (h *home) Read(ctx context.Context) (s driver.State, err error) {
 	}
 	err = h.act(func(f *facts) bool {
 		left := max(time.Until(f.until), 0)
-		s = driver.State{Draw: -f.delivering(), Held: left > 0, Stored: f.stored, Capacity: 10_000 * driver.WattHour}
+		s = driver.State{Draw: -f.delivering(), Held: left > 0, Vacant: f.vacant, Stored: f.stored, Capacity: 10_000 * driver.WattHour}
 		if !f.hidesTimer {
 			s.RevertIn = left
 		}

@@ -104,8 +104,8 @@ func playOutage(t *testing.T, bench *virtual.Bench, homes, left int, https bool)
 	var dialled atomic.Int64
 	for i, credential := range credentials {
 		w := world{
-			markHolding: func(bool) {},
-			clock:       clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: idleHome{}, equipment: idleHome{}, udp: wire.send,
+			markHolding: func(bool) {}, markLate: func(bool) {},
+			clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: idleHome{}, equipment: idleHome{}, udp: wire.send,
 			save: func([]byte) error { return nil }, saveKept: func(handshake.Kept) error { return nil },
 		}
 		if https {

@@ -99,7 +99,11 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	}
 	f.Hardware = c.fingerprint(credential.Rating)
 	text, err := json.MarshalIndent(f, "", "  ")
-	return f, errors.Join(err, dir.write(probeFile, text))
+	if err := errors.Join(err, dir.write(probeFile, text)); err != nil {
+		return f, err
+	}
+	dir.markLate(false)
+	return f, nil
 }
 
 func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api.Applicant, limits Limits) (Findings, error) {

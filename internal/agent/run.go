@@ -32,7 +32,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	w := world{clock: clock.System{}, log: log, udp: overUDP, saveOptOut: dir.setOptedOut, markHolding: dir.markHolding}
+	w := world{clock: clock.System{}, log: log, udp: overUDP, saveOptOut: dir.setOptedOut, markHolding: dir.markHolding, markLate: dir.markLate}
 	w.saveKept = func(kept handshake.Kept) error { return dir.saveKept(credential, kept) }
 	if len(credential.HTTPS) > 0 {
 		w.https = overHTTPS()
@@ -61,7 +61,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	a := newAgent(w, setup{
 		key: key, kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
-		seed: rand.Uint64(), actuation: probed.actuation(), probedRead: probed.SlowestRead.Duration(), lastHeld: dir.lastHeld(),
+		seed: rand.Uint64(), actuation: probed.actuation(), probedRead: probed.SlowestRead.Duration(), lastHeld: dir.lastHeld(), wasLate: dir.wasLate(),
 	})
 	server := &http.Server{Handler: newPage(a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close

@@ -65,8 +65,8 @@ func timeToArm(t *testing.T, kept handshake.Kept, trip time.Duration, clusters .
 			}
 		}
 		h.agent = newAgent(world{
-			markHolding: func(bool) {},
-			clock:       clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h, udp: line, save: h.save,
+			markHolding: func(bool) {}, markLate: func(bool) {},
+			clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h, udp: line, save: h.save,
 			saveKept: func(handshake.Kept) error { return nil },
 		}, setup{key: ownKey, kept: kept, credential: credential, seed: rand.Uint64(), actuation: 200 * time.Millisecond})
 		ctx, cancel := context.WithCancel(t.Context())

@@ -104,6 +104,9 @@ func (a *agent) notes() []string {
 	if a.linkSlow {
 		note("", errSlowLink)
 	}
+	if a.wasLate {
+		note("", errLate)
+	}
 	note("equipment: ", a.seen.failure)
 	note("", a.seen.refusal)
 	note("disk, without which no plan can be taken: ", a.diskFault)
@@ -123,7 +126,7 @@ type summary struct {
 
 func (a *agent) logChange(now unit.Instant) {
 	mode, curve, _ := a.mode(now)
-	s := summary{mode, a.sensorLate, a.linkSlow, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
+	s := summary{mode, a.sensorLate, a.linkSlow || a.wasLate, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
 	if s != a.logged {
 		a.logged = s
 		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}

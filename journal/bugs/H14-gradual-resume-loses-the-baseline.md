@@ -24,4 +24,6 @@
   - A car that resumes at a lower power, and is shed before a measurement shows it standing still, reads just as one on a ramp to its old power. Both keep the old baseline, since a car that ramps does so every time. The window is 0.15 s, or a slow meter's period, and was 1.5 s.
     Before the first fix this one was paid rightly, and the ramp was not. `TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline` is expected to fail.
 - **Attacked again.** With a real agent and nodes, a car that resumed at 3.5 kW of its 7, and was shed 0.6 s later, was settled 0.2% short. Batteries had the same bug: see [H70](H70-battery-resumes-gradually.md).
-  The proof holds for the pause, and for a slow meter. It is too wide for a fast one: promise 1 leaves room to wait 0.15 s for a second measurement, as a battery's response already waits for one. That was not built.
+  The proof holds for the pause, and for a slow meter. It is too wide for a fast one: promise 1 leaves room to wait 0.15 s for a second measurement, as a battery's response already waits for one.
+- **What failed: that wait.** It was built, for up to 0.15 s and only where the probe left room, and tried in a test with cars that were shed again at 20 moments. A car that resumed at half power had the wrong baseline once, and not 4 times.
+  But one that paused at 200 W had it 19 times, and not 16: the second measurement is the same for both, so the wait only moves the error. It also doubled the time to the command, to 0.3 s, which a car that is slower than the probed one cannot spare (promise 1). It was not kept.

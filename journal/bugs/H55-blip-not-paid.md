@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap that no reading ends in time.
+- **Status.** Mended, but for a gap of over 3 s, and an override just as the link hangs.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.
@@ -11,6 +11,13 @@
 - **Attacked.** With real agents, by a gap of 1.5 s over a renewal. A battery, a heater and a charger that stayed held were within 0.4%. A charger that was overridden in the gap was paused again, and paid: see [H75](H75-override-in-a-blip-undone.md).
   A battery and a heater that were overridden were left alone, but paid until the read had timed out, 1.1 and 1.6 s more. The protocol lets a reading count for 3 s.
 - **Second fix.** A gap was not paid if a stretch of the report's points closed in it. None closes in a gap now. `device.TestAGapIsPaidWhereverInAStretchItFalls` failed before.
-- **Open, with proof.** A gap is not paid if the release comes in it, or if it lasts over 3 s. A real heater whose link was away for the last 2.8 s was 7% short of 14 s.
-  When the report is made, the readings are the same whether the equipment was held or its owner took it back, so any figure is wrong for one of them. The agent takes the lower.
-  To hold the report back until the link is there again would pay some of these gaps, but delay re-arming, and was not tried. `agent.TestAGapThatNoReadingEndsInTimeIsPaid` is expected to fail.
+- **Attacked again.** With real agents, a heater and a battery whose meters had 60 W of noise, and four gaps of 0.8 s in 20 s, were within 0.5%. With gaps of 1.2 s in which requests were dropped, two reads timed out, the heater's response was given up, and it was 8.5% short.
+- **Third fix.** A gap that covered the release was not paid. The report is still written at the release, and the device checks in at once. But the report is not sent until a reading has ended the gap, the equipment is handed back, or another dip begins. If the reading shows the response in force, the gap is paid up to the release.
+  - *Tests.* `agent.TestAGapThatCoversTheReleaseIsPaid`, which was expected to fail under another name, and `device.TestAReportWaitsForTheReadingThatEndsItsGap` fail without it.
+  - *Run again.* A real charger whose link was away for the last 1.2 s was 6.4% short before, and 0.5% after. One that was overridden in that gap was within 1% both times.
+  - *Cost.* Such a home's report comes up to 3 s later, and one resend.
+- **Open: a long gap.** A gap is not paid if it lasts over 3 s, or until the hand-back. `agent.TestAGapOfOverThreeSecondsIsPaid` is expected to fail.
+  - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
+  - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.
+- **Open: an override as the link hangs.** The last reading counts until the next read has timed out, up to 2 s. `agent.TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` is expected to fail.
+  - *What failed.* Opening the gap once a read was 0.2 s overdue passed that test. With real agents, an overridden heater went from 7.3% over to 2.1%. But two that stayed held, and gave the same readings, went from 0.4% short to 5%. That is the likelier case, so it was undone.

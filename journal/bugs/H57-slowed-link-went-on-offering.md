@@ -1,6 +1,6 @@
 # Equipment that had slowed since its probe went on offering
 
-- **Status.** Mended for a slower link. Open for power that rises more slowly.
+- **Status.** Mended for a slower link. Open for the first response whose power rises too slowly.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** A relay that came to take 0.9 s for a read stayed armed, with no note, though it could not have responded within a second.
 - **Cause.** In service only the sensor's speed was watched.
@@ -9,5 +9,9 @@
 - **Run again.** The real agent goes to standby and says why, and is armed again within 4 s of the link being mended.
 - **Cost.** A home on a poor network is offered less often. Only the link is watched: power that rises more slowly than in the probe, as with another car, shows only in a response.
 - **Attacked.** With real agents. An inverter that took 15 ms for each request, and only just passed its probe, was armed. A car that came to take 1.5 s stayed armed, and its record gave a `to_full_ms` of 1,626. The first case was not run again.
-- **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. The offer could be withdrawn after it, until the next probe or car. That was not tried.
-  `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
+- **Second fix.** A response is late if the equipment had held a command for the whole of its part of the second, was still under 90%, and got there afterwards. The offer is then withdrawn until the next probe, or the end of the charging session. A file keeps that across restarts.
+  - *Tests.* `agent.TestEquipmentThatHasRespondedLateIsNoLongerOffered` fails without it. It also shows that a slow link, a weak battery and one that is just in time stay on offer.
+  - *Run again.* A real car and battery that came to take 1.5 s stayed armed before. Now both go to standby and say why, stay so after a restart, and are armed after a new session and a probe. A car that took 0.7 s stays armed.
+  - *Cost.* One late response takes a battery or a heater off offer until someone probes it, even if only its power meter was late.
+- **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
+  The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
