@@ -14,4 +14,5 @@
   - *Run again.* A real car and battery that came to take 1.5 s stayed armed before. Now both go to standby and say why, stay so after a restart, and are armed after a new session and a probe. A car that took 0.7 s stays armed.
   - *Cost.* One late response takes a battery or a heater off offer until someone probes it, even if only its power meter was late.
 - **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
+  Power that rises over 1.5 s after the command is read only once a second, so up to a second of it is not paid: 8% of a dip of 14 s, with a real agent.
   The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
