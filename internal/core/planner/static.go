@@ -35,10 +35,20 @@ func (d *decision) besideStaticLoads(c plan.Curve) plan.Curve {
 	then.Line += gone
 	// Only the shape is judged here. Too many watts are cut as at any other time.
 	size := max(d.kept().ceiling(), then.Total+c.Watts)
-	if then.RoomAbove(d.Static.Peak, c, size) >= c.Watts {
+	peak := d.Static.Peak
+	if d.repaying() {
+		peak = d.peakBeforeCrossing(size) // a loan cannot go back while the fleet's limit needs it
+	}
+	if then.RoomAbove(peak, c, size) >= c.Watts {
 		return c
 	}
 	return foot.WithWatts(c.Watts)
+}
+
+// peakBeforeCrossing returns the peak, but no more than a line of the given size has at the crossing. From there on,
+// the fleet's limit counts on every shard's being under its line.
+func (d *decision) peakBeforeCrossing(size unit.Watts) unit.Watts {
+	return min(d.Static.Peak, size*unit.Watts(cmp.Or(d.Crossing, plan.Deepest))/unit.Watts(plan.Deepest))
 }
 
 // roomUnderPeak returns the largest share of a form for which the peak of the static responses leaves room.
@@ -48,10 +58,8 @@ func (d *decision) roomUnderPeak(form plan.Curve) unit.Watts {
 		return 0
 	}
 	size := d.kept().ceiling()
-	// From the crossing on, the fleet's limit counts on every shard's being under its line.
-	peak := min(d.Static.Peak, size*unit.Watts(cmp.Or(d.Crossing, plan.Deepest))/unit.Watts(plan.Deepest))
 	// The allowance ends with the last response, so the plans must also fit by themselves.
-	room := min(d.others.Ceiling.RoomAbove(peak, form, size), d.others.Planned.Room(form, d.Product, size))
+	room := min(d.others.Ceiling.RoomAbove(d.peakBeforeCrossing(size), form, size), d.others.Planned.Room(form, d.Product, size))
 	if room < counted.Watts {
 		return 0
 	}
