@@ -14,6 +14,8 @@
 - **What failed.**
   - With no cut, the regions stay whole, but promise 5 breaks: three of the four cases of `TestTheProductTurnsToDroopWhileLoadsComeBack` fail, by up to 2.6%.
   - Droop responses that begin within the lease count towards the peak too, and the shard ignores them. Adding their peak lifted the worst case from 23% to 97%, but a shallow dip only to 66%, and the first case above not at all. Promise 5 held in 13 directed runs. But the two peaks need not come at one time, so their sum can overstate what is allowed. We did not keep it, and did not play the kept schedules with it.
+- **Attacked.** On real processes, with leases of 24 s and 2 min and a second dip, every promise was kept and no region was under 98%. The real agent and the JavaScript device took plans at the foot, gave them in full at 49.45 Hz, and were back on the line a minute later.
+  Promise 5 held in over 100 drawn changes in virtual time, with up to three dips and a cut. **Two bugs came of the fix:** the cost above is larger than it says ([C73](C73-plans-at-the-foot-count-in-full.md)), and a loan could come back late ([C71](C71-static-loan-holds-up-a-change.md)).
 
 ## The tester's random runs
 

@@ -14,5 +14,8 @@
   If the dip outlasts the change's lease, it owes that 1 to 4 s after the release. In the test that is 143 + 167 − 294 = 16 kW in 1 s, allowing one rating, where 2.5% of the contract is 6 kW. If over about a third of the contract moves, even 10 s of that rate are too little.
   Those loads are still off, so the fleet as a whole is not short of them.
 - **What is left to try.** The same room is not used if either contract is droop, since the limit then differs at each level. And a borrower whose static responses hold a loan grows under droop only once the loan is back. In the `heal` trial's scenario with seed 73519, that left it at 90% of its new share for about 2 s.
+- **Attacked.** The fix's scenario kept every promise on real processes, with both regions at 101%. Promise 5 held in the drawn changes under [C21](C21-droop-beside-static-loads.md), 46 of them static. The borrower's case is [C71](C71-static-loan-holds-up-a-change.md).
+  The proof was checked by reading. Its bound on what must be restored holds. **Its example is no contradiction:** promise 7's rate is a mean over 10 s, which allows 62 kW in that first second, and 16 kW are needed. It is the homes' even ramp over 45 s that cannot give them.
+  The promises contradict each other only where more than 10 s of the rate is needed, as the next sentence says, and the test is not such a case.
 
-Of 36 more drawn changes to droop, one was short. Both shares were to grow, in a fleet of batteries, and a shallow dip began 1.5 s after the change. They grew some 3 to 6 s late, and had 83 to 85% until then. It was not traced, and has no test of its own.
+Of 36 more drawn changes to droop, one was short. Both shares were to grow, in a fleet of batteries, and a shallow dip began 1.5 s after the change. They grew some 3 to 6 s late, and had 83 to 85% until then. That is [C72](C72-dip-split-a-change-to-droop.md).

@@ -12,3 +12,4 @@
 - **Run again.** The case that stays on droop had 88% and 80%, and now has 101% and 98%. The tester's run on real processes was not played again.
 - **Cost.** Such a home turns static about a second later.
 - **What failed.** Two earlier attempts. Each was played once. Ignoring `UnplannedResponses` while static responses outlast their product cured the case that stays on droop, but left 77% in the one that turns back. Cutting rested batteries evenly, and not to nothing, left 82% and 72%. We kept neither.
+- **Attacked.** The test's scenario was played on real processes, once: every promise was kept, and both regions had 100% or more. It was not played with the default lease. Its plans at the foot share [C73](C73-plans-at-the-foot-count-in-full.md).

@@ -48,3 +48,6 @@ We let a released home take its earlier slot for the next dip, where that evened
 **Recalling the whole loan at once,** and not 3% of the contract at a time, passed that schedule in 12 orders of 12. In the run above with a cover of 100%, whose cut healed half a second before the dip, it halved what responded under the loan, and the region was whole after 8.5 s.
 But the borrowers then give up their plans before the lender's homes have taken any. The fleet's reserve, which counts plans, fell to 56% in that dip, where it had been 97%. The tests of hand-overs demand 97% throughout. We did not keep it.
 So step 1 above assumes either that the fleet's reserve is kept whole, or that the dip follows the healing within a round trip. A recall that is prompt only for loads that are already off, and released, is left to try. It too would lower the fleet's reserve as that is measured.
+
+**The proof was checked,** by reading, by a tester of the fix of C21. The arithmetic holds, and it rightly reads the rate as a mean over 10 s. It is not a proof about the promises alone. Step 1 needs the others to cover as far as `cover_percent` allows, and to keep the loan until the dip, as the paragraph above says.
+The test's row holds with those premises. The second row's 1,036 kW rests on the homes' two slots: the rate alone would allow 1,700 kW in 11.5 s, in two bursts 10 s apart. So that row shows only that no steady ramp can do it.

@@ -8,3 +8,4 @@
 - **Test.** `virtual.TestNoShareGrowsBesideOldPlansThatOutliveTheirResponses`. Three of its four cases fail without the fix; `to-droop` is a guard.
 - **Run again.** The first case is that test's `static`.
 - **Cost.** In a dip, growth now waits until the shrinking region's homes have taken their cuts, or their leases have ended, just as it does in calm.
+- **Attacked.** The `static` case was played on real processes, with the default lease, and kept every promise. So did the drawn changes under [C21](C21-droop-beside-static-loads.md), in virtual time. Nothing was found.

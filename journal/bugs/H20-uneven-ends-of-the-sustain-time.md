@@ -17,3 +17,4 @@
 
   The margin between an even ramp and the limit is 2% of the contract, which in this fleet is one charger. The cap cost the reserve, and still missed. It was dropped.
 - **What is left to try.** Let the shard choose between two moments, and even those out apart from the slots. That needs a new field in each plan. [That gives a thief more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time).
+- **Attacked.** By reading only, and no run was repeated. The arithmetic holds: 105% over 45 s is 2.33% a second, which leaves 1.7% of the contract in 10 s. The page shows two attempts that failed. It does not show that no fix is possible, and does not claim to.

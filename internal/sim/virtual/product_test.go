@@ -388,6 +388,28 @@ amendments: [{at: 18s, product: droop}]`, second, second+3)), crash)
 	}
 }
 
+// The north is cut off while some of its plans wait at the foot of the line. The static loads are back before the second dip.
+func TestADipGetsTheLineThatIsReportedThoughPlansWaitAtTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C73", "of the line that was reported") {
+		return
+	}
+	o := play(t, parsed(t, `
+name: cut-off-at-the-foot
+duration: 180s
+regions: [{name: north, devices: 260, mw: 0.25}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}}
+frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [120s, 49.6], [120.5s, 50], [172s, 50], [172.5s, 49.55], [176s, 49.55], [176.5s, 50]]}
+amendments: [{at: 3s, product: droop}]
+faults: [{at: 131s, do: cut_region, region: north, for: 47s}]`), crash)
+	if !o.Kept() {
+		t.Fatalf("broken: %v", o.Broken())
+	}
+	got := *o.Dips[1].Delivery
+	o.demand(t, got >= 0.95, "the second dip got %v of the line that was reported", got)
+}
+
 // The north is cut off in a dip, just before its share shrinks. Its old plans outlive its responses by over half
 // a minute, so the south may not grow as if only those responses were left.
 func TestNoShareGrowsBesideOldPlansThatOutliveTheirResponses(t *testing.T) {
@@ -435,6 +457,40 @@ contract: {lease: 12s}
 regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]
 frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [30s, 49.6], [30.5s, 50]]}
 amendments: [{at: 15s, mw: {north: 0.07, south: 0.18}}]`), crash).demandWholeRegions(t)
+}
+
+// The south responds with the north's loan, and its own share is to grow under droop.
+func TestADroopShareGrowsWithinALeaseThoughStaticResponsesHoldALoan(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C71", "the south could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: growth-waits-for-a-static-loan
+duration: 85s
+contract: {lease: 12s, cover_percent: 100}
+regions: [{name: north, devices: 300, mw: 0.2}, {name: south, devices: 450, mw: 0.15}]
+frequency: {points: [[0s, 50], [25s, 50], [25.5s, 49.5], [30s, 49.5], [30.5s, 50]]}
+amendments: [{at: 27s, product: droop, mw: {south: 0.26}}]
+faults: [{at: 12s, do: cut_region, region: north, for: 17s}]`), crash).demandWholeRegions(t)
+}
+
+// A dip begins when only some homes have turned to droop, and outlasts the lease. Both shares are to grow.
+func TestADroopShareGrowsWithinALeaseThoughADipSplitTheChange(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C72", "could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: dip-splits-a-change
+duration: 65s
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.2}, {name: south, devices: 200, mw: 0.2}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}}
+frequency: {points: [[0s, 50], [5.5s, 50], [6s, 49.7], [17.5s, 49.7], [18s, 50]]}
+amendments: [{at: 5s, product: droop, mw: {north: 0.25, south: 0.25}}]`), crash).demandWholeRegions(t)
 }
 
 // The product turns to droop in a dip. The last of the static loads are still off when it turns back, and both shares shrink.
