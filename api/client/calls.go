@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"prearm/api"
@@ -66,6 +67,32 @@ func (c *Client) WatchCapacity(ctx context.Context, each func(api.Capacity)) err
 // Cluster returns one node's view of the nodes and groups.
 func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
 	return fetch[api.Cluster](ctx, c, quick("/v1/cluster"))
+}
+
+// Seats is [Client.Cluster], but a node that the answering one cannot reach is asked about its own seats.
+func (c *Client) Seats(ctx context.Context) (api.Cluster, error) {
+	cluster, err := c.Cluster(ctx)
+	for _, n := range cluster.Nodes {
+		if n.Reachable {
+			continue
+		}
+		if own, err := c.Only(n.API).Cluster(ctx); err == nil && own.Node == n.ID {
+			for _, g := range cluster.Groups {
+				takeSeat(g, own, n.ID)
+			}
+		}
+	}
+	return cluster, err
+}
+
+// takeSeat replaces a node's seat in g with the same seat in another view, if both have it.
+func takeSeat(g api.Group, view api.Cluster, node int) {
+	held := func(s api.Seat) bool { return s.Node == node }
+	for _, same := range view.Groups {
+		if to, from := slices.IndexFunc(g.Seats, held), slices.IndexFunc(same.Seats, held); same.ID == g.ID && to >= 0 && from >= 0 {
+			g.Seats[to] = same.Seats[from]
+		}
+	}
 }
 
 // Contract returns the contract. It is Unconfirmed only if no node that answers can confirm it.

@@ -141,7 +141,7 @@ func drainCommand() *cobra.Command {
 		}
 		tell := s.progress("waiting: %s holds %d seats, and %d elsewhere are moving or out of reach")
 		for {
-			cluster, err := s.Cluster(s.ctx)
+			cluster, err := s.Seats(s.ctx)
 			if err != nil {
 				return err
 			}

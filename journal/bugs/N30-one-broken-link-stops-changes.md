@@ -13,4 +13,4 @@
 - **Run again.** The tester's script, on real processes: static was ordered 4 s after the cut, and every enrolment and suspension was confirmed.
 - **Cost.** One election for each group whose leader is at an end of the link. Leaders do not move back. A probe's answer has one more byte. For more faults than two, see [N31](N31-every-node-has-lost-a-link.md).
 - **Attacked.** On real processes, three faults still stopped changes: N31. With six nodes and one link down, at the fleet group's leader, a dip was settled through both ends, and a backup, a drain and a removal were done.
-  If `prearm cluster drain` asks a node at one end of the link while the other end holds seats, it goes on waiting for those as out of reach, though the drain is done and `remove` works. The replaced test has [a verdict](checker.md#n30s-test).
+  If `prearm cluster drain` asks a node at one end of the link while the other end holds seats, it went on waiting for those: [N35](N35-drain-waited-beside-a-broken-link.md). The replaced test has [a verdict](checker.md#n30s-test).

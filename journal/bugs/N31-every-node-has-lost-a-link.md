@@ -12,3 +12,5 @@
   From some starting places, three can leave two shards' leaders apart, which cannot then lend to each other. `apiserver.TestLeadersGatherThoughThreeLinksAreBroken` shows that, and is expected to fail. Neither was run on real processes.
 - **What failed.** In the model, with every set of up to five broken links: the weight alone, and a fleet group's leader that moves for peers alone. Each left some sets apart or moving, as this rule does. A node sees only its neighbours' counts.
   Passing calls on through a third node should end this, and was not tried.
+- **Attacked.** The first script, on real processes, gave the same result. The expected failure was played 12 times, and 4 times under `-race`, and always failed with its symptom.
+  Of its 160 plays, 20 gathered by luck, and never more than 4 of 10. So all ten would about once in a billion.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/sys/known"
 )
@@ -68,7 +69,7 @@ func TestLeadersGatherThoughEveryNodeHasLostALink(t *testing.T) {
 }
 
 // The fleet group's leader has lost two links, and two shards' leaders the one between them. No node is then better
-// connected than any of the three. An election comes to the rescue about one time in fifteen, so it is played ten times.
+// connected than any of the three. An election comes to the rescue about one time in eight, so it is played ten times.
 func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
 	if known.Bug(t, "N31", "the leaders have not gathered") {
 		return
@@ -86,4 +87,31 @@ func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeatsBeyondABrokenLinkAreKnownFromTheirHolder(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.cut(link{1, 2})
+		time.Sleep(20 * time.Second)
+		unknown := func(c api.Cluster) (n int) {
+			for _, g := range c.Groups {
+				for _, seat := range g.Seats {
+					if !seat.CaughtUp() {
+						n++
+					}
+				}
+			}
+			return n
+		}
+		if unknown(must(w.At(0).Cluster(w.ctx))) == 0 {
+			w.Fatal("node 1 knows of every seat")
+		}
+		if n := unknown(must(w.At(0).Seats(w.ctx))); n != 0 {
+			w.Errorf("a drain would wait for %d seats that have caught up", n)
+		}
+		w.stop(2)
+		if unknown(must(w.At(0).Seats(w.ctx))) == 0 {
+			w.Error("the seats of a node that is down count as caught up")
+		}
+	})
 }
