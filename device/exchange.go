@@ -225,7 +225,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	saved := d.disk.dropSaved(min(a.Saved, x.lastReport))
 	saved = x.notePartSaved(a) || saved
 	d.noteEpoch(a.EpochMark)
-	d.disk.keepHorizon(a.Horizon)
+	d.disk.keepHorizon(min(a.Horizon, d.config.Envelope.Lease)) // no home takes a longer plan
 	dated := d.learnTime(now, gateway, a)
 	refused := a.Plan.Version != 0 && !d.takePlan(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {

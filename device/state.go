@@ -26,7 +26,7 @@ type State struct {
 	LastTheft uint64
 	// EpochMark is that of the last reply, and so of the cluster that saved the receipts.
 	EpochMark uint32
-	// Horizon is the last that a reply gave.
+	// Horizon is the last that a reply gave, cut down to the envelope's lease.
 	Horizon time.Duration
 
 	// Passed is a lower bound on the cluster's time when the state was written. After a reboot it is

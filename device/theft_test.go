@@ -296,3 +296,21 @@ func TestTheNewestReceiptKeepsItsShapeHoweverManyCameBefore(t *testing.T) {
 		}
 	}
 }
+
+// A thief could otherwise make a restore wait an hour, for plans that no home would have taken.
+func TestNoHorizonIsKeptBeyondTheEnvelope(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.config.Envelope = r.Device.config.Envelope
+	r.config.Envelope.Lease = 5 * time.Minute
+	for range 2 {
+		r.boot()
+		for !r.exchange.open {
+			r.run(time.Second, plan.Nominal)
+		}
+		r.answer(checkin.Reply{Horizon: time.Hour})
+		r.run(time.Second, plan.Nominal)
+	}
+	if got := r.stored().Horizon; got != 5*time.Minute {
+		t.Errorf("it keeps %v", got)
+	}
+}

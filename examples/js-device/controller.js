@@ -165,7 +165,7 @@ class Controller {
     const firstSinceRelease = taken && this.#rearming !== undefined && this.#rearming.version === undefined;
     if (taken) this.#take(grant, sentAt);
     const moreReports = this.#settleReports(reply, request, sentAt);
-    if (reply.horizon) this.#disk.state.horizon = reply.horizon; // rule 6
+    if (reply.horizon) this.#disk.state.horizon = Math.min(reply.horizon, this.#plans.longestLease); // rule 6
     this.#disk.sync(); // rules 5 and 16: before the next request names the version, or carries a new date
     this.#noteRearmed(reply);
 

@@ -447,6 +447,15 @@ test('rule 6: the last horizon is kept on disk, and sent back', () => {
   assert.deepEqual([bench.request.horizon, JSON.parse(bench.home.disk.synced).horizon], [600_000, 600_000]);
 });
 
+test('rule 6: no horizon is kept beyond the envelope', () => {
+  const bench = armed({ curve: { w: 0 } });
+  bench.home.credential.envelope.lease_s = 300;
+  bench.dip();
+  bench.reply({ saved: 1, horizon: 3_600_000 });
+  bench.dip();
+  assert.equal(bench.request.horizon, 300_000);
+});
+
 test('a new epoch mark makes saved reports unsaved, once', () => {
   const bench = armed({ curve: { w: 0 } });
   bench.dip();

@@ -33,6 +33,7 @@ class Plans {
 
   get version() { return this.#kept.version; }
   get lease() { return this.#kept.lease; }
+  get longestLease() { return toMs(this.#credential.envelope.lease_s); }
   get sustain() { return this.#kept.sustain; }
   get left() { return Math.max(this.#expires - this.#now(), 0); }
   get valid() { return this.left > 0; }
@@ -64,7 +65,7 @@ class Plans {
       && version <= this.#versionAtBoot + envelope.version_jump + microsecondsSinceBoot
       && curve.w <= rating
       && (curve.w === 0 || threshold(curve) <= envelope.trigger_mhz)
-      && lease <= toMs(envelope.lease_s)
+      && lease <= this.longestLease
       && sustain >= toMs(envelope.least_sustain_s)
       && sustain <= toMs(envelope.hold_s) - RESTORE_WINDOW;
   }
