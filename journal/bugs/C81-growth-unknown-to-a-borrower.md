@@ -8,3 +8,4 @@
 - **Test.** `shard.TestLoansFitAShareThatGrewAndShrankUnknownToABorrower` fails without it.
 - **Run again.** The same script on real processes: 102% at the first look after the block.
 - **Cost.** While a borrower cannot be heard, its fraction of a growth is lent to nobody: in that run the block was covered to 90%, where it had been 100%. The lender's copy of an account now holds a share too.
+- **Attacked.** On real processes: the first script, a cut made after the borrower had heard of the growth, and a share that grew and then shrank twice, to less than at first, all unheard. From 12 s after each shrinking, at most 104% was armed. No cut was healed.

@@ -8,3 +8,4 @@
 - **Test.** `shard.TestAShorterCheckInPeriodNeitherRaisesNorHidesSilence` fails without it.
 - **Run again.** The same script on real processes showed no such warning.
 - **Cost.** A cut just after such a change is noticed within the old period, not the new.
+- **Attacked.** On real processes, changes back and forth added up to hide silence: [C85](C85-changes-of-period-hid-silence.md). After one change from 20 s to 2 s, a cut was noticed in 14 s.

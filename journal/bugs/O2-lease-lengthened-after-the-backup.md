@@ -34,3 +34,4 @@ The homes that were heard could have nothing to tell: the lease had been shorten
   The proof holds for these: a backup with no homes has nobody to remember for it, and a revoked home is told nothing.
 - **Attacked.** On real processes, with half of the homes away: O64. The horizon's counting was read, and no restore was run on real processes.
   *Read only:* a stolen node can leave a horizon of an hour in its homes. A restore that follows before any honest reply has lowered it then raises no share for that hour.
+  That is now bounded by the envelope: [O81](O81-horizon-beyond-the-envelope.md). Restores on real processes, after the lease was lengthened, waited for it, and showed [O80](O80-one-liar-prolonged-a-restore.md). No home was cut off in those, and the rule of first parts was only read and tested.

@@ -8,3 +8,4 @@
 - **Test.** `client.TestAMeterPostsToNewNodesWhileItsOwnHaveNoQuorum` fails without it.
 - **Run again.** The same script on real processes: the dip made its event.
 - **Cost.** None.
+- **Attacked.** By reading, and by the first script on real processes. Nothing was found.

@@ -12,3 +12,5 @@
 - **Cost.** A new header. While the leader changes, a relayed request that is truly refused may first get a 503. The log remembers 2,048 outcomes, and a repeat after more than that is taken as new.
 - **Still open.** A client that sends a suspension again undoes a resumption that another token made between its two tries. `TestASuspensionThatIsSentAgainTakesEffectOnce` is expected to fail.
   A contract, a drain and `resume-all` are audited twice. These take several steps, and the first try may have stopped after any. A shard would have to remember the change's name too. That was not tried.
+- **Attacked.** On real processes, one named rotation was sent to five nodes at once, again after the leader was killed, and again after all five were. It made one secret.
+  A named revocation, repeated after a failover, left a new token of that name alone. The same name on another revocation was taken as a new change. Nothing was found.

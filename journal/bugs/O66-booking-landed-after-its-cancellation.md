@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAnInterruptedBookingDoesNotLandAfterItsCancellation` fails without the fix.
 - **Run again.** On real nodes the booking gets a 412, 2 times in 2.
 - **Cost.** A log entry for each such 404, and a new field in the fleet group's commands.
+- **Attacked.** On real processes: the first script gave a 412 twice, ten cancellations at once through five nodes each got a 404, and a reader's token got a 403. Nothing was found.

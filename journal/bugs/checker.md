@@ -163,5 +163,10 @@ By a tester of the fixes of O2 and O17, who wrote neither.
 | 6d314d9: the liar's babble sets `Horizon` | Stricter. It draws no further random number. It always equals `Left`, so no liar tries a long horizon alone | Read |
 | bd62ecc: hostile replies set `Horizon` | No looser in what it demands, and every old value can still be drawn. But it draws one more random number, so each seed now plays other replies | `FuzzNoReplyWedgesADevice` also passes with that line taken out, and so with the old replies. The agent's test was not run that way |
 
-These two are by that tester, and await another reader. `TestARevocationWhoseAnswerWasLostIsNotCalledRefused` now demands that the revocation succeeds, and keeps its old demand for a name that no token has.
-The body of `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` moved into a function, with the same numbers.
+These two are by that tester. `TestARevocationWhoseAnswerWasLostIsNotCalledRefused` now demands that the revocation succeeds, and keeps its old demand for a name that no token has.
+The body of `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` moved into a function, with the same numbers. The verdicts are by a reader who wrote neither.
+
+| change | verdict | what was tried |
+|---|---|---|
+| 1d27de0: the revocation whose answer was lost must succeed | Right, and stricter. The old demand, an answer in doubt, is what O65 mends. The answer is lost at the same write, and that demand is kept where it is still true | It fails if a revocation takes no id from its name, and if the client drops "may have removed it" |
+| 1d27de0: `restoreWithoutNewcomers` | As strict. With 100 homes every number and demand is the old one, and the mark of an expected failure is gone | It fails without the rule of first parts |

@@ -197,10 +197,14 @@ func (s *Shard) silenceTimeout(period time.Duration) time.Duration {
 }
 
 // allowForOldPeriod keeps the moment at which the shard would be silent, as the check-in period is
-// shortened. Each device learns of that only when it next checks in.
+// shortened. Each device learns of that only when it next checks in. A longer period
+// takes that allowance back, so that changes do not add up.
 func (s *Shard) allowForOldPeriod(period time.Duration) {
+	c, now := &s.calm, s.ledger.Now.Slow
 	if sooner := s.silenceTimeout(s.assignment.Terms.CheckIn) - s.silenceTimeout(period); sooner > 0 {
-		s.calm.heard = max(s.calm.heard, s.roster.openedAt).Add(sooner)
+		c.heard = max(c.heard, s.roster.openedAt).Add(sooner)
+	} else if c.heard > now {
+		c.heard = max(now, c.heard.Add(sooner))
 	}
 }
 

@@ -374,3 +374,25 @@ func TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup(t *
 		t.Error("until its report is in, it has no record in a dip since the backup")
 	}
 }
+
+// The lease was lengthened a little after the backup, so most homes tell of a longer one. A few make it an hour.
+func TestAFewLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
+	for _, liars := range []int{0, 1, 4} {
+		w := armed(t, 1, static, 100)
+		r := w.regions[0]
+		backup := r.Snapshot()
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 2 * static.Lease })
+		w.run(2 * static.Lease)
+		for _, h := range r.homes[:liars] {
+			h.horizon = checkin.MaxHorizon
+		}
+		r.assignment.Terms = static
+		w.restore(r, backup)
+		if w.run(2 * static.Lease); !r.Summary().Learning {
+			t.Errorf("with %d liars it has not waited for the longer lease", liars)
+		}
+		if w.run(2 * static.Lease); r.Summary().Learning {
+			t.Errorf("with %d liars it is still learning", liars)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -24,7 +25,7 @@ type inquiry struct {
 	until unit.Instant
 	// restored says that the fleet config may have forgotten a change of terms too.
 	restored bool
-	// heard counts the homes heard since, and longer those of them that told of more than lease. The last of those ends at latest.
+	// heard counts the homes heard since, and longer those of them that told of more than lease. Enough of those name latest, or later.
 	heard, longer int
 	latest        unit.Instant
 }
@@ -33,7 +34,7 @@ func (s *Shard) beginInquiry(lease time.Duration, restored bool) {
 	restored = restored || s.inquiry.restored
 	s.inquiry = inquiry{lease: lease, until: s.ledger.Now.Slow.Add(contract.MaxLease), restored: restored}
 	for i := range s.contacts {
-		s.contacts[i].testified = false
+		s.contacts[i].testified, s.contacts[i].namedEnd = false, 0
 	}
 }
 
@@ -47,10 +48,10 @@ func (s *Shard) testify(c *contact, q *checkin.Request) {
 	in.heard++
 	if max(q.Left, q.Horizon) > in.lease {
 		in.longer++
-		in.latest = max(in.latest, s.ledger.Now.Slow.Add(q.Left+q.Left/8)) // a silent home's may be a little newer
+		c.namedEnd = s.ledger.Now.Slow.Add(q.Left + q.Left/8) // a silent home's may be a little newer
 		// Every forgotten plan was granted before the inquiry began.
 		began := in.until.Add(-contract.MaxLease)
-		in.latest = max(in.latest, began.Add(q.Horizon+plan.Drift(q.Horizon)))
+		c.namedEnd = max(c.namedEnd, began.Add(q.Horizon+plan.Drift(q.Horizon)))
 	}
 }
 
@@ -63,7 +64,23 @@ func (s *Shard) pursueInquiry() {
 	}
 	if in.restored && in.heard*2 < s.enrolled() {
 		s.ledger.LearnUntil(min(s.ledger.Now.Slow, in.until))
-	} else if in.longer*100 >= in.heard*longerPercent && in.longer > 1 {
+	} else if enough := max(2, (in.heard*longerPercent+99)/100); in.longer >= enough {
+		in.latest = s.endNamedBy(enough, in.latest)
 		s.ledger.LearnUntil(min(in.latest, in.until))
 	}
+}
+
+// endNamedBy returns the last moment until which so many homes say that a plan may last, but none before least.
+func (s *Shard) endNamedBy(homes int, least unit.Instant) unit.Instant {
+	var ends []unit.Instant
+	for i := range s.contacts {
+		if end := s.contacts[i].namedEnd; end > least {
+			ends = append(ends, end)
+		}
+	}
+	if len(ends) < homes {
+		return least
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-homes]
 }

@@ -403,3 +403,18 @@ func TestAShorterCheckInPeriodNeitherRaisesNorHidesSilence(t *testing.T) {
 		w.until("silence", 5*time.Second, func() bool { return r.Summary().Silent })
 	}
 }
+
+func TestChangesOfTheCheckInPeriodDoNotAddUpToHideSilence(t *testing.T) {
+	terms := static
+	terms.Lease, terms.CheckIn = 240*time.Second, 40*time.Second
+	w := armed(t, 1, terms, 600)
+	r := w.regions[0]
+	for range 5 {
+		for _, period := range []time.Duration{2 * time.Second, terms.CheckIn} {
+			w.reorder(r, func(o *shard.Assignment) { o.Terms.CheckIn = period })
+			w.run(time.Second)
+		}
+	}
+	r.cut = true
+	w.until("silence", terms.CheckIn, func() bool { return r.Summary().Silent })
+}

@@ -1,0 +1,10 @@
+# C85: changes of the check-in period added up to hide a silent region
+
+- **Status.** Mended.
+- **Found by** a tester of the fix of C82, on real processes, at 4d88106.
+- **Symptom.** The period went from 20 s to 2 s, and eight times back and forth. Then every home stopped, and no `region_silent` showed in the 90 s that were tried. After one change it took 14 s.
+- **Cause.** [C82](C82-false-silence-after-a-shorter-period.md)'s fix put silence off at each shortening, and no lengthening took that back.
+- **Fix.** A lengthening does.
+- **Test.** `shard.TestChangesOfTheCheckInPeriodDoNotAddUpToHideSilence` fails without it.
+- **Run again.** The same script on real processes: 13 s.
+- **Cost.** None.
