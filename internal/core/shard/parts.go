@@ -19,7 +19,8 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Block) bool 
 	if clampReport(part, c.rating) {
 		s.noteBreach(from.position, OverRating)
 	}
-	if !s.store(from, part, into) {
+	// A part with no points adds nothing, and would be read as a withdrawal, which only the shard may make (promise 4).
+	if !isWithdrawal(part) && !s.store(from, part, into) {
 		return false
 	}
 	c.filing.lastPart = checksum
@@ -30,7 +31,7 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Block) bool 
 // are not all there, as after a restore from a backup, gets its mean power instead.
 // It first drops the reports that have been withdrawn.
 func (x *Extract) JoinParts() {
-	x.dropWithdrawn()
+	x.DropWithdrawn()
 	type key struct {
 		device checkin.DeviceID
 		report checkin.ReportID

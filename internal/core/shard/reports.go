@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -122,8 +123,14 @@ type filing struct {
 	lastPart uint32
 }
 
-// holds reports whether a report is known to be saved.
-func (f *filing) holds(r *checkin.Report) bool {
+// holds reports whether a report is known to be saved. The boot that made it may go back to a date
+// that was withdrawn, after a second theft. Any other boot that sends such a date has it from an old disk.
+func (f *filing) holds(r *checkin.Report, boot checkin.Nonce) bool {
+	for _, latest := range slices.Backward(f.stubs) {
+		if r.Nonce == boot && latest.stub == stubOf(r) {
+			return latest.covers(r)
+		}
+	}
 	return slices.ContainsFunc(f.stubs, func(saved datedStub) bool { return saved.covers(r) }) ||
 		len(f.fingerprints) > 0 && slices.Contains(f.fingerprints, stubOf(r).fingerprint())
 }
@@ -156,7 +163,7 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (sav
 		if clampReport(report, c.rating) {
 			s.noteBreach(from.position, OverRating)
 		}
-		if !c.filing.holds(report) && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
+		if !c.filing.holds(report, cmp.Or(q.Nonce, c.nonce)) && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
 			break
 		}
 		saved = report.Number

@@ -25,8 +25,8 @@ func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Block) 
 	}
 }
 
-// dropWithdrawn drops the reports that a later withdrawal names.
-func (x *Extract) dropWithdrawn() {
+// DropWithdrawn drops the reports that a later withdrawal names, and notes the withdrawals.
+func (x *Extract) DropWithdrawn() {
 	type key struct {
 		device   checkin.DeviceID
 		stub     stub
@@ -37,9 +37,29 @@ func (x *Extract) dropWithdrawn() {
 	for i := range x.Parts {
 		if f := &x.Parts[i]; isWithdrawal(&f.Report) {
 			withdrawnAt[keyOf(f)] = f.Index
+			x.Withdrawals = append(x.Withdrawals, *f)
 		}
 	}
 	if len(withdrawnAt) > 0 {
 		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return f.Index <= withdrawnAt[keyOf(&f)] })
 	}
+}
+
+// AsFirstDated returns the extract's reports with the dates from which they were withdrawn.
+// It is not known when those were saved, so they have no index.
+func (x *Extract) AsFirstDated() (reports []Filed) {
+	old := map[checkin.DeviceID][]*checkin.Report{}
+	for i := range x.Withdrawals {
+		w := &x.Withdrawals[i]
+		old[w.Device] = append(old[w.Device], &w.Report)
+	}
+	for _, f := range x.Reports {
+		for _, w := range old[f.Device] {
+			if stubOf(w) == stubOf(&f.Report) {
+				f.Index, f.Report.Crossing, f.Report.Dating = 0, w.Crossing, w.Dating
+				reports = append(reports, f)
+			}
+		}
+	}
+	return reports
 }

@@ -97,6 +97,7 @@ func (s *Settler) mayHold(ctx context.Context, r *settlement.Revision, cut settl
 	err = s.Slices(ctx, cut.Shard, &q, func(x *shard.Extract, _ bool) {
 		x.Timeline = present.Timeline
 		x.Reports = slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return !paid[paidReport{f.Device, f.Report.ID()}] })
+		x.Reports = append(x.Reports, x.AsFirstDated()...)
 		for i := range closed {
 			other := &closed[i]
 			if !slices.Contains(suspects, other) && other.MayHold(widestCut(other, r, cut), x) {

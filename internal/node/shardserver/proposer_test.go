@@ -26,6 +26,7 @@ const theShard shard.ID = 1
 // A cluster is one shard on five nodes, in virtual time. Nothing takes any time but a log's sync.
 type cluster struct {
 	t       *testing.T
+	nodes   []*Server
 	gateway *Server
 	sync    atomic.Int64
 }
@@ -37,6 +38,7 @@ func startCluster(t *testing.T) *cluster {
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
 	for _, node := range meshes.Nodes {
 		c.gateway = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
+		c.nodes = append(c.nodes, c.gateway)
 	}
 	time.Sleep(10 * time.Second) // for the census and an election
 	return c
@@ -58,8 +60,9 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
-		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
-		Build:      format.Shipped, Format: format.Shipped.Newest,
+		Assignment:    func(shard.ID) shard.Assignment { return shard.Assignment{} },
+		FallbackLimit: func(shard.ID) shard.FallbackLimit { return shard.FallbackLimit{} },
+		Build:         format.Shipped, Format: format.Shipped.Newest,
 	})
 	c.t.Cleanup(func() {
 		k.Close()

@@ -1,0 +1,65 @@
+package shardserver
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// forge enrols a home, has send pass on a report that it never signed, and returns what the shard has then saved.
+func (c *cluster) forge(send func(shard.Batch)) []shard.Filed {
+	ctx := c.t.Context()
+	home := shard.Applicant{ID: checkin.Place("home", []shard.ID{theShard}), Name: "home", Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: checkin.PublicKey{9}}
+	c.must(c.leader().do(ctx, &job{enroll: []shard.Applicant{home}}))
+	q := checkin.Request{Number: 1<<32 | 1, Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1, Duration: time.Second, Energy: unit.Joule}}}
+	send(shard.Batch{}.Append(home.ID, q.Append(nil)))
+	x, err := c.gateway.Extract(ctx, theShard, shard.Query{To: c.gateway.Time()})
+	c.must(err)
+	return x.Reports
+}
+
+func (c *cluster) leader() *proposer {
+	for _, node := range c.nodes {
+		p := node.proposer(theShard)
+		if _, leading := p.group.Leading(); leading {
+			return p
+		}
+	}
+	c.t.Fatal("nobody leads")
+	return nil
+}
+
+// Promise 9.
+func TestAStolenGatewayCannotForgeAReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		saved := c.forge(func(batch shard.Batch) {
+			_, err := c.gateway.CheckIn(t.Context(), theShard, batch)
+			c.must(err)
+		})
+		if len(saved) > 0 {
+			t.Errorf("a forged report is saved: %+v", saved)
+		}
+	})
+}
+
+// Promise 9. The thief keeps every rule of Raft, and only leaves out the check of signatures.
+func TestAStolenLeaderCannotForgeAReport(t *testing.T) {
+	if known.Bug(t, "S13", "a forged report is saved") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		saved := c.forge(func(batch shard.Batch) {
+			c.must(c.leader().do(t.Context(), &job{batch: batch, count: 1}))
+		})
+		if len(saved) > 0 {
+			t.Errorf("a forged report is saved: %+v", saved)
+		}
+	})
+}
