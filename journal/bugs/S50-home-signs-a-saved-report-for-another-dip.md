@@ -8,4 +8,4 @@
 - **Test.** `apiserver.TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip` (long), which failed before. `shard.TestOnlyACopyOrACheckpointRepeatsAReport` holds the rule.
 - **Cost.** A misdated report that a home puts right stays misdated if five more eras pass before it is saved.
 - **What is left.** A thief who tells the wrong time before a report is first saved still [misplaces it](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports).
-- **Attacked.** Only by its author, by reading.
+- **Attacked.** By another. By reading, no one thief can make a home drop the saved date with fewer than five others. By test, a second thief can: [S54](S54-second-thief-moves-a-saved-report.md). On real processes, only the drill for a stolen node was run, and it passed.

@@ -7,4 +7,5 @@
 - **Test.** `apiserver.TestOneNodeCannotDictateWhomAnEmptyNodeBelieves`, which failed before.
 - **Cost.** Accepting a loss takes up to 3 s longer if a node is silent. A false list can still make the decision fail: take that address out of the profile.
 - **What is left.** One survivor that has heard of the retirements must be in the profile, and answer.
-- **Attacked.** Not by another. On real processes, the fixed client made a cluster whole after the loss of three disks: with one of them stopped, after a blackout, and with survivors that differ.
+- **Attacked.** By another, who read it and found no way to add a name. A node that strikes true names out makes the error point to `prearm recover`, not to the profile. No false node was played on real processes;
+  the loss of three disks was, with and without a blackout, and the cluster became whole. Earlier, by its author: on real processes, the fixed client made a cluster whole after the loss of three disks: with one of them stopped, after a blackout, and with survivors that differ.

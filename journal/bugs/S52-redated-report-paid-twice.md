@@ -7,4 +7,8 @@
 - **Tests.** `apiserver.TestAReportThatIsDatedAgainLeavesTheEventOfItsWrongDate` (long) and `device.TestAReportThatIsDatedAgainIsWithdrawnFromItsWrongDate` fail with the fix taken out.
 - **Cost.** The archive and its exports have a new kind of record, which counts against the home's quota. What is left of the report is the receipt, which may have only its mean power. So a date that was under 10 s out is not withdrawn.
 - **What is left.** A statement does not change until it is settled again, and a closed one must be reopened first.
-- **Attacked.** Only by its author, by reading.
+- **Attacked.** By another, who found [S53](S53-redated-report-in-two-closed-statements.md), [S54](S54-second-thief-moves-a-saved-report.md), [S55](S55-withdrawn-report-is-a-stray.md) and [S56](S56-home-withdraws-its-own-report.md). All are mended.
+  - *By test,* a closed revision's records are the same bytes after a withdrawal.
+  - *On real processes,* the drill for a stolen node passed with its checkers. No withdrawal was brought about there.
+  - *By reading only:* in an archive's export a withdrawal is a row with the report's figures, as a part is, and only its last column tells them apart.
+    One that does not fit the home's quota is left out in silence, but a theft renews the quota. The search for an imported event's reports ignores withdrawals.

@@ -144,6 +144,13 @@ By a tester who wrote none of them. Each was compared line by line, and run.
 
 That tester changed four tests for the third fix of [B28](B28-exclusion-went-to-another-dip.md), and the wording that two more expect. They await another reader.
 
+The two tightenings (dd71169) were judged by a third reader, who wrote neither. Both pass, ten times in ten.
+
+| change | verdict | what was tried |
+|---|---|---|
+| `TestAWipedNodeGetsTheFleetConfigWithoutAQuorum` demands that nobody leads | Right, and stricter. It adds one demand, and changes no node, time or other demand. It asks only one peer, which would know of a leader | It fails if an empty node needs four offers |
+| `TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer` offers three times with a proof, and again once the thief is named | Right, and stricter than both earlier forms. The offers and the proof are those of the first, and every demand of the second is kept | It fails with a quorum of one for survivors, and with two or four for the rest |
+
 ## N30's test
 
 By a reader who wrote neither the test nor the fix.

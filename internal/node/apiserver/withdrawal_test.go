@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +52,12 @@ func TestAReportThatIsDatedAgainIsNotClosedInTwoEvents(t *testing.T) {
 		victim := w.answerSecondDip(-dipsApart)
 		wrong := must(w.Settle(w.ctx, 1))
 		must(w.CloseStatement(w.ctx, 1, wrong.Revision))
+		var before, after strings.Builder
+		w.ok(w.Export(w.ctx, 1, wrong.Revision, "records.csv", &before))
 		victim.hearOfTheft(w, 2, 0)
+		if w.ok(w.Export(w.ctx, 1, wrong.Revision, "records.csv", &after)); after.String() != before.String() {
+			w.Errorf("the closed records were\n%s\nand are\n%s", &before, &after)
+		}
 
 		right := must(w.Settle(w.ctx, 2))
 		if wrong.Energy == 0 || right.Energy == 0 {

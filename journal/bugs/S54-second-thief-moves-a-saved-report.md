@@ -1,0 +1,12 @@
+# S54: a second thief moved a true report for good
+
+- **Status.** Mended. Found by a tester of the fix of [S52](S52-redated-report-paid-twice.md), by reading. It was shown by a test with five nodes in one process, and not on real processes.
+- **Symptom.** A report was saved with its true date. A second stolen node brought the news of the first, with a wrong time, so the true date was withdrawn. After that node was replaced too,
+  the report stayed in the wrong event: 49,500 J there, and nothing in its own.
+- **Cause.** The home sent the true date again, but the shard remembered having saved that, and took it for a copy.
+- **Fix.** What the boot that made a report sends is compared only with the date that was saved last. Any other boot cannot date it again, so its word is still a copy.
+- **Test.** `apiserver.TestASecondThiefCannotMoveASavedReportForGood` (long), which failed before.
+- **What failed.** The first version took a new boot's first request for the old boot's, so an old disk brought back a thief's date. `TestAnOldDiskDoesNotBringBackAWithdrawnDate` failed with that.
+- **Cost.** Each new date is stored, and counts against the home's quota. No format changes.
+- **What is left.** By reading, a home that reboots between the two thefts keeps the second thief's date, as in [S13](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports).
+- **Attacked.** Only by its author.
