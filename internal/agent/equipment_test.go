@@ -611,6 +611,69 @@ func TestAnEnergyFigureThatThePowerDoesNotBearOutIsNotBelieved(t *testing.T) {
 	})
 }
 
+// A wobbling battery's meter shows each new measurement by a watt's difference, while it is held.
+type wobbling struct {
+	Equipment
+	reads unit.Watts
+}
+
+func (b *wobbling) Read(ctx context.Context) (driver.State, error) {
+	s, err := b.Equipment.Read(ctx)
+	if b.reads++; s.Held {
+		s.Draw += b.reads % 2
+	}
+	return s, err
+}
+
+// A sampled battery's meter measures once in each period, and repeats that until the next.
+type sampled struct {
+	Equipment
+	period   time.Duration
+	measured time.Time
+	draw     unit.Watts
+}
+
+func (b *sampled) Read(ctx context.Context) (driver.State, error) {
+	s, err := b.Equipment.Read(ctx)
+	if at := time.Now().Truncate(b.period); at.After(b.measured) {
+		b.measured, b.draw = at, s.Draw
+	}
+	s.Draw = b.draw
+	return s, err
+}
+
+// Promise 2. Such a meter passes the probe if it happens to measure just after the probe's command.
+func TestASlowPowerMeterDoesNotTakeSoundEquipmentOffOffer(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 2 * time.Second} {
+		for phase := time.Duration(0); phase < period; phase += 100 * ms {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHome(t)
+				h.startOn(&sampled{Equipment: &wobbling{Equipment: h}, period: period}, 200*ms)
+				h.pass(10*time.Second + phase)
+				h.grid(dip, 5*time.Second)
+				if h.grid(calm, time.Minute); h.status().Offer == 0 {
+					t.Errorf("with a dip %v into the meter's %v: %+v", phase, period, h.status())
+				}
+			})
+		}
+	}
+}
+
+// Promises 1 and 2. Its readings are just those of sound equipment whose meter has stalled.
+func TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered(t *testing.T) {
+	if known.Bug(t, "H57", "after a late response") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.set(func(f *facts) { f.lag = 1200 * ms })
+		h.grid(dip, 10*time.Second)
+		if h.grid(calm, time.Minute); h.status().Offer > 0 {
+			t.Errorf("after a late response: %+v", h.status())
+		}
+	})
+}
+
 // Promises 1 and 2.
 func TestEquipmentThatHasRespondedLateIsNoLongerOffered(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -625,7 +688,7 @@ func TestEquipmentThatHasRespondedLateIsNoLongerOffered(t *testing.T) {
 	} {
 		inBubble(t, name, func(t *testing.T) {
 			h := newHome(t)
-			h.startOn(slowing{h}, 200*ms)
+			h.startOn(&wobbling{Equipment: slowing{h}}, 200*ms)
 			h.pass(10 * time.Second)
 			h.set(c.change)
 			h.grid(dip, 10*time.Second)

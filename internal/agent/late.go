@@ -10,10 +10,14 @@ import (
 var errLate = errors.New("the equipment took over a second to respond, so it is not offered: run prearm-agent probe")
 
 // A riseWatch finds a response whose power rose too slowly (promise 1). It goes only by how long the equipment had
-// held a command when a read began, so a slow link or a stalled agent is not blamed on the equipment.
+// held a command when a read began, so a slow link or a stalled agent is not blamed on the equipment. Nor is a
+// slow or stalled power meter: a reading may be older than its read, unless it differs from the one before.
 type riseWatch struct {
-	// overdue is a command that was not yet obeyed when it should have been.
+	// overdue is a command that did not yet seem obeyed when it should have been, and draw the last such reading.
 	overdue command
+	draw    unit.Watts
+	// measured says that the meter has measured again since then, and still found it not obeyed.
+	measured bool
 	// judged says that this response has been at full power.
 	judged bool
 }
@@ -27,9 +31,10 @@ func (w *riseWatch) late(o observation, baseline, rating unit.Watts, allowed tim
 	case w.judged, o.refusal != nil, asked < rating/4:
 	case baseline-o.Draw >= asked.Percent(90):
 		w.judged = true
-		return w.overdue == o.sent
+		return w.overdue == o.sent && w.measured
 	case o.sentFor > allowed:
-		w.overdue = o.sent
+		w.measured = w.overdue == o.sent && (w.measured || o.Draw != w.draw)
+		w.overdue, w.draw = o.sent, o.Draw
 	}
 	return false
 }
