@@ -3,6 +3,7 @@ package ocpp
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"prearm/protocol/unit"
 )
@@ -13,12 +14,16 @@ var (
 	outOfOrder = []string{"Faulted", "Unavailable"}
 )
 
+// windDown is how long a charger that has failed may still show power: the car must stop, and the meter measure again.
+const windDown = 2 * time.Second
+
 // A connector is what the charger has said of its connector, in the order in which it said it.
 type connector struct {
 	mu     sync.Mutex
 	status string
 	// chargerDown says that the charger as a whole is out of order, and the connector has not been seen to work since.
 	chargerDown bool
+	downSince   time.Time
 	// issued is the id that we gave the session, and named the one that its samples have. Either is zero if it is
 	// not known. A sample need not name its session, so one that names none says nothing.
 	issued, named int
@@ -59,6 +64,9 @@ func (c *connector) notify(status string) {
 func (c *connector) notifyCharger(status string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.chargerDown {
+		c.downSince = time.Now()
+	}
 	c.chargerDown = status == "Faulted"
 }
 
@@ -86,7 +94,7 @@ func (c *connector) complete(s *sample) {
 		s.charged = max(c.lastEnergy-*c.firstEnergy, 0)
 	}
 	s.status = c.status
-	c.chargerDown = c.chargerDown && *s.power <= chargingAbove
+	c.chargerDown = c.chargerDown && (*s.power <= chargingAbove || time.Since(c.downSince) < windDown)
 	s.vacant = c.stopped || slices.Contains(vacant, c.status)
 	s.unused = s.vacant || c.chargerDown || slices.Contains(outOfOrder, c.status)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
@@ -412,6 +413,8 @@ func TestAChargerThatHasFailedAsAWholeIsIdle(t *testing.T) {
 		charger.with(func() { charger.call("StatusNotification", object{"connectorId": 0, "status": status}) })
 	}
 	whole("Faulted")
+	readState(t, central)
+	time.Sleep(windDown)
 	readState(t, central) // it charges all the same, so that fault stops nothing
 	holdFor(t, central, time.Hour)
 	if s := readState(t, central); s.Idle {
@@ -423,6 +426,23 @@ func TestAChargerThatHasFailedAsAWholeIsIdle(t *testing.T) {
 			t.Errorf("%s: %+v", status, s)
 		}
 	}
+}
+
+// Promise 10. The car takes a moment to stop, and by then a dip may have begun.
+func TestAFaultIsNotForgottenWhileTheCarWindsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c connector
+		c.notifyCharger("Faulted")
+		var s sample
+		for _, power := range []unit.Watts{7000, 7000, 0} {
+			time.Sleep(500 * time.Millisecond)
+			s = sample{power: &power}
+			c.complete(&s)
+		}
+		if !s.unused {
+			t.Error("a charger that has failed is taken to be paused")
+		}
+	})
 }
 
 // The agent takes a fall in that figure for a new session.
