@@ -9,4 +9,5 @@
 - **Run again.** The script showed the bug twice in two before, and is refused twice in two now.
 - **Cost.** One more call, and one more number in a shard's summary. A region with a name whose enrolment never finished cannot have its least share lowered while one of its shards is away.
 - **Not shown, by reading.** A shard that comes back gets no limit until its leader has the new fleet config. An enrolment in that moment would keep only to the old share. And until names are claimed again after a loss, there may be too few of them to show an old summary.
-- **Attacked.** Not yet.
+- **Attacked.** Once, on seven real processes, for a share that cannot be lowered. It was lowered within 0.6 s after repeated, refused and dry-run enrolments, after revocations, beside a stream of enrolments, and with one or two nodes dead.
+  With the shard away it was set, though not confirmed, also after an enrolment had failed in that outage. Nothing was found. The first case was not run again.

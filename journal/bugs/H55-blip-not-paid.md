@@ -16,6 +16,8 @@
   - *Tests.* `agent.TestAGapThatCoversTheReleaseIsPaid`, which was expected to fail under another name, and `device.TestAReportWaitsForTheReadingThatEndsItsGap` fail without it.
   - *Run again.* A real charger whose link was away for the last 1.2 s was 6.4% short before, and 0.5% after. One that was overridden in that gap was within 1% both times.
   - *Cost.* Such a home's report comes up to 3 s later, and one resend.
+  - *Attacked.* With real chargers' agents, by a gap over the release of a dip of 14 s. If the link came back in time, the pay was within 0.3%. If the agent was killed or stopped while the report waited, or the link stayed away, the report came once, and was 7.2% short.
+    If another dip began in the gap, both were reported, and the gap was not paid. A theft's resend and a full backlog were judged only by reading: neither moves the newest report while it waits.
 - **Open: a long gap.** A gap is not paid if it lasts over 3 s, or until the hand-back. `agent.TestAGapOfOverThreeSecondsIsPaid` is expected to fail.
   - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
   - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.

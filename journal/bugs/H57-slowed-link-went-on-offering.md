@@ -12,7 +12,9 @@
 - **Second fix.** A response is late if the equipment had held a command for the whole of its part of the second, was still under 90%, and got there afterwards. The offer is then withdrawn until the next probe, or the end of the charging session. A file keeps that across restarts.
   - *Tests.* `agent.TestEquipmentThatHasRespondedLateIsNoLongerOffered` fails without it. It also shows that a slow link, a weak battery and one that is just in time stay on offer.
   - *Run again.* A real car and battery that came to take 1.5 s stayed armed before. Now both go to standby and say why, stay so after a restart, and are armed after a new session and a probe. A car that took 0.7 s stays armed.
-  - *Cost.* One late response takes a battery or a heater off offer until someone probes it, even if only its power meter was late.
+  - *Cost.* One late response takes a battery or a heater off offer until someone probes it.
+  - *Attacked.* With real agents on heaters. One whose link was away for 1.2 s as it responded, and one whose agent was stopped for as long, stayed on offer. Sound ones with a slow or stalled power meter were withdrawn: see [H90](H90-slow-meter-took-a-sound-home-off-offer.md). A change of the home's own load was judged only by reading, and showed nothing.
 - **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
   Power that rises over 1.5 s after the command is read only once a second, so up to a second of it is not paid: 8% of a dip of 14 s, with a real agent.
   The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
+  Nor is it judged if the reading stays just the same until the equipment obeys. Judging that withdrew sound homes (H90). `agent.TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` is expected to fail.

@@ -8,3 +8,4 @@
 - **Tests.** `sunspec.TestACommandWithNoTimerIsNotWrittenOverAfterARenewalBrokeOff` fails without it.
 - **Run again.** The real agent releases the inverter once, and writes no more. The other eleven cases are as before.
 - **Cost.** That command is ended, not left alone, as [the agent's page](../../docs/agent.md#in-service) says: it may be our own, and nothing else would end it.
+- **Attacked.** The twelve cases were run again with real agents. No setpoint was written over another's, and no command with a timer was ended. Reading the change showed nothing more.

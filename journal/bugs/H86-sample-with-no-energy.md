@@ -8,3 +8,4 @@
 - **Tests.** `ocpp.TestASampleWithNoEnergyDoesNotEmptyTheCar` fails without it.
 - **Run again.** The real agent offers that car. It still does not offer one whose meter jumped, or the next car.
 - **Cost.** None.
+- **Attacked.** The first case was run again with real agents, with the same result. Reading the change showed nothing more.

@@ -8,3 +8,4 @@
 - **Tests.** `ocpp.TestAChargerThatHasFailedAsAWholeIsIdle` fails without it.
 - **Run again.** It is settled 38 kJ for 34, which is the time to the next reading, and offers nothing. One that charged through its fault is paid in full.
 - **Cost.** A fault that would not have stopped the car, and comes while it is paused, ends the pay for that response.
+- **Attacked.** With real agents. A fault 5 s into a dip was settled 38 kJ for 34, and one that was cleared at once was within 0.3%. One that came just as the dip began was forgotten: see [H91](H91-charger-fails-as-a-dip-begins.md).
