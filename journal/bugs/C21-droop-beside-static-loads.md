@@ -9,7 +9,7 @@
   It moves back as soon as the loads that have returned leave room. The peak that allows this counts only homes that are being heard, and is forgotten when the loads are back. A borrower's line now fits its smaller budget too, so a loan comes back as fast as under the static product.
 - **Tests.** `virtual.TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop` and the droop case of `TestALoanComesBackAsStaticResponsesEnd` failed before, and pass under orders 1 to 15. `TestAShallowDipGetsTheLineBesideStaticLoadsAndAfterThem` shows that the plans leave the foot again.
 - **Run again.** In virtual time the scenarios of the promise check's `heal` trial with seeds 93641529 and 73519 keep every promise. With the first, the old code failed `contained`, with the south at 78%. On real processes that trial then held in full, with 93641529, in one run. Forty drawn changes to droop near dips, with cuts, stuck sensors and liars, kept every promise.
-- **Cost.** Reported capacity counts a plan at the foot in full, as it does any step, though a shallower dip gets nothing from it. The static loads that are off stand in for it there, but not wholly. In six runs with a second dip to 49.65 Hz, where the line asks for 400 kW, the fleet gave 390 to 593 kW; it had given 389 to 552 kW.
+- **Cost.** Until C73 was mended for batteries, reported capacity counted every plan at the foot in full, as it does any step, though a shallower dip gets nothing from it. The static loads that are off stand in for it there, but not wholly. In six runs with a second dip to 49.65 Hz, where the line asks for 400 kW, the fleet gave 390 to 593 kW; it had given 389 to 552 kW.
   A plan leaves the foot only at a check-in, so with the default terms up to 25 s late. The shard's snapshot changed.
 - **What failed.**
   - With no cut, the regions stay whole, but promise 5 breaks: three of the four cases of `TestTheProductTurnsToDroopWhileLoadsComeBack` fail, by up to 2.6%.

@@ -10,6 +10,8 @@ import (
 type Totals struct {
 	// Floor is what is surely armed. It is the capacity that we report.
 	Floor Sum
+	// Waiting is the part of Floor that batteries hold at the foot of the droop line.
+	Waiting unit.Watts
 	// Ceiling is what might respond. It limits what may be granted.
 	Ceiling Sum
 	// Responses is the part of the ceiling that no new plan can lower: that of the devices whose load is off, and
@@ -91,6 +93,9 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	floor := a.Floor()
 	t.Floor.add(floor, sign)
+	if !a.Switched && floor.Level == plan.Deepest {
+		t.Waiting += sign * floor.Watts
+	}
 	ceiling := a.Ceiling()
 	t.Ceiling.add(ceiling, sign)
 	t.Hidden += sign * max(0, unit.Watts(a.hidden)-ceiling.Watts)
@@ -150,4 +155,11 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	if a.Recalled {
 		t.Recalled += sign * (a.Offer - planned.Watts)
 	}
+}
+
+// Reported returns the floor at each level. It leaves out batteries that wait at the foot of the droop line, which give nothing along it.
+func (t *Totals) Reported() [plan.Deepest + 1]unit.Watts {
+	floor := t.Floor.Profile()
+	floor[plan.Deepest] -= t.Waiting
+	return floor
 }

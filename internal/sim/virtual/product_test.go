@@ -392,9 +392,6 @@ amendments: [{at: 18s, product: droop}]`, second, second+3)), crash)
 func TestADipGetsTheLineThatIsReportedThoughPlansWaitAtTheFoot(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C73", "of the line that was reported") {
-		return
-	}
 	o := play(t, parsed(t, `
 name: cut-off-at-the-foot
 duration: 180s
