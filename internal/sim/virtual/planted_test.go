@@ -176,7 +176,7 @@ var plants = []plant{
 		in("internal/core/settlement:Dip.crossingOf", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
 	},
 	{"a device takes any lease that it is given", "storm", "envelope", []mutant.Edit{
-		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.lease(id, curve, s.timeline.Now),", New: "Lease: 24 * time.Hour,"},
+		{In: "internal/core/shard:Shard.serve", Old: "s.horizon.limit(p.Lease, s.ledger.Now.Slow)", New: "24 * time.Hour"},
 		{In: "device:Device.allows", Old: "e.Allows(grant, d.config.Rating) && ", New: ""},
 	}},
 
