@@ -9,6 +9,6 @@
 - **What is left.** A statement does not change until it is settled again, and a closed one must be reopened first.
 - **Attacked.** By another, who found [S53](S53-redated-report-in-two-closed-statements.md), [S54](S54-second-thief-moves-a-saved-report.md), [S55](S55-withdrawn-report-is-a-stray.md) and [S56](S56-home-withdraws-its-own-report.md). All are mended.
   - *By test,* a closed revision's records are the same bytes after a withdrawal.
-  - *On real processes,* the drill for a stolen node passed with its checkers. No withdrawal was brought about there.
+  - *On real processes,* the drill for a stolen node passed with its checkers. No withdrawal was brought about there, but the four bugs showed on real nodes.
   - *By reading only:* in an archive's export a withdrawal is a row with the report's figures, as a part is, and only its last column tells them apart.
     One that does not fit the home's quota is left out in silence, but a theft renews the quota. The search for an imported event's reports ignores withdrawals.

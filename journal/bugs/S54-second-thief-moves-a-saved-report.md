@@ -1,6 +1,6 @@
 # S54: a second thief moved a true report for good
 
-- **Status.** Mended. Found by a tester of the fix of [S52](S52-redated-report-paid-twice.md), by reading. It was shown by a test with five nodes in one process, and not on real processes.
+- **Status.** Mended. Found by a tester of the fix of [S52](S52-redated-report-paid-twice.md), by reading. Its test's home and operator were also played once against five real nodes: that failed before the fix, and passed after. Any thief's time, and the news of a theft, were put into the home by the test.
 - **Symptom.** A report was saved with its true date. A second stolen node brought the news of the first, with a wrong time, so the true date was withdrawn. After that node was replaced too,
   the report stayed in the wrong event: 49,500 J there, and nothing in its own.
 - **Cause.** The home sent the true date again, but the shard remembered having saved that, and took it for a copy.
