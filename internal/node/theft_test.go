@@ -217,6 +217,22 @@ func TestAfterALossAnEmptyNodeBelievesOnlyTwoThatTheAuthorityNames(t *testing.T)
 	})
 }
 
+func TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode(t *testing.T) {
+	onBench(t, func(b bench) {
+		empty, genuine, _ := b.forgeForEmptyNode("")
+		b.start("/first", "c d")
+		none, cancel := context.WithTimeout(b.Context(), 10*time.Second)
+		defer cancel()
+		if empty.TakeSurvivorsConfig(none, []topology.NodeID{}) == nil {
+			b.Fatal("it took a fleet config from an empty list of members")
+		}
+		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
+		defer cancel()
+		b.must(empty.TakeSurvivorsConfig(ctx, nil))
+		b.demandFleetConfig(genuine, empty)
+	})
+}
+
 func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")

@@ -9,7 +9,7 @@
 - **Test.** `fleet.TestNoEventGetsTheNumberOfOneThatWasForgotten` fails without the fix. One older test now asks for its event's number, and no longer takes it to be 1.
 - **Run again.** On real processes, event 1 was forgotten, and the next was 37001. Leaving a home out of event 1 was refused; before the fix it was done.
 - **Cost.** Numbers are long after a restore: eight digits, for a backup that is a day old. A dip that is imported again has a new number. If the wall clocks are behind the backup's, two restores of it still share numbers.
-- **Open.** A revision's number is its place in its event's list, in the books, the API and the clients alike. Making it skip works, but breaks any client that takes the number for the place, and has not been adopted. So a revision that was made after the backup can share its number with a new one of the same dip. `made` tells them apart.
+- **Open.** A revision's number is its place in its event's list, in the books, the API and the clients alike. Making it skip works, but breaks any client that takes the number for the place, and has not been adopted: the promise check is such a client, and then found promise 27 broken, "a revision is missing". So a revision that was made after the backup can share its number with a new one of the same dip. `made` tells them apart.
   `fleet.TestNoRevisionGetsTheNumberOfOneThatWasForgotten` is expected to fail.
 - **Attacked.** On real processes, three restores of two backups, and an accepted loss under a live meter, gave each new event a new number, and a forgotten one was refused. The console was only read: it takes any number.
   Reading found [B75](B75-two-backups-shared-numbers.md) and [B76](B76-refused-command-hid-forgotten-time.md).

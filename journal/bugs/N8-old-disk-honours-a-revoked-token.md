@@ -14,7 +14,7 @@
   `TestAnOldDiskShowsARevokedTokenNoCapacity` and `TestOldDisksHonourNoRevokedTokenAfterABlackout` are expected to fail. Either can be ended only by giving up the promise that these calls need no quorum.
 - **What failed.** The review's trial fix asked for a quorum at the first request, so nodes that had never restarted refused calls in an outage.
 - **A third fix, built and undone.** A node that had not caught up answered every token with 503, but for `GET clock`. Both marked tests then passed. But the promise check (seed 5509137, at a1ab1ee) found promise 49 broken 512 times,
-  and worse: after the loss of three disks its operator could no longer see why the cluster waited, so the loss was never accepted and the cluster stayed down. The console and Prometheus were blind in the same way.
+  all but once in a trial that [another bug](S13-what-a-stolen-node-leaves.md#two-retired-identities-forge-a-fleet-config) kept waiting. While a cluster waits, the console, Prometheus and every operator with a token were blind.
   That is worse than a revoked token that can read and change nothing.
 - **Why promises 49 and 53 cannot both hold.** Let nodes 1 to 3 alone confirm a revocation, 1 and 2 be rolled back, and 3 stay down. The four that run have the same disks and messages as if there had been no revocation,
   so they take the token in both cases or in neither.

@@ -61,6 +61,8 @@
   and `virtual.TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted` are guards. Three tests that had two peers fill an empty node, or a lone offer taken without an error, now have three peers, or the error.
 - **Cost.** With only two peers, an empty node opens no seat until the loss is accepted, which its groups needed anyway. The others' seats meanwhile say that it has not answered, so `status` warns of the `empty_disk`.
 - **What failed.** The first fix waited for three for only 3 s. Always demanding three, with no word from the authority, left no way on after the loss of three disks.
+- **A bug that the fix caused.** A caller of the HTTP API who left `members` out could no longer accept a loss, so the promise check's `givenup` trial stalled. Such a decision now lets any two peers fill an empty node.
+  The command line and the Go client always name the members. `TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode` has both cases.
 - **Beyond it.** Three retired identities are three stolen nodes, which the [threat model](../../docs/security.md#limits) does not withstand.
 
 ## Until it is replaced, it commands the fleet

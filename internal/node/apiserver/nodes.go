@@ -178,6 +178,9 @@ func (s *Server) fillEmptyDisk(ctx context.Context, d api.Decision) error {
 		return errors.New("this node's disk is empty, and fewer than three others offer it a fleet config: start another, or accept the loss")
 	}
 	var members []topology.NodeID
+	if d.Members != nil {
+		members = []topology.NodeID{}
+	}
 	for _, id := range d.Members {
 		members = append(members, topology.NodeID(id))
 	}
