@@ -142,7 +142,7 @@ By a tester who wrote none of them. Each was compared line by line, and run.
 | a6ca41f: `TestADeclarationSaysNothingOfATimeThatIsForgottenLater` declares from minute 1, not 0 | As strict. The end, which is what it tests, is still a day ahead, and it wants the same half hours |
 | 1551a1c: the first of those asks for its event's number | As strict. It has one event, so the last number is that event's |
 
-That tester changed four tests for the third fix of [B28](B28-exclusion-went-to-another-dip.md), and the wording that two more expect. They await another reader.
+That tester changed four tests for the third fix of [B28](B28-exclusion-went-to-another-dip.md), and the wording that two more expect. Another reader's verdicts are [below](#the-last-changes).
 
 The two tightenings (dd71169) were judged by a third reader, who wrote neither. Both pass, ten times in ten.
 
@@ -177,3 +177,42 @@ The body of `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` moved
 |---|---|---|
 | 1d27de0: the revocation whose answer was lost must succeed | Right, and stricter. The old demand, an answer in doubt, is what O65 mends. The answer is lost at the same write, and that demand is kept where it is still true | It fails if a revocation takes no id from its name, and if the client drops "may have removed it" |
 | 1d27de0: `restoreWithoutNewcomers` | As strict. With 100 homes every number and demand is the old one, and the mark of an expected failure is gone | It fails without the rule of first parts |
+
+## The last changes
+
+These are on what was changed from ad17c4c to efc0263 and has no verdict above, by a reader who wrote none of it. **All are by reading: nothing was run.** `internal/sim/check` did not change.
+
+### B28's third fix (acfcab8)
+
+| test | verdict |
+|---|---|
+| `TestAnExclusionFollowsItsDipToTheTrueTime`, now `TestADipIsNotMovedFromUnderItsExclusions`, and the last part of `TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace` | Overtaken, not wrong: they demanded a carrying that is now refused. As strict for promise 33. The dips and recordings are the same, the refusal must name the event and leave events and exclusions alone, and the way on must work |
+| `TestAnExclusionOutlastsAMergeAndASplit`, now `TestAnExclusionOutlastsAMergeAndIsNotDroppedByASplit` | The merge is as it was, and the split is overtaken in the same way. But no test now has an exclusion go to two heirs, which `carryExclusions` still provides for and the guide still promises |
+| `TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` | Right, and stricter. The old one demanded that a command be taken which nothing can tell from a wrong one. Its case is the same, and its mark is gone |
+| The wording in `TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne` and `TestALongRecordingGivesNoExclusionToAnotherDip` | As strict. Each still wants a refusal for exclusions, and names the event. Nothing else changed |
+
+The refusal has a cost that no test shows. The simulator fills a rebooted meter's gap by a replacement, so its run now ends in an error if an event within 35 s of the gap leaves out a device. That was seen once, on real processes.
+
+### H90, H91 and a planted bug
+
+| change | verdict |
+|---|---|
+| 15547f8: the meter in `TestEquipmentThatHasRespondedLateIsNoLongerOffered` wobbles by a watt | **Looser, and the old test was not wrong.** Late equipment with a steady reading should be withdrawn, and no longer is. That is a fix given up in part for [H90](H90-slow-meter-took-a-sound-home-off-offer.md), and is rightly open again as H57. Its expected failure keeps the lag of 1.2 s, but not that of 4 s, nor the look after a restart. Whoever mends H57 should put those back. The three cases that must stay on offer are no looser |
+| 3f26092: the car in `TestAChargerThatHasFailedAsAWholeIsIdle` charges through the fault for 2 s | The old one was wrong: it demanded [H91](H91-charger-fails-as-a-dip-begins.md). Every assertion is kept, and a new test holds the other side. It waits for `windDown` itself, so no test would fail if that grew |
+| 466a2ad: "a device takes any lease that it is given" plants its 24 hours in `Shard.serve` | Overtaken, and as strict. The horizon's limit cut the old plant's lease, so no device was offered it. The lease, the edit of the device, the incident and the promise are the same. The checker blames only a plan that a device takes, so the shard's edit alone cannot satisfy it |
+
+### The rest
+
+| change | verdict |
+|---|---|
+| 4d88106: `TestAThiefCannotHaveAHomeSignASavedReportForAnotherDip` has dips 3 minutes apart, not 5, and is long only | No reason is given for either. The time does no harm: it is far over the 10 s that the rules look at. But **CI no longer runs it**, as it runs no long test of `apiserver`. The same goes for five more new ones, among them `TestALongRecordingGivesNoExclusionToAnotherDip`. S50's rule keeps a quick test in `shard` |
+| 6c3b77a: N31's expected failure breaks three links, not five | Right for a test that must fail surely, and its demand is the same. The ring of five now has no test, so passing this one will not close N31 |
+| 2c93890: H55's expected failure lost its mark, and a longer gap has one | Stricter. The old case keeps its numbers |
+| The tests of B9, B11, O17, C21 and C23 lost their marks, as did those of B8, C73, N15, O2, O16, O40 and S13 | Stricter. Each keeps its case and its demand. Where a harder case took the mark, it is a new test |
+| 45d968f undid 2e95931 | Its tests, and the guide's wait, are as they were before. N8's two have their marks again |
+| The safeguard "looking ahead for a skip" follows the code | As strict. It takes out the skip alone, and the hold has safeguards of its own |
+| db2f6b1: the fleet tests' cuts say what has expired | Right, as a real cut does. `TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused` holds the refusal |
+| `AddLive` is given `LastTime` in the tests of clocks | As strict. It lifts only a new limit, which those tests never had |
+| afd0a6c, 313c83f: a liar leaves room for a signature, and lies in `Flattened` | Right, and no looser. Neither draws a random number |
+| `TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes` also reads the remedy | Stricter |
+| New arguments and fields in the rigs of `agent`, `device`, `refmeter`, `shard` and `shardserver` | No demand changed, and each default is the old behaviour |
