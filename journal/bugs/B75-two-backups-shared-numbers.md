@@ -7,3 +7,4 @@
 - **Fix.** It goes by the cluster's age too, so numbers rise from one restore to the next.
 - **Test.** `fleet.TestTwoBackupsThatAreRestoredAtTheSameAgeShareNoEventNumber` fails without the fix.
 - **Cost.** A new field in the fleet group's state. Numbers have eleven digits after a restore of a cluster that is a year old.
+- **Attacked,** by another, by reading only. No harm was seen. Numbers are 64 bits wide, nothing counts through them, and they stay far below what JSON readers hold exactly.

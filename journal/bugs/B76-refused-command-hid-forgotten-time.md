@@ -7,3 +7,4 @@
 - **Fix.** That time is noted at the loss.
 - **Test.** `fleet.TestACommandThatIsRefusedAfterALossHidesNoForgottenTime` fails without the fix.
 - **Cost.** A new field in the fleet group's state.
+- **Attacked,** by another, by reading only. No harm was seen. A second loss before the first is answered keeps the earlier time, which is cleared only once none is unanswered.

@@ -31,3 +31,4 @@
   - *Tests.* `TestAMeterThatTakesOverALittleSlowDoesNotShortenTheDip` and `TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops`, whose cases failed before. They are in virtual time; no real clock was set wrong.
   - *What failed.* Taking such a dip from any slow meter also changed the date of one after a restart, and `TestEveryDipIsAnEventWhateverTheWallClockDoes` failed.
   - *Cost.* Clocks within 0.5 s of each other are still taken to be alike after a gap. A second meter that is over a minute slow must still have its clock set before such a dip is posted.
+- **Attacked,** by another, by reading only. No harm was seen in the fix for a slow second meter. A post that is sent again is left out as a known dip, nothing is moved over a minute into the future, and a dip that is refused changes nothing.

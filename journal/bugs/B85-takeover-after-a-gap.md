@@ -9,3 +9,4 @@
 - **Run again.** That test is the first case. The 80 kept schedules that reboot the meter pass in order 1.
 - **Cost.** As in B8, that rest is posted only once the dip is over.
 - **Attacked,** in virtual time only. A second meter that was 2 s slow, and started 1 s after the first had stopped, made a dip of 10 s an event of 8 s. The rule now holds for a clock that is over 0.5 s slow too: see [B8](B8-dip-with-a-refused-date.md).
+- **Attacked,** by another, by reading only. No harm was seen in the rule for a slow clock. It still needs a first meter that stopped in the dip, and a gap of at most 30 s by the nodes' clocks.

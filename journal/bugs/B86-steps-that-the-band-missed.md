@@ -11,3 +11,5 @@
 - **What failed.** With no limit of 2 s, `TestScore` paid a late fleet.
 - **Attacked.** On real nodes, 600 homes answered a sheer dip, whose trace was then thinned out. Against samples 0.15 to 0.3 s apart, the pay factor that penalises being early was 0 in 6 of 18 phases. It was 1 at 0.1 s, and in the phases tried from 0.35 to 1.5 s.
 - **Second fix.** The band is widened for samples over 0.1 s apart. `settlement.TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond` fails without it, and on real nodes the factor is 1 in all 18. The cost above now holds for such traces too.
+- **Attacked,** by another, by reading only. The second fix only widens the band, so it takes no pay away. But the books keep about one sample in 0.2 s, so its cost reaches a meter of twenty samples a second too:
+  under droop, in a fall of over 0.2 Hz a second, a fleet that is up to 0.2 s late may be paid.

@@ -13,3 +13,4 @@
   - *Tests.* `shelly.TestAReleaseWhoseLookFailsWaitsForTheNext` and `TestARenewalWhoseLookFailsLeavesAHeaterThatItsOwnerHasSwitchedOff` fail without it.
   - *Run again.* With no look answered for 2 s or 8 s, both heaters stay off, and two that nobody touched end on.
   - *Cost.* A relay that answers no look is closed by its own timer, within 10 s of the last renewal. That may be later than the release, or before it.
+- **Attacked,** by another, by reading only. No harm was seen in the second fix. The agent ends a response after 3 s with no reading, before the relay's timer can run out, so a heater that came on again is not paid for a gap. A response's first command still goes ahead if its look fails.

@@ -11,4 +11,4 @@
 - **Cost.** Late equipment whose reading stays just the same until it obeys is no longer withdrawn, since a stalled meter gives the same readings. That is open again under H57.
   `TestEquipmentThatHasRespondedLateIsNoLongerOffered` had such a meter. Its meter now wobbles by a watt, and the old case is a test of its own, expected to fail.
 - **Not shown, by reading.** A meter that comes to pass on each of its measurements late is still taken for late equipment.
-- **Attacked.** Not yet.
+- **Attacked,** by another, by reading only. No harm to pay was seen, and the fix only withdraws fewer homes. A meter that gives each second's mean may still show two differing readings under 90% after the time is up, and so take sound equipment off offer.

@@ -8,4 +8,4 @@
 - **Test.** `ocpp.TestAFaultIsNotForgottenWhileTheCarWindsDown` fails without it. `TestAChargerThatHasFailedAsAWholeIsIdle` expected a fault to be forgotten at once, which is this bug. Its car now charges through the fault for 2 s.
 - **Run again.** It is settled nothing. One whose fault was cleared at once is within 0.1%.
 - **Cost.** A fault that would not have stopped the car, and comes under 2 s before a dip, ends the pay for that response.
-- **Attacked.** Not yet.
+- **Attacked,** by another, by reading only. No harm was seen beyond the cost above. A fault that is repeated while it stands does not start the 2 s again, and any other status of the charger ends it at once.

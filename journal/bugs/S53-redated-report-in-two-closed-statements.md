@@ -6,4 +6,4 @@
 - **Fix.** A withdrawal is in the same block as the new date, so a reader now gets it whatever its own date. The check looks at both dates, and refuses to close until the wrong event is reopened.
 - **Test.** `apiserver.TestAReportThatIsDatedAgainIsNotClosedInTwoEvents` (long), which failed before.
 - **Cost.** An extract has a few more records after a theft. No format changes.
-- **Attacked.** Only by its author.
+- **Attacked,** by another, by reading only. No harm was seen. A withdrawal of another date drops no report, since it names one by its date. It can only make the check read one more closed statement, and a refusal still needs a report that both pay.

@@ -6,4 +6,4 @@
 - **Fix.** It drops withdrawn reports, as the reader of a short period does.
 - **Test.** `apiserver.TestAWithdrawnReportIsNoStray` (long), which failed before.
 - **Cost.** None.
-- **Attacked.** Only by its author.
+- **Attacked,** by another, by reading only. No harm was seen. Only a page that holds its whole stretch is used, so a report and its withdrawal are never on different pages.

@@ -7,4 +7,4 @@
 - **Test.** `apiserver.TestAHomeCannotWithdrawItsOwnReport`, which failed before.
 - **Cost.** None.
 - **What is left.** A lying home can still send its report with another date, which withdraws the first. A home is [believed](../../docs/security.md#limits), and the archive keeps both.
-- **Attacked.** Only by its author.
+- **Attacked,** by another, by reading only. No harm was seen. The check comes after the part is cut to its report's length, so a part that is cut to nothing is no withdrawal either.
