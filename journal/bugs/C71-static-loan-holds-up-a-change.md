@@ -14,3 +14,4 @@
 - **Cost.** More plans wait at the foot while such a loan goes back, which adds to [C73](C73-plans-at-the-foot-count-in-full.md).
 - **What failed.** With `needsLoan` left out, the region was whole in time. But promise 5 broke in both scenarios with a large loan, by up to 7% in the region and 2.5% in the fleet, and the guard `TestADroopShareDoesNotReplaceALoanThatStaticResponsesHold` failed.
 - **What is left.** In the open test the south is short for about 18 s. In one drawn run, static was due again while such a loan was out, and the fleet stayed on droop about 2 s too long.
+- **Attacked,** by reading only. No harm to promise 5 was seen. The fix can only move a plan to the foot with the same watts, which at no level takes more room than the plan that it replaces.

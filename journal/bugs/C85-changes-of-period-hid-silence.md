@@ -8,3 +8,5 @@
 - **Test.** `shard.TestChangesOfTheCheckInPeriodDoNotAddUpToHideSilence` fails without it.
 - **Run again.** The same script on real processes: 13 s.
 - **Cost.** None.
+- **Attacked,** by reading only. No false silence was seen, and the delay after the last change is bounded. But a lengthening takes `heard` back only as far as now, and so forgets the silence that has passed.
+  While the period keeps going back and forth, each round within about the longer timeout, a silent region stays hidden. This was not run.

@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestSeatsBeyondABrokenLinkAreKnownFromTheirHolder` shows that one node's view is not enough, and that this one is. It calls the client, not the command.
 - **Run again.** The same script on real processes: the command ended after 2.5 s.
 - **Cost.** While a node is silent, each look waits some seconds for it.
+- **Attacked,** by reading only. No harm to saved reports was seen. A seat's state was always its holder's own word, and a follower with no leader does not call itself caught up. Only states are taken from the second view, never who holds a seat, and the cluster still refuses to remove a node that holds one.

@@ -9,3 +9,5 @@
 - **Run again.** The same script on real processes: it learnt for 33 s.
 - **Cost.** A shard's snapshot has a new field for each home. While it waits for a longer lease, each entry looks through the roster. In the cases that are open in O2, a lease that under a tenth of the homes know is no longer waited for by luck.
 - **Read only.** After an accepted loss the shard does not wait for half of its homes, so two liars among the first twenty that it hears are a tenth.
+- **Attacked,** by reading only. No harm to promise 5 was seen where O2 is mended: once half are heard, a fifth of them name the true horizon or a later one, and the wait never gets shorter. The new field is in the snapshot, and each inquiry clears it.
+  What the cost calls luck needs two lengthenings, or homes with no horizon, and then an accepted loss or one of O2's open cases. One home that named the longest lease was then enough, and now a tenth must.

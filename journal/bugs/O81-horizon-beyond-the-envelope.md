@@ -8,3 +8,4 @@
 - **Tests.** `device.TestNoHorizonIsKeptBeyondTheEnvelope`, and its twin in `examples/js-device`, fail without it.
 - **Cost.** Rule 6 of the protocol changes.
 - **A limit.** The widest envelope, which is the default, allows an hour. A thief can then grant real plans of an hour, so the wait is what promise 5 needs. A shorter `lease` in the `envelope` bounds both.
+- **Attacked,** by reading only. No harm was seen. Every home has the same envelope, and terms with a longer lease are refused. So the cut horizon still covers every plan, and still counts towards the 60%. Go and JavaScript cut it alike.

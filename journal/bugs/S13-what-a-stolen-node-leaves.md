@@ -63,6 +63,8 @@
 - **What failed.** The first fix waited for three for only 3 s. Always demanding three, with no word from the authority, left no way on after the loss of three disks.
 - **A bug that the fix caused.** A caller of the HTTP API who left `members` out could no longer accept a loss, so the promise check's `givenup` trial stalled. Such a decision now lets any two peers fill an empty node.
   The command line and the Go client always name the members. `TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode` has both cases.
+- **Attacked,** by reading only, after that change. The command line and the Go client are as safe as before: an empty list is sent as one, and lets nobody in.
+  But a decision whose `members` is left out, or null, opens this bug again for up to 4 s: two retired identities can then give an empty node a false fleet config, and the caller is told of success.
 - **Beyond it.** Three retired identities are three stolen nodes, which the [threat model](../../docs/security.md#limits) does not withstand.
 
 ## Until it is replaced, it commands the fleet
