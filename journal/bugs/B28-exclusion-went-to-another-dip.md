@@ -18,3 +18,5 @@
   - *Tests.* `fleet.TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone` has lost its mark. It, and three tests that wanted a replacement to carry exclusions along, now want it refused with nothing changed, and taken once the device is put back.
   - *Run again.* On real processes a short recording that moves two dips is refused, and the way on leaves the home out of the right one.
   - *Cost.* Exclusions no longer follow a dip through a replacement. The operator puts each device back, and leaves it out again. Until then it is in that event's open revisions.
+- **A bug that the third fix caused,** seen in the promise check's `meter` trial, with seed 1703485. A gap that a rebooted meter had left could not be filled by a replacement if an event within 35 s left out a device.
+  Now one request is refused only if it overwrites a sample within 5 s of that event. A second reader showed that the event's own samples were too few, and that a recording in parts must keep the wider rule. Filling a gap can do no more than a plain import. `fleet.TestAGapBesideAnEventThatLeavesOutADeviceCanBeFilled` failed before.

@@ -91,8 +91,8 @@ func (b *Books) copyExclusions(from, to settlement.EventID) {
 
 // refuseMovingExclusions refuses to replace the trace of events that leave out devices. Nothing in a recording says that its
 // dip is the one that the meter put at that time, even if their samples are the same (promise 10).
-func (b *Books) refuseMovingExclusions(near []settlement.Event) *Refusal {
-	for _, e := range near {
+func (b *Books) refuseMovingExclusions(overwritten []settlement.Event) *Refusal {
+	for _, e := range overwritten {
 		if n := len(b.Exclusions[e.ID]); n > 0 {
 			return refuse(Conflict, "event %d leaves out %d devices, and of the dips in a new trace nothing says which is which: put them back with prearm device include "+
 				"(reopen a closed statement first), replace the trace, and leave them out of the right event again", e.ID, n)

@@ -118,6 +118,18 @@ func TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone(t *testing.T) {
 	g.replaceAround(replace.Replace, 2)
 }
 
+// The meter was away until just before the dip, or until it had begun.
+func TestAGapBesideAnEventThatLeavesOutADeviceCanBeFilled(t *testing.T) {
+	for _, back := range []int{90, 103} {
+		g, whole := founded(t), dipAt(100*time.Second)
+		g.post(whole[:60])
+		g.post(whole[back:])
+		g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+		g.must(Command{Replace: replacing(whole[60 : back+1])})
+		g.wantExcludedEverywhere(1)
+	}
+}
+
 func TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(8 * time.Minute))
