@@ -10,3 +10,4 @@
 - **Cost.** As in B73, the operator must set the contract again after a loss, even if it is the same, or declare the time until it next changes.
 - **Attacked,** by another, by reading only. No harm was seen in the fix, but one case is left. If a second loss or restore comes before the contract is set again, only the last forgotten time is made to last until then.
   A dip between the two is not marked `assumed`, and can be closed against the old contract.
+- **Second fix.** The first forgotten time since the contract was last set is now the one that lasts. `fleet.TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet` failed before. It was not run on real processes, and has not been attacked.

@@ -68,13 +68,20 @@ func (s *State) skipEventIDs(last unit.UTC) {
 	s.Meter.LastID = (max(since(s.Founded), s.Meter.LastID/perSecond+since(last)) + 2) * perSecond
 }
 
+// doubtSchedule comes just before a restore's or a loss's forgotten time is recorded.
+func (s *Sales) doubtSchedule() {
+	if !s.Unconfirmed {
+		s.Unconfirmed, s.FirstUnconfirmed = true, len(s.Forgotten)
+	}
+}
+
 // confirmSchedule follows each setting of the schedule. If the first since a restore or a loss has changed it, then the one kept was not
 // what was sold, and the forgotten time lasted until now.
 func (s *State) confirmSchedule(changed bool) {
 	if s.Sales.Unconfirmed && changed {
-		s.Sales.Forgotten[len(s.Sales.Forgotten)-1].To = s.moment()
+		s.Sales.Forgotten[min(s.Sales.FirstUnconfirmed, len(s.Sales.Forgotten)-1)].To = s.moment()
 	}
-	s.Sales.Unconfirmed = false
+	s.Sales.Unconfirmed, s.Sales.FirstUnconfirmed = false, 0
 }
 
 func (s *Sales) forgotten(times *timeline.Map) (spans []settlement.Span) {

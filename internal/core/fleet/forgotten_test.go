@@ -106,3 +106,18 @@ func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testin
 		}
 	}
 }
+
+func TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet(t *testing.T) {
+	g := founded(t)
+	g.doAt(time.Minute, Command{TrustWall: new(true)})
+	g.doAt(2*time.Minute, selling(1000))
+	g.NoteLoss(1)
+	g.doAt(20*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
+	g.doAt(70*time.Minute, Command{Note: "the log goes on"})
+	g.NoteLoss(2)
+	g.doAt(80*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 2}})
+	g.doAt(100*time.Minute, selling(700))
+	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)}); got[0].Source != settlement.Assumed {
+		t.Errorf("the half hours are %+v", got)
+	}
+}

@@ -14,7 +14,9 @@ func (s *State) found(c *Config) string {
 		return ""
 	}
 	s.adopt(c)
-	s.NamesInDoubt, s.Sales.Unconfirmed = !first, !first
+	if s.NamesInDoubt = !first; !first {
+		s.Sales.doubtSchedule()
+	}
 	if first {
 		s.Founded = s.Time
 		return fmt.Sprintf("founded cluster %q", c.Name)

@@ -49,7 +49,8 @@ func (s *State) answerLoss(l *Loss) string {
 	}
 	next := s.Config.next()
 	if l.Group == topology.Fleet {
-		s.NamesInDoubt, s.Sales.Unconfirmed = true, true
+		s.NamesInDoubt = true
+		s.Sales.doubtSchedule()
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
 		next.Keys.Revision++
 		// A node whose adding was lost still has its identity, which goes by its id.
