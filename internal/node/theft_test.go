@@ -30,6 +30,7 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
@@ -214,6 +215,21 @@ func TestAfterALossAnEmptyNodeBelievesOnlyTwoThatTheAuthorityNames(t *testing.T)
 		b.start("/first", "c d")
 		b.must(<-taken)
 		b.demandFleetConfig(genuine, empty)
+	})
+}
+
+func TestTwoRetiredIdentitiesGiveNoFleetConfigAfterADecisionThatNamesNoMembers(t *testing.T) {
+	if known.Bug(t, "S13", "has the fleet config") {
+		return
+	}
+	onBench(t, func(b bench) {
+		empty, _, forge := b.forgeForEmptyNode("")
+		ctx, cancel := context.WithCancel(b.Context())
+		defer cancel()
+		go func() { _ = empty.TakeSurvivorsConfig(ctx, nil) }()
+		time.Sleep(time.Second)
+		forge()
+		b.demandFleetConfig(nil, empty)
 	})
 }
 

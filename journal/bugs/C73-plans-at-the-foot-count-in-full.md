@@ -13,6 +13,6 @@
   On real processes the first case reported 89% and gave 99.7% of that. The agents and JavaScript devices were reported at 32.1 kW, and gave 31.8 kW at 49.52 Hz. The nine kept schedules with droop and a change pass under order 1.
 - **Cost.** A shortfall is shown, and availability is less, while batteries wait, though a dip to 49.5 Hz would get their power. We saw 87 to 97% of a share that did not grow.
 - **What failed.** We counted no more than 105% of the line through the level above the foot. The two cases with a cut then got 95% of what was reported. But ordinary droop fleets of 15 to 100 homes were shown as short, down to 79%, since their largest loads stand there. A test of the API failed too. We did not keep it.
-- **What is left.** Switched loads at the foot still count in full. A fleet of heaters alone gave 94% of the reported line in the first case, and 98% without the first dip, in one run each. That is too small a gap for a sure test, and it has none.
+- **What is left.** Switched loads at the foot still count in full. A fleet of heaters alone gave 94% of the reported line in the first case, and 98% without the first dip, in one run each. In virtual time three seeds gave 90 to 96%. `virtual.TestADipGetsTheLineThatIsReportedThoughHeatersWaitAtTheFoot` is expected to fail. No control was played beside it.
 - **Attacked,** by reading only. No harm was seen. The fix only lowers the last level of what is reported, and never under the level before it. No grant, loan or ceiling reads that figure.
   A device's own armed power still counts a battery at the foot, so the devices can add up to more than `armed_w`. The planner counts it too, and so does not fill the shortfall that is shown.

@@ -1,6 +1,6 @@
 # S13: five things that a stolen node can do
 
-- **Status.** Open in part. Forged reports are mended unless the thief leads the shard, and so are the two retired identities. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
+- **Status.** Open in part. Forged reports are mended unless the thief leads the shard, and the two retired identities unless a caller of the HTTP API accepts a loss and names no members. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
 - **Found by** the review of 4872d94.
 - **Attacked.** The first fixes by reading only. Then the signatures, and the authority's naming of two survivors:
   - *On real processes,* the drill for a stolen node passed. A cluster became whole after losing two disks, and after losing three: with one of those stopped, after a blackout, and with survivors that differ.
@@ -32,7 +32,7 @@
   Earlier fixes remain: a forged report takes no true one's place ([S5](S5-forged-numbers-hide-true-reports.md)), and a theft renews each home's quota.
 - **Tests.** `apiserver.TestAForgedReportIsInNoStatementOnceTheTheftIsKnown` was expected to fail, and passes. `handshake.TestOnlyADevicesOwnSignatureOfThatRequestIsGood` tries wrong keys and every damaged byte.
 - **Cost.** It is large. A request with a report is 66 bytes longer, and takes about 45 µs to sign and 55 µs to check, which about doubles a node's work in a storm. With 48,000 homes and one core a node, on a busy machine,
-  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. The full size was not run. Checking signatures in batches would win some back.
+  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. At full size [`storm-kill` went from 1.0 to 3.2 s, and `storm-field` from 3.3 to 9.6 s](../../docs/benchmarks.md#what-the-bug-fixes-cost). Checking signatures in batches would win some back.
 - **Beyond it.** A thief that leads a shard can put what it likes in the log, as can any node that [lies inside Raft](../../docs/security.md#limits).
   Only the leader checks, and a stolen node that goes on running will lead some shards, so the fix stops only a thief that keeps out of Raft.
 - **Still open.** `shardserver.TestAStolenLeaderCannotForgeAReport` is expected to fail: its thief keeps every rule of Raft, and only leaves out the check. The guide's way out is a restore from before the theft, which forgets what was done since.
@@ -62,7 +62,7 @@
 - **Cost.** With only two peers, an empty node opens no seat until the loss is accepted, which its groups needed anyway. The others' seats meanwhile say that it has not answered, so `status` warns of the `empty_disk`.
 - **What failed.** The first fix waited for three for only 3 s. Always demanding three, with no word from the authority, left no way on after the loss of three disks.
 - **A bug that the fix caused.** A caller of the HTTP API who left `members` out could no longer accept a loss, so the promise check's `givenup` trial stalled. Such a decision now lets any two peers fill an empty node.
-  The command line and the Go client always name the members. `TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode` has both cases.
+  The command line and the Go client always name the members. `TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode` has both cases. That leaves the bug open for such a caller: `TestTwoRetiredIdentitiesGiveNoFleetConfigAfterADecisionThatNamesNoMembers` is expected to fail.
 - **Attacked,** by reading only, after that change. The command line and the Go client are as safe as before: an empty list is sent as one, and lets nobody in.
   But a decision whose `members` is left out, or null, opens this bug again for up to 4 s: two retired identities can then give an empty node a false fleet config, and the caller is told of success.
 - **Beyond it.** Three retired identities are three stolen nodes, which the [threat model](../../docs/security.md#limits) does not withstand.

@@ -407,6 +407,47 @@ faults: [{at: 131s, do: cut_region, region: north, for: 47s}]`), crash)
 	o.demand(t, got >= 0.95, "the second dip got %v of the line that was reported", got)
 }
 
+// The same with heaters, whose plans at the foot count in full.
+func TestADipGetsTheLineThatIsReportedThoughHeatersWaitAtTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C73", "of the line that was reported") {
+		return
+	}
+	for seed := 1; seed <= 4 && !t.Failed(); seed++ { // the gap is small, and by luck one play may have none
+		o := play(t, parsed(t, fmt.Sprintf(`
+name: heaters-at-the-foot
+seed: %d
+duration: 180s
+regions: [{name: north, devices: 500, mw: 0.25}]
+fleet: {mix: {battery: 0, water_heater: 1, ev_charger: 0}}
+frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [120s, 49.6], [120.5s, 50], [172s, 50], [172.5s, 49.55], [176s, 49.55], [176.5s, 50]]}
+amendments: [{at: 3s, product: droop}]
+faults: [{at: 131s, do: cut_region, region: north, for: 47s}]`, seed)), crash)
+		got := *o.Dips[1].Delivery
+		o.demand(t, got >= 0.97, "the second dip got %v of the line that was reported", got)
+	}
+}
+
+// The share shrinks late in a dip, and the shard has no majority for the 3 s after the release.
+func TestAShareThatShrinksInADipIsWholeThoughTheStormIsLate(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C74", "could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: shrink-before-a-late-storm
+seed: 1
+duration: 50s
+contract: {product: droop, lease: 24s}
+regions: [{name: south, devices: 400, mw: 0.25}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.5], [18.8s, 49.5], [19.3s, 50]]}
+amendments: [{at: 17s, mw: {south: 0.15}}]
+faults: [{at: 19.5s, do: kill, node: [0, 1, 3], for: 3s}]`), crash).demandWholeRegions(t)
+}
+
 // The north is cut off in a dip, just before its share shrinks. Its old plans outlive its responses by over half
 // a minute, so the south may not grow as if only those responses were left.
 func TestNoShareGrowsBesideOldPlansThatOutliveTheirResponses(t *testing.T) {
