@@ -14,5 +14,6 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | ad17c4c | 73519 | 8 trials: 153,659 calls, 128 faults, 163,748 saved reports | 70, in `heal`: a block turned to droop in a dip that began as a cut healed (C7 or C21) | the rest |
 | a1ab1ee | 5509137 | 8 trials: 154,572 calls, 130 faults, 166,005 saved reports. **Run by one who wrote fixes** | 49, by N8's third fix, which was undone. 47, 48 and 51 in `givenup`, where a fix of S13 kept the loss from being accepted; that was mended | the rest |
 | efc0263 | 1703485 | 7 trials: 132,871 calls, 110 faults, 136,809 saved reports. `meter` could not be judged, because of B28's third fix; that was mended | 15: in `amend` the fleet stayed on droop for a few seconds too long (C20), and in `blocks` a region that had shrunk fell to 92.7% for about a second (C74) | the rest |
+| 36c84ea | 738291467 | 8 trials: 154,571 calls, 129 faults, 165,804 saved reports | 15: in `amend` a region could deliver 7.6% of its share, as static fell due while a shrinking region was cut off. By its scenario that is C20; it was not traced | the rest |
 
 No run has lost a saved report. The check has yet to exit 0.
