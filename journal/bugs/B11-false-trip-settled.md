@@ -1,6 +1,6 @@
 # A false trip with a loose date was settled in an event
 
-- **Status.** Mended, unless nothing dates the trip outside the event, and a sound sensor could have read the same in it.
+- **Status.** Mended, unless nothing dates the trip outside the event, a sound sensor could have read the same in it, and no false trip just before shows the fault.
 - **Found by** the review of 4872d94.
 - **Symptom.** A home with a stuck sensor was paid for a dip that came ten seconds later.
 - **Cause.** A report that saw neither end of a dip fits anywhere in one, so it was placed as soon as its date touched the event.
@@ -16,8 +16,14 @@
   - *Cost.* A home with a faulty sensor that truly gave a part of a dip, with no good date, may be `unplaced`. A revision stores five more numbers for each dip, which changes its format.
 - **Open, with proof.** Take a home that has power for 3 s, between two times heard, with a sensor that reads 0.3 Hz low. Take a sound one that has power for 3 s of a dip to 49.7 Hz, between the same times. Both see the same readings and the same replies, so they send the same bytes.
   Promise 10 wants the second paid, since only one event fits it, and so the first is paid too. The same holds for any depth and length that some part of the dip has, to within 40 mHz or a quarter of its depth, and for a dip in which the meter was silent.
-  `virtual.TestAFalseTripWithNoDateIsInNoRecord` is expected to fail.
+  The third fix, below, narrows this. `settlement.TestAnUndatedFalseTripThatIsItsSensorsFirstIsInNoEvent` is expected to fail.
 - **Attacked again,** by test. About 63,000 undated parts of a steep dip, a double one and one with a long tail, from sensors up to 10 mHz out, against traces of 1 and 20 samples a second, were all placed.
   The proof holds for the same depth. The quarter of a depth is the rule's own grain, which finer steps would narrow.
-- **The first case is not wholly mended.** With a dip to 49.6 Hz, one false trip was still paid in 9 plays of 128. Which report gets through has not been traced. That case had lost its mark, and so failed a run of CI.
-  It is now played, unchanged, in the one test that is expected to fail, before the dip to 49.7 Hz that always shows the bug. So no unmarked test of a whole cluster guards the fix of shallow trips. Nobody else has checked this change.
+- **The first case was not wholly mended.** With a dip to 49.6 Hz, one false trip was still paid in 9 plays of 128, which failed a run of CI. When it was traced, it was so in 5 plays of 48, and always the same home's.
+  Its sensor reads 0.2 Hz low, which is just at the trigger, so noise decides when it trips. Where that was late, the trip lasted 1.8 s and not 2.8 s, at a depth of 6 mHz. The second fix allows 1.9 s for so shallow a part: the dip's last moment, the wait for a release, and its margins.
+- **Third fix.** Narrower margins would only make that rarer, since such a trip can have any length. But the proof overlooked the home's other reports: it had lost power in a false trip that was well dated.
+  A loosely dated report that saw neither end of a dip is now `unplaced` if it follows such a trip, with no calm reading between, and is no more than 40 mHz deeper. A trip is known to be false if neither an event nor a hole in the trace meets its date.
+  - *Tests.* `virtual.TestAFalseTripWithNoDateIsInNoRecord` has its first form again, with no mark. `TestAFalseTripWithNoDateAndTheDipsOwnDepthIsInNoRecord`, which always failed, has lost its mark too. Each passed 128 plays of 128.
+    `settlement.TestAnUndatedPartOfADipIsUnplacedIfItRepeatsAFalseTrip` fails without the fix, and holds the reports that must still be placed.
+  - *Cost.* A home whose sensor has stuck, and that did have power for a part of the dip, with no good date, is `unplaced`.
+  - *Still open.* The sensor may fail while its home has no power. Nor does a false trip count that began over 40 s before the event, since a statement reads no older report.

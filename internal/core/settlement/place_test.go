@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -373,5 +374,59 @@ func TestAnUndatedPartOfADipIsAsDeepAsAnyPartOfItsLength(t *testing.T) {
 				t.Fatalf("a sound sensor's %.1f s from %.1f s on are not placed", lasts, from)
 			}
 		}
+	}
+}
+
+// unended is a report of a home that lost power 3 s after it booted, at some time between two that it heard.
+func unended(from, to float64, depth unit.Millihertz) checkin.Report {
+	r := square{}.between(from, to)
+	r.LateStart, r.EarlyEnd, r.PowerLost, r.Duration, r.Depth = true, true, true, 3*time.Second, depth
+	return r
+}
+
+func TestAnUndatedPartOfADipIsUnplacedIfItRepeatsAFalseTrip(t *testing.T) {
+	dip := square{100, 10, 49.7}
+	part := unended(85, 150, 100)
+	cutShort := func(r *checkin.Report) { r.EarlyEnd, r.PowerLost = true, true }
+	released := square{0, 5, 49.7}.dated(75, 0.1)
+	falseTrip := changed(released, cutShort)
+	silent := surroundingsOf(dip)
+	silent.Holes = Holes{{at(70), at(80)}}
+	for name, c := range map[string]struct {
+		reports []checkin.Report
+		around  *Surroundings
+		want    EventID
+	}{
+		"alone":                        {reports: []checkin.Report{part}, want: 1},
+		"after a false trip":           {reports: []checkin.Report{falseTrip, part}},
+		"two boots after a false trip": {reports: []checkin.Report{falseTrip, part, part}},
+		"brief, and at the trigger": {reports: []checkin.Report{
+			changed(square{0, 5, 49.794}.dated(75, 0.1), cutShort),
+			changed(unended(85, 150, 6), func(r *checkin.Report) { r.Duration = 1766 * time.Millisecond }),
+		}},
+		"after one that was released":   {reports: []checkin.Report{released, part}, want: 1},
+		"after a near miss":             {reports: []checkin.Report{changed(square{0, 5, 49.795}.dated(75, 0.1), cutShort), part}, want: 1},
+		"after one in a meter's hole":   {reports: []checkin.Report{falseTrip, part}, around: &silent, want: 1},
+		"after its start of that dip":   {reports: []checkin.Report{changed(square{0, 1, 49.7}.dated(100, 0.1), cutShort), unended(100, 150, 100)}, want: 1},
+		"dated inside the dip":          {reports: []checkin.Report{falseTrip, unended(101, 109, 100)}, want: 1},
+		"once its sensor has read calm": {reports: []checkin.Report{falseTrip, changed(part, func(r *checkin.Report) { r.LateStart = false })}, want: 1},
+	} {
+		around := surroundingsOf(dip)
+		if c.around != nil {
+			around = *c.around
+		}
+		if p := place(around, c.reports...)[len(c.reports)-1]; p.Event != c.want || p.Event == 0 && !p.Ambiguous() {
+			t.Errorf("%s: it is in event %d, with the options %v", name, p.Event, p.options)
+		}
+	}
+}
+
+// Promise 10. The sensor stuck at 49.7 Hz while its home had no power, so a sound home in the dip would send the same.
+func TestAnUndatedFalseTripThatIsItsSensorsFirstIsInNoEvent(t *testing.T) {
+	if known.Bug(t, "B11", "is paid in event") {
+		return
+	}
+	if p := place(surroundingsOf(square{100, 10, 49.7}), unended(85, 150, 100))[0]; p.Event != 0 {
+		t.Errorf("a false trip is paid in event %d", p.Event)
 	}
 }

@@ -172,12 +172,13 @@ func undatedFalseTrips(t *testing.T, nadirHz float64) {
 			{at: 35s, do: reboot_devices, share: 1, for: 25s}]}`, nadirHz)), crash, at(85*time.Second), count)
 }
 
-// Some of the faulty sensors read 49.7 Hz, so that dip always shows the bug. The deeper one does so in about one play of fourteen.
 func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "B11", "though no home had power") {
-		return
-	}
 	undatedFalseTrips(t, 49.6)
+}
+
+// Some of the faulty sensors read 49.7 Hz.
+func TestAFalseTripWithNoDateAndTheDipsOwnDepthIsInNoRecord(t *testing.T) {
+	t.Parallel()
 	undatedFalseTrips(t, 49.7)
 }
