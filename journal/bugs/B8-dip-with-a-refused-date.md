@@ -1,6 +1,6 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
-- **Status.** Mended.
+- **Status.** Mended, but for a boot that had neither the right time nor any node's clock that another boot read.
 - **Found by** the review of 4872d94.
 - **Symptom.** A dip just after the meter's clock stepped back stopped all later posts. A dip before the clock was set was thrown away.
 - **Cause.** The cluster refuses a dip at times that it already has, or in the future. The meter offered the same batch for ever, or forgot it once a later run was taken.
@@ -30,5 +30,10 @@
   A whole dip is also taken by the first meter's clock if the second ran beside it, is up to a minute slow, and dates the dip before the first stopped. That too held back every later dip.
   - *Tests.* `TestAMeterThatTakesOverALittleSlowDoesNotShortenTheDip` and `TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops`, whose cases failed before. They are in virtual time; no real clock was set wrong.
   - *What failed.* Taking such a dip from any slow meter also changed the date of one after a restart, and `TestEveryDipIsAnEventWhateverTheWallClockDoes` failed.
-  - *Cost.* Clocks within 0.5 s of each other are still taken to be alike after a gap. A second meter that is over a minute slow must still have its clock set before such a dip is posted.
+  - *Cost.* Clocks within 0.5 s of each other are still taken to be alike after a gap. A second meter that was over a minute slow still had to have its clock set: see below.
 - **Attacked,** by another, by reading only. No harm was seen in the fix for a slow second meter. A post that is sent again is left out as a known dip, nothing is moved over a minute into the future, and a dip that is refused changes nothing.
+- **A second meter that is over a minute slow.** Its dips waited until its clock was set. The limit of a minute guarded nothing, since another check keeps samples out of the future, and it is gone.
+  `TestASecondMeterThatIsMinutesSlowPostsEveryDipWhenAnotherStops`, with clocks from 61 s to an hour slow, failed before. It is in virtual time.
+- **Open, with proof.** A boot's clock is so wrong that its dip is refused, and the boot ends before it reads a node's clock that a later one reads too. The dip may then have come at any time between the boots on either side, and every such time leaves the same disk.
+  A guess would pay for a dip at the wrong time. So there is no event until a recording is imported, and the homes' reports are strays. `TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent` is expected to fail.
+  The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before).

@@ -15,6 +15,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -370,5 +371,55 @@ func TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestASecondMeterThatIsMinutesSlowPostsEveryDipWhenAnotherStops(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-time.Hour, -5 * time.Minute, -90 * s, -61 * s} {
+		for _, starts := range []time.Duration{s, 50 * s} {
+			for stops := 70 * s; stops < 120*s; stops += 7 * s {
+				synctest.Test(t, func(t *testing.T) {
+					events := twoMetersApart(t, starts, stops, ahead, 100*s, 160*s).Events
+					if len(events) != 3 || slices.ContainsFunc(events, func(e settlement.Event) bool { return !e.Over || (e.End.Sub(e.Crossing)-10*s).Abs() > s/5 }) {
+						t.Errorf("the first meter stops at %v, and the second starts at %v, %v ahead: three dips of 10 s make the events %+v", stops, starts, ahead, events)
+					}
+				})
+			}
+		}
+	}
+}
+
+// undatableDip has a dip in a boot whose clock is an hour slow, and that reaches no node. The next boot has the right time.
+func undatableDip(t *testing.T) (books *settlement.Meter, log string) {
+	var lines strings.Builder
+	books = new(settlement.Meter)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(48 * time.Hour)
+		zero, state := time.Now(), t.TempDir()
+		measure(t, books, state, zero, time.Minute, stepAt(0, 0, 0))
+		m := meterOf(t, books, state, zero, stepAt(0, 0, -time.Hour), 2*time.Minute)
+		cutOff(m, zero)
+		runUntil(t, m, zero.Add(3*time.Minute))
+		m = meterOf(t, books, state, zero, stepAt(0, 0, 0))
+		m.Log = slog.New(slog.NewTextHandler(&lines, nil))
+		runUntil(t, m, zero.Add(5*time.Minute))
+	})
+	return books, lines.String()
+}
+
+func TestADipThatNothingDatesIsNotDroppedInSilence(t *testing.T) {
+	if _, log := undatableDip(t); strings.Count(log, "a dip is lost") != 1 || !strings.Contains(log, "lowest_hz=49.6") {
+		t.Errorf("the log is %q", log)
+	}
+}
+
+// Promise 10. The dip may have come at any time between the boots on either side.
+func TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent(t *testing.T) {
+	if known.Bug(t, "B8", "is no event") {
+		return
+	}
+	if books, _ := undatableDip(t); len(books.Events) != 1 {
+		t.Error("the dip is no event")
 	}
 }

@@ -59,13 +59,13 @@ func (m *Meter) goesOnByAnotherClock(other Run, samples Trace, ahead unit.UTC) b
 	return stoppedInADip && began.low() && gap > 0 && gap <= MaxGap && (max(ahead, -ahead).Add(-alike) > 0 || began.At <= ended)
 }
 
-// ranBeside reports whether a run that is up to maxAhead slow read a node's clock before another ended. One that
+// ranBeside reports whether a run that is slow read a node's clock before another ended. One that
 // began later can move its own dips past the other's end, since they are in its first minute.
 func (m *Meter) ranBeside(run timeline.RunID, other Run, ahead unit.UTC, trips []timeline.Tie) bool {
 	before := func(t timeline.Tie, stepped timeline.Millis) bool {
 		return t.OnTrace().From+unit.UTC(stepped)-ahead < other.Left.To
 	}
-	return ahead < 0 && ahead.Add(maxAhead) >= 0 && (slices.ContainsFunc(trips, func(t timeline.Tie) bool { return before(t, 0) }) ||
+	return ahead < 0 && (slices.ContainsFunc(trips, func(t timeline.Tie) bool { return before(t, 0) }) ||
 		slices.ContainsFunc(m.Ties, func(t timeline.Tie) bool { return t.Boot == run.Boot && before(t, run.Stepped) }))
 }
 
