@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -659,23 +660,27 @@ func TestASlowPowerMeterDoesNotTakeSoundEquipmentOffOffer(t *testing.T) {
 	}
 }
 
-// Promises 1 and 2. Its readings are just those of sound equipment whose meter has stalled.
+// Promises 1 and 2. With a lag of 1.2 s, its readings are just those of sound equipment whose meter has stalled.
 func TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered(t *testing.T) {
-	if known.Bug(t, "H57", "after a late response") {
+	if known.Bug(t, "H57", "after a restart") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
-		h := armedHome(t)
-		h.set(func(f *facts) { f.lag = 1200 * ms })
-		h.grid(dip, 10*time.Second)
-		if h.grid(calm, time.Minute); h.status().Offer > 0 {
-			t.Errorf("after a late response: %+v", h.status())
-		}
-	})
+	onlyLateEquipmentIsWithdrawn(t, steadyMeter)
+}
+
+// Promises 1 and 2.
+func TestNoPowerMeterExcusesAResponseThatIsSecondsLate(t *testing.T) {
+	onlyLateEquipmentIsWithdrawn(t, steadyMeter, "it is late")
 }
 
 // Promises 1 and 2.
 func TestEquipmentThatHasRespondedLateIsNoLongerOffered(t *testing.T) {
+	onlyLateEquipmentIsWithdrawn(t, func(h *home) Equipment { return &wobbling{Equipment: slowing{h}} })
+}
+
+func steadyMeter(h *home) Equipment { return slowing{h} }
+
+func onlyLateEquipmentIsWithdrawn(t *testing.T, equipment func(*home) Equipment, except ...string) {
 	for name, c := range map[string]struct {
 		change func(*facts)
 		late   bool
@@ -686,9 +691,12 @@ func TestEquipmentThatHasRespondedLateIsNoLongerOffered(t *testing.T) {
 		"its link is slow":   {func(f *facts) { f.linkDelay = 250 * ms; f.lag = 600 * ms }, false},
 		"it is a bit weak":   {func(f *facts) { f.most = share.Percent(85) }, false},
 	} {
+		if slices.Contains(except, name) {
+			continue
+		}
 		inBubble(t, name, func(t *testing.T) {
 			h := newHome(t)
-			h.startOn(&wobbling{Equipment: slowing{h}}, 200*ms)
+			h.startOn(equipment(h), 200*ms)
 			h.pass(10 * time.Second)
 			h.set(c.change)
 			h.grid(dip, 10*time.Second)

@@ -12,11 +12,12 @@ var errLate = errors.New("the equipment took over a second to respond, so it is 
 // A riseWatch finds a response whose power rose too slowly (promise 1). It goes only by how long the equipment had
 // held a command when a read began, so a slow link or a stalled agent is not blamed on the equipment. Nor is a
 // slow or stalled power meter: a reading may be older than its read, unless it differs from the one before.
+// But no reading counts for longer than silenceTimeout, so a meter that may be staler than that is no excuse.
 type riseWatch struct {
 	// overdue is a command that did not yet seem obeyed when it should have been, and draw the last such reading.
 	overdue command
 	draw    unit.Watts
-	// measured says that the meter has measured again since then, and still found it not obeyed.
+	// measured says that the meter has measured again since then, or should have, and still found it not obeyed.
 	measured bool
 	// judged says that this response has been at full power.
 	judged bool
@@ -33,7 +34,7 @@ func (w *riseWatch) late(o observation, baseline, rating unit.Watts, allowed tim
 		w.judged = true
 		return w.overdue == o.sent && w.measured
 	case o.sentFor > allowed:
-		w.measured = w.overdue == o.sent && (w.measured || o.Draw != w.draw)
+		w.measured = w.overdue == o.sent && (w.measured || o.Draw != w.draw) || o.sentFor > silenceTimeout
 		w.overdue, w.draw = o.sent, o.Draw
 	}
 	return false

@@ -17,4 +17,10 @@
 - **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
   Power that rises over 1.5 s after the command is read only once a second, so up to a second of it is not paid: 8% of a dip of 14 s, with a real agent.
   The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
-  Nor is it judged if the reading stays just the same until the equipment obeys. Judging that withdrew sound homes (H90). `agent.TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` is expected to fail.
+  Nor is it judged if the reading stays just the same until the equipment obeys, and that is within 3 s. Judging that withdrew sound homes (H90). `agent.TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` is expected to fail.
+  That is the second fix's test in its first form: a steady meter, all five cases, and the looks after a restart and for the next car. Only its lag of 1.2 s fails.
+- **Third fix.** No reading counts for over 3 s, so a meter that may be staler than that is no excuse. A response that is still not shown 3 s after its command is late, whatever the readings.
+  - *Test.* `agent.TestNoPowerMeterExcusesAResponseThatIsSecondsLate` fails without it, after the dip and after a restart. No real agent was run.
+  - *Cost.* Sound equipment whose meter stalls for a response's first 3 s is withdrawn until it is probed.
+  - *What failed.* For the lag of 1.2 s, the meter was cleared of blame if it showed every hand-back within 0.15 s. The test then passed in its first form. But a meter that keeps each measurement for a second or two can show a hand-back at once:
+    71 of 400 sound homes with such meters were withdrawn within three dips, against none, and H90's test failed. It was not kept.

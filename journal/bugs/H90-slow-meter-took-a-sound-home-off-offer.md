@@ -8,7 +8,7 @@
 - **Fix.** A response is late only if two readings differ, both begun after its time was up and both under 90%. The second was then measured too late.
 - **Test.** `agent.TestASlowPowerMeterDoesNotTakeSoundEquipmentOffOffer` fails without it.
 - **Run again.** After three dips none of the thirteen is taken for late. A heater that took 1.5 s, with 8 W of noise, and one that ramped over 1.5 s, are still withdrawn.
-- **Cost.** Late equipment whose reading stays just the same until it obeys is no longer withdrawn, since a stalled meter gives the same readings. That is open again under H57.
-  `TestEquipmentThatHasRespondedLateIsNoLongerOffered` had such a meter. Its meter now wobbles by a watt, and the old case is a test of its own, expected to fail.
+- **Cost.** Late equipment whose reading stays just the same until it obeys, within 3 s, is no longer withdrawn, since a stalled meter gives the same readings. That is open again under H57.
+  `TestEquipmentThatHasRespondedLateIsNoLongerOffered` had such a meter. Its meter now wobbles by a watt, and the old test, whole, is `TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered`, which is expected to fail.
 - **Not shown, by reading.** A meter that comes to pass on each of its measurements late is still taken for late equipment.
 - **Attacked,** by another, by reading only. No harm to pay was seen, and the fix only withdraws fewer homes. A meter that gives each second's mean may still show two differing readings under 90% after the time is up, and so take sound equipment off offer.

@@ -197,7 +197,7 @@ The refusal has a cost that no test shows. The simulator fills a rebooted meter'
 
 | change | verdict |
 |---|---|
-| 15547f8: the meter in `TestEquipmentThatHasRespondedLateIsNoLongerOffered` wobbles by a watt | **Looser, and the old test was not wrong.** Late equipment with a steady reading should be withdrawn, and no longer is. That is a fix given up in part for [H90](H90-slow-meter-took-a-sound-home-off-offer.md), and is rightly open again as H57. Its expected failure keeps the lag of 1.2 s, but not that of 4 s, nor the look after a restart. Whoever mends H57 should put those back. The three cases that must stay on offer are no looser |
+| 15547f8: the meter in `TestEquipmentThatHasRespondedLateIsNoLongerOffered` wobbles by a watt | **Looser, and the old test was not wrong.** Late equipment with a steady reading should be withdrawn, and no longer is. That is a fix given up in part for [H90](H90-slow-meter-took-a-sound-home-off-offer.md), and is rightly open again as H57. Its expected failure keeps the lag of 1.2 s, but not that of 4 s, nor the look after a restart. Both have since been put back, and the lag of 4 s is mended. The three cases that must stay on offer are no looser |
 | 3f26092: the car in `TestAChargerThatHasFailedAsAWholeIsIdle` charges through the fault for 2 s | The old one was wrong: it demanded [H91](H91-charger-fails-as-a-dip-begins.md). Every assertion is kept, and a new test holds the other side. It waits for `windDown` itself, so no test would fail if that grew |
 | 466a2ad: "a device takes any lease that it is given" plants its 24 hours in `Shard.serve` | Overtaken, and as strict. The horizon's limit cut the old plant's lease, so no device was offered it. The lease, the edit of the device, the incident and the promise are the same. The checker blames only a plan that a device takes, so the shard's edit alone cannot satisfy it |
 
