@@ -116,3 +116,16 @@ func TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline(t *tes
 	b.drive(time.Second, plan.Nominal)
 	b.answersTruly(t, "measured once")
 }
+
+// Promise 10. Every reading is that of a battery on its way back to its old baseline.
+func TestABatteryThatIsCalledOnItsRampToAnotherDemandHasThatAsItsBaseline(t *testing.T) {
+	if known.Bug(t, "H70", "and reports") {
+		return
+	}
+	for _, wants := range []unit.Watts{-1500, 800} {
+		b := softBattery{perSecond: 1000}.afterADip()
+		b.wants = wants
+		b.drive(time.Second, plan.Nominal)
+		b.answersTruly(t, "a second into its ramp")
+	}
+}
