@@ -68,6 +68,9 @@ type Equipment struct {
 	// Unread says that the equipment could not be read, so Draw is the baseline. If the next reading shows that the
 	// response went on, the gap counts after all. The shell must end a response before such a gap gets long.
 	Unread bool
+	// MayStayHeld, with Unread, says that a hand-back may not reach the equipment either. The gap then outlasts the
+	// response, for up to 10 s in all, until the shell calls [Device.NoteStillHeld] or [Device.NoteCommandAccepted].
+	MayStayHeld bool
 	// RunningOut says that the owner's limits will not allow the present draw for
 	// another [RunningOutHorizon]. It is heeded only during a response.
 	RunningOut bool

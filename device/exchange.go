@@ -72,6 +72,7 @@ const (
 // which must be encoded before the device is called again.
 func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway int) {
 	d.meter.expire(now)
+	d.expireGap(now, false)
 	d.act(now)
 	d.resumption.take(now)
 

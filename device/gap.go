@@ -3,19 +3,26 @@ package device
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"prearm/protocol/unit"
 )
+
+// maxGap is the longest that a gap stays open, and so that a report waits. No revert timer holds equipment for longer.
+const maxGap = 10 * time.Second
 
 // A gap is a time in a response for which the equipment could not be read. It has the activation's figures as
 // they were when it began.
 type gap struct {
 	began     unit.Instant
+	baseline  unit.Watts
 	delivered unit.Watts
 	energy    float64
 	power     polyline
 	// released is when the activation ended, if it did so in the gap.
 	released unit.Instant
+	// abandoned says that the response has ended in the gap, though the equipment may not know.
+	abandoned bool
 }
 
 // bridgeGap takes news of the equipment, and what it delivered until then. A gap counts as no delivery, since no
@@ -25,21 +32,57 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	a, g := &d.activation, d.activation.gap
 	switch {
 	case !d.activated && g == nil:
-	case d.setpoint == 0 || e.Idle || e.Least == OffLimits:
+	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && !(g.abandoned && d.setpoint > 0):
+	case d.setpoint == 0 || e.Idle || e.Least == OffLimits || g != nil && g.abandoned:
 		d.dropGap()
 	case e.Unread && g == nil && delivered > 0:
-		a.gap = &gap{began: now, delivered: delivered, energy: a.energy, power: a.power}
+		a.gap = &gap{began: now, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
 		a.gap.power.points = slices.Clone(a.power.points)
 	case !e.Unread && g != nil:
-		if least := min(g.delivered, d.baseline-e.Draw); least > 0 {
-			a.energy, a.power = g.energy, g.power
-			a.addPoint(g.began, least)
-			a.addPoint(cmp.Or(g.released, now), least)
-			d.amendReport()
-		}
-		d.dropGap()
+		d.payGap(now, e.Draw)
 	}
 	a.power.tentative = a.gap != nil
+}
+
+// payGap ends the gap with a reading that was taken under the response.
+func (d *Device) payGap(now unit.Instant, draw unit.Watts) {
+	a, g := &d.activation, d.activation.gap
+	if least := min(g.delivered, g.baseline-draw); least > 0 {
+		a.energy, a.power = g.energy, g.power
+		a.addPoint(g.began, least)
+		a.addPoint(cmp.Or(g.released, now), least)
+		if g.abandoned && g.released == 0 {
+			a.addPoint(now, 0)
+		}
+		d.amendReport()
+	}
+	d.dropGap()
+}
+
+// NoteStillHeld tells the device that a hand-back has not reached the equipment, which has just been read,
+// with that draw and still under the response's command.
+func (d *Device) NoteStillHeld(now unit.Instant, draw unit.Watts) {
+	if g := d.activation.gap; g != nil && g.abandoned {
+		d.payGap(now, draw)
+		d.due = now
+	}
+}
+
+// abandonGap is for a hand-back.
+func (d *Device) abandonGap() {
+	if g := d.activation.gap; g != nil && d.equipment.MayStayHeld {
+		g.abandoned = true
+	} else {
+		d.dropGap()
+	}
+}
+
+// expireGap gives up a gap that has outlasted its response, once no reading can show that going on.
+func (d *Device) expireGap(now unit.Instant, accepted bool) {
+	if g := d.activation.gap; g != nil && g.abandoned && (accepted || now.Sub(g.began) > maxGap) {
+		d.dropGap()
+		d.due = now
+	}
 }
 
 // holdReportForGap keeps back the report that has just been filed, if a reading may yet end its gap. Nothing else

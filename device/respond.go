@@ -227,7 +227,7 @@ func (d *Device) release(now unit.Instant) {
 
 func (d *Device) handBack(now unit.Instant) {
 	d.changeSetpoint(now, 0)
-	d.dropGap()
+	d.abandonGap()
 	d.responding = false
 	d.response.earlier = remainder{}
 	d.due = now

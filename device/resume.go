@@ -108,6 +108,7 @@ func (d *Device) NoteCommandAccepted(now unit.Instant) {
 	if r := &d.resumption; r.inTransit {
 		r.inTransit = false
 		r.accepted = now
+		d.expireGap(now, true)
 	}
 }
 

@@ -45,6 +45,8 @@ type actuator struct {
 	commands  chan command // the newest only
 	// onAccepted is told of each command once the equipment has accepted it.
 	onAccepted func(command)
+	// onStillHeld is told the draw of equipment that is found under our command, after a hand-back has failed.
+	onStillHeld func(unit.Watts)
 	// holding, if set, gets true with each hold, and false once none can be in force. It has the newest only.
 	holding chan bool
 	// inherited is until when the command of an agent that died may be in force.
@@ -59,6 +61,7 @@ type actuator struct {
 	refusal  error
 	lastRead time.Time
 	lastTook time.Duration
+	hung     bool // the last read waited in vain
 	// timed says that the equipment has shown our revert timer since sent.hold last changed.
 	timed bool
 	// foreign is when a command that was not ours was last seen.
@@ -85,6 +88,9 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 		case <-ctx.Done():
 			return
 		case c := <-commands:
+			if !c.hold && a.awaitsLink() {
+				continue
+			}
 			if changed := c != a.sent; a.send(ctx, c) && changed {
 				poll.Reset(0)
 			}
@@ -98,7 +104,7 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			poll.Reset(idlePollInterval)
 			resuming := !a.sent.hold && time.Since(a.changed) < resumeTimeout
 			// After a failure, a second try must fit into silenceTimeout.
-			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil {
+			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil || a.awaitsLink() {
 				poll.Reset(fastPollInterval)
 			}
 		}
@@ -143,6 +149,14 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	return true
 }
 
+// awaitsLink reports whether a hand-back has failed, and the equipment has not answered since. The next try
+// then waits for a reading: that is the last chance to see that the response went on meanwhile (promise 10).
+func (a *actuator) awaitsLink() bool {
+	return a.releaseFailed() && a.hung && time.Since(a.accepted) < revertTimeout
+}
+
+func (a *actuator) releaseFailed() bool { return !a.sent.hold && a.failure != nil }
+
 func (a *actuator) noteHolding(held bool) {
 	if a.holding != nil {
 		replace(a.holding, held)
@@ -172,10 +186,14 @@ func (a *actuator) read(ctx context.Context) observation {
 	state, err := a.equipment.Read(ctx)
 	took := min(time.Since(began), a.lastTook)
 	a.lastTook = time.Since(began)
+	a.hung = err != nil && a.lastTook >= commandTimeout/4
+	if err == nil && a.releaseFailed() && a.refusal == nil && state.Held && likeOurTimer(state) && !state.Replaced && !state.Idle {
+		a.onStillHeld(state.Draw)
+	}
 	if err != nil || a.failure != nil {
 		return observation{failure: errors.Join(err, a.failure)}
 	}
-	ourTimer := state.RevertIn > 0 && state.RevertIn <= revertTimeout+timerSlack
+	ourTimer := likeOurTimer(state)
 	a.timed = a.timed || a.sent.hold && ourTimer
 	switch {
 	case errors.Is(a.refusal, errNoTimer):
@@ -201,6 +219,10 @@ func (a *actuator) read(ctx context.Context) observation {
 		a.refusal = nil
 	}
 	return observation{State: state, refusal: a.refusal, took: took, sent: a.sent, sentFor: began.Sub(a.arrived)}
+}
+
+func likeOurTimer(s driver.State) bool {
+	return s.RevertIn > 0 && s.RevertIn <= revertTimeout+timerSlack
 }
 
 // replace puts v in a channel of capacity one, in place of any value that is still there. The channel

@@ -137,6 +137,7 @@ func (a *agent) run(ctx context.Context) {
 		actuator.inherited = time.Now().Add(left)
 	}
 	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
+	actuator.onStillHeld = func(draw unit.Watts) { a.post(ctx, func(now unit.Instant) { a.device.NoteStillHeld(now, draw) }) }
 	actuator.settle(ctx, a.actuation)
 	a.boot()
 
@@ -304,6 +305,7 @@ func (a *agent) updateEquipment(now unit.Instant) {
 	var e device.Equipment
 	e, a.limited = a.limits.apply(a.seen.State, o)
 	e.Unread = a.seen.failure != nil
+	e.MayStayHeld = e.Unread
 	if e.Unread || a.sensorLate || a.linkSlow || a.wasLate {
 		e.Lasting = device.OffLimits
 	}

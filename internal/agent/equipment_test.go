@@ -537,11 +537,85 @@ func TestEquipmentThatLengthensItsTimerIsHandedBack(t *testing.T) {
 	})
 }
 
-// Promise 10. The agent has given the response up, but cannot tell the equipment so.
-func TestAGapOfOverThreeSecondsIsPaid(t *testing.T) {
-	if known.Bug(t, "H55", "was reported for") {
+// longGap has the link to the equipment hang from 4 s into a dip of 10 s. It returns for how many seconds the
+// report pays, and for how many of the activation the battery delivered.
+func longGap(t *testing.T, away time.Duration, meanwhile func(*facts)) (paid, given float64) {
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.set(func(f *facts) { f.hz = dip })
+		for at := time.Duration(0); at < 30*time.Second; at += 10 * ms {
+			h.set(func(f *facts) {
+				f.mute = at >= 4*time.Second && at < 4*time.Second+away
+				if at == 6*time.Second {
+					meanwhile(f)
+				}
+				if at == 10*time.Second {
+					f.hz = calm
+				}
+				if f.delivering() > 0 && at < 11100*ms {
+					given += 0.01
+				}
+				if f.delivering() > 0 && at > 4*time.Second+away+2*time.Second {
+					t.Fatalf("after a gap of %v it is still held at %v", away, at)
+				}
+			})
+			h.pass(10 * ms)
+		}
+		reports := h.now().reports
+		if len(reports) != 1 {
+			t.Fatalf("after a gap of %v the reports are %+v", away, reports)
+		}
+		paid = reports[0].Energy.Joules() / float64(share)
+	})
+	return paid, given
+}
+
+// Promises 7 and 10.
+func TestALongGapIsPaidOnlyIfTheEquipmentIsFoundStillHeld(t *testing.T) {
+	for name, meanwhile := range map[string]func(*facts){
+		"it stays held":          func(*facts) {},
+		"the owner cancels":      func(f *facts) { f.until = time.Time{} },
+		"another holds it, long": func(f *facts) { f.until, f.setpoint = time.Now().Add(20*time.Second), 0 },
+	} {
+		for away := 4 * time.Second; away < 14*time.Second; away += 370 * ms {
+			paid, given := longGap(t, away, meanwhile)
+			// The last renewal was 3 s into the dip.
+			if seen := name == "it stays held" && away < 7500*ms; paid > given+0.1 || seen && paid < 0.98*given {
+				t.Errorf("%s, in a gap of %v: %.1f s are paid for %.1f", name, away, paid, given)
+			}
+		}
+	}
+}
+
+// Promise 7. The link comes back, but the equipment still refuses to be read.
+func TestAHandBackIsTriedAgainThoughEveryReadIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		link := &blip{home: h}
+		h.startOn(link, 200*ms)
+		h.pass(10 * time.Second)
+		h.grid(dip, 4*time.Second)
+		link.away.Store(true)
+		h.set(func(f *facts) { f.mute = true })
+		h.pass(4 * time.Second)
+		h.set(func(f *facts) { f.mute = false })
+		h.pass(time.Second)
+		h.wantDelivering(0, "a second after the link came back")
+	})
+}
+
+// Promise 10. Equipment that was taken back gives the same readings.
+func TestAGapThatOutlastsTheRevertTimerIsPaid(t *testing.T) {
+	if known.Bug(t, "H55", "are paid for") {
 		return
 	}
+	if paid, given := longGap(t, 15*time.Second, func(*facts) {}); paid < 0.98*given {
+		t.Errorf("%.1f s are paid for %.1f", paid, given)
+	}
+}
+
+// Promise 10. The agent has given the response up, but cannot tell the equipment so.
+func TestAGapOfOverThreeSecondsIsPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, 4*time.Second)

@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap of over 3 s, and an override just as the link hangs.
+- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, and an override just as the link hangs.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.
@@ -18,7 +18,14 @@
   - *Cost.* Such a home's report comes up to 3 s later, and one resend.
   - *Attacked.* With real chargers' agents, by a gap over the release of a dip of 14 s. If the link came back in time, the pay was within 0.3%. If the agent was killed or stopped while the report waited, or the link stayed away, the report came once, and was 7.2% short.
     If another dip began in the gap, both were reported, and the gap was not paid. A theft's resend and a full backlog were judged only by reading: neither moves the newest report while it waits.
-- **Open: a long gap.** A gap is not paid if it lasts over 3 s, or until the hand-back. `agent.TestAGapOfOverThreeSecondsIsPaid` is expected to fail.
+- **Fourth fix.** A gap was not paid if it lasted over 3 s, or until the hand-back. The response is still given up after 3 s, and the hand-back is sent at once. But if that fails too, the gap now stays open, for up to 10 s in all.
+  While reads hang, the next try of the hand-back waits for one to be answered. If that shows our command and its timer still in force, the gap is paid up to then.
+  - *Tests.* `agent.TestAGapOfOverThreeSecondsIsPaid`, which was expected to fail, and `TestALongGapIsPaidOnlyIfTheEquipmentIsFoundStillHeld` fail without it. `TestAHandBackIsTriedAgainThoughEveryReadIsRefused` is a guard.
+  - *Run again.* An agent drove the emulated relay and inverter in real time, by their real drivers, through a link that dropped everything for 4.8 to 6.2 s. They were 42% to 53% short before, and under 1% after. A heater that was switched on in the gap was paid no more than before. No charger was run.
+  - *Cost.* `device.Equipment` gains `MayStayHeld`, and the device `NoteStillHeld`. Such a report can come 10 s late. The hand-back comes a read later: up to 0.3 s in those runs.
+    If a hand-back is lost, and the equipment then takes commands while its reads still hang, it is left to its revert timer, as by a dead agent.
+  - *What failed.* A look of 0.15 s before each try, which was then made anyway. A link that came back during the look left the gap unpaid, as in the test that had shown the bug.
+- **Open: a gap that no reading ends.** It is not paid if the equipment is let go first: by its revert timer, or by a hand-back that gets through though reads fail. `agent.TestAGapThatOutlastsTheRevertTimerIsPaid` is expected to fail.
   - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
   - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.
 - **Open: an override as the link hangs.** The last reading counts until the next read has timed out, up to 2 s. `agent.TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` is expected to fail.
