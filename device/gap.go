@@ -32,7 +32,7 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	a, g := &d.activation, d.activation.gap
 	switch {
 	case !d.activated && g == nil:
-	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && !(g.abandoned && d.setpoint > 0):
+	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && (!g.abandoned || d.setpoint == 0):
 	case d.setpoint == 0 || e.Idle || e.Least == OffLimits || g != nil && g.abandoned:
 		d.dropGap()
 	case e.Unread && g == nil && delivered > 0:

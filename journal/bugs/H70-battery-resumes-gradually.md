@@ -14,5 +14,5 @@
   A battery that is called on a ramp to another demand keeps its old baseline, and so is paid too much or too little, by that change. Its readings are those of a ramp to the old one.
   `TestABatteryThatIsCalledOnItsRampToAnotherDemandHasThatAsItsBaseline` is expected to fail.
 - **What failed: remembering a ramp.** A battery whose last hand-back was a ramp had its first rise taken for one too. That was built, and played 6,400 times: four rates, four meters, five demands, and 80 moments for the next dip.
-  It mended 48 underpaid responses, and overpaid 148 more, where the home's demand had fallen or noise looked like a rise. It was not kept.
+  It mended 48 underpaid responses, and overpaid 103 more, where the home's demand had fallen or noise looked like a rise. It was not kept.
 - **Attacked,** only by reading, which found nothing beyond the costs above. The first tester's script could not be run again as it is: the probe now refuses its slow battery, for a revert timer that seems late.
