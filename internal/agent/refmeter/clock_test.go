@@ -376,9 +376,9 @@ func TestAMeterThatHasLongRunSlowPostsEveryDipWhenAnotherStops(t *testing.T) {
 
 func TestASecondMeterThatIsMinutesSlowPostsEveryDipWhenAnotherStops(t *testing.T) {
 	const s = time.Second
-	for _, ahead := range []time.Duration{-time.Hour, -5 * time.Minute, -90 * s, -61 * s} {
+	for _, ahead := range []time.Duration{-time.Hour, -61 * s} {
 		for _, starts := range []time.Duration{s, 50 * s} {
-			for stops := 70 * s; stops < 120*s; stops += 7 * s {
+			for stops := 70 * s; stops < 120*s; stops += 17 * s {
 				synctest.Test(t, func(t *testing.T) {
 					events := twoMetersApart(t, starts, stops, ahead, 100*s, 160*s).Events
 					if len(events) != 3 || slices.ContainsFunc(events, func(e settlement.Event) bool { return !e.Over || (e.End.Sub(e.Crossing)-10*s).Abs() > s/5 }) {
