@@ -23,16 +23,16 @@ type inquiry struct {
 	// lease is the longest that the shard knows of. By until, on the slow clock, any lease has ended.
 	lease time.Duration
 	until unit.Instant
-	// restored says that the fleet config may have forgotten a change of terms too.
-	restored bool
+	// forgetful says that this shard was restored or has lost entries, and so may have forgotten a change of terms.
+	forgetful bool
 	// heard counts the homes heard since, and longer those of them that told of more than lease. Enough of those name latest, or later.
 	heard, longer int
 	latest        unit.Instant
 }
 
-func (s *Shard) beginInquiry(lease time.Duration, restored bool) {
-	restored = restored || s.inquiry.restored
-	s.inquiry = inquiry{lease: lease, until: s.ledger.Now.Slow.Add(contract.MaxLease), restored: restored}
+func (s *Shard) beginInquiry(lease time.Duration, forgetful bool) {
+	forgetful = forgetful || s.inquiry.forgetful
+	s.inquiry = inquiry{lease: lease, until: s.ledger.Now.Slow.Add(contract.MaxLease), forgetful: forgetful}
 	for i := range s.contacts {
 		s.contacts[i].testified, s.contacts[i].namedEnd = false, 0
 	}
@@ -62,9 +62,13 @@ func (s *Shard) pursueInquiry() {
 		*in = inquiry{}
 		return
 	}
-	if in.restored && in.heard*2 < s.enrolled() {
-		s.ledger.LearnUntil(min(s.ledger.Now.Slow, in.until))
-	} else if enough := max(2, (in.heard*longerPercent+99)/100); in.longer >= enough {
+	now, enough := s.ledger.Now.Slow, max(2, (in.heard*longerPercent+99)/100)
+	if in.heard*2 < s.enrolled() {
+		// A few liars may be a tenth of so few, so their word holds only until more homes outnumber them.
+		if in.forgetful || in.longer >= enough && s.endNamedBy(enough, now) > now {
+			s.ledger.LearnUntil(min(now, in.until))
+		}
+	} else if in.longer >= enough {
 		in.latest = s.endNamedBy(enough, in.latest)
 		s.ledger.LearnUntil(min(in.latest, in.until))
 	}

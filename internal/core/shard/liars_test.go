@@ -454,3 +454,69 @@ func (w *world) babble(d shard.Device) checkin.Request {
 	}
 	return q
 }
+
+// acceptLoss begins the epoch that answers a loss. If earlier is not nil the loss is this shard's, and puts it back to that state.
+func (w *world) acceptLoss(r *region, earlier []byte) {
+	if earlier == nil {
+		r.assignment.Epoch++
+	} else {
+		w.restore(r, earlier)
+		r.NoteLoss(1)
+		r.assignment.Loss = 1
+	}
+	w.reorder(r, func(o *shard.Assignment) { o.Hold = true })
+	w.run(time.Second)
+	w.reorder(r, func(o *shard.Assignment) { o.Hold = false }) // there is no other region to wait for
+}
+
+func (r *region) relearnt() bool { return !r.Summary().Learning }
+
+func TestTwoLiarsThatAreHeardFirstDoNotProlongAnAcceptedLoss(t *testing.T) {
+	for name, earlier := range map[string]func(*region) []byte{
+		"its own":         func(r *region) []byte { return r.Snapshot() },
+		"another group's": func(*region) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := armed(t, 1, static, 100)
+			r := w.regions[0]
+			for _, h := range r.homes[:2] {
+				h.horizon = checkin.MaxHorizon
+			}
+			darken(r.homes[2:], true)
+			w.acceptLoss(r, earlier(r))
+			w.run(static.Lease / 2)
+			darken(r.homes, false)
+			w.until("learning", 2*static.Lease, r.relearnt)
+		})
+	}
+}
+
+// Nobody else is heard, so the two may be telling the truth.
+func TestTheOnlyHomesThatAreHeardAfterALossAreBelieved(t *testing.T) {
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	for _, h := range r.homes[:2] {
+		h.horizon = 10 * static.Lease
+	}
+	darken(r.homes[2:], true)
+	w.acceptLoss(r, nil)
+	if took := w.until("learning", 12*static.Lease, r.relearnt); took < 9*static.Lease {
+		t.Errorf("it learnt for %v", took)
+	}
+}
+
+// The lost entries had a longer lease, which has been shortened again. The homes that hold it stay away.
+func TestAnAcceptedLossAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *testing.T) {
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	earlier := r.Snapshot()
+	darken(r.homes[70:], true)
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.run(time.Minute)
+	darken(r.homes, true)
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = static.Lease })
+	w.run(time.Minute)
+	w.acceptLoss(r, earlier)
+	darken(r.homes[70:], false)
+	w.staysWithinItsShare(r, 25*time.Minute)
+}

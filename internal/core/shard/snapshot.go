@@ -126,13 +126,13 @@ func readContact(r *wire.Reader) contact {
 
 func (in *inquiry) append(b []byte) []byte {
 	b = wire.Int(wire.Int(wire.Int(b, in.lease), in.until), in.latest)
-	return wire.Flags(wire.Uint(wire.Uint(b, in.heard), in.longer), in.restored)
+	return wire.Flags(wire.Uint(wire.Uint(b, in.heard), in.longer), in.forgetful)
 }
 
 func (in *inquiry) read(r *wire.Reader) {
 	in.lease, in.until, in.latest = time.Duration(r.Int()), unit.Instant(r.Int()), unit.Instant(r.Int())
 	in.heard, in.longer = int(r.Uint()), int(r.Uint())
-	r.Flags(&in.restored)
+	r.Flags(&in.forgetful)
 }
 
 func (h *horizon) append(b []byte) []byte {
