@@ -22,8 +22,8 @@ const (
 	MaxTurns   = 100
 )
 
-// ChangeHeader is any text that names one change, and is the same each time that is sent again. A change that is
-// a single command of the fleet group then takes effect once, and a repeat gets the first answer.
+// ChangeHeader is any text that names one change, and is the same each time that is sent again. The changes that
+// docs/api.md lists then take effect once, and a repeat undoes nothing that was done meanwhile.
 const ChangeHeader = "Prearm-Change"
 
 // A Moment is a reading of one node's monotonic clock.

@@ -98,9 +98,31 @@ func (s *State) passFence(c *Command) *Refusal {
 // touched reports whether the actor or the authority may have touched a subject since the given number.
 func (f *Fence) touched(subject, actor string, since uint64) bool {
 	return since < f.Forgotten || since > f.Last || slices.ContainsFunc(f.Marks, func(m Mark) bool {
-		return m.Number > since && (m.Actor == actor || m.Actor == AuthorityActor) &&
-			(strings.HasPrefix(m.Subject, subject) || strings.HasPrefix(subject, m.Subject))
+		return m.touches(subject, since) && (m.Actor == actor || m.Actor == AuthorityActor)
 	})
+}
+
+func (m Mark) touches(subject string, since uint64) bool {
+	return m.Number > since && (strings.HasPrefix(m.Subject, subject) || strings.HasPrefix(subject, m.Subject))
+}
+
+// A Standing is what the log knows of a command.
+type Standing struct {
+	// Done says that it was carried out.
+	Done bool
+	// Order is the [Outcome.Order]. Superseded says that a later order, of any actor, has touched the same device.
+	Order      uint64
+	Superseded bool
+}
+
+// Standing looks a command up by its ID.
+func (s *State) Standing(c *Command) Standing {
+	o, remembered := s.Outcome(c.ID)
+	subject := c.subject()
+	return Standing{
+		Done: remembered && o.Refusal == nil, Order: o.Order,
+		Superseded: o.Order != 0 && slices.ContainsFunc(s.Fence.Marks, func(m Mark) bool { return m.touches(subject, o.Order) }),
+	}
 }
 
 func (f *Fence) mark(subject, actor string) {

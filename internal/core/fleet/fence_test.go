@@ -63,3 +63,38 @@ func TestATurnThatTheFenceCannotJudgeIsRefused(t *testing.T) {
 		t.Errorf("%d marks are kept", len(g.Fence.Marks))
 	}
 }
+
+func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
+	g := founded(t)
+	order := func(actor string, id uint64, device checkin.DeviceID) Standing {
+		c := Command{ID: id, Suspension: &device}
+		if g.overtaken(actor, g.Turn(), c) {
+			t.Fatalf("order %d is refused", id)
+		}
+		return g.Standing(&c)
+	}
+	first := order("ann", 1, 7)
+	order("bob", 3, 8)
+	if again := order("ann", 1, 7); first.Order == 0 || first.Superseded || again != first {
+		t.Errorf("it was %+v, and is %+v", first, again)
+	}
+	later := order("bob", 5, 7)
+	if again := order("ann", 1, 7); again.Order != first.Order || again.Order >= later.Order || !again.Superseded {
+		t.Errorf("after %+v it is %+v", later, again)
+	}
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
+	if again := order("ann", 1, 7); again.Order != 0 {
+		t.Errorf("the shards have forgotten the later order, and this is %+v", again)
+	}
+}
+
+func TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID(t *testing.T) {
+	g := founded(t)
+	c := Command{ID: 1, Amend: new(g.Config.Schedule), IfVersion: g.Config.Version + 1}
+	g.refuses(c, "try again")
+	c.IfVersion = g.Config.Version
+	g.must(c)
+	if g.must(c); g.Config.Version != c.IfVersion+1 {
+		t.Errorf("version %d has become %d", c.IfVersion, g.Config.Version)
+	}
+}

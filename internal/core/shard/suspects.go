@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -105,7 +106,7 @@ func (s *Shard) namedSuspects() (named []Suspect) {
 type Suspension struct {
 	Action SuspensionAction
 	Device checkin.DeviceID // not for ResumeAll
-	// Turn is the number of the fleet group's turn that the order's sender had seen. Its later orders have higher ones.
+	// Turn is the order's place in the fleet group's log. An order that is sent again has the same, and later ones have higher.
 	Turn uint64
 }
 
@@ -119,30 +120,33 @@ const (
 	ResumeAll
 )
 
-// errOvertaken is the outcome of an order that was held up on its way to the shard, and would undo a later one (promise 6).
-var errOvertaken = errors.New("a later order to suspend or resume has overtaken this one")
+// ErrOvertaken is the outcome of an order that was held up or sent again, and would undo a later one (promise 6).
+// ResumeAll has then still resumed the devices that have had no later order.
+var ErrOvertaken = errors.New("a later order to suspend or resume has overtaken this one")
 
 func (s *Shard) applySuspension(order Suspension) error {
 	if order.Action == ResumeAll {
-		if slices.ContainsFunc(s.contacts, func(c contact) bool { return c.ordered > order.Turn }) {
-			return errOvertaken
-		}
+		var err error
 		for position := range s.contacts {
-			s.contacts[position].ordered = order.Turn
-			s.setSuspended(position, false)
+			err = cmp.Or(s.obey(position, order), err)
 		}
-		return nil
+		return err
 	}
 	position, ok := s.roster.positions.Find(order.Device)
 	if !ok || s.contacts[position].rating == 0 {
 		return ErrNotEnrolled
 	}
+	err := s.obey(position, order)
+	s.expireSuspects()
+	return err
+}
+
+func (s *Shard) obey(position int, order Suspension) error {
 	if s.contacts[position].ordered > order.Turn {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	s.contacts[position].ordered = order.Turn
 	s.setSuspended(position, order.Action == Suspend)
-	s.expireSuspects()
 	return nil
 }
 

@@ -153,6 +153,19 @@ func TestALateRequestIsNotHeldAgainstTheNextDip(t *testing.T) {
 	}
 }
 
+// Its first try did not reach this shard, and one home has been suspended again since.
+func TestResumingAllAgainSparesOnlyLaterSuspensions(t *testing.T) {
+	w := armed(t, 1, static, 10)
+	r := w.regions[0]
+	for i, turn := range []uint64{1, 4, 2} {
+		w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.Suspend, Device: r.homes[i].ID, Turn: turn}})
+	}
+	err := w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.ResumeAll, Turn: 3}}).Err
+	if left := r.Suspects(10); !errors.Is(err, shard.ErrOvertaken) || len(left) != 1 || left[0].ID != r.homes[1].ID {
+		t.Errorf("it ends with %v, and leaves %+v", err, left)
+	}
+}
+
 // The first order is held up between the fleet group's leader and the shard.
 func TestALateOrderDoesNotLiftASuspension(t *testing.T) {
 	w := armed(t, 1, static, 10)

@@ -62,7 +62,7 @@ func (s *Server) linkClock(ctx context.Context, in *body[api.ClockLink]) (*struc
 	}
 	told := timeline.Range{From: unit.FromTime(l.From), To: unit.FromTime(l.To)}
 	link := timeline.Link{Told: told, Ahead: timeline.Millis(l.Ahead.Duration().Milliseconds())}
-	return nil, s.do(ctx, fleet.Command{Link: &fleet.Link{Link: link, Remove: l.Remove, Reason: l.Reason}})
+	return nil, s.doOnce(ctx, fleet.Command{Link: &fleet.Link{Link: link, Remove: l.Remove, Reason: l.Reason}})
 }
 
 func clockOf(c mesh.Clocks) api.Clock {

@@ -57,7 +57,7 @@ func digestOf(schedule contract.Schedule) string {
 }
 
 func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
-	return s.amend(ctx, in.Body.BasedOn, func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, changeID(ctx, "set", in.Body), in.Body.BasedOn, func(old contract.Schedule) (contract.Schedule, error) {
 		given := scheduleOf(in.Body, old)
 		if err := given.Check(s.cfg.FleetConfig().Regions()); err != nil {
 			return given, invalid("%v", err)
@@ -77,7 +77,7 @@ func (s *Server) declareSale(ctx context.Context, in *body[api.Declaration]) (*s
 		return nil, err
 	}
 	sale := fleet.Declaration{From: unit.FromTime(d.From), To: unit.FromTime(d.To), Product: d.Product, Share: d.Share}
-	return nil, s.do(ctx, fleet.Command{Declare: &fleet.Declare{Declaration: sale, Reason: d.Reason}})
+	return nil, s.doOnce(ctx, fleet.Command{Declare: &fleet.Declare{Declaration: sale, Reason: d.Reason}})
 }
 
 type blockPath struct {
@@ -91,7 +91,7 @@ func (n noBlock) Error() string { return n.refusal.Error() }
 
 func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.ContractStatus], error) {
 	from := unit.FromTime(in.From)
-	return s.amend(ctx, "", func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, changeID(ctx, "cancel", from), "", func(old contract.Schedule) (contract.Schedule, error) {
 		if _, ok := old.Booked(from); !ok {
 			return old, noBlock{huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))}
 		}
@@ -101,9 +101,12 @@ func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.Cont
 
 // amend commits an edit of the schedule. If the fleet config has changed meanwhile it
 // edits the new one, so that two operators cannot undo each other's blocks. But an edit that the
-// client made, of the schedule that basedOn names, is refused if that has been replaced.
-func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
+// client made, of the schedule that basedOn names, is refused if that has been replaced. id is the [changeID].
+func (s *Server) amend(ctx context.Context, id uint64, basedOn string, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
 	for {
+		if done, err := s.amendedBefore(ctx, id); done || err != nil {
+			return reply(s.contractStatus(), err)
+		}
 		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
 		ended := func(b contract.Block) bool { return b.To <= now }
 		schedule, err := edit(config.Schedule.Without(ended))
@@ -129,7 +132,7 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 		if err := s.checkFallbacks(ctx, config, schedule); err != nil {
 			return nil, err
 		}
-		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: config.Version})
+		err = s.do(ctx, fleet.Command{ID: id, Amend: &schedule, IfVersion: config.Version})
 		if !isConflict(err) {
 			if err == nil {
 				err = s.awaitShards(ctx)
@@ -137,6 +140,23 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 			return reply(s.contractStatus(), err)
 		}
 	}
+}
+
+// amendedBefore reports whether an earlier try has made an amendment, and if so confirms it. The log would not make it again,
+// but the checks might refuse it by now, or hold the shards' fallbacks to a share that has since been raised.
+func (s *Server) amendedBefore(ctx context.Context, id uint64) (bool, error) {
+	if id == 0 {
+		return false, nil
+	}
+	standing, err := s.cfg.Fleet.Standing(ctx, fleet.Command{ID: id})
+	if err != nil || !standing.Done {
+		return false, err
+	}
+	// This changes nothing. It returns the first outcome, once that is in force.
+	if err := s.do(ctx, fleet.Command{ID: id, NoBlock: true}); err != nil {
+		return true, err
+	}
+	return true, s.awaitShards(ctx)
 }
 
 func isConflict(err error) bool {

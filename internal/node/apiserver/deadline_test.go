@@ -237,9 +237,6 @@ func TestARefusalAfterALostAnswerSaysThatTheChangeMayBeDone(t *testing.T) {
 
 // Another operator sees the suspension, and lifts it, before the client has sent it again.
 func TestASuspensionThatIsSentAgainTakesEffectOnce(t *testing.T) {
-	if known.Bug(t, "O65", "a confirmed change was undone") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		h := w.armedFleet()[0]
 		other := w.with(must(w.CreateToken(w.ctx, "other", "operate")).Secret)
@@ -255,7 +252,7 @@ func TestARelayedChangeIsNeitherRepeatedNorCalledRefused(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		h := w.armedFleet()[0]
 		token := must(w.CreateToken(w.ctx, "relayed", "operate")).Secret
-		play := func(change func(*client.Client) error, meanwhile func(*client.Client) error) {
+		play := func(change func(*client.Client) error, meanwhile func(*client.Client) error) error {
 			w.awaitHealth()
 			leader := topology.NodeID(*must(w.Cluster(w.ctx)).Groups[0].Leader)
 			relay := leader%5 + 1
@@ -266,15 +263,24 @@ func TestARelayedChangeIsNeitherRepeatedNorCalledRefused(t *testing.T) {
 			w.ok(meanwhile(w.At(int(leader) - 1)))
 			time.Sleep(2 * time.Second)
 			w.bench.Net.Heal()
-			w.refused(<-answer, http.StatusServiceUnavailable, "may have carried this out")
+			return <-answer
 		}
-		play(func(c *client.Client) error { return c.Suspend(w.ctx, h.ID) }, func(c *client.Client) error { return c.Resume(w.ctx, h.ID) })
-		if d := must(w.Device(w.ctx, h.ID)); d.State == "suspended" {
-			w.Error("a confirmed change was undone: the resumed device is suspended")
+		suspend := func(change func(*client.Client) error) error {
+			err := play(change, func(c *client.Client) error { return c.Resume(w.ctx, h.ID) })
+			if d := must(w.Device(w.ctx, h.ID)); d.State == "suspended" {
+				w.Error("a confirmed change was undone: the resumed device is suspended")
+			}
+			return err
 		}
-		play(func(c *client.Client) error {
+		// Only a change with a name is known again.
+		w.ok(suspend(func(c *client.Client) error { return c.Suspend(w.ctx, h.ID) }))
+		w.refused(suspend(func(c *client.Client) error {
+			_, err := c.Open(w.ctx, http.MethodPut, "/v1/devices/"+h.ID.String()+"/suspension")
+			return err
+		}), http.StatusServiceUnavailable, "may have carried this out")
+		w.refused(play(func(c *client.Client) error {
 			return c.Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 4)[3:]}, nil)
-		}, func(c *client.Client) error { return c.RevokeToken(w.ctx, "relayed") })
+		}, func(c *client.Client) error { return c.RevokeToken(w.ctx, "relayed") }), http.StatusServiceUnavailable, "may have carried this out")
 	})
 }
 

@@ -22,10 +22,11 @@ var (
 	limitCall      = rpc.LeaderJSON[relayed[map[shard.ID]shard.FallbackLimit], map[shard.ID]handedOut, *huma.ErrorModel]("api.limit-fallbacks")
 )
 
-// A relayed is a request on its way to the leader, with the secret of the caller's token and the turn that it had seen.
+// A relayed is a request on its way to the leader, with the secret of the caller's token, the turn that it had seen and the change's name.
 type relayed[In any] struct {
 	Secret string
 	After  fleet.Turn
+	Change string
 	Input  In
 }
 
@@ -45,7 +46,7 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 	}
 	turn, _ := turnOf(ctx)
 	ctx, copies := rpc.CountCopies(ctx)
-	out, err := call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, turn, in})
+	out, err := call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, turn, changeOf(ctx), in})
 	if err != nil && copies.Load() > 1 {
 		// The refusal of a later copy does not show that nothing changed, so it is no 4xx.
 		return out, fmt.Errorf("the leader may have carried this out, though a repeat of it ended with: %s", err.Error())
@@ -77,7 +78,7 @@ func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(con
 		return call.Serve(request, func(r relayed[In]) (out Out, err error) {
 			ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
 			if err == nil {
-				out, err = run(withTurn(ctx, r.After), r.Input)
+				out, err = run(withChange(withTurn(ctx, r.After), r.Change), r.Input)
 			}
 			if err != nil {
 				return out, problem(err)

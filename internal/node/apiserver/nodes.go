@@ -65,15 +65,15 @@ func conflict(format string, args ...any) error {
 }
 
 // reshape commits a change of topology. If another change got in first, it applies this one again to
-// the new topology.
-func (s *Server) reshape(ctx context.Context, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
+// the new topology. id is the [changeID], or zero.
+func (s *Server) reshape(ctx context.Context, id uint64, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
 	for {
 		from := s.cfg.FleetConfig().Topology
 		to, err := change(from)
 		if err != nil {
 			return from, conflict("%v", err)
 		}
-		err = s.do(ctx, fleet.Command{Reshape: &fleet.Reshape{From: from, To: to, Why: why}})
+		err = s.do(ctx, fleet.Command{ID: id, Reshape: &fleet.Reshape{From: from, To: to, Why: why}})
 		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
 			return to, err
 		}
@@ -114,17 +114,17 @@ func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[
 		return reply(api.Admission{Node: added.ID, Topology: t}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
 	}
 	if n.Replaces == "" {
-		t, err = s.reshape(ctx, fmt.Sprintf("added node %q", n.Name),
+		t, err = s.reshape(ctx, 0, fmt.Sprintf("added node %q", n.Name),
 			func(t topology.Topology) (topology.Topology, error) { return t.Add(n.Site) })
 	} else {
-		t, err = s.reshape(ctx, fmt.Sprintf("replaced node %q with %q", n.Replaces, n.Name),
+		t, err = s.reshape(ctx, 0, fmt.Sprintf("replaced node %q with %q", n.Replaces, n.Name),
 			func(t topology.Topology) (topology.Topology, error) { return t.Replace(n.Replaces, n.Site) })
 	}
 	return reply(api.Admission{Node: topology.NodeID(len(t.Nodes)), Topology: t}, err)
 }
 
 func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error) {
-	_, err := s.reshape(ctx, fmt.Sprintf("began to drain node %q", in.Name),
+	_, err := s.reshape(ctx, changeID(ctx, "drain", in.Name), fmt.Sprintf("began to drain node %q", in.Name),
 		func(t topology.Topology) (topology.Topology, error) { return t.Drain(in.Name) })
 	return nil, err
 }
@@ -136,7 +136,7 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
 		return nil, nil
 	}
-	_, err := s.reshape(ctx, fmt.Sprintf("removed node %q", in.Name),
+	_, err := s.reshape(ctx, 0, fmt.Sprintf("removed node %q", in.Name),
 		func(t topology.Topology) (topology.Topology, error) { return t.Remove(in.Name) })
 	return nil, err
 }

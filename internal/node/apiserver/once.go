@@ -9,19 +9,34 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// changeKey is the key of a request's [api.ChangeHeader] in its context.
 type changeKey struct{}
 
-// doOnce is do for a command that is the whole of a change. Each try of that change gives it the
-// same id, whichever node is asked, so the log answers a repeat with the first outcome.
-func (s *Server) doOnce(ctx context.Context, c fleet.Command) error {
-	if change, _ := ctx.Value(changeKey{}).(string); change != "" {
-		text, err := json.Marshal([]any{change, caller(ctx).Name, c})
-		if err != nil {
-			return err
-		}
-		digest := sha256.Sum256(text)
-		c.ID = binary.BigEndian.Uint64(digest[:]) | 1
+// withChange keeps a request's [api.ChangeHeader].
+func withChange(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, changeKey{}, name)
+}
+
+func changeOf(ctx context.Context) string {
+	name, _ := ctx.Value(changeKey{}).(string)
+	return name
+}
+
+// changeID returns the id of the command that makes a change, from all that was asked for. Each try gives the same,
+// whichever node is asked, so the log answers a repeat with the first outcome. It is zero if the change has no name.
+func changeID(ctx context.Context, asked ...any) uint64 {
+	if changeOf(ctx) == "" {
+		return 0
 	}
+	text, err := json.Marshal([]any{changeOf(ctx), caller(ctx).Name, asked})
+	if err != nil {
+		return 0 // nor can its command be written to the log
+	}
+	digest := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+// doOnce is do for a command that is the same in each try of a change.
+func (s *Server) doOnce(ctx context.Context, c fleet.Command) error {
+	c.ID = changeID(ctx, c)
 	return s.do(ctx, c)
 }

@@ -125,7 +125,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx, err := noteDeadline(context.WithValue(h.Context(), callerKey{}, who), request)
 		if err == nil {
-			ctx, err = noteTurn(context.WithValue(ctx, changeKey{}, request.Header.Get(api.ChangeHeader)), request)
+			ctx, err = noteTurn(withChange(ctx, request.Header.Get(api.ChangeHeader)), request)
 		}
 		if err != nil {
 			s.refuse(h, problem(err))

@@ -1,8 +1,11 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 
 	"prearm/api"
@@ -56,7 +59,7 @@ func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}
 // orderSuspension audits and carries out an order. It runs on the fleet group's leader.
 func (s *Server) orderSuspension(ctx context.Context, order shard.Suspension) (*struct{}, error) {
 	if order.Action == shard.ResumeAll {
-		return nil, s.resumeAll(ctx)
+		return nil, s.carryOut(ctx, shard.Suspension{Action: shard.ResumeAll}, "resumed every suspended device", s.cfg.FleetConfig().Topology.Shards()...)
 	}
 	return nil, s.setSuspended(ctx, order.Device, order.Action == shard.Suspend)
 }
@@ -81,24 +84,40 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 	if suspend == (d.State == stateSuspended) {
 		note = "" // there is nothing to audit, but an opposite order that is still on its way must be overtaken
 	}
-	if err := s.do(ctx, fleet.Command{Note: note, Suspension: &d.ID}); err != nil {
-		return err
-	}
-	turn, _ := turnOf(ctx)
-	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID, Turn: turn.Number})
+	return s.carryOut(ctx, shard.Suspension{Action: action, Device: d.ID}, note, d.ID.Shard())
 }
 
-func (s *Server) resumeAll(ctx context.Context) error {
-	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device", Suspension: new(checkin.DeviceID)}); err != nil {
+// carryOut gives an order its place in the fleet group's log, and passes it to the shards. An order that is sent again
+// keeps its first place. So it finishes what its first try left undone, and undoes no later order (promise 6).
+func (s *Server) carryOut(ctx context.Context, order shard.Suspension, note string, shards ...shard.ID) error {
+	c := fleet.Command{ID: cmp.Or(changeID(ctx, order), rand.Uint64()|1), Note: note, Suspension: &order.Device}
+	if err := s.do(ctx, c); err != nil {
 		return err
 	}
-	turn, _ := turnOf(ctx)
-	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
-		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll, Turn: turn.Number}); err != nil {
+	standing, err := s.cfg.Fleet.Standing(ctx, c)
+	if err != nil {
+		return err
+	}
+	if order.Turn = standing.Order; order.Turn == 0 {
+		return errors.New("this order may have been carried out before a theft or a loss, and cannot be repeated: if it is still wanted, give it as a new change")
+	}
+	for _, id := range shards {
+		err := s.cfg.Shards.Suspend(ctx, id, order)
+		if errors.Is(err, shard.ErrOvertaken) && s.superseded(ctx, c) {
+			continue
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// superseded reports whether the log has a later order for the same device. A shard's word is not enough: it may
+// still go by a turn that a thief forged, or that an accepted loss has undone.
+func (s *Server) superseded(ctx context.Context, c fleet.Command) bool {
+	standing, err := s.cfg.Fleet.Standing(ctx, c)
+	return err == nil && standing.Superseded
 }
 
 // suspects warns of the devices that have broken a bound, and names a few.

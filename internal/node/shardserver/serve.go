@@ -37,10 +37,11 @@ type page struct {
 	Limit int
 }
 
-// A refusal is a [shard.ErrRefused] or a [shard.ErrNotEnrolled], in a form that can be sent.
+// A refusal is a [shard.ErrRefused], a [shard.ErrNotEnrolled] or a [shard.ErrOvertaken], in a form that can be sent.
 type refusal struct {
 	Text        string
 	NotEnrolled bool
+	Overtaken   bool
 }
 
 // refuse turns an error of the shard's into a refusal.
@@ -48,7 +49,7 @@ func refuse(err error) error {
 	if err == nil {
 		return nil
 	}
-	return refusal{Text: err.Error(), NotEnrolled: errors.Is(err, shard.ErrNotEnrolled)}
+	return refusal{Text: err.Error(), NotEnrolled: errors.Is(err, shard.ErrNotEnrolled), Overtaken: errors.Is(err, shard.ErrOvertaken)}
 }
 
 func (r refusal) Error() string { return r.Text }
@@ -56,6 +57,9 @@ func (r refusal) Error() string { return r.Text }
 func (r refusal) Unwrap() error {
 	if r.NotEnrolled {
 		return shard.ErrNotEnrolled
+	}
+	if r.Overtaken {
+		return shard.ErrOvertaken
 	}
 	return shard.ErrRefused
 }

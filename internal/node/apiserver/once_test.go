@@ -1,0 +1,115 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/node/bootstrap"
+	"prearm/protocol/unit"
+)
+
+// naming returns what sends one change, as the authority and under one name, each time that it is called.
+func (w *world) naming(method, path string, body any) (send func()) {
+	holder := must(must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder))).Empower(w.profile))
+	transport := w.web.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig.Certificates = []tls.Certificate{*holder.Authority}
+	web := &http.Client{Transport: transport}
+	w.Cleanup(web.CloseIdleConnections)
+	var text []byte
+	if body != nil {
+		text = must(json.Marshal(body))
+	}
+	return func() {
+		w.Helper()
+		r := must(http.NewRequestWithContext(w.ctx, method, "https://"+w.profile.Nodes[0]+path, bytes.NewReader(text)))
+		r.Header.Set("Content-Type", "application/json")
+		r.Header.Set(api.ChangeHeader, "one name for all")
+		answer := must(web.Do(r))
+		defer answer.Body.Close()
+		if said := must(io.ReadAll(answer.Body)); answer.StatusCode >= http.StatusMultipleChoices {
+			w.Errorf("%s %s: %s", method, path, said)
+		}
+	}
+}
+
+func (w *world) audited(text string) int {
+	return len(slices.DeleteFunc(must(w.Audit(w.ctx, 0)), func(e api.AuditEntry) bool { return !strings.Contains(e.Action, text) }))
+}
+
+func TestAChangeThatIsSentAgainIsAuditedOnce(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		time.Sleep(10 * time.Second)
+		from, to := time.Now().Add(-5*time.Second), time.Now().Add(-time.Second)
+		for _, c := range []struct {
+			line string
+			send func()
+		}{
+			{"set the contract", w.naming(http.MethodPut, "/v1/contract", must(w.Contract(w.ctx)).Contract)},
+			{"resumed every", w.naming(http.MethodDelete, "/v1/suspensions", nil)},
+			{"(sold)", w.naming(http.MethodPost, "/v1/contract/declarations", api.Declaration{From: from, To: to, Share: share, Reason: "sold"})},
+			{"a slow clock", w.naming(http.MethodPost, "/v1/clock/links", api.ClockLink{From: from, To: to, Ahead: 60, Reason: "a slow clock"})},
+			{"a bad meter", w.naming(http.MethodPut, "/v1/meter", api.Recording{From: from, To: to, Reason: "a bad meter"})},
+			{"began to drain", w.naming(http.MethodPost, "/v1/nodes/n6/drain", nil)},
+		} {
+			c.send()
+			c.send()
+			if n := w.audited(c.line); n != 1 {
+				w.Errorf("the audit log has %q %d times", c.line, n)
+			}
+		}
+	})
+}
+
+func TestAResumptionThatIsSentAgainLiftsNoLaterSuspension(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 2)
+		h, spared := homes[0], homes[1]
+		other := w.with(must(w.CreateToken(w.ctx, "other", "operate")).Secret)
+		for name, resume := range map[string]func(*client.Client) error{
+			"one": func(c *client.Client) error { return c.Resume(w.ctx, h.ID) },
+			"all": func(c *client.Client) error { return c.ResumeAll(w.ctx) },
+		} {
+			w.ok(w.Suspend(w.ctx, h.ID))
+			w.ok(w.Suspend(w.ctx, spared.ID))
+			w.ok(resume(w.losingAnAnswer(func() { w.ok(other.Suspend(w.ctx, h.ID)) })))
+			if d := must(w.Device(w.ctx, h.ID)); d.State != "suspended" {
+				w.Errorf("%s: a confirmed change was undone: the suspended device is %s", name, d.State)
+			}
+			if d := must(w.Device(w.ctx, spared.ID)); (d.State == "suspended") != (name == "one") {
+				w.Errorf("%s: the other device is %s", name, d.State)
+			}
+		}
+	})
+}
+
+func TestAnAmendmentThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		other := w.with(must(w.CreateToken(w.ctx, "other", "operate")).Secret)
+		from := time.Now().Add(2 * time.Hour).Truncate(time.Hour)
+		sell := func(c *client.Client, coast unit.Watts, blocks ...api.Block) {
+			contract := must(w.Contract(w.ctx)).Contract
+			contract.BasedOn, contract.Shares["coast"], contract.Blocks = "", coast, blocks
+			must(c.SetContract(w.ctx, contract))
+		}
+		sell(w.losingAnAnswer(func() { sell(other, 2*share) }), share/100)
+		if got := must(w.Contract(w.ctx)).Contract.Shares["coast"]; got != 2*share {
+			w.Errorf("a confirmed change was undone: the coast has sold %d W", got)
+		}
+
+		block := api.Block{From: from, To: from.Add(time.Hour), Shares: map[string]unit.Watts{"north": 2 * share}}
+		sell(other, 2*share, block)
+		must(w.losingAnAnswer(func() { sell(other, 2*share, block) }).CancelBlock(w.ctx, from))
+		if blocks := must(w.Contract(w.ctx)).Contract.Blocks; len(blocks) != 1 {
+			w.Errorf("a confirmed change was undone: the blocks are %+v", blocks)
+		}
+	})
+}
