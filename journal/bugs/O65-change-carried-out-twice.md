@@ -1,6 +1,6 @@
 # O65: a change whose answer was lost was carried out twice, or called refused
 
-- **Status.** Mended for what a node relays, and for changes that are one command. Open if a client sends a suspension, a contract or a drain again. Found by a tester of the nodes and a tester of the clients.
+- **Status.** Mended. Found by a tester of the nodes and a tester of the clients.
 - **Symptom.** On real nodes the leader's answers to one node were held up. One request to suspend undid another operator's resumption, and an enrolment that was done got a 401, as its token had since been revoked.
   When a node's answer to the client was lost, `keys rotate` made two secrets, and `--discard` destroyed them twice. The fence of [O17](O17-given-up-change-lands-later.md) changed none of that.
 - **Cause.** Nothing told a repeat from a new change. A node took the answer to its second copy for the answer to the request, and the fence's 412 made it send a third.
@@ -10,7 +10,19 @@
 - **Tests.** `apiserver.TestARelayedChangeIsNeitherRepeatedNorCalledRefused`, `TestARotationWhoseAnswerWasLostMakesOneSecret` and `TestARefusalAfterALostAnswerSaysThatTheChangeMayBeDone` fail without the fix.
 - **Run again.** On real nodes both relayed requests get a 503 and the device stays resumed, 2 times in 2. After a lost answer each rotation makes one secret, and `token revoke` succeeds.
 - **Cost.** A new header. While the leader changes, a relayed request that is truly refused may first get a 503. The log remembers 2,048 outcomes, and a repeat after more than that is taken as new.
-- **Still open.** A client that sends a suspension again undoes a resumption that another token made between its two tries. `TestASuspensionThatIsSentAgainTakesEffectOnce` is expected to fail.
-  A contract, a drain and `resume-all` are audited twice. These take several steps, and the first try may have stopped after any. A shard would have to remember the change's name too. That was not tried.
 - **Attacked.** On real processes, one named rotation was sent to five nodes at once, again after the leader was killed, and again after all five were. It made one secret.
   A named revocation, repeated after a failover, left a new token of that name alone. The same name on another revocation was taken as a new change. Nothing was found.
+
+## Changes of several steps
+
+A suspension that was sent again undid a resumption that another token had made between its two tries. A contract with no `based_on` and a cancellation did the like, and they, a drain and `resume-all` were audited twice.
+
+- **Cause.** Their commands are worked out anew in each try, so they had no lasting id. A suspension also has a second step, in the shard, and the first try may have stopped before it.
+- **Fix.** The id now comes from the name and what was asked for (`apiserver/once.go`). A refusal that only says "work it out again" is not kept under it. A declaration, a link and a replaced recording have such ids too.
+  The fleet group numbers each order to suspend or resume, and remembers the number with its outcome. A repeat goes to the shard with its first number, so it is carried out only for devices that have had no later order.
+  If the shard says that it was overtaken, that is a success only if the log has such a later order. A contract first asks the leader whether it is done, since its checks would otherwise hold the shards' fallbacks to a share that may since have been raised.
+- **Tests.** `apiserver.TestASuspensionThatIsSentAgainTakesEffectOnce` was the expected failure, and passes unchanged. `TestAResumptionThatIsSentAgainLiftsNoLaterSuspension`, `TestAnAmendmentThatIsSentAgainUndoesNoLaterOne` and `TestAChangeThatIsSentAgainIsAuditedOnce` fail without the fix.
+  `fleet.TestAnOrderThatIsSentAgainKeepsItsPlace`, `TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID` and `shard.TestResumingAllAgainSparesOnlyLaterSuspensions` hold the cores' parts.
+- **A test that changed.** `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` demanded a 503 for a suspension that was relayed twice. With a name it must now succeed, and still undo nothing. The old demand is kept for the same suspension with no name.
+- **Cost.** A named contract or cancellation takes one more round trip to the leader, with no entry. The fleet group's outcomes, a relayed request and a shard's refusal have new fields. The shards forget the numbers at a declared theft or a new epoch, so a repeat after that gets a 503.
+- **Limits.** A revocation of a device may still be audited twice, though it cannot be undone. If a suspension is audited and does not reach its shard, a resumption then finds nothing to audit, and the log's last line says suspended though the device is not.
