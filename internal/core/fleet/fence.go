@@ -102,6 +102,11 @@ func (f *Fence) touched(subject, actor string, since uint64) bool {
 	})
 }
 
+// markedSince reports whether any actor is known to have touched a subject since the given number.
+func (f *Fence) markedSince(subject string, since uint64) bool {
+	return slices.ContainsFunc(f.Marks, func(m Mark) bool { return m.touches(subject, since) })
+}
+
 func (m Mark) touches(subject string, since uint64) bool {
 	return m.Number > since && (strings.HasPrefix(m.Subject, subject) || strings.HasPrefix(subject, m.Subject))
 }
@@ -118,11 +123,7 @@ type Standing struct {
 // Standing looks a command up by its ID.
 func (s *State) Standing(c *Command) Standing {
 	o, remembered := s.Outcome(c.ID)
-	subject := c.subject()
-	return Standing{
-		Done: remembered && o.Refusal == nil, Order: o.Order,
-		Superseded: o.Order != 0 && slices.ContainsFunc(s.Fence.Marks, func(m Mark) bool { return m.touches(subject, o.Order) }),
-	}
+	return Standing{Done: remembered && o.Refusal == nil, Order: o.Order, Superseded: o.Order != 0 && s.Fence.markedSince(c.subject(), o.Order)}
 }
 
 func (f *Fence) mark(subject, actor string) {

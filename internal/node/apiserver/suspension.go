@@ -59,17 +59,21 @@ func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}
 // orderSuspension audits and carries out an order. It runs on the fleet group's leader.
 func (s *Server) orderSuspension(ctx context.Context, order shard.Suspension) (*struct{}, error) {
 	if order.Action == shard.ResumeAll {
-		return nil, s.carryOut(ctx, shard.Suspension{Action: shard.ResumeAll}, "resumed every suspended device", s.cfg.FleetConfig().Topology.Shards()...)
+		c := fleet.Command{Note: "resumed every suspended device"}
+		return nil, s.carryOut(ctx, shard.Suspension{Action: shard.ResumeAll}, c, s.cfg.FleetConfig().Topology.Shards()...)
 	}
 	return nil, s.setSuspended(ctx, order.Device, order.Action == shard.Suspend)
 }
 
 func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend bool) error {
-	d, err := s.device(ctx, id)
+	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
+		return shard.ErrNotEnrolled
+	}
+	d, err := s.cfg.Shards.Device(ctx, id)
 	if err != nil {
 		return err
 	}
-	if !d.Revoked.IsZero() {
+	if d.Revoked != 0 {
 		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
 	}
 	verb, action := "resumed", shard.Resume
@@ -77,20 +81,20 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 		verb = "suspended"
 		action = shard.Suspend
 	}
-	note := fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
-	if len(d.Breaches) > 0 {
-		note += ", after " + strings.Join(d.Breaches, ", ")
+	c := fleet.Command{Note: fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)}
+	if d.Breaches != 0 {
+		c.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
 	}
-	if suspend == (d.State == stateSuspended) {
-		note = "" // there is nothing to audit, but an opposite order that is still on its way must be overtaken
+	if suspend == d.Suspended {
+		c.AlreadySo = &d.Ordered // an opposite order may be on its way, and must then be overtaken
 	}
-	return s.carryOut(ctx, shard.Suspension{Action: action, Device: d.ID}, note, d.ID.Shard())
+	return s.carryOut(ctx, shard.Suspension{Action: action, Device: d.ID}, c, d.ID.Shard())
 }
 
 // carryOut gives an order its place in the fleet group's log, and passes it to the shards. An order that is sent again
 // keeps its first place. So it finishes what its first try left undone, and undoes no later order (promise 6).
-func (s *Server) carryOut(ctx context.Context, order shard.Suspension, note string, shards ...shard.ID) error {
-	c := fleet.Command{ID: cmp.Or(changeID(ctx, order), rand.Uint64()|1), Note: note, Suspension: &order.Device}
+func (s *Server) carryOut(ctx context.Context, order shard.Suspension, c fleet.Command, shards ...shard.ID) error {
+	c.ID, c.Suspension = cmp.Or(changeID(ctx, order), rand.Uint64()|1), &order.Device
 	if err := s.do(ctx, c); err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/api"
 	"prearm/protocol/checkin"
 )
@@ -54,5 +56,30 @@ func TestASuspectIsNamedSuspendedAndBroughtBack(t *testing.T) {
 		}
 		w.ok(w.authority.Revoke(w.ctx, liar.ID))
 		w.refused(w.Suspend(w.ctx, liar.ID), 422, "revoked for good")
+	})
+}
+
+// The second operator reads the device before the first one's order has reached its shard.
+func TestTheAuditLogsLastWordOnASuspensionIsTrue(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		other := w.with(must(w.CreateToken(w.ctx, "other", "operate")).Secret)
+		homes := w.homes("coast", 10)
+		w.bench.Net.SetDelay(5 * time.Millisecond)
+		for i, h := range homes {
+			var both errgroup.Group
+			both.Go(func() error { return w.Suspend(w.ctx, h.ID) })
+			time.Sleep(time.Duration(i) * 5 * time.Millisecond)
+			both.Go(func() error { return other.Resume(w.ctx, h.ID) })
+			w.ok(both.Wait())
+			last := "nothing"
+			for _, entry := range must(w.Audit(w.ctx, 0)) {
+				if strings.Contains(entry.Action, h.ID.String()) {
+					last, _, _ = strings.Cut(entry.Action, " ")
+				}
+			}
+			if state := must(w.Device(w.ctx, h.ID)).State; (state == "suspended") != (last == "suspended") {
+				w.Errorf("device %d is %s, and the audit log last says %s", i, state, last)
+			}
+		}
 	})
 }
