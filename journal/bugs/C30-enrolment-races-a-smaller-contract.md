@@ -8,5 +8,5 @@
 - **What failed.** The first fix had the fleet group's leader pause enrolments. The pause was lost with that leader, and a shard's leader with an old fleet config ignored the new share.
 - **Test.** `apiserver.TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract`, which failed before. `TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet` failed in six runs of six with the pause. `shard.TestFallbacksKeepToAContractThatTheLeaderHasYetToHearOf` has the old config.
 - **Run again.** The tester's scripts pass: see below.
-- **Cost.** One more call and log entry for each such shard. Its entry and snapshot changed. If the change then fails, new homes' fallbacks keep to the smaller share until the fleet config next changes. A shard that cannot be reached gets no limit, and the change is then [not confirmed](C61-smaller-contract-confirmed-unheard.md).
+- **Cost.** One more call and log entry for each such shard. Its entry and snapshot changed. If the change then failed, new homes' fallbacks kept to the smaller share: that is [O92](O92-refused-contract-took-fallbacks.md), now mended. A shard that cannot be reached gets no limit, and the change is then [not confirmed](C61-smaller-contract-confirmed-unheard.md).
 - **Attacked.** The pause was, on real processes, and held in eight races. So was the limit in the log. It held in 12 races with the fleet group's leader paused, and twice with the asked node cut off from the shard's leader. A shard that went down just after an enrolment got past it: that is [C62](C62-old-summary-missed-an-enrolment.md), now mended.

@@ -20,9 +20,9 @@ A suspension that was sent again undid a resumption that another token had made 
 - **Cause.** Their commands are worked out anew in each try, so they had no lasting id. A suspension also has a second step, in the shard, and the first try may have stopped before it.
 - **Fix.** The id now comes from the name and what was asked for (`apiserver/once.go`). A refusal that only says "work it out again" is not kept under it. A declaration, a link and a replaced recording have such ids too.
   The fleet group numbers each order to suspend or resume, and remembers the number with its outcome. A repeat goes to the shard with its first number, so it is carried out only for devices that have had no later order.
-  If the shard says that it was overtaken, that is a success only if the log has such a later order. A contract first asks the leader whether it is done, since its checks would otherwise hold the shards' fallbacks to a share that may since have been raised.
+  If the shard says that it was overtaken, that is a success only if the log has such a later order. A contract first asks the leader whether it is done, since its checks might by now refuse it.
 - **Tests.** `apiserver.TestASuspensionThatIsSentAgainTakesEffectOnce` was the expected failure, and passes unchanged. `TestAResumptionThatIsSentAgainLiftsNoLaterSuspension`, `TestAnAmendmentThatIsSentAgainUndoesNoLaterOne` and `TestAChangeThatIsSentAgainIsAuditedOnce` fail without the fix.
   `fleet.TestAnOrderThatIsSentAgainKeepsItsPlace`, `TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID` and `shard.TestResumingAllAgainSparesOnlyLaterSuspensions` hold the cores' parts.
 - **A test that changed.** `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` demanded a 503 for a suspension that was relayed twice. With a name it must now succeed, and still undo nothing. The old demand is kept for the same suspension with no name.
 - **Cost.** A named contract or cancellation takes one more round trip to the leader, with no entry. The fleet group's outcomes, a relayed request and a shard's refusal have new fields. The shards forget the numbers at a declared theft or a new epoch, so a repeat after that gets a 503.
-- **Limits.** A revocation of a device may still be audited twice, though it cannot be undone. If a suspension is audited and does not reach its shard, a resumption then finds nothing to audit, and the log's last line says suspended though the device is not.
+- **Limits.** A revocation of a device may still be audited twice, though it cannot be undone.

@@ -1,13 +1,19 @@
 package shard
 
 import (
+	"errors"
+
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
+// ErrLimitInDoubt is the outcome of an enrolment while a smaller contract may be set, or may have been refused.
+// A fallback is for good, so it can go by neither.
+var ErrLimitInDoubt = errors.New("a smaller contract may be under way")
+
 // A FallbackLimit bounds the fallbacks that a shard hands out. The zero value sets no bound.
 //
-// A smaller contract is checked against the fallbacks so far, and enrolments must keep to it from that moment. So its limit
+// A smaller contract is checked against the fallbacks so far, and enrolments must wait for it from that moment. So its limit
 // is first put in the shard's log. It can only be set on the fleet config that it was worked out from, and a leader that holds
 // a later one knows whether it was.
 type FallbackLimit struct {

@@ -143,7 +143,7 @@ func (s *Server) amend(ctx context.Context, id uint64, basedOn string, edit func
 }
 
 // amendedBefore reports whether an earlier try has made an amendment, and if so confirms it. The log would not make it again,
-// but the checks might refuse it by now, or hold the shards' fallbacks to a share that has since been raised.
+// but the checks might refuse it by now, or hold up enrolments for a share that has since been raised.
 func (s *Server) amendedBefore(ctx context.Context, id uint64) (bool, error) {
 	if id == 0 {
 		return false, nil

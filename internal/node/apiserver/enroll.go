@@ -121,7 +121,7 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	}
 	result := make([]admitted, len(applicants))
 	return result, inParallel(batches, func(id shard.ID, own *shardBatch) error {
-		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
+		members, err := s.enrollOnceCertain(ctx, id, own.applicants)
 		for i, m := range members {
 			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
 		}

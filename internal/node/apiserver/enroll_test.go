@@ -182,6 +182,20 @@ func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *t
 	})
 }
 
+// The fleet group refuses the contract after the shard has been told of it.
+func TestARefusedContractTakesNoFallbackAway(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.Shares["coast"], sold.Sustain = share/10, api.InSeconds(5*time.Minute)
+		_, err := w.SetContract(w.ctx, sold)
+		w.refused(err, 422, "envelope")
+		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		if got, want := must(w.Capacity(w.ctx)).Regions[1].Fallbacks, share.Percent(*sold.Fallback); got != want {
+			w.Errorf("the fallbacks are %d W, want %d W", got, want)
+		}
+	})
+}
+
 // The coast's shard loses its majority, and the fleet group keeps its own. The share may then fall only if the last that was heard of the shard counts all its devices.
 func TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown(t *testing.T) {
 	for _, late := range []bool{false, true} {

@@ -2,12 +2,15 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -96,6 +99,31 @@ func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.F
 	}
 	asking.Wait()
 	return limited, nil
+}
+
+const (
+	// limitPatience is how long an enrolment waits for a smaller contract to be set, and limitPollInterval how often it looks.
+	limitPatience     = 5 * time.Second
+	limitPollInterval = 100 * time.Millisecond
+)
+
+// enrollOnceCertain enrols once the shard knows which contract the fallbacks must fit. One that was refused or given up leaves
+// its limit behind, so after a while the version that it would amend is made to lapse. If it is only slow, it is checked again.
+// This runs on the fleet group's leader.
+func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+	version, since := s.cfg.FleetConfig().Version, time.Now()
+	for {
+		members, err := s.cfg.Shards.Enroll(ctx, id, applicants)
+		if !errors.Is(err, shard.ErrLimitInDoubt) || !clock.Sleep(ctx, limitPollInterval) {
+			return members, err
+		}
+		if time.Since(since) >= limitPatience {
+			if err := s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Lapse: version}); err != nil {
+				return nil, fmt.Errorf("the enrolment is not finished: %s", err.Error()) // other shards may have taken theirs, so this is no 4xx
+			}
+			version, since = s.cfg.FleetConfig().Version, time.Now()
+		}
+	}
 }
 
 func fallbacksFit(config *fleet.Config, schedule contract.Schedule, readings []reading) error {

@@ -3,6 +3,7 @@ package shardserver
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
@@ -37,31 +38,30 @@ type page struct {
 	Limit int
 }
 
-// A refusal is a [shard.ErrRefused], a [shard.ErrNotEnrolled] or a [shard.ErrOvertaken], in a form that can be sent.
+// A refusal is an error of the shard's, in a form that can be sent.
 type refusal struct {
-	Text        string
-	NotEnrolled bool
-	Overtaken   bool
+	Text string
+	Kind int // an index of refusalKinds
 }
+
+var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled, shard.ErrOvertaken, shard.ErrLimitInDoubt}
 
 // refuse turns an error of the shard's into a refusal.
 func refuse(err error) error {
 	if err == nil {
 		return nil
 	}
-	return refusal{Text: err.Error(), NotEnrolled: errors.Is(err, shard.ErrNotEnrolled), Overtaken: errors.Is(err, shard.ErrOvertaken)}
+	kind := slices.IndexFunc(refusalKinds, func(kind error) bool { return errors.Is(err, kind) })
+	return refusal{Text: err.Error(), Kind: max(kind, 0)}
 }
 
 func (r refusal) Error() string { return r.Text }
 
 func (r refusal) Unwrap() error {
-	if r.NotEnrolled {
-		return shard.ErrNotEnrolled
+	if r.Kind < 0 || r.Kind >= len(refusalKinds) {
+		return shard.ErrRefused
 	}
-	if r.Overtaken {
-		return shard.ErrOvertaken
-	}
-	return shard.ErrRefused
+	return refusalKinds[r.Kind]
 }
 
 func (s *Server) handleCalls() {

@@ -1,0 +1,11 @@
+# O92: a contract that was refused left later homes with no fallback
+
+- **Status.** Mended.
+- **Found by** a tester of the operator's tools, on real processes with no fault. The fix of C30 brought it in.
+- **Symptom.** A contract of a tenth of the share got a 422. Of 400 homes that were enrolled 20 s later, 320 had no fallback, for good.
+- **Cause.** A smaller contract first puts its limit in the shards' logs. Nothing took that back if it was then refused, or given up.
+- **Fix.** A shard enrols no newcomer while such a limit is in doubt. The enrolment waits for the next fleet config, which says whether the contract was set. After 5 s the leader makes a next one itself, just like the last.
+  A contract that is only slow is then checked again. This needs nothing of the request that set the limit, so it also holds if that node has died.
+- **Test.** `apiserver.TestARefusedContractTakesNoFallbackAway` fails without it. C30's tests pass unchanged.
+- **Run again.** RUN92
+- **Cost.** The first enrolment after a smaller contract has failed takes 5 s longer. The fleet group has a new command, and a shard's refusal has another form.
