@@ -99,6 +99,7 @@ func TestNoTimeSpoilsLaterAnswers(t *testing.T) {
 
 // The meter is not live here, so nothing shows the nodes that their clocks are wrong.
 func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for _, wrong := range []time.Duration{time.Minute, 30 * day, -5 * time.Second, -day} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -127,6 +128,7 @@ func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
 
 // With no live meter, nothing says that the clocks are wrong until they are set.
 func TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for _, wrong := range []time.Duration{day, -day} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -433,6 +435,7 @@ func TestALiveMetersStatementTrustsNoClock(t *testing.T) {
 // A stolen token posts readings of the nodes' clocks that are two minutes out, and claim to be of the time round an earlier event.
 // They come from a boot with no samples, so there is no trace of the thief's to replace.
 func TestAStolenMeterTokensReadingsCanBeUndone(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustMeter))

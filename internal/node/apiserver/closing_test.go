@@ -9,11 +9,13 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
 
 // The meter falls silent 4 s into a dip of 40 s, and comes back a minute later.
 func TestAnEventWhoseEndTheMeterMissedCanBeClosed(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		start := time.Now().Truncate(time.Second).Add(time.Second)

@@ -17,6 +17,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
@@ -98,6 +99,7 @@ func (w *world) undoLate(h *home, writes int, resets bool) {
 }
 
 func TestAChangeThatWasGivenUpDoesNotLandLater(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		h := w.armedFleet()[0]
 		for writes := range 2 { // the client asks the time first
@@ -133,6 +135,7 @@ func TestAnInterruptedChangeDoesNotUndoOneThatChangedNothing(t *testing.T) {
 }
 
 func TestALiveMetersLatePostDoesNotUndoAnErasure(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.armedFleet()
 		for writes := range 2 {
@@ -350,6 +353,7 @@ func TestADeadlineIsByTheNodesOwnClock(t *testing.T) {
 
 // An erasure leaves a hole, in which nothing contradicts the late copy.
 func TestAnImportThatWasGivenUpDoesNotUndoAnErasure(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.armedFleet()
 		for writes := range 2 {

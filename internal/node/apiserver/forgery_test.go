@@ -257,6 +257,7 @@ func TestAStolenNodeCannotEnrolOtherEquipmentThanWasAsked(t *testing.T) {
 // Promise 5. The thief takes no part in Raft and claims to lead nothing: it only answers when it is asked for news.
 // It tells each shard that another has lent it a megawatt, in a summary that no true one is ever newer than.
 func TestAStolenNodesNewsLeavesNoLoanBehind(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, forge := range map[string]func(lender, borrower shard.ID) shard.Loan{
 		"lent by a shard": func(lender, borrower shard.ID) shard.Loan {
 			return shard.Loan{Lender: lender, Borrower: borrower, Lent: unit.Megawatt}

@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
 
@@ -38,6 +39,7 @@ func (w *world) postLive(trace []api.Sample, ahead time.Duration, boot func(seco
 
 // The meter is silent for a while in a dip of two minutes, and there is no other recording. Every home reports the whole dip.
 func TestEnergyIsSettledThoughTheMeterWasSilentInTheDip(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const length = 120
 	for name, silent := range map[string]struct{ from, to int }{
 		"for 20 s in the middle":       {20, 40},
@@ -122,6 +124,7 @@ func TestAReopenedEventHasTheEndThatTheMeterPostedWhileItWasClosed(t *testing.T)
 // The meter comes back two minutes into a long dip, and the statement is closed with its records unplaced.
 // The missing trace is then imported, and the statement is reopened.
 func TestAReopenedEventHasTheStartThatWasImportedWhileItWasClosed(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, reopenFirst := range map[string]bool{"reopened and then imported": true, "imported and then reopened": false} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -189,6 +192,7 @@ func TestALongStayBesideAClosedEventChangesNothingAndHaltsNothing(t *testing.T) 
 
 // The live meter's clock has been 40 s slow since it started. The operator follows the guide, with a recording of the minutes round the dip.
 func TestReplacingASlowMetersRecordingOfADipPlacesItsReports(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, first := range map[string]int{"the recording covers all that the meter posted": 0, "the recording covers the dip": 100} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -219,6 +223,7 @@ func TestReplacingASlowMetersRecordingOfADipPlacesItsReports(t *testing.T) {
 
 // A new meter is started ten minutes before the old one is stopped. The statement of a dip on the day before is still open.
 func TestASecondMeterLeavesEarlierEventsAsTheyWere(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustMeter))

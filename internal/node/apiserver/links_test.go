@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
 
@@ -71,6 +72,7 @@ func TestLeadersGatherThoughEveryNodeHasLostALink(t *testing.T) {
 // The fleet group's leader has lost two links, and two shards' leaders the one between them. No node is then better
 // connected than any of the three. An election comes to the rescue about one time in eight, so it is played ten times.
 func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	if known.Bug(t, "N31", "the leaders have not gathered") {
 		return
 	}

@@ -79,6 +79,7 @@ func TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas(t *testing.T) {
 
 // The meter lost its power before a long dip, and came back two minutes into it.
 func TestAReportFromBeforeTheMeterCameBackIsNotMissing(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.ok(w.PostMeter(w.ctx, recording(time.Now().Add(-3*time.Second), 50, 50, 50)))

@@ -13,6 +13,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
@@ -194,6 +195,7 @@ func TestAnOldDiskShowsARevokedTokenNoCapacity(t *testing.T) {
 // By api.md, whoami, contract and keys need no quorum, and nor does logging in. No node restarts here: the
 // two that are left have run, caught up, for ten minutes. The client has only ever asked the first node.
 func TestANodeThatNeverRestartedAnswersWithoutAQuorum(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		for range 10 {
 			must(w.Contract(w.ctx))

@@ -14,6 +14,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -206,6 +207,7 @@ func TestAQuietYearOfStraysTakesFewReads(t *testing.T) {
 // Promise 8. Each part counts its points' times from the crossing, and nothing makes one part's
 // times follow the last one's. So a joined report might cover the same seconds again and again.
 func TestOneHomesPartsAddNoMoreThanItsRatingToTheFleetsPower(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const parts = 300
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()

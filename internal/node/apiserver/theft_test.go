@@ -108,6 +108,7 @@ func TestClocksThatWereWrongForAWhileExpireNoToken(t *testing.T) {
 }
 
 func TestTheAuthorityShutsOutAThiefWhoHasRevokedEveryOtherToken(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 6, func(w *world) {
 		thief := w.token("thief", "administer")
 		w.ok(thief.RevokeToken(w.ctx, "admin"))
@@ -229,6 +230,7 @@ func TestAFloodOfChangesIsSlowedAndStarvesNoHigherRole(t *testing.T) {
 }
 
 func TestATokenCannotFillAShard(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		all := applicants("coast", 100_001)
 		must(w.Enroll(w.ctx, all[:100_000], nil))
@@ -263,6 +265,7 @@ func TestAStrangersStalledRequestIsHungUpOn(t *testing.T) {
 
 // The fleet group takes a snapshot every 64 entries here, so the log outlives many.
 func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		for range api.AuditPage + 10 {
 			must(w.Enroll(w.ctx, applicants("coast", 1), nil))
@@ -297,6 +300,7 @@ func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
 
 // With a week of half hours booked, each change of the contract is an entry of some 30 KB.
 func TestAPageOfTheAuditLogIsBoundedInBytes(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		sold := must(w.Contract(w.ctx)).Contract
 		sold.BasedOn = ""

@@ -64,6 +64,7 @@ func thiefIsNamed(period time.Duration) chore {
 }
 
 func TestForgedRequestsRaiseAnAlarmThatNamesTheNode(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	th := new(thieves)
 	s := parsed(t, `name: forgery
@@ -88,6 +89,7 @@ func fakeAStorm(o *operator) error {
 }
 
 func TestOneHomeCannotStopTheFleetRenewingItsKeys(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	play(t, parsed(t, "name: false-storm\nduration: 125s"+shippedTerms), crash,
 		fakeAStorm, at(3*time.Second), rotateKeys, allRenewed(2*time.Minute))

@@ -23,6 +23,7 @@ import (
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/shardserver"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
 
@@ -169,6 +170,7 @@ var allFive = []int{0, 1, 2, 3, 4}
 
 // The fleet group is halted for 35 s, through a dip and three leases, and one node is away when it is skipped.
 func TestAHaltedFleetGroupStopsNoShard(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for _, cause := range []string{"panic: a bug", "not finished"} {
 		t.Run(cause, func(t *testing.T) {
@@ -221,6 +223,7 @@ func TestAHaltedShardStopsNoOther(t *testing.T) {
 
 // One home's report halts its shard. The home sends it until it is saved, so a skip alone would not last.
 func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	var culprit checkin.DeviceID
 	plant := func(o *operator) error {
@@ -283,6 +286,7 @@ func agreeAgain(o *operator) error {
 
 // One node's fleet group differs in the first storm, and the leader of a shard in the second.
 func TestSeatsThatDifferAreRefilledUnderLoad(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s := upkeep("diverged")
 	s.Duration = 70 * time.Second

@@ -130,6 +130,7 @@ func TestWrongClocksRaiseAnAlarmUntilTheyAreRight(t *testing.T) {
 }
 
 func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	const day = 24 * time.Hour
 	book := func(o *operator) error {
@@ -202,6 +203,7 @@ func TestRebootSchedules(t *testing.T) {
 // The meter is 8 s fast for a moment, and homes with faulty sensors lose power just before a dip. An error
 // that the meter once had must not move their false trips into the event.
 func TestAWrongMeterPaysNoFalseTrip(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const text = `{name: false-trips-%d, seed: %[1]d, duration: 100s, contract: {lease: 12s}, fleet: {stuck: {share: 0.3}},
 		regions: [{name: north, devices: 100, mw: 0.04}], frequency: {points: [[0s, 50], [70s, 50], [70.5s, 49.6], [76s, 49.6], [76.5s, 50]]},
 		faults: [{at: 3s, for: 4s, do: meter, by: 8s}, {at: 61s, for: 1s, do: reboot_devices, share: 1}, {at: 66s, for: 1s, do: reboot_devices, share: 1}]}`
@@ -218,6 +220,7 @@ func TestAWrongMeterPaysNoFalseTrip(t *testing.T) {
 // the first. In the other it is the second, and the nodes' clocks are 20 s slow. Every clock reads
 // the same in both, so the only answer that is true in both is that the reports are unplaced.
 func TestReportsAreUnplacedInTwoWorldsThatLookTheSame(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const text = `{name: two-worlds-%d, seed: 1, duration: 120s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [35s, 50], [35.5s, 49.6], [38s, 49.6], [38.5s, 50], [55s, 50], [55.5s, 49.6], [58s, 49.6], [58.5s, 50]]},
 		faults: [{at: 5s, for: 85s, do: meter}, %s]}`
@@ -240,6 +243,7 @@ func TestReportsAreUnplacedInTwoWorldsThatLookTheSame(t *testing.T) {
 // Like dips at 62 s and 82 s. All has power for 24 s round just one of them, and the meter has the wrong time for that whole boot.
 // In the second world that is 20 s later, and every wall clock is 20 s further behind. Only unplaced is true in both.
 func TestReportsAreUnplacedInTwoWorldsWithABootThatNothingConnects(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const text = `{name: unconnected-%d, seed: 1, duration: 130s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [62s, 50], [62.5s, 49.6], [66s, 49.6], [66.5s, 50], [82s, 50], [82.5s, 49.6], [86s, 49.6], [86.5s, 50]]},
 		faults: [%s]}`
@@ -262,6 +266,7 @@ func TestReportsAreUnplacedInTwoWorldsWithABootThatNothingConnects(t *testing.T)
 // The meter is a day fast for the whole of the boot that sees the first of two like dips. The nodes lose power in that
 // boot, so only it reads the clocks that date the reports. But it also read the clocks that the boot before had read.
 func TestAMeterThatNeverHadTheRightTimeStillPlacesReports(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	o := play(t, parsed(t, `{name: bridged, seed: 1, duration: 130s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [62s, 50], [62.5s, 49.6], [66s, 49.6], [66.5s, 50], [82s, 50], [82.5s, 49.6], [86s, 49.6], [86.5s, 50]]},
@@ -304,6 +309,7 @@ func clockSchedule(seed uint64) string {
 // After the backup the nodes lose power, so their next era is lost with the cluster. Homes that know
 // only that era answer the second of two like dips in the outage, and must date it again after the restore.
 func TestReportsOfAnEraThatARestoreLostArePlaced(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	o := play(t, parsed(t, twinDips+"faults: [{at: 47s, do: reboot_devices, share: 1, for: 1s}]"), powerLoss,
 		at(40*time.Second), backUp, on(kill, everyMachine...), setClocks(30*time.Second, everyMachine...), on(start, everyMachine...),

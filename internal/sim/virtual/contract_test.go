@@ -15,6 +15,7 @@ import (
 )
 
 func TestTheContractChangesUnderARunningFleet(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s, err := scenario.Load("../../../scenarios/small/amend.yaml")
 	must(t, err)
@@ -56,6 +57,7 @@ func refused(reason string, spoil func(*api.Contract)) chore {
 
 // A dip lasts from 11 s to 99 s, and a block begins in it. The north's responses outlast its smaller share.
 func TestABlockBeginsInALongDip(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, block := range map[string]string{
 		"swapped": "mw: {north: 0.09, south: 0.18}",
 		"larger":  "mw: {north: 0.15, south: 0.18}",

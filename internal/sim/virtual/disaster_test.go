@@ -125,6 +125,7 @@ func changeUnderWay(want bool) chore {
 // A change that is still under way cannot end while a forgotten plan may be
 // responding: that is until 50 s after the second dip, which ends at 24 s.
 func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	fromTwoDisks := func(o *operator) error {
 		recovery, err := o.recoverFrom(bootstrap.Disaster{}, 3, 4)
@@ -165,6 +166,7 @@ func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
 }
 
 func TestARecoveryCanDropAnEntryThatCannotBeApplied(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	dropIt := func(o *operator) error {
 		_, matched, err := o.warning("seat_halted", `fleet cannot apply entry (\d+)`)

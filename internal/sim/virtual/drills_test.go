@@ -234,6 +234,7 @@ func TestTheDrillForAStolenToken(t *testing.T) {
 // The thief runs the node at its old address to the end. It lies to homes and in
 // their names, asks the other nodes for all that it can, and uses a token that it saw.
 func TestTheDrillForAStolenNode(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	d := &drill{Scenario: drillScenario("stolen-node")}
 	// An administrator's token would discard the secrets that the thief has stolen.
@@ -253,6 +254,7 @@ func TestTheDrillForAStolenNode(t *testing.T) {
 // The thief can read, edit and replace the file. The operator proves that a new
 // backup restores by losing every disk.
 func TestTheDrillForAStolenBackup(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	d := &drill{Scenario: drillScenario("stolen-backup")}
 	takeAnother := func(o *operator) error {

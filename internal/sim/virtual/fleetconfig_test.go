@@ -80,6 +80,7 @@ func allLed(within time.Duration, via int, decision *api.Decision) chore {
 // Three disks are lost, and the operator follows "Only their disks" in operating.md. One of the two
 // disks that are left was away for the last change of the fleet config.
 func TestAnAcceptedLossGoesOnThoughTheSurvivorsHoldDifferentConfigs(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	play(t, parsed(t, fmt.Sprintf(smallFleet, "survivors-differ", 90)), powerLoss,
 		at(time.Second), on(kill, 4), changeFleetConfig("wall"),

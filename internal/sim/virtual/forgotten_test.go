@@ -155,6 +155,7 @@ func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
 
 // The share is halved just after the restore, so the forgotten time was all under the old cover.
 func TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	if known.Bug(t, "O16", "was published as covering") {
 		return
 	}

@@ -221,6 +221,7 @@ func TestALongEventStaysWhole(t *testing.T) {
 
 // Restless homes stop so often that half a minute shows what would take ten.
 func TestHomesThatStopInADipAreReplaced(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	play(t, parsed(t, `
 name: brief-restless

@@ -76,6 +76,7 @@ func TestNeitherABlackoutNorWrongClocksCostAHandshake(t *testing.T) {
 
 // A year away is, to a device, that its epoch is gone and the directory has changed.
 func TestAWholeFleetThatWasAwayGetsBackIn(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s := upkeep("long-away")
 	s.Duration = 70 * time.Second
@@ -123,6 +124,7 @@ func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
 // The keys are rotated, as they are every day, while syncs are slow. The fleet config that names the new
 // secret then reaches its maker long after the commit.
 func TestARotationOnSlowDisksLapsesNobody(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for i, c := range []struct {
 		sync  time.Duration

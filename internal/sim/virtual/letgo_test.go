@@ -112,6 +112,7 @@ var attempts = map[string]attempt{
 }
 
 func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, a := range attempts {
 		if name != "one-slot-and-long-terms" && !depth.Long() {
 			continue

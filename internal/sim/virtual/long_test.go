@@ -70,6 +70,7 @@ func recorded(t *testing.T, file string, from, seconds int) *scenario.Scenario {
 
 // In regions this small one charger is up to a quarter of the share, and two that leave together make a hole.
 func TestSmallRegionsStayWhole(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, fmt.Sprintf(`
 name: small-regions-%d

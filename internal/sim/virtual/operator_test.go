@@ -11,6 +11,7 @@ import (
 
 // A meddler whose requests were all refused would test nothing.
 func TestExtremeRequestsAreTakenAndStopNothing(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s, err := scenario.Load("testdata/meddler.yaml")
 	must(t, err)

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sys/depth"
 )
 
 // The nodes cannot know whether silent homes still have power. But when most of a fleet has missed
 // two check-ins, they do know that something is wrong.
 func TestLosingMostOfTheHomesFailsTheCheck(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		fault string

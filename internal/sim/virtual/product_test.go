@@ -233,6 +233,7 @@ faults: [{at: 5s, do: cut_region, region: north, for: 40s}]`), crash).demandReco
 // Static responses outlast their product: most until their loads are restored, and those of stuck sensors for
 // far longer. The south's share must grow without waiting for the last.
 func TestAShareGrowsUnderDroopBesideStaticResponses(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, north := range map[string]string{"larger": "0.14", "swapped": "0.125"} {
 		t.Run(name, func(t *testing.T) {
 			if name != "larger" {
@@ -254,6 +255,7 @@ amendments: [{at: 64s, product: droop, mw: {north: %s, south: 0.09}}]`, name, no
 // Some of the loads are back when the product turns to droop, and others are still off a lease later. Beside
 // those static responses there is no room on the line for all of the rested homes' plans.
 func TestTheProductTurnsToDroopWhileLoadsComeBack(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, c := range map[string]struct {
 		at, lease int // in seconds
 		stuck     float64

@@ -15,6 +15,7 @@ import (
 // A shard's leader alone leaves out the check-ins of one entry, shortly before a dip. The other four
 // must stay right, since the leader is outvoted and emptied after it has called reports saved.
 func TestALeaderThatMisappliesAnEntrySpoilsNoOtherReplica(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for i := range depth.Choose(5, 30, 30) {
 		from := 11 + float64(i)

@@ -3,6 +3,7 @@ package virtual
 import (
 	"testing"
 
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
 
@@ -50,6 +51,7 @@ frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
 
 // No shard evens out the moments at which responses that outlast the sustain time end.
 func TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	if known.Bug(t, "H20", "load came back at") {
 		return

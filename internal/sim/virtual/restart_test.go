@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"prearm/internal/sys/depth"
 )
 
 // reportedWithin demands that 97% of the contract is reported soon, and stays so for a check-in period.
@@ -34,6 +36,7 @@ func reportedWithin(t *testing.T, limit time.Duration) chore {
 
 // The machines do not reboot, so their clocks still bound how long the cluster was away.
 func TestARestartOfEveryProcessKeepsTheFloor(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for _, away := range []time.Duration{3 * time.Second, 30 * time.Second} {
 		t.Run(away.String(), func(t *testing.T) {

@@ -162,6 +162,7 @@ func slowCases() (cases []slowCase) {
 }
 
 func TestSlowDisksCostOnlyTime(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for _, c := range slowCases() {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()

@@ -1,9 +1,14 @@
 package virtual
 
-import "testing"
+import (
+	"testing"
+
+	"prearm/internal/sys/depth"
+)
 
 // Every round trip takes three times as long as a request usually lives.
 func TestHomesOnVerySlowLinesAreArmedAndSettled(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	o := play(t, parsed(t, `
 name: slow-lines

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -22,6 +23,7 @@ faults: [{at: 1s, do: clock, node: all, by: %[1]s}]`
 // Chaos moves clocks by 3 s or more, which the cluster notices. A smaller error
 // must not shift the power that is scored either.
 func TestClocksThatAreSlightlyWrongShiftNoScore(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for _, by := range []string{"350ms", "-350ms", "900ms", "-900ms", "1800ms", "-1800ms"} {
 		t.Run(by, func(t *testing.T) {
 			t.Parallel()

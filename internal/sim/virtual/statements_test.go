@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
 
@@ -48,6 +49,7 @@ func expectReportsSettled(o *operator) error {
 
 // Frequency rests just above 49.85 Hz. The meter ends the event there, but a sound sensor's noise keeps its home from releasing.
 func TestEnergyIsSettledThoughFrequencyRestsAtTheReleaseLevel(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const text = `{name: rests, seed: 1, duration: 110s, contract: {lease: 30s}, regions: [{name: north, devices: 200, mw: 0.12}],
 		frequency: {points: [[0s, 50], [10s, 50], [11s, 49.7], [18s, 49.7], %s]}}`
 	for name, points := range map[string]string{
@@ -77,6 +79,7 @@ func TestAFalseTripWithALooseDateIsInNoRecord(t *testing.T) {
 
 // A device is revoked ten seconds before a dip, while the meter reboots. The statement is settled and closed as soon as the event is listed.
 func TestADeviceRevokedBeforeAnEventHasNoRecord(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const text = `{name: revoked-%d, seed: 1, duration: 70s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [30s, 50], [30.5s, 49.6], [33s, 49.6], [33.5s, 50]]}, faults: [{at: 15s, for: %[1]dms, do: reboot_meter}]}`
 	revoke := func(o *operator) error {
@@ -174,6 +177,7 @@ func undatedFalseTrips(t *testing.T, nadirHz float64) {
 
 // Some of the faulty sensors read 49.7 Hz, so that dip always shows the bug. The deeper one does so in about one play of fourteen.
 func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	if known.Bug(t, "B11", "though no home had power") {
 		return

@@ -85,6 +85,7 @@ func ailments() (all []ailment) {
 }
 
 func TestAnAilingNodeCostsLittleMoreThanADeadOne(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	kill := fmt.Sprintf(`faults: [{at: %v, do: kill, node: "leader:north", for: 15s}]`, homeStormPeak)
 	dead := float64(play(t, parsed(t, "name: dead"+homeStorm+kill), powerLoss).Storms[0].WaitMS.P99)
@@ -101,6 +102,7 @@ func TestAnAilingNodeCostsLittleMoreThanADeadOne(t *testing.T) {
 }
 
 func TestTheFleetIsDoneSoonAfterAnOutage(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	const ends = 30 * time.Second
 	for name, fault := range map[string]string{
 		"cut":    "do: cut_region, region: north",
@@ -120,6 +122,7 @@ func TestTheFleetIsDoneSoonAfterAnOutage(t *testing.T) {
 
 // TestStormsInDrawnWorlds plays networks, distances and disks that no constant was fitted to.
 func TestStormsInDrawnWorlds(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 14))
 		upTo := func(most time.Duration) time.Duration {

@@ -357,6 +357,7 @@ func (o *operator) install(disk *vfs.MemFS) (err error) {
 
 // Between the backup and the disaster, every device gets newer plans and newer keys.
 func TestARestoreTakesNoDeviceBackAndLocksNoneOut(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s := upkeep("restore")
 	s.Duration = time.Minute
@@ -386,6 +387,7 @@ func movingFaults(seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
 }
 
 func TestSeatsMoveThroughFaults(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	last := depth.Choose[uint64](1, 20, 100)
 	for seed := uint64(1); seed <= last; seed++ {
 		how, early := []death{crash, powerLoss, tornWrite}[seed%3], time.Duration(seed%4)*time.Second

@@ -11,6 +11,7 @@ import (
 // Frequency turns every 2 s near the top of the droop line, where a small error is a large part of the
 // power. In the long run that goes on for nearly the whole sustain time.
 func TestALongWobbleIsScoredOnTheTruePower(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	s := parsed(t, `
 name: wobble

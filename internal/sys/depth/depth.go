@@ -1,6 +1,6 @@
 // Package depth tells a test how thorough this run is to be. There are three depths:
 //
-//	go test ./...                  quick: a little of everything, in under five minutes on two cores
+//	go test ./...                  quick: a little of everything, with each package well within Go's ten minutes on two cores
 //	PREARM_LONG=1 go test ./...    long: every case, and a few dozen seeds of each kind
 //	PREARM_AUDIT=1 go test ./...   audit: the long run, with hundreds of seeds
 //
@@ -35,6 +35,15 @@ func SkipUnlessLong(t *testing.T) {
 	t.Helper()
 	if !Long() {
 		t.Skip("set PREARM_LONG=1 to run this")
+	}
+}
+
+// SkipUnlessLongOrRace leaves a test of over five seconds out of the quick run, unless that has the race detector.
+// The long run is too slow to have that.
+func SkipUnlessLongOrRace(t *testing.T) {
+	t.Helper()
+	if !race {
+		SkipUnlessLong(t)
 	}
 }
 
