@@ -23,6 +23,7 @@ A suspension that was sent again undid a resumption that another token had made 
   If the shard says that it was overtaken, that is a success only if the log has such a later order. A contract first asks the leader whether it is done, since its checks might by now refuse it.
 - **Tests.** `apiserver.TestASuspensionThatIsSentAgainTakesEffectOnce` was the expected failure, and passes unchanged. `TestAResumptionThatIsSentAgainLiftsNoLaterSuspension`, `TestAnAmendmentThatIsSentAgainUndoesNoLaterOne` and `TestAChangeThatIsSentAgainIsAuditedOnce` fail without the fix.
   `fleet.TestAnOrderThatIsSentAgainKeepsItsPlace`, `TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID` and `shard.TestResumingAllAgainSparesOnlyLaterSuspensions` hold the cores' parts.
+- **Run again.** On real processes a named suspension and a named contract were undone by another token, and then sent again to each of five nodes, and again after all five had been killed. Nothing was undone, and each was audited once.
 - **A test that changed.** `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` demanded a 503 for a suspension that was relayed twice. With a name it must now succeed, and still undo nothing. The old demand is kept for the same suspension with no name.
 - **Cost.** A named contract or cancellation takes one more round trip to the leader, with no entry. The fleet group's outcomes, a relayed request and a shard's refusal have new fields. The shards forget the numbers at a declared theft or a new epoch, so a repeat after that gets a 503.
 - **Limits.** A revocation of a device may still be audited twice, though it cannot be undone.

@@ -7,5 +7,5 @@
 - **Fix.** A shard enrols no newcomer while such a limit is in doubt. The enrolment waits for the next fleet config, which says whether the contract was set. After 5 s the leader makes a next one itself, just like the last.
   A contract that is only slow is then checked again. This needs nothing of the request that set the limit, so it also holds if that node has died.
 - **Test.** `apiserver.TestARefusedContractTakesNoFallbackAway` fails without it. C30's tests pass unchanged.
-- **Run again.** RUN92
+- **Run again.** The tester's script, on real processes: every home has its 250 W.
 - **Cost.** The first enrolment after a smaller contract has failed takes 5 s longer. The fleet group has a new command, and a shard's refusal has another form.
