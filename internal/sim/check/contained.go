@@ -111,7 +111,11 @@ func (f *fleet) checkHonestPlans(i int) {
 		// With no liars the region would have its share, if its homes could spare it.
 		due := min(enough*f.share(i, call.from), float64(sums.able[tick])*usable)
 		slack := found.liars + found.rating + max(f.partlyCut(i, call.from), f.partlyCut(i, call.to))
-		switch planned, acknowledged := float64(sums.planned[tick]), float64(sums.acknowledged[c]); {
+		acknowledged := float64(sums.acknowledged[c])
+		if f.besideStaticLoads(i, call) {
+			acknowledged = float64(sums.reportable[c])
+		}
+		switch planned := float64(sums.planned[tick]); {
 		case planned < due-slack-f.heldByOldResponses(i, call):
 			promise.breaks(func() string {
 				return fmt.Sprintf("at %s the honest homes of %s were planned for %.0f W of %.0f W, though its liars are rated at %.0f W",
@@ -124,6 +128,21 @@ func (f *fleet) checkHonestPlans(i int) {
 			})
 		}
 	}
+}
+
+// besideStaticLoads reports whether, under droop, honest homes of the region have had the loads of static responses
+// off in the lease before a call. Promise 5 then keeps batteries at the foot of the line, with no liar to blame.
+func (f *fleet) besideStaticLoads(region int, c call) bool {
+	if due, _ := f.contractsAt(c.from); !due.droop {
+		return false
+	}
+	static, last := func(c contract) bool { return !c.droop }, f.totals.tick(c.from)
+	for tick := f.totals.tick(c.from - f.Lease); tick <= last; tick++ {
+		if f.totals.regions[region].oldResponsesAt(0, tick) > 0 && slices.ContainsFunc(f.outlasting.earlier[tick], static) {
+			return true
+		}
+	}
+	return false
 }
 
 // heldByOldResponses returns how much of a region's share may be held by other regions' responses that have

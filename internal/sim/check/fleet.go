@@ -78,7 +78,7 @@ func (f *fleet) checkCapacity() {
 	for c, call := range f.calls {
 		for i, said := range call.regions {
 			promise.Checked++
-			truth, liars := f.totals.regions[i].acknowledged[c], int64(f.findings.regions[i].liars)
+			truth, liars := f.totals.regions[i].reportable[c], int64(f.findings.regions[i].liars)
 			if int64(said.Armed) <= truth+liars {
 				continue
 			}

@@ -69,6 +69,20 @@ func armSouth(s *story, homes int, when float64) {
 	}
 }
 
+// waitAtTheFoot turns the product to droop in the dip, with a lease of 5 s and one liar. At the release the batteries
+// go on the line, but for thirty that wait at its foot. The last static load is restored at 59.6 s.
+func waitAtTheFoot(s *story, h *home) {
+	s.run.Lease = 5 * time.Second
+	s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{100_000}, Droop: true}}
+	raise(s, 100, plan.Curve{Watts: 1000, Shape: plan.Line})
+	raise(s, 31, plan.Curve{Watts: 1000, Level: plan.Deepest})
+	lie(s, h)
+	s.calls = s.calls[:65]
+	for _, call := range s.calls[20:] {
+		call.Regions[0].Armed = 69_000
+	}
+}
+
 var changesInADip = []doctoring{
 	{"responses outlast a smaller contract", "", "", halvedInADip},
 	{"or the old plans outlast the last of them", "overshoot", "at 59.600 s the plans in force in north", func(s *story, h *home) {
@@ -135,6 +149,30 @@ var changesInADip = []doctoring{
 	}},
 	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
 	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
+	{"a liar is not blamed for batteries that wait beside static loads", "", "", waitAtTheFoot},
+	{"but is if they wait for over a lease after those", "contained", "at 65.000 s 69000 W were reported", func(s *story, h *home) {
+		waitAtTheFoot(s, h)
+		s.answer(65, 65.1, 69_000)
+	}},
+	{"or if other homes are left out meanwhile", "contained", "62900 W were reported", func(s *story, h *home) {
+		waitAtTheFoot(s, h)
+		s.answer(40, 40.1, 62_900)
+	}},
+	{"or if they are heaters", "contained", "69000 W were reported", func(s *story, h *home) {
+		waitAtTheFoot(s, h)
+		for _, h := range s.homes[:31] {
+			h.Kind = checkin.WaterHeater
+		}
+	}},
+	{"or if the responses were on the line", "contained", "69000 W were reported", func(s *story, h *home) {
+		droop(s)
+		waitAtTheFoot(s, h)
+		s.books.Events[0].Response = nil
+	}},
+	{"batteries that wait are reported", "capacity contained", "71001 W armed", func(s *story, h *home) {
+		waitAtTheFoot(s, h)
+		s.answer(40, 40.1, 71_001)
+	}},
 }
 
 func TestOnlyAResponseThatBeganWithinALeaseOfAChangeIsOld(t *testing.T) {

@@ -56,6 +56,8 @@ type regionTotals struct {
 	thiefs sum
 	// acknowledged is by call: each device's share at its largest during the call.
 	acknowledged sum
+	// reportable is the same, without the batteries that wait at the foot of the droop line. They give nothing along it.
+	reportable sum
 }
 
 // deliverable returns the deliverable power at the level where the product is first owed in full.
@@ -94,6 +96,7 @@ func newTotals(w *world) *totals {
 		r.keptWaiting = make(sum, t.ticks)
 		r.shed = make(sum, t.ticks)
 		r.acknowledged = make(sum, len(w.calls))
+		r.reportable = make(sum, len(w.calls))
 		r.thiefs = make(sum, t.ticks)
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
@@ -117,7 +120,7 @@ func (t *totals) accumulate() {
 	t.scoredLeast.accumulate()
 	t.scoredMost.accumulate()
 	for _, r := range t.regions {
-		for _, s := range slices.Concat([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.keptWaiting, r.acknowledged, r.thiefs}, r.inForce, r.oldResponses) {
+		for _, s := range slices.Concat([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.keptWaiting, r.acknowledged, r.reportable, r.thiefs}, r.inForce, r.oldResponses) {
 			s.accumulate()
 		}
 	}
@@ -189,23 +192,30 @@ type shareChange struct {
 	watts int32
 }
 
-// addAcknowledged adds, for each call, the largest share that the device had
-// acknowledged and unexpired at any time during it.
+// addAcknowledged adds the shares that the device had acknowledged, while they were unexpired.
 func (d *device) addAcknowledged() {
+	region := &d.totals.regions[d.life.Region]
+	d.addLargest(region.acknowledged, func(m *moment) int32 { return m.acked })
+	d.addLargest(region.reportable, func(m *moment) int32 { return m.acked * int32(count(!m.waits)) })
+}
+
+// addLargest adds, for each call, the largest share that the device had at any time during it.
+func (d *device) addLargest(total sum, share func(*moment) int32) {
+	d.shares = d.shares[:0]
 	var last int32
 	for i := range d.moments {
-		if m := &d.moments[i]; m.acked != last {
-			d.shares = append(d.shares, shareChange{m.from - d.host.Offset, m.acked})
-			last = m.acked
+		if m := &d.moments[i]; share(m) != last {
+			last = share(m)
+			d.shares = append(d.shares, shareChange{m.from - d.host.Offset, last})
 		}
 	}
-	if d.now.acked != last {
-		d.shares = append(d.shares, shareChange{d.until - d.host.Offset, d.now.acked})
+	if share(&d.now) != last {
+		d.shares = append(d.shares, shareChange{d.until - d.host.Offset, share(&d.now)})
 	}
-	if d.now.acked > 0 {
+	if share(&d.now) > 0 {
 		d.shares = append(d.shares, shareChange{d.acked.expiry - d.host.Offset, 0})
 	}
-	total, uncertainty := d.totals.regions[d.life.Region].acknowledged, d.host.Uncertainty
+	uncertainty := d.host.Uncertainty
 	last = 0
 	for i, change := range d.shares {
 		// Calls that start later see the new share from their start.

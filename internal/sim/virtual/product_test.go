@@ -431,6 +431,44 @@ faults: [{at: 131s, do: cut_region, region: north, for: 47s}]`, seed)), crash)
 	}
 }
 
+// besideTheFoot plays a dip that begins as batteries turn to droop, so that many then wait at the foot of the line.
+func besideTheFoot(t *testing.T, devices int, hostile string) outcome {
+	t.Helper()
+	return play(t, parsed(t, fmt.Sprintf(`
+name: beside-the-foot
+seed: 1
+duration: 34s
+contract: {lease: 12s}
+regions: [{name: north, devices: %d, mw: %v}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}, hostile: %s}
+frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [13s, 49.6], [13.5s, 50]]}
+amendments: [{at: 5s, product: droop}]`, devices, float64(devices)*0.00096, hostile)), crash)
+}
+
+// Batteries at the foot are left out of the report, by far more than the liars' ratings, and would be with no liar.
+func TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := besideTheFoot(t, 260, "{share: 0.01, strategy: claim_quiet}")
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+	north := o.Regions[0]
+	o.demand(t, north.LiarsRating > 0 && north.ReportedMin < 0.85, "the liars are rated at %v, and %v was reported", north.LiarsRating, north.ReportedMin)
+}
+
+// No history says how many would have waited with no liars, so this plays both.
+func TestLiarsSendNoMoreThanTheirRatingsToTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C101", "the liars took") {
+		return
+	}
+	honest := besideTheFoot(t, 1000, "{share: 0}").Regions[0]
+	lying := besideTheFoot(t, 1000, "{share: 0.02, strategy: misdate_reports}").Regions[0]
+	if took := honest.ReportedMin - lying.ReportedMin; took > lying.LiarsRating+lying.DeviceRating {
+		t.Errorf("the liars took %.3f of the share from the report, and are rated at %.3f", took, lying.LiarsRating)
+	}
+}
+
 // The share shrinks late in a dip, and the shard has no majority for the 3 s after the release.
 func TestAShareThatShrinksInADipIsWholeThoughTheStormIsLate(t *testing.T) {
 	depth.SkipUnlessLong(t)
