@@ -216,3 +216,11 @@ The refusal has a cost that no test shows. The simulator fills a rebooted meter'
 | afd0a6c, 313c83f: a liar leaves room for a signature, and lies in `Flattened` | Right, and no looser. Neither draws a random number |
 | `TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes` also reads the remedy | Stricter |
 | New arguments and fields in the rigs of `agent`, `device`, `refmeter`, `shard` and `shardserver` | No demand changed, and each default is the old behaviour |
+
+## S57
+
+By the author of the change. No other reader has judged it yet.
+
+| change | what it is | what was tried |
+|---|---|---|
+| An earlier response stays in force beside a fallback's line, while the home asks for exactly that response's watts | **The checker was wrong** ([S57](S57-share-raised-beside-a-thiefs-plans.md)): it forgot that response at the release, or at the next record of power. The sums in force can only be higher. A grant of no more than that response is no longer a raise | Four new stories, two of which fail without it. All the older ones pass unchanged |

@@ -151,6 +151,11 @@ var falseAlarms = []doctoring{
 	{"or it is a line, which asks for less than stays off", "overshoot", "came to 110000 W", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Shape: plan.Line})
 	}},
+	{"however often the home's power is recorded", "overshoot", "came to 110000 W", func(s *story, _ *home) {
+		for _, h := range fallbacksTakeOver(s, plan.Curve{Watts: 1000, Shape: plan.Line}) {
+			h.facts["still off"] = power(62, 1000)
+		}
+	}},
 
 	{"a response outlasts the contract's sustain time, as its plan may", "", "", rounded},
 	{"or it has stopped, and starts again", "lease", "asked for 667 W on a curve of 0 W", func(s *story, h *home) {

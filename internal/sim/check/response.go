@@ -214,7 +214,9 @@ func (d *device) power(r *history.Record) {
 // restored clears the curves of responses that have ended.
 func (d *device) restored() {
 	now := &d.now
-	if now.asked <= now.follows.Watts {
+	// A fallback's line asks for all its watts only at its end, so it does not explain a load that is off as it was.
+	stillOff := now.fallback && now.follows.Line && now.asked == now.carried.Watts
+	if now.asked <= now.follows.Watts && !stillOff {
 		now.carried = history.Curve{}
 	}
 	// A response may outlast the sustain time by as much as the time for restoring.

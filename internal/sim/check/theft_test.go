@@ -5,6 +5,7 @@ import (
 
 	"prearm/internal/sim/history"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // forgeFreshGrants says that a thief sent the homes' replies to their reports, and was shut out at the given time.
@@ -39,6 +40,24 @@ func sustainedByAThief(s *story, h *home, restored float64) {
 	h.move("restored", restored)
 }
 
+// grantedBehindAFallback has ten homes go on with their responses of 1 kW through a second dip, in which their fallbacks
+// ask for less. Their room goes to a thief's plans. The thief is shut out, and the cluster then grants a share to one whose fallback is a line.
+func grantedBehindAFallback(s *story, share unit.Watts) *home {
+	late := fallbacksTakeOver(s, plan.Curve{Watts: 999, Level: 5})
+	s.run.Theft = &history.Theft{ShutOut: at(64)}
+	for _, h := range s.homes[:10] {
+		s.run.Theft.Replies = append(s.run.Theft.Replies, history.ForgedReply{Device: uint64(h.ID), Request: 5, Version: 30})
+	}
+	h, line, curve := late[0], plan.Curve{Watts: 1000, Shape: plan.Line}, plan.Curve{Watts: share}
+	h.Fallback, h.Envelope.Fallback, h.facts["began 2"] = line, line.Watts, began(61.1, 0, line)
+	h.facts["asks again"], h.facts["last grant"] = sent(70, 6, 20), got(70.1, granting(6, 30, curve, 120))
+	h.facts["last plan"] = holds(70.101, 30, curve)
+	for _, h := range late {
+		h.move("restored 2", 71)
+	}
+	return h
+}
+
 var thefts = []doctoring{
 	{"a thief's plan outlasts the contract's sustain time", "", "", func(s *story, h *home) { sustainedByAThief(s, h, 65) }},
 	{"but not the time for restoring after the release", "owner", "handed back", func(s *story, h *home) { sustainedByAThief(s, h, 65.5) }},
@@ -62,6 +81,11 @@ var thefts = []doctoring{
 	{"the cluster raises a share beside a known thief's plans", "overshoot", "raised the share", func(s *story, h *home) {
 		s.forgeFreshGrants(s.overGrant(), 19)
 		h.rearm(plan.Curve{Watts: 1100})
+	}},
+	{"it grants what a home is still giving from an earlier dip", "", "", func(s *story, _ *home) { grantedBehindAFallback(s, 1000) }},
+	{"or more than that", "overshoot", "raised the share", func(s *story, _ *home) { grantedBehindAFallback(s, 1001) }},
+	{"or when the home gives only what its fallback asks", "overshoot", "raised the share", func(s *story, _ *home) {
+		grantedBehindAFallback(s, 667).facts["slot"] = power(69.5, 667)
 	}},
 	{"a thief says that a report is saved too soon", "", "", func(s *story, _ *home) {
 		s.forgeFreshGrants(s.homes, 30)
