@@ -233,6 +233,7 @@ faults: [{at: 5s, do: cut_region, region: north, for: 40s}]`), crash).demandReco
 // Static responses outlast their product: most until their loads are restored, and those of stuck sensors for
 // far longer. The south's share must grow without waiting for the last.
 func TestAShareGrowsUnderDroopBesideStaticResponses(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, north := range map[string]string{"larger": "0.14", "swapped": "0.125"} {
 		t.Run(name, func(t *testing.T) {
 			if name != "larger" {
@@ -254,6 +255,7 @@ amendments: [{at: 64s, product: droop, mw: {north: %s, south: 0.09}}]`, name, no
 // Some of the loads are back when the product turns to droop, and others are still off a lease later. Beside
 // those static responses there is no room on the line for all of the rested homes' plans.
 func TestTheProductTurnsToDroopWhileLoadsComeBack(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, c := range map[string]struct {
 		at, lease int // in seconds
 		stuck     float64
@@ -426,6 +428,44 @@ amendments: [{at: 3s, product: droop}]
 faults: [{at: 131s, do: cut_region, region: north, for: 47s}]`, seed)), crash)
 		got := *o.Dips[1].Delivery
 		o.demand(t, got >= 0.97, "the second dip got %v of the line that was reported", got)
+	}
+}
+
+// besideTheFoot plays a dip that begins as batteries turn to droop, so that many then wait at the foot of the line.
+func besideTheFoot(t *testing.T, devices int, hostile string) outcome {
+	t.Helper()
+	return play(t, parsed(t, fmt.Sprintf(`
+name: beside-the-foot
+seed: 1
+duration: 34s
+contract: {lease: 12s}
+regions: [{name: north, devices: %d, mw: %v}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}, hostile: %s}
+frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [13s, 49.6], [13.5s, 50]]}
+amendments: [{at: 5s, product: droop}]`, devices, float64(devices)*0.00096, hostile)), crash)
+}
+
+// Batteries at the foot are left out of the report, by far more than the liars' ratings, and would be with no liar.
+func TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := besideTheFoot(t, 260, "{share: 0.01, strategy: claim_quiet}")
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+	north := o.Regions[0]
+	o.demand(t, north.LiarsRating > 0 && north.ReportedMin < 0.85, "the liars are rated at %v, and %v was reported", north.LiarsRating, north.ReportedMin)
+}
+
+// No history says how many would have waited with no liars, so this plays both.
+func TestLiarsSendNoMoreThanTheirRatingsToTheFoot(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C101", "the liars took") {
+		return
+	}
+	honest := besideTheFoot(t, 1000, "{share: 0}").Regions[0]
+	lying := besideTheFoot(t, 1000, "{share: 0.02, strategy: misdate_reports}").Regions[0]
+	if took := honest.ReportedMin - lying.ReportedMin; took > lying.LiarsRating+lying.DeviceRating {
+		t.Errorf("the liars took %.3f of the share from the report, and are rated at %.3f", took, lying.LiarsRating)
 	}
 }
 
