@@ -36,4 +36,4 @@
   `TestASecondMeterThatIsMinutesSlowPostsEveryDipWhenAnotherStops`, with clocks from 61 s to an hour slow, failed before. It is in virtual time.
 - **Open, with proof.** A boot's clock is so wrong that its dip is refused, and the boot ends before it reads a node's clock that a later one reads too. The dip may then have come at any time between the boots on either side, and every such time leaves the same disk.
   A guess would pay for a dip at the wrong time. So there is no event until a recording is imported, and the homes' reports are strays. `TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent` is expected to fail.
-  The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before).
+  The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before), and keeps the samples: see [B100](B100-kept-dip-dropped-after-a-spare.md).

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -420,6 +423,62 @@ func TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent(t *testing.T) {
 		return
 	}
 	if books, _ := undatableDip(t); len(books.Events) != 1 {
+		t.Error("the dip is no event")
+	}
+}
+
+// besideASpare has a meter keep a dip of 10 s in an outage, and start again only once a spare has posted a later time.
+func besideASpare(t *testing.T, spareAhead time.Duration) (books *settlement.Meter, state string) {
+	books, state = new(settlement.Meter), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(48 * time.Hour)
+		zero, right := time.Now(), stepAt(0, 0, 0)
+		m := meterOf(t, books, state, zero, right, 30*time.Second)
+		cutOff(m, zero.Add(20*time.Second))
+		runUntil(t, m, zero.Add(time.Minute))
+		measure(t, books, t.TempDir(), zero, 80*time.Second, stepAt(0, 0, spareAhead))
+		measure(t, books, state, zero, 2*time.Minute, right)
+	})
+	return books, state
+}
+
+func TestARefusedDipIsKeptAsARecordingToImport(t *testing.T) {
+	books, state := besideASpare(t, 2*time.Second)
+	files, _ := filepath.Glob(filepath.Join(state, "refused", "*.csv"))
+	if len(files) != 1 {
+		t.Fatalf("the recordings are %v", files)
+	}
+	text, _ := os.ReadFile(files[0])
+	var recording settlement.Trace
+	for _, line := range strings.Fields(string(text))[1:] {
+		date, frequency, _ := strings.Cut(line, ",")
+		at, _ := time.Parse(time.RFC3339, date)
+		hz, _ := strconv.ParseFloat(frequency, 64)
+		recording = append(recording, settlement.Sample{At: unit.FromTime(at), Frequency: unit.FromHz(hz)})
+	}
+	books.Add(recording)
+	if e := books.Events; len(e) != 1 || !e[0].Over || (e[0].End.Sub(e[0].Crossing)-10*time.Second).Abs() > time.Second/5 {
+		t.Errorf("once it is imported, the events are %+v", e)
+	}
+}
+
+// Promise 10.
+func TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince(t *testing.T) {
+	books, state := besideASpare(t, 0)
+	if e := books.Events; len(e) != 1 || !e[0].Over || (e[0].End.Sub(e[0].Crossing)-10*time.Second).Abs() > time.Second/5 {
+		t.Errorf("the events are %+v", e)
+	}
+	if _, err := os.Stat(filepath.Join(state, "refused")); err == nil {
+		t.Error("the dip was set aside too")
+	}
+}
+
+// Promise 10.
+func TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers(t *testing.T) {
+	if known.Bug(t, "B100", "is no event") {
+		return
+	}
+	if books, _ := besideASpare(t, 2*time.Second); len(books.Events) != 1 {
 		t.Error("the dip is no event")
 	}
 }

@@ -75,7 +75,7 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
-// For a dip that another meter has posted too, see [Meter.withoutSharedDip].
+// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.fillsAHole].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
 	samples, err := m.withoutSharedDip(run, m.notReplaced(samples), trips, now)
 	if err != nil {
@@ -83,7 +83,9 @@ func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie,
 	}
 	ended := m.runBefore(run).Left.To
 	first := samples.search(ended + 1)
-	if first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger) {
+	if m.fillsAHole(run, samples[:first], trips) {
+		m.Add(samples[:first])
+	} else if first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger) {
 		return fmt.Errorf("%w: its previous run ended at %v", ErrRepeats, ended)
 	}
 	m.addToRun(run, samples[first:])

@@ -1,0 +1,14 @@
+# A dip that the meter had kept was thrown away, if a spare meter had posted since
+
+- **Status.** Mended if a node's clock shows that both meters tell the same time. Otherwise the dip is kept, but must be imported by hand.
+- **Found by** a tester of the clients and connectors, on real processes, at 46d38d0.
+- **Symptom.** A meter kept a dip in an outage, and was stopped. A spare ran for 12 s. When the first started again there was no event, and the home was not paid. Nothing was logged, and the only recording was deleted.
+- **Cause.** The cluster refused any dip from before the end of another meter's run, even where the trace had a hole. The meter forgot a refused run once a later one was taken.
+- **Fix.** The cluster takes such samples, as a recording, if nobody has posted their time, and the two meters' readings of a node's clock agree to 0.1 s.
+  Before a meter forgets a refused dip, it writes it to `refused/` in its state folder, as `prearm meter import` reads it, and logs an error.
+- **Tests.** `refmeter.TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince` and `TestARefusedDipIsKeptAsARecordingToImport` fail without it.
+- **Run again.** On real processes the tester's case gives the event, settled 1.1% short. If the meter also restarted in the outage, before the dip, that boot has read no node's clock: the dip is set aside, and importing it gave the event.
+- **Cost.** Such a statement's clock is `recording`. At most 100 recordings are set aside, and later ones are only logged. One may be of a dip that the other meter posted.
+- **Open.** Where no node's clock connects the two meters, a sound date cannot be told from that of a clock which has gone back, so a person must judge it.
+  Where one shows that they differ, the dip could be moved to the spare's clock. That was not tried, since the hole's two ends are then by different clocks.
+  `TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers` is expected to fail.
