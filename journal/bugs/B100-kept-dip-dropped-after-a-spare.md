@@ -1,7 +1,7 @@
 # A dip that the meter had kept was thrown away, if a spare meter had posted since
 
 - **Status.** Mended if a node's clock shows that both meters tell the same time. Otherwise the dip is kept, but must be imported by hand.
-- **Found by** a tester of the clients and connectors, on real processes, at 46d38d0.
+- **Found by** a tester, on real processes, at 46d38d0.
 - **Symptom.** A meter kept a dip in an outage, and was stopped. A spare ran for 12 s. When the first started again there was no event, and the home was not paid. Nothing was logged, and the only recording was deleted.
 - **Cause.** The cluster refused any dip from before the end of another meter's run, even where the trace had a hole. The meter forgot a refused run once a later one was taken.
 - **Fix.** The cluster takes such samples, as a recording, if nobody has posted their time, and the two meters' readings of a node's clock agree to 0.1 s.
