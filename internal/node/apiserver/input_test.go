@@ -1,7 +1,11 @@
 package apiserver_test
 
 import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -104,5 +108,46 @@ func TestAMisspeltParameterIsRefused(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		err := w.Call(w.ctx, http.MethodPost, "/v1/devices?dry-run=true", api.Applications{Devices: applicants("coast", 1)}, nil)
 		w.refused(err, 422, "dry-run")
+	})
+}
+
+func TestAChangeThatWouldBeMisreadIsRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := string(must(json.Marshal(map[string]any{"devices": applicants("north", 1)})))
+		for _, c := range []struct{ method, path, body string }{
+			{"DELETE", "/v1/suspensions", `{"device":"0001000000000001"}`},
+			{"POST", "/v1/devices?dry_run=", homes},
+			{"POST", "/v1/devices?dry_run=true%zz", homes},
+			{"POST", "/v1/devices?dry_run=false&dry_run=true", homes},
+			{"POST", "/v1/tokens", `{"name":"guest","role":"read","ROLE":"administer"}`},
+		} {
+			if answer, text := w.request(c.method, c.path, w.profile.Token, []byte(c.body)); answer.StatusCode != http.StatusUnprocessableEntity {
+				w.Errorf("%s %s got %s: %s", c.method, c.path, answer.Status, text)
+			}
+		}
+		if answer, text := w.request("DELETE", "/v1/suspensions", w.profile.Token, []byte("{}\n")); answer.StatusCode != http.StatusNoContent {
+			w.Errorf("an empty object got %s: %s", answer.Status, text)
+		}
+	})
+}
+
+func TestNoFileIsSentWhereABreakWouldLookLikeItsEnd(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		transport := w.web.Transport.(*http.Transport)
+		config := transport.TLSClientConfig.Clone()
+		config.NextProtos = nil
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(w.profile.Nodes[0])
+		}
+		for path, want := range map[string]int{"/v1/events/1/statements/1/records.csv": 426, "/v1/capacity": 200} {
+			conn := tls.Client(must(transport.DialContext(w.ctx, "tcp", w.profile.Nodes[0])), config)
+			must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, w.profile.Token))
+			answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
+			if answer.StatusCode != want {
+				w.Errorf("%s got %s", path, answer.Status)
+			}
+			w.ok(answer.Body.Close())
+			_ = conn.Close()
+		}
 	})
 }

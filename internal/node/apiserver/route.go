@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"strings"
 	"time"
 
@@ -77,11 +78,12 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 	if method == http.MethodGet && !r.audited {
 		r.anyNode = true
 	}
+	_, takesBody := reflect.TypeFor[I]().FieldByName("Body")
 	op := huma.Operation{
 		OperationID: r.id, Method: method, Path: path, Summary: r.summary,
 		Security:     r.security(),
 		MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute,
-		Middlewares: huma.Middlewares{s.guard(r)},
+		Middlewares: huma.Middlewares{s.guard(r), s.wellFormed(r, takesBody)},
 	}
 	if r.media != "" {
 		op.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{r.media: {}}}}
