@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,6 +186,41 @@ func TestTheContractCanBeChangedOnSlowDisks(t *testing.T) {
 				at(20*time.Second), set, findBlock, cancel, mendDisks)
 		})
 	}
+}
+
+// A meter gives up on each post long before slow disks can commit it, and sends it again.
+func TestAMetersRepeatedBacklogDoesNotFillTheLog(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	const posts = 30
+	var logged atomic.Int64
+	count := func(g topology.GroupID, entry []byte) []byte {
+		if g == topology.Fleet && contains(`"Actor":"admin`)(entry) && contains(`"Measure"`)(entry) {
+			logged.Add(1)
+		}
+		return entry
+	}
+	repeat := func(o *operator) error {
+		var backlog []api.Sample
+		for i := range 200 {
+			backlog = append(backlog, api.Sample{Time: o.zero.Add(time.Duration(i)*time.Second - time.Hour), Hz: 50})
+		}
+		if err := o.client.PostMeter(o.ctx, backlog); err != nil {
+			return err
+		}
+		for range posts {
+			ctx, cancel := context.WithTimeout(o.ctx, 100*time.Millisecond)
+			_ = o.client.PostMeter(ctx, backlog) // it cannot be confirmed so soon
+			cancel()
+		}
+		return nil
+	}
+	s := parsed(t, `{name: repeated-backlog, duration: 50s, contract: {lease: 60s}, regions: [{name: north, devices: 20, mw: 0.01}]}`)
+	play(t, s, crash, at(5*time.Second), plantBug(count, 0), on(slowEverySync(time.Second), allFive...), repeat, pass(10*time.Second), mendDisks)
+	if n := logged.Load(); n == 0 || n > posts/3 {
+		t.Errorf("%d copies of the backlog went in the log", n)
+	}
+	t.Logf("%d copies", logged.Load())
 }
 
 // haltFleetSeats halts the fleet group's seats on some machines, at the making of a token.
