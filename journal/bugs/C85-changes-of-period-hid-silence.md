@@ -9,4 +9,5 @@
 - **Run again.** The same script on real processes: 13 s.
 - **Cost.** None.
 - **Attacked,** by reading only. No false silence was seen, and the delay after the last change is bounded. But a lengthening takes `heard` back only as far as now, and so forgets the silence that has passed.
-  While the period keeps going back and forth, each round within about the longer timeout, a silent region stays hidden. This was not run.
+  While the period keeps going back and forth, each round within about the longer timeout, a silent region stayed hidden.
+- **The second fix.** The shard keeps the moment at which it would have been silent beside the time at which it last heard its homes, and changes no longer move that time. `shard.TestACheckInPeriodThatKeepsChangingHidesNoSilence` fails without it. A shard's snapshot has a new field. It was not run on real processes, and has not been attacked.

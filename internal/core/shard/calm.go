@@ -67,6 +67,8 @@ type calm struct {
 	votesSince, heard unit.Instant
 	// returnBy, on the slow clock, is handover.ReturnWindow after the shard was last silent.
 	returnBy unit.Instant
+	// dueByOldPeriod, on the slow clock, is when it would have been silent had its check-in period not been shortened.
+	dueByOldPeriod unit.Instant
 }
 
 // A voter is when, on the fast clock, a device last voted for calm, and against it.
@@ -91,7 +93,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	if c.votes > s.ledger.Present/8 {
 		c.votes = 0
 		c.votesSince = s.ledger.Now.Slow
-		c.heard = max(c.heard, c.votesSince)
+		c.heard = c.votesSince
 	}
 	switch {
 	case !votesCalm:
@@ -188,28 +190,25 @@ func (s *Shard) noteCalm(word ledger.Calm) {
 
 // silent reports whether hardly any device has been heard for three quarters of a
 // check-in period. A shard of a few devices is given longer.
-func (s *Shard) silent() bool {
-	return s.enrolled() > 0 && s.ledger.Now.Slow.Sub(max(s.calm.heard, s.roster.openedAt)) > s.silenceTimeout(s.assignment.Terms.CheckIn)
-}
+func (s *Shard) silent() bool { return s.enrolled() > 0 && s.ledger.Now.Slow > s.silentAfter() }
 
-func (s *Shard) silenceTimeout(period time.Duration) time.Duration {
-	return max(minSilenceTimeout, period*3/4+4*period/time.Duration(max(1, s.enrolled())))
+// silentAfter returns when, on the slow clock, the shard is silent unless more devices are heard.
+func (s *Shard) silentAfter() unit.Instant {
+	period := s.assignment.Terms.CheckIn
+	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(max(1, s.enrolled())))
+	return max(max(s.calm.heard, s.roster.openedAt).Add(timeout), s.calm.dueByOldPeriod)
 }
 
 // allowForOldPeriod keeps the moment at which the shard would be silent, as the check-in period is
-// shortened. Each device learns of that only when it next checks in. A longer period
-// takes that allowance back, so that changes do not add up.
+// shortened. Each device learns of that only when it next checks in.
 func (s *Shard) allowForOldPeriod(period time.Duration) {
-	c, now := &s.calm, s.ledger.Now.Slow
-	if sooner := s.silenceTimeout(s.assignment.Terms.CheckIn) - s.silenceTimeout(period); sooner > 0 {
-		c.heard = max(c.heard, s.roster.openedAt).Add(sooner)
-	} else if c.heard > now {
-		c.heard = max(now, c.heard.Add(sooner))
+	if period < s.assignment.Terms.CheckIn {
+		s.calm.dueByOldPeriod = s.silentAfter()
 	}
 }
 
 func (c *calm) instants() []*unit.Instant {
-	return []*unit.Instant{&c.poll.opened, &c.until, &c.alarmsSince, &c.disturbed, &c.votesSince, &c.heard, &c.returnBy}
+	return []*unit.Instant{&c.poll.opened, &c.until, &c.alarmsSince, &c.disturbed, &c.votesSince, &c.heard, &c.returnBy, &c.dueByOldPeriod}
 }
 
 func (c *calm) append(b []byte) []byte {

@@ -418,3 +418,20 @@ func TestChangesOfTheCheckInPeriodDoNotAddUpToHideSilence(t *testing.T) {
 	r.cut = true
 	w.until("silence", terms.CheckIn, func() bool { return r.Summary().Silent })
 }
+
+func TestACheckInPeriodThatKeepsChangingHidesNoSilence(t *testing.T) {
+	terms := static
+	terms.Lease, terms.CheckIn = 240*time.Second, 40*time.Second
+	w := armed(t, 1, terms, 600)
+	r := w.regions[0]
+	r.cut = true
+	for range 4 {
+		for _, period := range []time.Duration{2 * time.Second, terms.CheckIn} {
+			w.reorder(r, func(o *shard.Assignment) { o.Terms.CheckIn = period })
+			w.run(5 * time.Second)
+		}
+	}
+	if !r.Summary().Silent {
+		t.Error("the region is not silent, though no home has been heard for the whole of the longer period")
+	}
+}
