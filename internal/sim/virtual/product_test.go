@@ -473,9 +473,6 @@ func TestLiarsSendNoMoreThanTheirRatingsToTheFoot(t *testing.T) {
 func TestAShareThatShrinksInADipIsWholeThoughTheStormIsLate(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C74", "could deliver only") {
-		return
-	}
 	play(t, parsed(t, `
 name: shrink-before-a-late-storm
 seed: 1
