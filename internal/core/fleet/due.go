@@ -106,8 +106,13 @@ func (c *Config) At(now Now) *Config {
 
 // AssignmentAt returns what is asked of a shard at a time, by the fleet config and its schedule.
 func (c *Config) AssignmentAt(id shard.ID, now Now) shard.Assignment {
-	a := c.At(now).Assignment(id)
+	begun := c.At(now)
+	a := begun.Assignment(id)
 	region, _ := c.Topology.RegionOf(id)
+	r := &begun.Rollout
+	if shrinks := r.Ordered.Shares[region.Name] < r.Limit[region.Name]; shrinks && r.awaitsStatic() && now.Cluster.Sub(r.Since) < a.Terms.LongestInterval() {
+		a.ShrinksAt = r.Since // a change of the standing contract has no edge in the schedule
+	}
 	for _, edge := range c.Schedule.Edges(now.Cluster.Add(-a.Terms.LongestInterval()), now.Cluster.Add(a.Terms.Lease)) {
 		if waitsFor(region.Name, c.Schedule.At(edge-1), c.Schedule.At(edge)) {
 			a.ShrinksAt = edge

@@ -302,13 +302,10 @@ frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]
 amendments: [{at: 57s, product: droop, mw: {north: 0.16, south: 0.08}}]`), crash).demandRecovery(t)
 }
 
-// The south is cut off just before its share is halved and the product turns static. Its droop plans last a lease.
+// The south is cut off just before its share is halved and the product turns static. The north must wait for its droop plans to end.
 func TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C20", "are armed of 140000 W") {
-		return
-	}
 	play(t, parsed(t, `
 name: static-beside-a-cut
 duration: 70s
@@ -319,7 +316,50 @@ faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
 amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`), crash, at(32*time.Second), armedFor(140_000)).demandRecovery(t)
 }
 
-// The same, but the change is a block that was booked long before, or the end of one. The north turns static, or grows.
+// The same with the default lease, and with a cut that comes just after a change in a dip.
+func TestTheOthersAreStaticWithinALeaseWheneverAShrinkingRegionIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, text := range map[string]string{
+		"default-lease": `
+duration: 160s
+contract: {product: droop, cover_percent: 0}
+faults: [{at: 20s, for: 130s, do: cut_region, region: south}]`,
+		"cut-after-the-change": `
+duration: 60s
+contract: {product: droop, lease: 12s, cover_percent: 0}
+frequency: {points: [[0s, 50], [15s, 50], [15.5s, 49.6], [22s, 49.6], [22.5s, 50]]}
+faults: [{at: 21s, for: 20s, do: cut_region, region: south}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, `
+name: static-beside-a-cut-`+name+`
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 300, mw: 0.14}]
+amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`+text), crash)
+			o.demandRecovery(t)
+			o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
+		})
+	}
+}
+
+// Static plans last the whole lease, and no share grows under droop until the cut-off region's have ended.
+func TestAShareGrowsWithinALeaseThoughAStaticRegionIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C20", "the north could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: growth-beside-a-cut
+duration: 70s
+contract: {lease: 12s, cover_percent: 0}
+regions: [{name: north, devices: 300, mw: 0.14}, {name: south, devices: 300, mw: 0.14}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
+amendments: [{at: 20s, product: droop, mw: {north: 0.21}}]`), crash).demandWholeRegions(t)
+}
+
+// A shrinking region is cut off at a block that was booked long before, or at the end of one. The north turns static, or grows.
 func TestABlockIsWholeWithinALeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for name, c := range map[string]struct{ product, block string }{
