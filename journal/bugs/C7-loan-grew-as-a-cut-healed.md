@@ -44,6 +44,7 @@ What time that wins is paid for with the limit on the rate, so we did not keep i
 **Slow schedule 9700035** has a second dip 6 s after the first release. The borrower's loads that are still off hold plans on the loan, since the lender has no room for them yet. They respond again, and wait for their slots anew.
 In one order the borrower then had 120 kW off, and had to be at 95 kW 6 s after the release. An even ramp gives 16 of those 25 kW, and its homes with early slots had been restored already. The rate would allow it, so this is no contradiction, but the homes' two slots do not.
 We let a released home take its earlier slot for the next dip, where that evened the ramp. The schedule failed in 4 orders of 12 with that, and in 2 of 6 without, so we dropped it. It would fail now and then, and is still not kept.
+`virtual.TestARegionIsWholeSoonAfterTwoDipsThatBeganAsItsCutHealed` plays it with sound disks, and is expected to fail. It demands a whole region, which no play has had: the north falls to between 51% and 70% after the first dip, and in five plays of seven was short again after the second, for up to 14 s. `contained` sees only the longer of those.
 
 **Recalling the whole loan at once,** and not 3% of the contract at a time, passed that schedule in 12 orders of 12. In the run above with a cover of 100%, whose cut healed half a second before the dip, it halved what responded under the loan, and the region was whole after 8.5 s.
 But the borrowers then give up their plans before the lender's homes have taken any. The fleet's reserve, which counts plans, fell to 56% in that dip, where it had been 97%. The tests of hand-overs demand 97% throughout. We did not keep it.

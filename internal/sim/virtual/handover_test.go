@@ -285,3 +285,42 @@ faults: [{at: 5s, do: cut_region, region: north, for: 34.5s}]`), crash)
 	o.demandRecovery(t)
 	o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
 }
+
+// This is slow schedule 9700035, with sound disks. The borrower's loads are still off when a second dip begins, and hold the loan
+// through that too. TestSlowSchedules sees the shortfall only when no fault happens to excuse it.
+func TestARegionIsWholeSoonAfterTwoDipsThatBeganAsItsCutHealed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C7", "the north could deliver only") {
+		return
+	}
+	o := play(t, parsed(t, `
+name: two-dips-as-it-heals
+seed: 8599634627
+duration: 2m51s
+cluster: {nodes: 5}
+contract: {product: static, lease: 24s, sustain: 15m0s, cover_percent: 100}
+regions:
+  - {name: north, devices: 200, mw: 0.14}
+  - {name: south, devices: 120, mw: 0.07}
+fleet:
+  mix: {battery: 0.4, water_heater: 0.35, ev_charger: 0.25}
+  drift: 0.15
+  noise_hz: 0.005
+  chatty: {share: 0.01, factor: 20}
+  clock: {skew: 1m0s, drift_ppm: 100.0}
+  hostile: {share: 0.005}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
+frequency:
+  points: [[0s, 50.0], [59.31s, 50.0], [1m1.07s, 49.7], [1m49.47s, 49.7], [1m49.87s, 50.0], [1m56.82s, 50.0], [1m57.62s, 49.45], [2m1.75s, 49.45], [2m2.15s, 50.0]]
+faults:
+  - {at: 36.87s, do: cut_region, region: north, lose: replies, for: 22.62s}
+  - {at: 53.32s, do: clock, node: 1, by: -1h0m0s, for: 2.44s}
+  - {at: 1m5.67s, do: clock, node: all, by: 72h0m0s, for: 2.93s}
+  - {at: 1m11.61s, do: pause, node: "leader:north", for: 550ms}
+  - {at: 1m50.87s, do: kill, node: [1, "leader:south"], for: 170ms}
+  - {at: 1m51.58s, do: isolate, node: [1, "leader:north"], one_way: true, for: 2.23s}
+  - {at: 2m2.93s, do: meddle, for: 150ms}
+  - {at: 2m4.06s, do: starve, node: 1, share: 0.9, for: 11.74s}`), crash)
+	o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
+}
