@@ -16,3 +16,8 @@
 - **What is left.** Switched loads at the foot still count in full. A fleet of heaters alone gave 94% of the reported line in the first case, and 98% without the first dip, in one run each. In virtual time three seeds gave 90 to 96%. `virtual.TestADipGetsTheLineThatIsReportedThoughHeatersWaitAtTheFoot` is expected to fail. No control was played beside it.
 - **Attacked,** by reading only. No harm was seen. The fix only lowers the last level of what is reported, and never under the level before it. No grant, loan or ceiling reads that figure.
   A device's own armed power still counts a battery at the foot, so the devices can add up to more than `armed_w`. The planner counts it too, and so does not fill the shortfall that is shown.
+- **A test was replaced.** `TestALoanComesBackAsStaticResponsesEnd/droop` judged by `armed_w` whether a loan was back. Since this fix that figure is rightly under 90% now and then with no loan out: in 1 of 24 plays of its scenario.
+  It now adds up the devices' own `armed_w`, which is what the region's was when the test was written. Its limit, times and scenario are the same.
+- **An attempt for switched loads.** We noted each load that was put at the foot while static loads were coming back, and left out up to twice its watts, for the hole that it leaves in the staircase. The heaters' test then passed.
+  But `contained` demands those loads in the report ([C100](C100-checker-counted-waiting-batteries.md)), so it would have to be loosened, and liars would have more to move ([C101](C101-liars-send-batteries-to-the-foot.md)). It is not in.
+  With no first dip, two seeds of the heaters got 96.7% and 99.6% of the line: a staircase has dents at any time.

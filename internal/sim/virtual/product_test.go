@@ -6,10 +6,21 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api/client"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
+	"prearm/protocol/unit"
 )
+
+// devicesArmed adds up what a region's devices surely hold at 49.5 Hz.
+func devicesArmed(o *operator, region string) (sum unit.Watts, err error) {
+	page, err := o.client.Devices(o.ctx, client.DeviceFilter{Region: region, Limit: 10_000})
+	for _, d := range page.Devices {
+		sum += d.Armed
+	}
+	return sum, err
+}
 
 // The south's cut heals just before a dip, while its share is on loan. Then the product changes to droop. By 35 s after
 // the release three quarters of the north's loads are back, so the loan must be too. Under droop it must also be
@@ -21,8 +32,15 @@ func TestALoanComesBackAsStaticResponsesEnd(t *testing.T) {
 			t.Parallel()
 			loanIsBack := func(o *operator) error {
 				c, err := o.client.Capacity(o.ctx)
-				if err == nil && c.Regions[1].Armed < c.Regions[1].Share.Percent(90) {
-					south := c.Regions[1]
+				if err != nil {
+					return err
+				}
+				south := c.Regions[1]
+				if name == "droop" {
+					// The south's own static loads still keep some of its plans at the foot of the line, and its armed_w leaves those out.
+					south.Armed, err = devicesArmed(o, south.Name)
+				}
+				if err == nil && south.Armed < south.Share.Percent(90) {
 					err = fmt.Errorf("the south has %d W armed of %d W, and %d W on loan", south.Armed, south.Share, south.Lent)
 				}
 				return err
