@@ -1,0 +1,11 @@
+# N60: checking signatures could collapse a starved leader
+
+- **Status.** Mended. A starved cluster is still slower than before reports were signed.
+- **Found by** a tester of the core, on real processes. The signatures of [S13](S13-what-a-stolen-node-leaves.md) brought it in.
+- **Symptom.** 48,000 homes stormed five nodes that each got under a tenth of a core for 100 s. In three runs 3,661 to 12,913 leases lapsed, and the reserve fell to 85%. Promise 8 says that a storm never collapses the cluster.
+- **Cause.** The leader checked every signature of every gateway's batch before it committed any. Each batch outlasted its gateway's 10 s, and all its work was thrown away, with the plain renewals that it carried.
+- **Fix.** A batch is checked for 4 s at most. The requests that are left are served without their reports, so their plans are renewed. Their homes keep the reports, and send them again at the next check-in.
+- **What failed.** Checking one batch at a time was no better: each then waited out its 10 s.
+- **Test.** `shardserver.TestAStarvedLeaderServesABatchWithTheReportsThatItHadTimeToCheck`, which fails without it.
+- **Run again,** once, on a machine that was as busy. The reserve stayed at 101.6%, 131 leases lapsed, and every report was saved. The median report still took 93 s, against 29 s before reports were signed.
+- **Cost.** None unless a batch takes over 4 s to check. Then some reports are saved a check-in later.
