@@ -1,6 +1,6 @@
 # A dip that the meter had kept was thrown away, if a spare meter had posted since
 
-- **Status.** Mended if a node's clock shows that both meters tell the same time. Otherwise the dip is kept, but must be imported by hand.
+- **Status.** Mended, but for a boot that reached no node, if the trace has a later hole. That dip is kept, but must be imported by hand.
 - **Found by** a tester, on real processes, at 46d38d0.
 - **Symptom.** A meter kept a dip in an outage, and was stopped. A spare ran for 12 s. When the first started again there was no event, and the home was not paid. Nothing was logged, and the only recording was deleted.
 - **Cause.** The cluster refused any dip from before the end of another meter's run, even where the trace had a hole. The meter forgot a refused run once a later one was taken.
@@ -9,6 +9,7 @@
 - **Tests.** `refmeter.TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince` and `TestARefusedDipIsKeptAsARecordingToImport` fail without it.
 - **Run again.** On real processes the tester's case gives the event, settled 1.1% short. If the meter also restarted in the outage, before the dip, that boot has read no node's clock: the dip is set aside, and importing it gave the event.
 - **Cost.** Such a statement's clock is `recording`. At most 100 recordings are set aside, and later ones are only logged. One may be of a dip that the other meter posted.
-- **Open.** Where no node's clock connects the two meters, a sound date cannot be told from that of a clock which has gone back, so a person must judge it.
-  Where one shows that they differ, the dip could be moved to the spare's clock. That was not tried, since the hole's two ends are then by different clocks.
-  `TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers` is expected to fail.
+- **Second fix.** [B110](B110-kept-dip-refused-after-a-spare.md) replaces the cluster's rule. The clocks need not agree, and the statement's clock is `measured`. `TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers` now passes.
+  That was also the refusal in `TestARefusedDipIsKeptAsARecordingToImport`, which now plays the open case, with the same checks.
+- **Open.** Where no node's clock connects a boot to the trace, and there are two holes, a sound date in the first cannot be told from that of a clock which has gone back from the second. A person must judge it.
+  Taking it regardless was tried, and let such a clock put a dip into any old hole. `TestADipOfABootThatReachedNoNodeIsAnEventThoughTheTraceHasALaterHole` is expected to fail.

@@ -442,8 +442,36 @@ func besideASpare(t *testing.T, spareAhead time.Duration) (books *settlement.Met
 	return books, state
 }
 
+// beforeTwoOutages has a dip of 10 s in a boot that reaches no node. A spare posts, and falls silent, before the next boot.
+func beforeTwoOutages(t *testing.T) (books *settlement.Meter, state string) {
+	books, state = new(settlement.Meter), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(48 * time.Hour)
+		zero, right := time.Now(), stepAt(0, 0, 0)
+		measure(t, books, state, zero, 20*time.Second, right)
+		m := meterOf(t, books, state, zero, right, 30*time.Second)
+		cutOff(m, zero)
+		runUntil(t, m, zero.Add(time.Minute))
+		measure(t, books, t.TempDir(), zero, 80*time.Second, right)
+		time.Sleep(time.Minute)
+		measure(t, books, t.TempDir(), zero, 160*time.Second, right)
+		measure(t, books, state, zero, 3*time.Minute, right)
+	})
+	return books, state
+}
+
+// Promise 10. Its clock may as well have gone back from the second outage to the first.
+func TestADipOfABootThatReachedNoNodeIsAnEventThoughTheTraceHasALaterHole(t *testing.T) {
+	if known.Bug(t, "B100", "is no event") {
+		return
+	}
+	if books, _ := beforeTwoOutages(t); len(books.Events) != 1 {
+		t.Error("the dip is no event")
+	}
+}
+
 func TestARefusedDipIsKeptAsARecordingToImport(t *testing.T) {
-	books, state := besideASpare(t, 2*time.Second)
+	books, state := beforeTwoOutages(t)
 	files, _ := filepath.Glob(filepath.Join(state, "refused", "*.csv"))
 	if len(files) != 1 {
 		t.Fatalf("the recordings are %v", files)
@@ -475,10 +503,39 @@ func TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince(t *te
 
 // Promise 10.
 func TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers(t *testing.T) {
-	if known.Bug(t, "B100", "is no event") {
-		return
-	}
 	if books, _ := besideASpare(t, 2*time.Second); len(books.Events) != 1 {
 		t.Error("the dip is no event")
+	}
+}
+
+// The first meter is cut off from 20 s, and sees a dip at 30 s. A spare posts before it can.
+func TestADipThatAMeterKeptIsAnEventThoughASpareHasPostedSince(t *testing.T) {
+	const s = time.Second
+	for _, rebooted := range []bool{false, true} {
+		for _, spareStarts := range []time.Duration{35 * s, 42 * s, 48 * s, 100 * s} {
+			for _, ahead := range []time.Duration{-s / 5, 0, s / 5} {
+				synctest.Test(t, func(t *testing.T) {
+					var books settlement.Meter
+					time.Sleep(48 * time.Hour)
+					zero, state, right := time.Now(), t.TempDir(), stepAt(0, 0, 0)
+					var first sync.WaitGroup
+					first.Go(func() {
+						if rebooted {
+							measure(t, &books, state, zero, 20*s, right)
+						}
+						m := meterOf(t, &books, state, zero, right, 30*s)
+						cutOff(m, zero.Add(20*s-time.Millisecond))
+						runUntil(t, m, zero.Add(47*s))
+					})
+					time.Sleep(spareStarts)
+					measure(t, &books, t.TempDir(), zero, 120*s, stepAt(0, 0, ahead), 30*s)
+					first.Wait()
+					measure(t, &books, state, zero, 180*s, right, 150*s)
+					if len(books.Events) != 2 || slices.ContainsFunc(books.Events, func(e settlement.Event) bool { return !e.Over || (e.End.Sub(e.Crossing)-10*s).Abs() > s/2 }) {
+						t.Errorf("rebooted %v, with a spare from %v that is %v ahead: two dips of 10 s make the events %+v", rebooted, spareStarts, ahead, books.Events)
+					}
+				})
+			}
+		}
 	}
 }

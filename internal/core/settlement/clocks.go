@@ -56,16 +56,27 @@ func (b Basis) String() string {
 // Basis returns which clock an event's statement would trust.
 func (m *Meter) Basis(e Event) Basis {
 	stay := e.stay()
-	live := slices.ContainsFunc(m.Runs, func(r Run) bool { return r.Holds(stay.From) && r.Holds(stay.To) })
 	switch {
 	case slices.ContainsFunc(m.Links, func(l timeline.Link) bool { return Span(l.OnTrace()).meets(stay) }):
 		return Linked
 	case m.TrustWall:
 		return Wall
-	case !live || anyMeets(m.Replaced, stay):
+	case !m.sawLive(stay) || anyMeets(m.Replaced, stay):
 		return Recording
 	}
 	return Measured
+}
+
+// sawLive reports whether live meters posted a span's samples. It may have taken several runs, as when one restarts in a dip.
+func (m *Meter) sawLive(s Span) bool {
+	var runs []Span
+	for _, r := range m.Runs {
+		if r.meets(s) {
+			runs = append(runs, r.Span)
+		}
+	}
+	imported := func(gap Span) bool { return gap.length() > MaxGap || len(m.Trace.during(gap)) > 0 }
+	return len(runs) > 0 && !slices.ContainsFunc(outside([]Span{s}, runs), imported)
 }
 
 // ErrRepeats is returned for a live meter's samples that lie before the end of its previous run.
@@ -75,19 +86,23 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
-// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.fillsAHole].
+// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
-	samples, err := m.withoutSharedDip(run, m.notReplaced(samples), trips, now)
+	missed, samples := m.missed(run, m.notReplaced(samples), trips)
+	samples, err := m.withoutSharedDip(run, samples, trips, now)
 	if err != nil {
 		return err
 	}
 	ended := m.runBefore(run).Left.To
 	first := samples.search(ended + 1)
-	if m.fillsAHole(run, samples[:first], trips) {
-		m.Add(samples[:first])
-	} else if first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger) {
+	refused := first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger)
+	if len(missed) > 0 {
+		refused = m.showsNewDip(samples[:first])
+	}
+	if refused {
 		return fmt.Errorf("%w: its previous run ended at %v", ErrRepeats, ended)
 	}
+	m.fill(run, missed)
 	m.addToRun(run, samples[first:])
 	m.addTrips(run, trips)
 	return nil
@@ -138,25 +153,40 @@ func (m *Meter) runBefore(run timeline.RunID) Run {
 
 // extendRun notes that a run has posted a span. Other runs give up what they had posted from there on, which has been erased.
 func (m *Meter) extendRun(id timeline.RunID, s Span) {
-	if n := len(m.Runs); n > 0 && m.Runs[n-1].ID == id && s.From <= m.Runs[n-1].To.Add(MaxGap) {
-		last := &m.Runs[n-1]
+	if !m.goesOn(len(m.Runs), id, s) {
+		for i := range m.Runs {
+			if r := &m.Runs[i]; r.To >= s.From {
+				r.To = s.From - 1
+			}
+		}
+		m.Runs = slices.DeleteFunc(m.Runs, func(r Run) bool { return r.From > r.To })
+	}
+	m.putRun(len(m.Runs), id, s)
+}
+
+// goesOn reports whether a span continues the run before index next.
+func (m *Meter) goesOn(next int, id timeline.RunID, s Span) bool {
+	return next > 0 && m.Runs[next-1].ID == id && s.From <= m.Runs[next-1].To.Add(MaxGap)
+}
+
+// putRun notes a span that a run has posted, which comes before the run at index next.
+func (m *Meter) putRun(next int, id timeline.RunID, s Span) {
+	if m.goesOn(next, id, s) {
+		last := &m.Runs[next-1]
 		last.To = max(last.To, s.To)
 		if s.To >= last.From {
 			last.Left = cmp.Or(last.Left, s).Hull(s).overlap(last.Span)
 		}
 		return
 	}
-	for i := range m.Runs {
-		if r := &m.Runs[i]; r.To >= s.From {
-			r.To = s.From - 1
-		}
-	}
-	m.Runs = slices.DeleteFunc(m.Runs, func(r Run) bool { return r.From > r.To })
 	if len(m.Runs) >= maxRuns {
 		i := m.leastNeededRun()
 		m.Runs = slices.Delete(m.Runs, i, i+1)
+		if i < next {
+			next--
+		}
 	}
-	m.Runs = append(m.Runs, Run{ID: id, Span: s, Left: s})
+	m.Runs = slices.Insert(m.Runs, next, Run{ID: id, Span: s, Left: s})
 }
 
 // leastNeededRun returns the index of the shortest run that dates no event, or else no open one, or else of the shortest.

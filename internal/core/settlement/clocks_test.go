@@ -328,3 +328,56 @@ func TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent(t *testing.T) {
 		t.Errorf("the ties that are left are %+v", m.Ties)
 	}
 }
+
+// Boot 1 falls silent at 100 s. Boots 2 and 3 post from 200 s and from 300 s.
+func TestWhatNoOtherRunMeasuredIsTakenLate(t *testing.T) {
+	dip := func(until float64) Trace {
+		return corners(101, 50, 150, 50, 150.1, 49.6, 160, 49.6, 160.1, 50, until, 50).sampled(Tick)
+	}
+	for name, c := range map[string]struct {
+		run     timeline.RunID
+		samples Trace
+		trips   []timeline.Tie
+		taken   bool
+	}{
+		"the run that fell silent":       {boot(1), dip(170), nil, true},
+		"it goes on beside the others":   {boot(1), dip(350), nil, true},
+		"it goes on after them":          {boot(1), dip(450), nil, true},
+		"a boot that reached no node":    {boot(4), dip(170).shifted(at(120) - at(0)).during(Span{at(260), at(290)}), nil, true},
+		"such a boot, in an older hole":  {boot(4), dip(170), nil, false},
+		"a later boot that is 5 min out": {boot(4), dip(170), []timeline.Tie{trip(7, -300, 160)}, false},
+		"the last boot, set back":        {timeline.RunID{Boot: 3, Stepped: -300_000}, dip(170), nil, false},
+	} {
+		var m Meter
+		_ = m.AddLive(boot(1), calmFrom(0, 100), tripsFrom(0, 100, 0), LastTime)
+		_ = m.AddLive(boot(2), calmFrom(200, 250), tripsFrom(200, 250, 0), LastTime)
+		_ = m.AddLive(boot(3), calmFrom(300, 400), tripsFrom(300, 400, 0), LastTime)
+		for try := range 2 { // the first answer is lost
+			err := m.AddLive(c.run, c.samples, c.trips, LastTime)
+			if (err == nil) != c.taken || (len(m.Events) == 1) != c.taken || c.taken && m.Basis(m.Events[0]) != Measured {
+				t.Errorf("%s, try %d: got %v, and the events %+v", name, try, err, m.Events)
+			}
+			for i, r := range m.Runs[1:] {
+				if r.From <= m.Runs[i].To {
+					t.Errorf("%s, try %d: the runs are %+v", name, try, m.Runs)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEventIsMeasuredThoughTheMeterRestartedInIt(t *testing.T) {
+	dip := corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick)
+	for _, down := range []Span{{at(9), at(12)}, {at(14), at(16)}, {at(18), at(22)}} {
+		var m Meter
+		_ = m.AddLive(boot(1), dip.during(Span{0, down.From}), nil, LastTime)
+		_ = m.AddLive(boot(2), dip.during(Span{down.To, LastTime}), nil, LastTime)
+		if basis := m.Basis(m.Events[0]); basis != Measured {
+			t.Errorf("the meter is down for %v, and the clock is %v", down, basis)
+		}
+		m.Add(dip)
+		if basis := m.Basis(m.Events[0]); basis != Recording {
+			t.Errorf("%v is imported, and the clock is %v", down, basis)
+		}
+	}
+}

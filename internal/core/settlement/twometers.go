@@ -18,9 +18,6 @@ const maxHeldBack = 2000
 // maxAhead is how far in the future the API lets a sample be.
 const maxAhead = time.Minute
 
-// sameTime is by how much two meters' clocks may differ, for one's dip to be dated among the other's samples.
-const sameTime = 100 * time.Millisecond
-
 // withoutSharedDip returns the samples that a run may post by its own clock. It leaves out those of a dip that
 // the last run, of another meter, has made an event. The nodes' clocks say which those are, since either wall clock may be wrong.
 //
@@ -50,17 +47,6 @@ func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []time
 	}
 	m.addToRun(other.ID, m.notReplaced(rest.shifted(-ahead)))
 	return nil, nil
-}
-
-// fillsAHole reports whether samples from before another meter's run ended show a dip, in a time that nobody has posted.
-// The nodes' clocks must show that both meters tell the same time. The samples are then taken as a recording, and are in no run.
-func (m *Meter) fillsAHole(run timeline.RunID, samples Trace, trips []timeline.Tie) bool {
-	other := m.runBefore(run).ID
-	if other.Boot == run.Boot || !m.showsNewDip(samples) || anyMeets(outside(m.Known, m.Silences), samples.span()) {
-		return false
-	}
-	ahead, known := m.ahead(run, other, trips)
-	return known && max(ahead, -ahead).Add(-sameTime) <= 0
 }
 
 // goesOnByAnotherClock reports whether samples begin soon after a run that stopped in a dip, still in it, by a clock
@@ -105,8 +91,11 @@ func (tr Trace) shifted(by unit.UTC) Trace {
 	return moved
 }
 
-// ahead returns how far a run's clock is ahead of another boot's, if both have read some node's. The trips are the run's.
+// ahead returns how far a run's clock is ahead of another's, if they are of one boot or have both read some node's. The trips are the run's.
 func (m *Meter) ahead(run, other timeline.RunID, trips []timeline.Tie) (ahead unit.UTC, known bool) {
+	if run.Boot == other.Boot {
+		return unit.UTC(run.Stepped - other.Stepped), true
+	}
 	// Each holds when the nodes' clocks read zero, by their latest ties.
 	own, others := make(map[uint64]unit.UTC), make(map[uint64]unit.UTC)
 	for _, t := range m.Ties {
