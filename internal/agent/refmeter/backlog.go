@@ -26,6 +26,9 @@ const (
 	// maxSamples bounds the backlog, at 55 hours of calm. backlog.shrink says what is dropped then.
 	maxSamples = 200_000
 
+	// diskSamples is how many samples surely fit on disk, at two or three bytes each and with their runs' trips.
+	diskSamples = flash.MaxValue / 4
+
 	// afterDip is how long after a dip the samples keep to its clock, so that the trace shows its end.
 	afterDip = 10 * time.Second
 
@@ -106,10 +109,10 @@ func (b *backlog) keep(s sample) {
 	}
 }
 
-// shrink drops the calm samples between dips. If over half of maxSamples are still left, it drops the
+// shrink drops the samples between dips. If over half of maxSamples are still left, it drops the
 // oldest of those too.
 func (b *backlog) shrink() {
-	kept := b.dips()
+	kept := b.dips(maxSamples / 2)
 	kept = kept[max(len(kept)-maxSamples/2, 0):]
 	b.dropped += len(b.samples) - len(kept)
 	b.samples = append(b.samples[:0], kept...)
@@ -133,15 +136,40 @@ func (t *tail) takes(s sample) bool {
 	return taken
 }
 
-// dips returns the samples that are not calm, their neighbours, and the tail of each dip.
-func (b *backlog) dips() (dips []sample) {
+// dips returns the samples that are not calm, their neighbours, and the tail of each dip. If they are too many
+// for the room, it returns only those of events: a grid can run a little low for hours.
+func (b *backlog) dips(room int) (dips []sample) {
 	tail := b.tail
 	for i, s := range b.samples {
 		if tail.takes(s) || slices.ContainsFunc(b.samples[max(i-1, 0):min(i+2, len(b.samples))], func(s sample) bool { return s.f <= calm }) {
 			dips = append(dips, s)
 		}
 	}
+	if len(dips) > room {
+		return b.events()
+	}
 	return dips
+}
+
+// events returns the samples of each stay below plan.Release that has a dip, with its tail and as long before it.
+// It keeps a stay at either end too, whose dip may have been posted or be yet to come.
+func (b *backlog) events() (events []sample) {
+	tail := b.tail
+	for done, from, i := 0, 0, 0; i <= len(b.samples); i++ {
+		if i < len(b.samples) && tail.takes(b.samples[i]) {
+			continue
+		}
+		stay := b.samples[from:i]
+		if len(stay) > 0 && (from == 0 || i == len(b.samples) || slices.ContainsFunc(stay, sample.isDip)) {
+			for from > done && b.samples[from-1].run == stay[0].run && stay[0].at.Sub(b.samples[from].at) < tailTime {
+				from--
+			}
+			events = append(events, b.samples[from:i]...)
+			done = i
+		}
+		from = i + 1
+	}
+	return events
 }
 
 // inDip reports whether any of the latest readings is not calm.
@@ -293,7 +321,7 @@ func (b *backlog) posted(batch stretch) {
 // worthSaving returns the dips, and with each run's dips one trip to each clock: the last before they
 // ended, or else the first after. That does not change while frequency is calm.
 func (b *backlog) worthSaving() []stretch {
-	stretches := byRun(b.dips())
+	stretches := byRun(b.dips(diskSamples))
 	for i, s := range stretches {
 		last := len(s.samples) - 1
 		for last > 0 && s.samples[last].f > calm && s.samples[last-1].f > calm {

@@ -207,3 +207,30 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// The cluster is out of reach. The grid runs low for four hours, and at times passes plan.Release.
+func TestHoursOfLowFrequencyCrowdOutNoDip(t *testing.T) {
+	const perHour = 3600 * 20
+	for _, dip := range []int{perHour, 7 * perHour / 2} {
+		var b backlog
+		for i := range 4 * perHour {
+			s := sample{runID{boot: 1}, unit.UTC(50 * (i + 1)), 49_880}
+			if dip <= i && i < dip+200 {
+				s.f = 49_600
+			} else if i%400 > 350 {
+				s.f = 49_840
+			}
+			b.keep(s)
+		}
+		_, saved, err := decode(encode(b.taken, b.worthSaving()))
+		if err != nil || len(saved) != 1 {
+			t.Fatalf("the disk has %d runs: %v", len(saved), err)
+		}
+		for place, samples := range map[string][]sample{"memory": b.samples, "the disk": saved[0].samples} {
+			first := slices.IndexFunc(samples, sample.isDip)
+			if first < 100 || len(samples) < first+300 || samples[first+299].at-samples[first-100].at != 399*50 {
+				t.Errorf("%s lacks the dip at sample %d, or the 5 s on either side", place, dip)
+			}
+		}
+	}
+}

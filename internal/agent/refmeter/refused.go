@@ -27,7 +27,7 @@ func (m *Meter) setAside(runs int) {
 	m.with(func(b *backlog) {
 		waiting := byRun(b.samples)
 		for _, s := range waiting[:min(runs, len(waiting))] {
-			refused = append(refused, stretch{samples: (&backlog{samples: s.samples}).dips()})
+			refused = append(refused, stretch{samples: (&backlog{samples: s.samples}).dips(maxSamples)})
 		}
 	})
 	for _, s := range refused {
