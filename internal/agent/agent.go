@@ -55,6 +55,8 @@ type setup struct {
 	seed          uint64
 	// actuation is the probe's time from a decision to full power.
 	actuation time.Duration
+	// stands is the probe's bound on how long the sensor keeps a measurement.
+	stands time.Duration
 	// probedRead is the probe's slowest read of the equipment.
 	probedRead time.Duration
 	// lastHeld is when an earlier agent last gave a command that it did not release.
@@ -97,6 +99,7 @@ type agent struct {
 	heard       time.Time    // when the cluster last answered
 	checkpoints device.Checkpoints
 	sensorFault error
+	repeated    repetition
 	sensorLate  bool
 	linkSlow    bool
 	diskFault   error
@@ -277,8 +280,27 @@ func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
 	if err == nil {
 		copy(a.readings[:], a.readings[1:])
 		a.readings[filterReadings] = now
-		a.device.Sample(now, f)
+		if a.repeated.admits(now, f, a.stands) {
+			a.device.Sample(now, f)
+		}
 	}
+}
+
+// A repetition is the latest readings that have had one value.
+type repetition struct {
+	f        unit.Millihertz
+	since    unit.Instant
+	readings int
+}
+
+// admits reports whether the device may have a reading. A sensor can be polled faster than it measures, and one wild
+// measurement must not fill most of the median. So a value's third reading waits until it must have been measured again.
+func (r *repetition) admits(now unit.Instant, f unit.Millihertz, stands time.Duration) bool {
+	if f != r.f {
+		*r = repetition{f: f, since: now}
+	}
+	r.readings = min(r.readings+1, filterReadings)
+	return r.readings < filterReadings || now.Sub(r.since) >= stands
 }
 
 func (a *agent) observe(now unit.Instant, o observation) {

@@ -153,7 +153,16 @@ func (c Config) loadCredential() (api.Credential, error) {
 	return credential, nil
 }
 
-// OpenSensor returns the sensor alone, for a reference meter.
+// OpenReference returns the sensor for a reference meter, which dates each reading, and so must be given each measurement once.
+func (h Hardware) OpenReference() (Sensor, error) {
+	s, err := h.OpenSensor()
+	if polled, ok := s.(driver.Polled); ok {
+		return driver.NewMeasurements(polled), nil
+	}
+	return s, err
+}
+
+// OpenSensor returns the sensor alone.
 func (h Hardware) OpenSensor() (s Sensor, err error) {
 	switch {
 	case h.Frequency.Modbus != nil:

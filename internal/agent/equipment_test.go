@@ -810,3 +810,30 @@ func TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut(t *testing.T) {
 		})
 	}
 }
+
+func TestOneWildMeasurementTripsNothingHoweverOftenItIsPolled(t *testing.T) {
+	for _, refresh := range []time.Duration{50 * ms, 125 * ms, 150 * ms, 170 * ms, 240 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.refresh = refresh
+			found, err := probe(t.Context(), h, h, enrolled.Applicant, Limits{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.stands, h.commands = found.Stands.Duration(), 0
+			h.pass(ms / 2) // so that no poll comes just as the sensor measures
+			h.start()
+			h.pass(10 * time.Second)
+			for range 10 {
+				h.pass(refresh - time.Duration(time.Now().UnixNano())%refresh) // until the sensor measures
+				h.grid(49_000, refresh)
+				h.grid(calm, 2*time.Second+10*ms)
+			}
+			if n := h.now().commands; n > 0 {
+				t.Errorf("with a measurement every %v, wild ones led to %d commands", refresh, n)
+			}
+			h.grid(dip, found.Response())
+			h.wantDelivering(share, "as long into a true dip as the probe allows")
+		})
+	}
+}

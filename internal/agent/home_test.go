@@ -35,6 +35,7 @@ type facts struct {
 	step        unit.Millihertz // of the sensor
 	poll        time.Duration   // between readings
 	refresh     time.Duration   // between new values
+	stands      time.Duration   // as a probe found
 	sensorDead  bool
 	sensorStuck bool
 
@@ -179,6 +180,7 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 	}, setup{
 		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld, wasLate: h.now().wasLate,
 		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
+		stands: h.now().stands,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -34,6 +34,8 @@ type Findings struct {
 	Refresh    api.Seconds     `json:"refresh_s"`
 	Resolution unit.Millihertz `json:"resolution_mhz"`
 
+	// Stands is the shortest time in which the value changed twice. No measurement is kept for so long, however late a poll was.
+	Stands api.Seconds `json:"stands_s"`
 	// Switched says that the equipment is a load, which is either on or off.
 	Switched bool `json:"switched"`
 	// Asked is the response that was tried, and Delivered the most that was read back.
@@ -62,7 +64,8 @@ func (f *Findings) actuation() time.Duration {
 
 // Response returns the longest time from a crossing to full power.
 func (f *Findings) Response() time.Duration {
-	return filterReadings*f.Refresh.Duration() + f.actuation()
+	refresh := f.Refresh.Duration()
+	return max(filterReadings*refresh, refresh+f.Stands.Duration()) + f.actuation()
 }
 
 func (f *Findings) refuse(format string, args ...any) {
@@ -181,8 +184,8 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 func (f *Findings) judgeSensor(readings []reading) {
 	period := readings[len(readings)-1].at.Sub(readings[0].at) / time.Duration(len(readings)-1)
 	f.Rate = float64(time.Second) / float64(max(period, 1))
-	shortest, second := maxSensorWait, maxSensorWait
-	var changed time.Time
+	shortest, second, stands := maxSensorWait, maxSensorWait, maxSensorWait
+	var changed, before time.Time // the readings on either side of the last change
 	for i, r := range readings[1:] {
 		step := max(r.f-readings[i].f, readings[i].f-r.f)
 		if step == 0 {
@@ -193,7 +196,9 @@ func (f *Findings) judgeSensor(readings []reading) {
 		}
 		gap := r.at.Sub(changed)
 		shortest, second, changed = min(shortest, gap), min(second, max(shortest, gap)), r.at
+		stands, before = min(stands, r.at.Sub(before)), readings[i].at
 	}
+	f.Stands = api.InSeconds(stands.Truncate(time.Millisecond))
 	f.Refresh = api.InSeconds(max(second, period).Round(time.Millisecond))
 	switch {
 	case f.Resolution > maxSensorStep:

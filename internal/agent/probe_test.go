@@ -8,6 +8,8 @@ import (
 
 	"prearm/internal/agent/driver"
 	"prearm/protocol/checkin"
+
+	"prearm/protocol/unit"
 )
 
 func TestAProbe(t *testing.T) {
@@ -81,5 +83,21 @@ func TestOnlyALoadThatHasBeenLetGoMayBeSlowToResume(t *testing.T) {
 				t.Errorf("got %+v, %v", f, err)
 			}
 		})
+	}
+}
+
+// A sensor measures every 150 ms, and on a busy box every fourth poll is 70 ms late.
+func TestLatePollsDoNotShortenHowLongAMeasurementIsTakenToStand(t *testing.T) {
+	var readings []reading
+	start, at := time.Now(), time.Duration(0)
+	for i := range 100 {
+		if at += 50 * ms; i%4 == 0 {
+			at += 70 * ms
+		}
+		readings = append(readings, reading{start.Add(at), 50_000 + unit.Millihertz(at/(150*ms))})
+	}
+	var f Findings
+	if f.judgeSensor(readings); f.Refresh.Duration() >= 150*ms || f.Stands.Duration() < 150*ms {
+		t.Errorf("the refresh is %v, and a measurement stands for %v", f.Refresh.Duration(), f.Stands.Duration())
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/modbus"
 )
 
 func documentedFiles(t testing.TB) (files []string) {
@@ -164,6 +167,18 @@ func TestAnOptOutIsKept(t *testing.T) {
 	for _, out := range []bool{false, true, true, false} {
 		if err := dir.setOptedOut(out); err != nil || dir.optedOut() != out {
 			t.Errorf("set to %v: %v, %v", out, dir.optedOut(), err)
+		}
+	}
+}
+
+func TestAReferenceMeterIsGivenOnlyAPolledSensorsMeasurements(t *testing.T) {
+	address := modbus.Address{URL: "tcp://127.0.0.1:502"}
+	var meter Hardware
+	meter.Frequency.Modbus = &modbus.MeterConfig{Address: address, Table: "input", Format: "float32"}
+	for _, h := range []Hardware{meter, {Battery: &address}} {
+		sensor, err := h.OpenReference()
+		if _, ok := sensor.(*driver.Measurements); !ok {
+			t.Errorf("the sensor is a %T: %v", sensor, err)
 		}
 	}
 }

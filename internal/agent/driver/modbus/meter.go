@@ -68,6 +68,11 @@ func (m *Meter) Frequency(ctx context.Context) (unit.Millihertz, error) {
 	if err := m.pace.Wait(ctx); err != nil {
 		return 0, err
 	}
+	return m.Poll()
+}
+
+// Poll returns the latest measurement at once.
+func (m *Meter) Poll() (unit.Millihertz, error) {
 	registers, err := m.link.Read(m.table, m.register, m.format.registers)
 	if err != nil {
 		return 0, err

@@ -33,10 +33,15 @@ func New(a modbus.Address) (*Inverter, error) {
 }
 
 // Frequency waits for the next poll and returns its reading.
-func (v *Inverter) Frequency(ctx context.Context) (f unit.Millihertz, err error) {
+func (v *Inverter) Frequency(ctx context.Context) (unit.Millihertz, error) {
 	if err := v.pace.Wait(ctx); err != nil {
 		return 0, err
 	}
+	return v.Poll()
+}
+
+// Poll returns the latest measurement of frequency at once.
+func (v *Inverter) Poll() (f unit.Millihertz, err error) {
 	err = v.with(func(l *layout) error {
 		r, err := v.link.Read(modbus.Holding, l.ac+acHz, 2)
 		if err == nil {
