@@ -1,6 +1,6 @@
 # A smaller contract was confirmed though a working shard had not heard of it
 
-- **Status.** The false confirmation is mended. **Open:** the shard's plans stay over a contract that is set, for as long as the cut lasts.
+- **Status.** The false confirmation is mended, and so is a change that is asked for during a partition. **Open** for a partition that begins as the change is made.
 - **Found by** a developer, while testing the proof of [C2](C2-no-block-without-the-fleet-group.md).
 - **Symptom.** Ten nodes were split, with the fleet group's majority on one side and a shard on the other. A share was lowered from 140 kW to 80 kW, and the API confirmed it. The shard went on renewing 143 kW, which breaks promise 5.
 - **Cause.** A change was confirmed once the fleet group had it. A shard that did not answer was taken to be down, and to renew nothing.
@@ -10,5 +10,18 @@
   `TestALendersShareShrinksWhileItCannotBeHeard` [needed more](checker.md#c9s-test) to stay as strict.
 - **Attacked,** on seven real processes. Across a partition a halved share got the 503, and so did the cancelling of a larger block. With a shard's majority dead, another region's share fell in 3 s, and that shard's own was set too. The command line then tries every node, takes 25 s, prints the message and exits with 2. After a restore, two smaller contracts were each confirmed within a second.
   A cancellation cannot be repeated as the message asks: it then gets a 404, which confirms nothing. The command line prints both answers. Set the contract again instead.
-- **What is left.** Across that partition 162% of what was shown as sold stayed armed, until the run ended. The checker waits for the confirmation, but the contract is in force without it. `virtual.TestPlansKeepToAContractThatIsSetButNotConfirmed` is expected to fail.
-  The argument under **Cost** holds while a shard must work without the fleet group, and a share must be able to fall while its shard is unheard: a dead shard and a cut-off one look the same. Giving up the second would mend it for changes, if each shard committed its smaller share before the fleet group did. That was not tried, since a region could then not sell less during the very outage that calls for it.
+
+## The contract was in force without its confirmation
+
+- **Symptom.** Across that partition 162% of what was shown as sold stayed armed, until the run ended. The checker waits for the confirmation, but the contract was in force without it.
+- **Cause.** A dead shard and a cut-off one look the same, a shard must work without the fleet group, and a share could fall while its shard was unheard. One of the last two had to go.
+- **Fix.** Just before the commit, each shard that the change takes something from must answer (`Config.TakenFrom`), and so must each that has borrowed from those. Otherwise nothing is changed, and the 503 says so.
+  Other changes go through as before, and a block that is already booked begins on time.
+- **Tests.** `virtual.TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach` was expected to fail, under another name, and passes with the same scenario and look. `TestALendersShareDoesNotShrinkWhileItsBorrowerIsOutOfReach` breaks promise 5 if borrowers are not asked.
+  `fleet.TestAChangeTakesOnlyFromShardsThatItLeavesWithLess` has the changes that need no shard. Two tests that demanded the old way [were replaced](checker.md#c61s-refusal).
+- **Run again.** In virtual time only. The partition of seven real processes was not run again.
+- **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has.
+  A change that takes something costs one more reading of those shards.
+- **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs. The 503 then says that the contract is set, as before.
+  `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. A loan that is made in that moment, to a shard that is then cut off, is not waited for either.
+- **What is left to try.** Each shard would commit the smaller share before the fleet group does. It would need the whole schedule, and to learn when a change was given up, or it would stay short for good. Undoing an unconfirmed change would not do: callers may have read it.

@@ -4,10 +4,11 @@
 - **Found by** a tester of the fix of [C30](C30-enrolment-races-a-smaller-contract.md), on seven real processes.
 - **Symptom.** 400 batteries were enrolled, and three nodes of their shard were killed at once. Three seconds later the region was cut to a tenth. The change was made, though not confirmed. With the nodes back, the fallbacks were 100% of the share, for good. If the nodes were killed 5 s later, it was refused.
 - **Cause.** A shard that nobody reaches is judged by its last known summary, which can be from before an enrolment.
-- **Fix.** Each name is claimed in the fleet group before its device is enrolled. If the summaries count fewer devices than the region has names, and one of them is old, the region's least share is not lowered. The 503 says so.
-- **Test.** `apiserver.TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown`. Its late enrolment failed in four runs of four without the fix. Its other case shows that a share can still fall in an outage, also after a revocation.
-- **Run again.** The script showed the bug twice in two before, and is refused twice in two now.
-- **Cost.** One more call, and one more number in a shard's summary. A region with a name whose enrolment never finished cannot have its least share lowered while one of its shards is away.
-- **Not shown, by reading.** A shard that comes back gets no limit until its leader has the new fleet config. An enrolment in that moment would keep only to the old share. And until names are claimed again after a loss, there may be too few of them to show an old summary.
-- **Attacked.** Once, on seven real processes, for a share that cannot be lowered. It was lowered within 0.6 s after repeated, refused and dry-run enrolments, after revocations, beside a stream of enrolments, and with one or two nodes dead.
+- **Fix.** A region's least share is lowered only if each of its shards has committed the new limit on fallbacks, so no old summary is relied on. That came with [C61](C61-smaller-contract-confirmed-unheard.md#the-contract-was-in-force-without-its-confirmation)'s refusal.
+- **Test.** `apiserver.TestAShareDoesNotFallWhileItsShardIsAway`. Its late enrolment failed in four runs of four before the first fix.
+- **Run again.** The script showed the bug twice in two before, and was refused twice in two with the first fix. It was not run with the second.
+- **Cost.** As for C61.
+- **What failed.** The first fix let a share fall in an outage if the last summaries counted as many devices as the region had names. By reading, that left two gaps: a shard that came back had no limit until its leader had the new fleet config,
+  and after a loss there could be too few names. Both needed a share that fell while its shard was away.
+- **Attacked.** The first fix, once, on seven real processes, for a share that cannot be lowered. It was lowered within 0.6 s after repeated, refused and dry-run enrolments, after revocations, beside a stream of enrolments, and with one or two nodes dead.
   With the shard away it was set, though not confirmed, also after an enrolment had failed in that outage. Nothing was found. The first case was not run again.

@@ -224,3 +224,12 @@ By the author of the change. No other reader has judged it yet.
 | change | what it is | what was tried |
 |---|---|---|
 | An earlier response stays in force beside a fallback's line, while the home asks for exactly that response's watts | **The checker was wrong** ([S57](S57-share-raised-beside-a-thiefs-plans.md)): it forgot that response at the release, or at the next record of power. The sums in force can only be higher. A grant of no more than that response is no longer a raise | Four new stories, two of which fail without it. All the older ones pass unchanged |
+
+## C61's refusal
+
+By the author of the change. No other reader has judged it yet.
+
+| change | what it is |
+|---|---|
+| `TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown`, now `TestAShareDoesNotFallWhileItsShardIsAway` | Overtaken. One case demanded that a share fall while its shard is away, which is [the bug](C61-smaller-contract-confirmed-unheard.md). Both keep their faults, and now demand the refusal, the old share, and that the share can still grow |
+| The case `contract` of `TestALendersShareShrinksWhileItCannotBeHeard` | Overtaken in the same way. Its scenario is the same. Its look demands the old share as sold, and no more than 105% of that. The case `block` keeps its limit, and also looks at what is sold |

@@ -50,9 +50,6 @@ func (n Names) count() (total int) {
 	return total
 }
 
-// Claimed returns how many names a region has: one for each device that it may ever have enrolled.
-func (b *Books) Claimed(region string) int { return len(b.Names[region]) }
-
 // Taken returns those of a claim's names that belong to other regions, and to which.
 func (b *Books) Taken(claim Names) map[NameKey]string {
 	taken := make(map[NameKey]string)

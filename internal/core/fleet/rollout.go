@@ -172,6 +172,22 @@ func (c *Config) AskedToShrink() (ids []shard.ID) {
 	return ids
 }
 
+// TakenFrom returns the shards that another schedule would ask to shrink, and would at some time from now on give less than this one.
+func (c *Config) TakenFrom(next contract.Schedule, now unit.UTC) []shard.ID {
+	amended := *c
+	amended.Schedule = next
+	times := slices.Concat([]unit.UTC{now}, c.Schedule.Edges(now, unit.LastUTC), next.Edges(now, unit.LastUTC))
+	return slices.DeleteFunc(amended.AskedToShrink(), func(id shard.ID) bool {
+		region, _ := c.Topology.RegionOf(id)
+		return !slices.ContainsFunc(times, func(t unit.UTC) bool { return takesFrom(region.Name, c.Schedule.At(t), next.At(t)) })
+	})
+}
+
+func takesFrom(region string, old, next contract.Contract) bool {
+	return next.Shares[region] < old.Shares[region] || next.Cover(region) < old.Cover(region) ||
+		old.Product == contract.Static && next.Product == contract.Droop
+}
+
 // BorrowLimit returns the most that a region may be covering for others.
 func (r Rollout) BorrowLimit(region string) unit.Watts {
 	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))

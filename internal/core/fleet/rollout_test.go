@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -93,6 +95,37 @@ func TestStuckSensorsGetRoomUnlessTheEarlierContractHasIt(t *testing.T) {
 		g.must(Command{Advance: g.Config.NextStep(summaries)})
 		if got := g.Config.Rollout.Ordered.Shares["coast"]; got != want {
 			t.Errorf("of %d W the coast is ordered %d W, want %d W", coast, got, want)
+		}
+	}
+}
+
+// A smaller block is booked for the coast, and a larger one for the north. Every shard has heard of both.
+func TestAChangeTakesOnlyFromShardsThatItLeavesWithLess(t *testing.T) {
+	block := func(hour time.Duration, region string, share unit.Watts) contract.Block {
+		from := zero.Add(hour * time.Hour)
+		return contract.Block{From: from, To: from.Add(time.Hour), Product: contract.Static, Shares: map[string]unit.Watts{region: share}}
+	}
+	standing, smaller, larger := sold(contract.Static, 1001, 100), block(1, "coast", 50), block(2, "north", 2000)
+	lessCover := sold(contract.Static, 1001, 100)
+	lessCover.Covers = map[string]int{"coast": 0}
+	booked := []contract.Block{smaller, larger}
+	for name, c := range map[string]struct {
+		next contract.Schedule
+		want []shard.ID
+	}{
+		"no change":                  {contract.Schedule{Standing: standing, Blocks: booked}, nil},
+		"larger shares":              {contract.Schedule{Standing: sold(contract.Static, 1200, 200), Blocks: booked}, nil},
+		"both blocks are cancelled":  {contract.Schedule{Standing: standing}, nil},
+		"the north shrinks":          {contract.Schedule{Standing: sold(contract.Static, 900, 100), Blocks: booked}, []shard.ID{1, 2}},
+		"the coast shrinks a little": {contract.Schedule{Standing: sold(contract.Static, 1001, 90), Blocks: booked}, []shard.ID{3}},
+		"another smaller block":      {contract.Schedule{Standing: standing, Blocks: append(booked, block(3, "coast", 50))}, []shard.ID{3}},
+		"the coast covers less":      {contract.Schedule{Standing: lessCover, Blocks: booked}, []shard.ID{3}},
+		"static turns to droop":      {contract.Schedule{Standing: sold(contract.Droop, 1001, 100), Blocks: booked}, []shard.ID{1, 2, 3}},
+	} {
+		g := founded(t)
+		g.must(Command{Amend: &contract.Schedule{Standing: standing, Blocks: booked}})
+		if got := g.Config.TakenFrom(c.next, zero); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it takes from shards %v, not %v", name, got, c.want)
 		}
 	}
 }

@@ -196,8 +196,9 @@ func TestARefusedContractTakesNoFallbackAway(t *testing.T) {
 	})
 }
 
-// The coast's shard loses its majority, and the fleet group keeps its own. The share may then fall only if the last that was heard of the shard counts all its devices.
-func TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown(t *testing.T) {
+// The coast's shard loses its majority, and the fleet group keeps its own. It may have enrolled devices since it was last heard,
+// or be at work out of reach, so its share may grow, but not fall.
+func TestAShareDoesNotFallWhileItsShardIsAway(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("a late enrolment: ", late), func(t *testing.T) {
 			inWorld(t, 9, func(w *world) {
@@ -211,26 +212,12 @@ func TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown(t *testing.T) {
 				time.Sleep(2 * time.Second)
 
 				groups := must(w.Cluster(w.ctx)).Groups
-				sits := func(node, group int) bool {
-					return slices.ContainsFunc(groups[group].Seats, func(s api.Seat) bool { return s.Node == node })
-				}
-				var lost []topology.NodeID
-				var asked int
-				for node := 1; node <= 9; node++ {
-					if sits(node, 3) && !sits(node, 0) {
-						lost = append(lost, topology.NodeID(node))
-					} else if !sits(node, 3) {
-						asked = node
-					}
-				}
-				if len(lost) < 3 {
-					w.Fatalf("only %v have a seat in the shard and none in the fleet group", lost)
-				}
+				lost, asked := w.coastsMajority()
 				c := w.At(asked - 1)
 				if late {
-					for node := 1; node <= 9; node++ {
-						if sits(node, 3) && node != *groups[0].Leader {
-							w.isolate(topology.NodeID(asked), topology.NodeID(node))
+					for _, seat := range groups[3].Seats {
+						if seat.Node != *groups[0].Leader {
+							w.isolate(topology.NodeID(asked), topology.NodeID(seat.Node))
 						}
 					}
 					must(w.At(*groups[0].Leader-1).Enroll(w.ctx, applicants("coast", 40)[10:], nil))
@@ -240,9 +227,12 @@ func TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown(t *testing.T) {
 
 				sold.Shares["coast"] = share
 				_, err := c.SetContract(w.ctx, sold)
-				if set := must(c.Contract(w.ctx)).Contract.Shares["coast"] == share; set == late {
-					w.Errorf("the smaller share is set: %v; the answer was %v", set, err)
+				w.refused(err, http.StatusServiceUnavailable, "the contract is not changed: shard 3")
+				if now := must(c.Contract(w.ctx)).Contract.Shares["coast"]; now != 10*share {
+					w.Errorf("the coast's share is %d W", now)
 				}
+				sold.Shares["coast"] = 11 * share
+				must(c.SetContract(w.ctx, sold))
 			})
 		})
 	}

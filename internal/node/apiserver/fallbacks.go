@@ -15,11 +15,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. For a
-// shard that does not answer it uses the last known summary, unless that misses an enrolment. The contract must be able to shrink
-// during an outage, and such a shard enrols no more devices.
-//
-// If the schedule passes, the shards that it leaves less room are held to that, so that no enrolment spoils the check.
+// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. A shard that it
+// leaves less room must answer, and is held to that, so that no enrolment spoils the check. For another
+// that does not answer it uses the last known summary.
 func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
 	limits := config.FallbackLimits(schedule)
 	for {
@@ -27,55 +25,33 @@ func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, sched
 		if err := fallbacksFit(config, schedule, readings); err != nil || len(limits) == 0 {
 			return err
 		}
+		for _, r := range readings {
+			if _, lowered := limits[r.Shard]; lowered && !r.heard {
+				return notHeard(r.Shard)
+			}
+		}
 		limited, err := onLeader(ctx, s, limitCall, s.limitFallbacks, limits)
 		if err != nil {
 			return err
 		}
-		missed, unheard := false, make(map[string]bool)
+		missed := false
 		for i, r := range readings {
-			if _, lowered := limits[r.Shard]; !lowered {
-				continue
-			}
 			if now, ok := limited[r.Shard]; ok {
-				readings[i].Fallbacks, readings[i].Enrolled, readings[i].Revoked = now.Fallbacks, now.Enrolled, now.Revoked
-			} else {
-				missed, unheard[r.region] = missed || r.heard, true
+				readings[i].Fallbacks, readings[i].Enrolled = now.Fallbacks, now.Enrolled
+			} else if _, lowered := limits[r.Shard]; lowered {
+				missed = true
 			}
 		}
-		if missed {
-			continue
+		if !missed {
+			return fallbacksFit(config, schedule, readings)
 		}
-		for region := range unheard {
-			if err := s.checkAllCounted(ctx, region, readings); err != nil {
-				return err
-			}
-		}
-		return fallbacksFit(config, schedule, readings)
 	}
 }
 
-// checkAllCounted fails if a region may have devices that its readings, some of which are old, leave out. A name is
-// claimed in the fleet group before its device is enrolled.
-func (s *Server) checkAllCounted(ctx context.Context, region string, readings []reading) error {
-	uncounted, err := s.cfg.Fleet.Claimed(ctx, region)
-	if err != nil {
-		return err
-	}
-	for _, r := range readings {
-		if r.region == region {
-			uncounted -= r.Enrolled + r.Revoked
-		}
-	}
-	if uncounted > 0 {
-		return fmt.Errorf("the contract is not set: a shard of %s does not answer, and may have given fallbacks to %d more devices, which a smaller share must have room for", region, uncounted)
-	}
-	return nil
-}
-
-// A handedOut is a shard's fallbacks, and how many devices it has enrolled and revoked.
+// A handedOut is a shard's fallbacks, and how many devices it has enrolled.
 type handedOut struct {
-	Fallbacks         unit.Watts
-	Enrolled, Revoked int
+	Fallbacks unit.Watts
+	Enrolled  int
 }
 
 // limitFallbacks runs on the fleet group's leader. It leaves out the shards that do not answer.
@@ -92,7 +68,7 @@ func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.F
 				if summary, err := s.cfg.Shards.LimitFallbacks(ctx, id, limit, summaryTimeout); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					limited[id] = handedOut{summary.Fallbacks, summary.Enrolled, summary.Revoked}
+					limited[id] = handedOut{summary.Fallbacks, summary.Enrolled}
 				}
 			})
 		}

@@ -46,6 +46,25 @@ func (w *world) roles() (leader, follower topology.NodeID, rest []topology.NodeI
 	return leader, follower, rest
 }
 
+// coastsMajority returns a majority of the coast's shard that has no seat in the fleet group, and a node with no seat in that shard.
+func (w *world) coastsMajority() (majority []topology.NodeID, outsider int) {
+	groups := must(w.Cluster(w.ctx)).Groups
+	sits := func(node, group int) bool {
+		return slices.ContainsFunc(groups[group].Seats, func(s api.Seat) bool { return s.Node == node })
+	}
+	for node := 1; node <= len(w.nodes); node++ {
+		if sits(node, 3) && !sits(node, 0) {
+			majority = append(majority, topology.NodeID(node))
+		} else if !sits(node, 3) {
+			outsider = node
+		}
+	}
+	if len(majority) < 3 {
+		w.Fatalf("only %v have a seat in the shard and none in the fleet group", majority)
+	}
+	return majority, outsider
+}
+
 // withBlock returns the contract as it is, with a block that starts tomorrow.
 func (w *world) withBlock() (api.Contract, time.Time) {
 	sold, from := must(w.Contract(w.ctx)).Contract, time.Now().Add(24*time.Hour).Truncate(time.Hour)
@@ -320,5 +339,49 @@ func TestAnOldContractIsNeverShownAsConfirmed(t *testing.T) {
 			}
 		}
 		w.Error("it never confirmed its contract")
+	})
+}
+
+// A majority of the coast's shard is cut off while its share is being lowered. The cut comes later after a refusal, and sooner
+// after a confirmation, until it falls between the shard's answer and the news of the change.
+func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
+	if known.Bug(t, "C61", "the shard goes on with") {
+		return
+	}
+	inWorld(t, 9, func(w *world) {
+		const delay = 20 * time.Millisecond
+		w.bench.Net.SetDelay(delay)
+		far, outsider := w.coastsMajority()
+		partition := func() {
+			for node := range w.nodes {
+				if !slices.Contains(far, node) {
+					w.isolate(node, far...)
+				}
+			}
+		}
+		near, sold := w.At(outsider-1), must(w.Contract(w.ctx)).Contract
+		sold.BasedOn = ""
+		after := 35 * delay
+		for range 100 {
+			sold.Shares["coast"] = share.Percent(60)
+			cutting := time.AfterFunc(after, partition)
+			_, err := near.SetContract(w.ctx, sold)
+			cutting.Stop()
+			time.Sleep(time.Second)
+			shown, followed := must(near.Capacity(w.ctx)).Regions[1].Share, must(w.At(int(far[0])-1).Capacity(w.ctx)).Regions[1].Share
+			if followed > shown {
+				w.Fatalf("%d W are sold, and the shard goes on with %d W; the cut came after %v", shown, followed, after)
+			}
+			w.bench.Net.Heal()
+			w.awaitHealth()
+			if err == nil {
+				after -= 2 * delay
+			} else {
+				after += 2 * delay
+			}
+			sold.Shares["coast"] = share
+			must(near.SetContract(w.ctx, sold))
+			w.await("the whole share is ordered", func() bool { return !must(near.Contract(w.ctx)).Changing })
+		}
 	})
 }

@@ -19,7 +19,6 @@ var (
 	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
 	periodsCall      = newCall[settlement.Span, []fleet.Period]("fleet.periods")
 	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
-	claimedCall      = newCall[string, int]("fleet.claimed")
 	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
 	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
 	closedCall       = newCall[settlement.Span, []settlement.Revision]("fleet.closed")
@@ -33,7 +32,6 @@ func (s *Server) handleQueries() {
 	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
 	handleQuery(s, periodsCall, neverRefused((*fleet.Books).Periods))
 	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
-	handleQuery(s, claimedCall, neverRefused((*fleet.Books).Claimed))
 	handleQuery(s, keysTakenCall, neverRefused((*fleet.Books).KeysTaken))
 	handleQuery(s, surroundingsCall, neverRefused((*fleet.Books).Surroundings))
 	handleQuery(s, closedCall, neverRefused((*fleet.Books).Closed))
@@ -96,11 +94,6 @@ func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 // Taken is [fleet.Books.Taken].
 func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
 	return takenCall.Ask(ctx, s.cfg.Host, topology.Fleet, claim)
-}
-
-// Claimed is [fleet.Books.Claimed].
-func (s *Server) Claimed(ctx context.Context, region string) (int, error) {
-	return claimedCall.Ask(ctx, s.cfg.Host, topology.Fleet, region)
 }
 
 // KeysTaken is [fleet.Books.KeysTaken].

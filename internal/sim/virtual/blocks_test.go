@@ -61,13 +61,10 @@ func TestASmallerContractIsNotConfirmedUntilItsShardHasHeard(t *testing.T) {
 	play(t, parsed(t, "name: smaller-and-unheard"+fleetGroupApart+"amendments: [{at: 20s, mw: {north: 0.08}}]"), crash).demandRecovery(t)
 }
 
-// The checker waits for the confirmation. But the contract is set, and shown as sold, long before this looks.
-func TestPlansKeepToAContractThatIsSetButNotConfirmed(t *testing.T) {
+// The checker waits for the confirmation, so it would not see a contract that was set, and shown as sold, without one.
+func TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C61", "are armed where") {
-		return
-	}
 	look := func(o *operator) error {
 		near, err := o.client.At(0).Capacity(o.ctx)
 		if err != nil {

@@ -89,10 +89,13 @@ faults: [{at: 10s, do: cut_region, region: north, for: 90s}, {at: 80s, do: cut_r
 }
 
 // The same, but the lender's shard has no majority, and so recalls nothing. It sits on nodes 5 to 9.
-// A contract is then not confirmed, so the checker allows it longer. A block has no such allowance.
+// A block begins all the same. A change of contract is refused until the shard is back, and what is sold stays as it was.
 func TestALendersShareShrinksWhileItCannotBeHeard(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	for name, lasts := range map[string]string{"contract": "", "block": "for: 10m, "} {
+	for name, c := range map[string]struct {
+		lasts string
+		sold  unit.Watts
+	}{"contract": {"", 150 * unit.Kilowatt}, "block": {"for: 10m, ", 105 * unit.Kilowatt}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var shown api.Capacity
@@ -103,16 +106,33 @@ cluster: {nodes: 11}
 contract: {lease: 12s, cover_percent: 200}
 regions: [{name: south, devices: 150, mw: 0.09}, {name: north, devices: 400, mw: 0.06}]
 frequency: {points: [[0s, 50]]}
-amendments: [{at: 60s, `+lasts+`mw: {south: 0.045}}]
+amendments: [{at: 60s, `+c.lasts+`mw: {south: 0.045}}]
 faults: [{at: 10s, do: cut_region, region: south, for: 80s}, {at: 50s, do: kill, node: [5, 7, 9], for: 40s}]`), crash,
 				at(49*time.Second), shows("a loan", func(fleet, _, _ api.Reserve) bool { return fleet.Borrowed > 60*unit.Kilowatt }),
 				at(75*time.Second), readCapacity(&shown),
 			).demandRecovery(t)
-			if shown.Fleet.Armed > (105 * unit.Kilowatt).Percent(105) {
-				t.Errorf("a lease after the contract fell to 105000 W, %d W are armed", shown.Fleet.Armed)
+			if shown.Fleet.Share != c.sold || shown.Fleet.Armed > c.sold.Percent(105) {
+				t.Errorf("a lease after the change, %d W are sold and %d W are armed, where %d W should be", shown.Fleet.Share, shown.Fleet.Armed, c.sold)
 			}
 		})
 	}
+}
+
+// The lender answers, but its borrower's shard is at work out of the fleet group's reach, and keeps its loan.
+func TestALendersShareDoesNotShrinkWhileItsBorrowerIsOutOfReach(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: borrower-unheard
+duration: 130s
+cluster: {nodes: 15}
+contract: {lease: 12s, cover_percent: 200}
+regions: [{name: south, devices: 150, mw: 0.09}, {name: north, devices: 400, mw: 0.06}]
+frequency: {points: [[0s, 50]]}
+amendments: [{at: 60s, mw: {south: 0.045}}]
+faults: [{at: 10s, do: cut_region, region: south, for: 80s}, {at: 50s, do: isolate, node: [10, 11, 12, 13, 14], for: 40s}]`), crash,
+		at(49*time.Second), shows("a loan", func(fleet, _, _ api.Reserve) bool { return fleet.Borrowed > 60*unit.Kilowatt }),
+	).demandRecovery(t)
 }
 
 // A block ends 18 s after a release, while many loads are still off.
