@@ -8,6 +8,7 @@
 - **Test.** `apiserver.TestASecondThiefCannotMoveASavedReportForGood` (long), which failed before.
 - **What failed.** The first version took a new boot's first request for the old boot's, so an old disk brought back a thief's date. `TestAnOldDiskDoesNotBringBackAWithdrawnDate` failed with that.
 - **Cost.** Each new date is stored, and counts against the home's quota. No format changes.
-- **What is left.** By reading, a home that reboots between the two thefts keeps the second thief's date, as in [S13](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports).
-- **Attacked,** by another, by reading only. A late request with the old date is refused by its number, so it cannot move the report back. One remote case loses a report: if the thief's date and the return to the true one are in the same log entry,
-  the true date's withdrawal has the index of its new copy, and readers drop both. The home would have to hear of the second theft between two requests of one batch.
+- **What is left.** By reading, a home that reboots between the two thefts keeps the second thief's date, since it can no longer date the report. That is [S13](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports)'s open case, and has its test and its known issue.
+- **Attacked,** by another, by reading only. A late request with the old date is refused by its number, so it cannot move the report back. One remote case lost a report: if the thief's date and the return to the true one were in the same log entry,
+  the true date's withdrawal had the index of its new copy, and readers dropped both.
+- **That is mended.** A report now moves only once in an entry. A second move is not called saved, so the home sends it again, about a second later. `shard.TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate` fails without that. It has not been attacked.

@@ -173,6 +173,9 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (sav
 
 // fileReport stores one report, and reports whether there was room for it.
 func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) bool {
+	if s.justMoved[devicesStub{from.id, stubOf(report)}] {
+		return false // a withdrawal covers the whole of its entry, so the report can move back only in the next
+	}
 	f := &s.contacts[from.position].filing
 	activeUntil := f.activeUntil + report.Duration - 2*plan.Drift(report.Duration)
 	if activeUntil > s.age+activeTimeSlack {

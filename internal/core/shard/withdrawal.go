@@ -21,18 +21,27 @@ func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Block) 
 				Nonce: r.Nonce, Number: r.Number, Duration: r.Duration, Energy: r.Energy, Partial: true,
 				Crossing: saved.date.Time, Dating: checkin.Dating{Era: saved.date.Era, Uncertainty: saved.date.Uncertainty},
 			}, into)
+			if s.justMoved == nil {
+				s.justMoved = make(map[devicesStub]bool)
+			}
+			s.justMoved[devicesStub{from.id, saved.stub}] = true
 		}
 	}
+}
+
+// A devicesStub names one device's report, whatever its date.
+type devicesStub struct {
+	device checkin.DeviceID
+	stub   stub
 }
 
 // DropWithdrawn drops the reports that a later withdrawal names, and notes the withdrawals.
 func (x *Extract) DropWithdrawn() {
 	type key struct {
-		device   checkin.DeviceID
-		stub     stub
+		devicesStub
 		crossing unit.UTC
 	}
-	keyOf := func(f *Filed) key { return key{f.Device, stubOf(&f.Report), f.Report.Crossing} }
+	keyOf := func(f *Filed) key { return key{devicesStub{f.Device, stubOf(&f.Report)}, f.Report.Crossing} }
 	withdrawnAt := map[key]uint64{}
 	for i := range x.Parts {
 		if f := &x.Parts[i]; isWithdrawal(&f.Report) {
