@@ -8,7 +8,7 @@
 - **Test.** `apiserver.TestLeadersGatherThoughEveryNodeHasLostALink` fails without it. About 160 other sets of up to five broken links were played once each in virtual time, from the leaders' first places. All with up to three passed, and four with more did not.
 - **Run again.** The same script on real processes: static was armed at the first look, after 10 s, and three of the four nodes enrolled. The fourth does not reach the fleet group's leader. N30's script still passes.
 - **Cost.** More elections while several links are down. The number in a probe's answer is two bytes longer.
-- **What is left.** With four or more links broken among five nodes, leaders can stay apart or keep moving.
+- **What is left.** With four or more links broken among five nodes, leaders can stay apart or keep moving. `apiserver.TestLeadersGatherThoughHalfOfTheLinksAreBroken` is expected to fail: with a ring of five links left, they did so in 10 plays of 30.
   From some starting places, three can leave two shards' leaders apart, which cannot then lend to each other. `apiserver.TestLeadersGatherThoughThreeLinksAreBroken` shows that, and is expected to fail. Neither was run on real processes.
 - **What failed.** In the model, with every set of up to five broken links: the weight alone, and a fleet group's leader that moves for peers alone. Each left some sets apart or moving, as this rule does. A node sees only its neighbours' counts.
   Passing calls on through a third node should end this, and was not tried.

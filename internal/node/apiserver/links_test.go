@@ -91,6 +91,24 @@ func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
 	}
 }
 
+// The links that are left form a ring. The leaders then gather in about two plays of three, so it is played until they do not.
+func TestLeadersGatherThoughHalfOfTheLinksAreBroken(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	if known.Bug(t, "N31", "the leaders have not gathered") {
+		return
+	}
+	for i := 0; i < 100 && !t.Failed(); i++ {
+		t.Run(fmt.Sprint(i), func(t *testing.T) { // this waits for the play, which is parallel
+			t.Run("ring", func(t *testing.T) {
+				inWorld(t, 5, func(w *world) {
+					time.Sleep(time.Duration(i%10) * 170 * time.Millisecond)
+					w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3}, link{2, 5}, link{3, 4})
+				})
+			})
+		})
+	}
+}
+
 func TestSeatsBeyondABrokenLinkAreKnownFromTheirHolder(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.cut(link{1, 2})

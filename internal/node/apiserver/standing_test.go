@@ -345,6 +345,7 @@ func TestAnOldContractIsNeverShownAsConfirmed(t *testing.T) {
 // A majority of the coast's shard is cut off while its share is being lowered. The cut comes later after a refusal, and sooner
 // after a confirmation, until it falls between the shard's answer and the news of the change.
 func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	if known.Bug(t, "C61", "the shard goes on with") {
 		return
 	}
@@ -368,7 +369,7 @@ func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
 			_, err := near.SetContract(w.ctx, sold)
 			cutting.Stop()
 			time.Sleep(time.Second)
-			shown, followed := must(near.Capacity(w.ctx)).Regions[1].Share, must(w.At(int(far[0])-1).Capacity(w.ctx)).Regions[1].Share
+			shown, followed := must(near.Capacity(w.ctx)).Regions[1].Share, must(w.At(int(far[0]) - 1).Capacity(w.ctx)).Regions[1].Share
 			if followed > shown {
 				w.Fatalf("%d W are sold, and the shard goes on with %d W; the cut came after %v", shown, followed, after)
 			}
