@@ -15,13 +15,12 @@
 
 - **Symptom.** Across that partition 162% of what was shown as sold stayed armed, until the run ended. The checker waits for the confirmation, but the contract was in force without it.
 - **Cause.** A dead shard and a cut-off one look the same, a shard must work without the fleet group, and a share could fall while its shard was unheard. One of the last two had to go.
-- **Fix.** Just before the commit, each shard that the change takes something from must answer (`Config.TakenFrom`), and so must each that has borrowed from those. Otherwise nothing is changed, and the 503 says so.
+- **Fix.** Before the commit, each shard that the change takes something from must answer (`Config.TakenFrom`), and so must each that has borrowed from those. Otherwise nothing is changed, and the 503 says so.
   Other changes go through as before, and a block that is already booked begins on time.
 - **Tests.** `virtual.TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach` was expected to fail, under another name, and passes with the same scenario and look. `TestALendersShareDoesNotShrinkWhileItsBorrowerIsOutOfReach` breaks promise 5 if borrowers are not asked.
   `fleet.TestAChangeTakesOnlyFromShardsThatItLeavesWithLess` has the changes that need no shard. Two tests that demanded the old way [were replaced](checker.md#c61s-refusal).
 - **Run again.** In virtual time only. The partition of seven real processes was not run again.
 - **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has.
-  A change that takes something costs one more reading of those shards.
-- **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs. The 503 then says that the contract is set, as before.
+- **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs, or 3 s more if some other shard is away. The 503 then says that the contract is set, as before.
   `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. A loan that is made in that moment, to a shard that is then cut off, is not waited for either.
 - **What is left to try.** Each shard would commit the smaller share before the fleet group does. It would need the whole schedule, and to learn when a change was given up, or it would stay short for good. Undoing an unconfirmed change would not do: callers may have read it.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -129,10 +130,7 @@ func (s *Server) amend(ctx context.Context, id uint64, basedOn string, edit func
 		if err := schedule.Check(config.Regions()); err != nil {
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}
-		if err := s.checkFallbacks(ctx, config, schedule); err != nil {
-			return nil, err
-		}
-		if err := s.checkInTouch(ctx, config.TakenFrom(schedule, now)); err != nil {
+		if err := s.checkShards(ctx, config, schedule, now); err != nil {
 			return nil, err
 		}
 		err = s.do(ctx, fleet.Command{ID: id, Amend: &schedule, IfVersion: config.Version})
@@ -167,43 +165,34 @@ func isConflict(err error) bool {
 	return ok && refusal.Ground == fleet.Conflict
 }
 
-// checkInTouch fails unless the given shards answer, and those that have borrowed from them. One that does not may be
+// checkInTouch fails unless the given shards were heard, and those that have borrowed from them. One that was not may be
 // working out of our reach, and would go on renewing plans that a smaller contract has no room for (promise 5).
-func (s *Server) checkInTouch(ctx context.Context, ids []shard.ID) error {
-	return inParallel(setOf(ids), func(id shard.ID, _ struct{}) error {
-		summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
-		if err != nil {
-			return notHeard(id)
-		}
-		for _, loan := range summary.Loans {
-			if loan.Lender != id || loan.Outstanding() == 0 {
-				continue
-			}
-			if _, err := s.cfg.Shards.Summary(ctx, loan.Borrower, longSummaryTimeout); err != nil {
-				return notHeard(loan.Borrower)
+func checkInTouch(ids []shard.ID, readings []reading) error {
+	needed := slices.Clone(ids)
+	for _, r := range readings {
+		for _, loan := range r.Loans {
+			if loan.Lender == r.Shard && loan.Outstanding() > 0 && slices.Contains(ids, r.Shard) {
+				needed = append(needed, loan.Borrower)
 			}
 		}
-		return nil
-	})
-}
-
-func notHeard(id shard.ID) error {
-	return fmt.Errorf("the contract is not changed: shard %d would have to give something up, but does not answer: bring back its nodes, and repeat this", id)
-}
-
-func setOf(ids []shard.ID) map[shard.ID]struct{} {
-	set := make(map[shard.ID]struct{}, len(ids))
-	for _, id := range ids {
-		set[id] = struct{}{}
 	}
-	return set
+	for _, r := range readings {
+		if !r.heard && slices.Contains(needed, r.Shard) {
+			return fmt.Errorf("the contract is not changed: shard %d would have to give something up, but does not answer: bring back its nodes, and repeat this", r.Shard)
+		}
+	}
+	return nil
 }
 
 // awaitShards returns once each shard that the schedule takes something from has its assignment. One that was
 // cut off just as the change was made may go on renewing its plans, so the contract is then not confirmed (promise 5).
 func (s *Server) awaitShards(ctx context.Context) error {
 	config := s.cfg.FleetConfig()
-	return inParallel(setOf(config.AskedToShrink()), func(id shard.ID, _ struct{}) error {
+	asked := make(map[shard.ID]struct{})
+	for _, id := range config.AskedToShrink() {
+		asked[id] = struct{}{}
+	}
+	return inParallel(asked, func(id shard.ID, _ struct{}) error {
 		for {
 			summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
 			if err != nil {

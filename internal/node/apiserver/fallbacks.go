@@ -1,9 +1,11 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,20 +17,17 @@ import (
 	"prearm/protocol/unit"
 )
 
-// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. A shard that it
-// leaves less room must answer, and is held to that, so that no enrolment spoils the check. For another
-// that does not answer it uses the last known summary.
-func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
+// checkShards refuses a schedule that takes something from a shard which does not answer, or in which a region's fallbacks
+// would exceed 20% of its share. For any other shard that does not answer it uses the last known summary.
+//
+// If the schedule passes, the shards that it leaves less room are held to that, so that no enrolment spoils the check.
+func (s *Server) checkShards(ctx context.Context, config *fleet.Config, schedule contract.Schedule, now unit.UTC) error {
 	limits := config.FallbackLimits(schedule)
+	giving := slices.AppendSeq(config.TakenFrom(schedule, now), maps.Keys(limits))
 	for {
 		readings := s.read(ctx, config.Topology, longSummaryTimeout)
-		if err := fallbacksFit(config, schedule, readings); err != nil || len(limits) == 0 {
+		if err := cmp.Or(fallbacksFit(config, schedule, readings), checkInTouch(giving, readings)); err != nil || len(limits) == 0 {
 			return err
-		}
-		for _, r := range readings {
-			if _, lowered := limits[r.Shard]; lowered && !r.heard {
-				return notHeard(r.Shard)
-			}
 		}
 		limited, err := onLeader(ctx, s, limitCall, s.limitFallbacks, limits)
 		if err != nil {
@@ -36,8 +35,8 @@ func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, sched
 		}
 		missed := false
 		for i, r := range readings {
-			if now, ok := limited[r.Shard]; ok {
-				readings[i].Fallbacks, readings[i].Enrolled = now.Fallbacks, now.Enrolled
+			if given, ok := limited[r.Shard]; ok {
+				readings[i].Fallbacks, readings[i].Enrolled = given.Fallbacks, given.Enrolled
 			} else if _, lowered := limits[r.Shard]; lowered {
 				missed = true
 			}
