@@ -343,7 +343,7 @@ func TestAnOldContractIsNeverShownAsConfirmed(t *testing.T) {
 }
 
 // A majority of the coast's shard is cut off while its share is being lowered. The cut comes later after a refusal, and sooner
-// after a confirmation, until it falls between the shard's answer and the news of the change.
+// if the shard heard, until it falls between the shard's answer and the news of the change.
 func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	if known.Bug(t, "C61", "the shard goes on with") {
@@ -366,7 +366,7 @@ func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
 		for range 100 {
 			sold.Shares["coast"] = share.Percent(60)
 			cutting := time.AfterFunc(after, partition)
-			_, err := near.SetContract(w.ctx, sold)
+			near.SetContract(w.ctx, sold) //nolint:errcheck // what it did is read back
 			cutting.Stop()
 			time.Sleep(time.Second)
 			shown, followed := must(near.Capacity(w.ctx)).Regions[1].Share, must(w.At(int(far[0]) - 1).Capacity(w.ctx)).Regions[1].Share
@@ -375,10 +375,10 @@ func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
 			}
 			w.bench.Net.Heal()
 			w.awaitHealth()
-			if err == nil {
-				after -= 2 * delay
+			if followed < share {
+				after -= delay
 			} else {
-				after += 2 * delay
+				after += delay
 			}
 			sold.Shares["coast"] = share
 			must(near.SetContract(w.ctx, sold))
