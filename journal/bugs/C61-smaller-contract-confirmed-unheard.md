@@ -17,7 +17,7 @@
 - **Cause.** A dead shard and a cut-off one look the same, a shard must work without the fleet group, and a share could fall while its shard was unheard. One of the last two had to go.
 - **Fix.** Before the commit, each shard that the change takes something from must answer (`Config.TakenFrom`), and so must each that has borrowed from those. Otherwise nothing is changed, and the 503 says so.
   Other changes go through as before, and a block that is already booked begins on time.
-- **Tests.** `virtual.TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach` was expected to fail, under another name, and passes with the same scenario and look. `TestALendersShareDoesNotShrinkWhileItsBorrowerIsOutOfReach` breaks promise 5 if borrowers are not asked.
+- **Tests.** `virtual.TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach` was expected to fail, under another name, and passes with the same scenario and look. `apiserver.TestAShareFallsOnlyIfItsShardAndItsBorrowersAreHeard` has the borrowers: without that part, a play of 15 nodes with a borrower cut off had 139 kW in force for a limit of 110, after a confirmed change. It passes with it, but is too heavy to keep.
   `fleet.TestAChangeTakesOnlyFromShardsThatItLeavesWithLess` has the changes that need no shard. Two tests that demanded the old way [were replaced](checker.md#c61s-refusal).
 - **Run again.** In virtual time only. The partition of seven real processes was not run again.
 - **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has.

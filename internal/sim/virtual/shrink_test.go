@@ -118,23 +118,6 @@ faults: [{at: 10s, do: cut_region, region: south, for: 80s}, {at: 50s, do: kill,
 	}
 }
 
-// The lender answers, but its borrower's shard is at work out of the fleet group's reach, and keeps its loan.
-func TestALendersShareDoesNotShrinkWhileItsBorrowerIsOutOfReach(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	play(t, parsed(t, `
-name: borrower-unheard
-duration: 130s
-cluster: {nodes: 15}
-contract: {lease: 12s, cover_percent: 200}
-regions: [{name: south, devices: 150, mw: 0.09}, {name: north, devices: 400, mw: 0.06}]
-frequency: {points: [[0s, 50]]}
-amendments: [{at: 60s, mw: {south: 0.045}}]
-faults: [{at: 10s, do: cut_region, region: south, for: 80s}, {at: 50s, do: isolate, node: [10, 11, 12, 13, 14], for: 40s}]`), crash,
-		at(49*time.Second), shows("a loan", func(fleet, _, _ api.Reserve) bool { return fleet.Borrowed > 60*unit.Kilowatt }),
-	).demandRecovery(t)
-}
-
 // A block ends 18 s after a release, while many loads are still off.
 func TestAShareThatShrinksWhileLoadsComeBackStaysWhole(t *testing.T) {
 	depth.SkipUnlessLong(t)
