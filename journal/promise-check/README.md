@@ -15,5 +15,10 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | a1ab1ee | 5509137 | 8 trials: 154,572 calls, 130 faults, 166,005 saved reports. **Run by one who wrote fixes** | 49, by N8's third fix, which was undone. 47, 48 and 51 in `givenup`, where a fix of S13 kept the loss from being accepted; that was mended | the rest |
 | efc0263 | 1703485 | 7 trials: 132,871 calls, 110 faults, 136,809 saved reports. `meter` could not be judged, because of B28's third fix; that was mended | 15: in `amend` the fleet stayed on droop for a few seconds too long (C20), and in `blocks` a region that had shrunk fell to 92.7% for about a second (C74) | the rest |
 | 36c84ea | 738291467 | 8 trials: 154,571 calls, 129 faults, 165,804 saved reports | 15: in `amend` a region could deliver 7.6% of its share, as static fell due while a shrinking region was cut off. By its scenario that is C20; it was not traced | the rest |
+| ce16698 | 372744002 | 8 trials: 151,961 calls, 125 faults, 167,169 saved reports | 12: in `outage`, by the second checker alone; see below. 15: in `amend` a region that was to grow in a dip stayed at 54.6% of its new share while the shrinking one was cut off (C20), and was whole about 17 s late, as that one's loads came back (C22) | the rest |
+
+At ce16698 the second checker counted 105.7% in force, and `prearm sim check` 105.0%. The difference is 28 homes that were still handing back one response when the next dip began.
+Their setpoints had since fallen, for all but one towards their fallbacks, and it went on counting their old plans in full. A copy of it that ends such a response once the home asks for no more than its fallback finds no breach in that history.
+So this looks like the checker's fault. The check has not been changed, and its verdict stands.
 
 No run has lost a saved report. The check has yet to exit 0.
