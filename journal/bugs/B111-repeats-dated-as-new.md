@@ -11,3 +11,4 @@
   On a very busy machine, five other cases had errors of 3.1% to 3.9%, and so factors of 0.78 to 0.97. Two of those were run again, each beside the same sensor through `lines`: all four had a factor of 1.
 - **Cost.** Up to 100 polls a second. As through `lines`, a sensor that measures once a second dates a steep dip poorly (0.31 s late), and its median hides a dip of under three measurements.
   Until the value has changed twice, a repeat counts only after 1.4 s. A sensor that is slower than that is known to be so only after nine changes.
+- **Attacked.** On real processes, with a fast sensor of 10 mHz on a grid that drifts. That found [B120](B120-steady-grid-silenced-the-meter.md), which this fix caused. By reading, a rig whose value has long been constant and then steps has that step dated up to 0.7 s early.

@@ -11,3 +11,4 @@
 - **Cost.** Such a device acts on its second measurement of a dip, which is up to 0.1 s later at 170 ms, and within what its probe stated. The probe's file gains `stands_s`; with an older file nothing is held back.
   The bound is the probe's, so a sensor whose firmware comes to measure less often must be probed again.
 - **What failed.** The first form spaced repeats by the probe's `refresh_s`. On a busy machine a real probe gave 80 ms for a sensor of 150 ms, which could have let three through.
+- **Attacked,** by reading only. Nothing was found: a value that truly repeats is held back once, for no longer than the probe allowed for.

@@ -8,3 +8,4 @@
 - **Test.** `refmeter.TestHoursOfLowFrequencyCrowdOutNoDip`, which fails without it.
 - **Run again.** That test is the first case. No real meter was run for hours.
 - **Cost.** The trace then has holes between its events. One unbroken stay below 49.85 Hz still counts in full, and takes the room of dips if it lasts for over 80 minutes.
+- **Attacked,** by reading only. Nothing was found.

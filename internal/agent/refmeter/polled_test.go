@@ -87,3 +87,16 @@ func TestAPolledSensorThatMeasuresTooSeldomIsSaidToBeTooSlow(t *testing.T) {
 		t.Errorf("the events are %+v, and the log %q", events, log)
 	}
 }
+
+// The sensor measures twenty times a second, to 10 mHz, so its value changes only every 3 s until the dip at 50 s.
+func TestAFastPolledSensorIsNotTakenForASlowOneOnASteadyGrid(t *testing.T) {
+	zero, events, log := register{period: 50 * time.Millisecond, noise: 1, grid: func(at time.Duration) unit.Millihertz {
+		if at < 50*time.Second {
+			return 50_000 + 10*unit.Millihertz(at/(3*time.Second)%2)
+		}
+		return max(50_000-10*unit.Millihertz((at-50*time.Second)/(2500*time.Microsecond)), 49_600)
+	}}.play(t)
+	if len(events) != 1 || (events[0].Crossing.Time().Sub(zero)-50050*time.Millisecond).Abs() > 30*time.Millisecond || strings.Contains(log, "use a faster sensor") {
+		t.Errorf("the events are %+v, and the log %q", events, log)
+	}
+}
