@@ -27,3 +27,5 @@
     `settlement.TestAnUndatedPartOfADipIsUnplacedIfItRepeatsAFalseTrip` fails without the fix, and holds the reports that must still be placed.
   - *Cost.* A home whose sensor has stuck, and that did have power for a part of the dip, with no good date, is `unplaced`.
   - *Still open.* The sensor may fail while its home has no power. Nor does a false trip count that began over 40 s before the event, since a statement reads no older report.
+- **Attacked a third time,** by test and by reading. Under a recording that is 3 s late, a sound home that lost power at the dip's start, and again with no good date, now has both reports `unplaced`, where the second was placed.
+  That is what the guide says of such a recording. By reading, a true dip that the meter missed in a silence of under 30 s counts as a false trip too, until that is filled. Neither pays anybody wrongly.

@@ -20,3 +20,5 @@
   - *Cost.* Exclusions no longer follow a dip through a replacement. The operator puts each device back, and leaves it out again. Until then it is in that event's open revisions.
 - **A bug that the third fix caused,** seen in the promise check's `meter` trial, with seed 1703485. A gap that a rebooted meter had left could not be filled by a replacement if an event within 35 s left out a device.
   Now one request is refused only if it overwrites a sample within 5 s of that event. A second reader showed that the event's own samples were too few, and that a recording in parts must keep the wider rule. Filling a gap can do no more than a plain import. `fleet.TestAGapBesideAnEventThatLeavesOutADeviceCanBeFilled` failed before.
+- **Seen again** in the `meter` trial, with seed 60611437, on a very busy machine. The audit log has one replacement three times: the simulator waits only 2 s for it, and sent it again though it had landed.
+  A device was then left out of the event that it showed, so every later copy was refused, and the trial was not judged. The refusal is the one above, and the trace was already right.

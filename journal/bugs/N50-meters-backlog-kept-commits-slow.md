@@ -11,3 +11,4 @@
 - **Run again.** The first case, unchanged, passed 120 runs of 120.
 - **Cost.** Two imports or backlogs at once take turns. On slow disks, a flood of long posts from one meter's token can delay another's backlog.
 - **What is left.** Each copy that is committed still has the whole backlog, so a commit in that test can take 10 s.
+- **Attacked,** by reading only. No harm was seen. A replacement of the trace does not take turns, so each copy of one that is sent again is still committed.

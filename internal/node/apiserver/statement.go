@@ -155,7 +155,11 @@ func (s *Server) checkAndClose(ctx context.Context, c *fleet.Case, closing fleet
 	}
 	// The books refuse to close any other revision, and say why.
 	if closing.Revision == len(c.Revisions) && !c.Event.Closed && !c.Withdrawn {
-		if err := s.settler.CheckPaidOnce(ctx, &c.Revisions[closing.Revision-1]); err != nil {
+		latest := &c.Revisions[closing.Revision-1]
+		if err := s.settler.CheckPaidOnce(ctx, latest); err != nil {
+			return err
+		}
+		if err := s.settler.CheckNoneDisowned(ctx, latest); err != nil {
 			return err
 		}
 	}

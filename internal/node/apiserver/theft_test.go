@@ -395,6 +395,22 @@ func TestAFloodOfChangesDoesNotPushOutAThiefsFirst(t *testing.T) {
 }
 
 // A thief's own device has reported a dip. Once it is disowned it is paid nothing, and the revision before stays as it was.
+func TestARevisionThatPaysADeviceWhichHasSinceBeenDisownedCannotBeClosed(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.settledDip(homes, 1)
+		w.ok(w.authority.Disown(w.ctx, homes[1].ID))
+		_, err := w.CloseStatement(w.ctx, 1, 1)
+		w.refused(err, 409, "has been disowned since revision 1")
+		must(w.Settle(w.ctx, 1))
+		// One that is not in the event changes nothing in it.
+		w.ok(w.authority.Disown(w.ctx, w.homes("coast", 4)[3].ID))
+		if closed := must(w.CloseStatement(w.ctx, 1, 2)); closed.Excluded != 1 {
+			w.Errorf("the closed statement is %+v", closed)
+		}
+	})
+}
+
 func TestADisownedDeviceIsLeftOutOfLaterRevisions(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
