@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"context"
 	"crypto/ecdh"
 	"encoding/hex"
 	"errors"
@@ -190,6 +191,29 @@ func TestARefusedContractTakesNoFallbackAway(t *testing.T) {
 		_, err := w.SetContract(w.ctx, sold)
 		w.refused(err, 422, "envelope")
 		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		if got, want := must(w.Capacity(w.ctx)).Regions[1].Fallbacks, share.Percent(*sold.Fallback); got != want {
+			w.Errorf("the fallbacks are %d W, want %d W", got, want)
+		}
+	})
+}
+
+// Each try is given up before it has itself waited long enough for the contract to lapse.
+func TestARefusedContractDoesNotShutOutEnrolmentsThatWaitBriefly(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.Shares["coast"], sold.Sustain = share/10, api.InSeconds(5*time.Minute)
+		_, err := w.SetContract(w.ctx, sold)
+		w.refused(err, 422, "envelope")
+		homes := api.Applications{Devices: applicants("coast", 10)}
+		for range 5 {
+			ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+			err = w.Call(ctx, http.MethodPost, "/v1/devices", homes, nil)
+			cancel()
+			if err == nil {
+				break
+			}
+		}
+		w.ok(err)
 		if got, want := must(w.Capacity(w.ctx)).Regions[1].Fallbacks, share.Percent(*sold.Fallback); got != want {
 			w.Errorf("the fallbacks are %d W, want %d W", got, want)
 		}

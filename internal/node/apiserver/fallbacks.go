@@ -77,26 +77,45 @@ func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.F
 }
 
 const (
-	// limitPatience is how long an enrolment waits for a smaller contract to be set, and limitPollInterval how often it looks.
+	// limitPatience is how long enrolments wait for a smaller contract to be set, and limitPollInterval how often they look.
 	limitPatience     = 5 * time.Second
 	limitPollInterval = 100 * time.Millisecond
 )
+
+// A doubt is how long enrolments have waited on one version of the fleet config. It outlives each
+// request, since a sender may give up every try sooner than limitPatience.
+type doubt struct {
+	mu      sync.Mutex
+	version uint64
+	since   time.Time
+}
+
+// lasted notes that an enrolment waits on a version, and returns the time since the first did.
+func (d *doubt) lasted(version uint64) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.version != version {
+		d.version, d.since = version, time.Now()
+	}
+	return time.Since(d.since)
+}
 
 // enrollOnceCertain enrols once the shard knows which contract the fallbacks must fit. One that was refused or given up leaves
 // its limit behind, so after a while the version that it would amend is made to lapse. If it is only slow, it is checked again.
 // This runs on the fleet group's leader.
 func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
-	version, since := s.cfg.FleetConfig().Version, time.Now()
 	for {
 		members, err := s.cfg.Shards.Enroll(ctx, id, applicants)
-		if !errors.Is(err, shard.ErrLimitInDoubt) || !clock.Sleep(ctx, limitPollInterval) {
+		if !errors.Is(err, shard.ErrLimitInDoubt) {
 			return members, err
 		}
-		if time.Since(since) >= limitPatience {
+		if version := s.cfg.FleetConfig().Version; s.limitDoubt.lasted(version) >= limitPatience {
 			if err := s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Lapse: version}); err != nil {
 				return nil, fmt.Errorf("the enrolment is not finished: %s", err.Error()) // other shards may have taken theirs, so this is no 4xx
 			}
-			version, since = s.cfg.FleetConfig().Version, time.Now()
+		}
+		if !clock.Sleep(ctx, limitPollInterval) {
+			return nil, err
 		}
 	}
 }

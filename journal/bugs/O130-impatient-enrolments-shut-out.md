@@ -1,0 +1,12 @@
+# O130: after a refused contract, a client that waited under 5 s could never enrol
+
+- **Status.** Mended.
+- **Found by** a tester of the fix of [O92](O92-refused-contract-took-fallbacks.md), which brought it in, on real processes with no fault.
+- **Symptom.** A smaller contract got a 422. One enrolment was then tried ten times, each with a deadline of 4 s, and got ten 503s, in two runs of two. With no such contract it took 0.1 s.
+- **Cause.** Each request counted its own 5 s before it made the contract's version lapse, so none got that far.
+- **Fix.** The leader counts from the first enrolment that waited on that version.
+- **Test.** `apiserver.TestARefusedContractDoesNotShutOutEnrolmentsThatWaitBriefly` fails without it, and passed 60 plays of 60.
+- **Run again.** The second try succeeds, after 5.3 s in all, in two runs of two. O92's first case still holds, and its trial on slow disks went much as before.
+- **Cost.** If an enrolment waited and was not sent again, the next smaller contract of the same version may be checked twice.
+- **Limits.** Each try that gets a 503 while it waits has its own "enrolled" line in the audit log, which is written first.
+- **Attacked.** Not yet.
