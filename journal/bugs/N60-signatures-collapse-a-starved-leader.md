@@ -9,3 +9,5 @@
 - **Test.** `shardserver.TestAStarvedLeaderServesABatchWithTheReportsThatItHadTimeToCheck`, which fails without it.
 - **Run again,** once, on a machine that was as busy. The reserve stayed at 101.6%, 131 leases lapsed, and every report was saved. The median report still took 93 s, against 29 s before reports were signed.
 - **Cost.** None unless a batch takes over 4 s to check. Then some reports are saved a check-in later.
+- **Attacked.** The first case was run once more on real processes, on a busy machine. Every promise of `prearm sim check` was kept, and 101.4% was deliverable at the least. But 317 leases lapsed, and the median report took 94 s, so most were saved only after the starving had ended.
+  53 homes were still waiting when the run ended, 21 s after it. By reading, a report that is not checked is never called saved.

@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestNoFileIsSentWhereABreakWouldLookLikeItsEnd`, which fails without it.
 - **Run again.** In the tester's script curl now exits 22.
 - **Cost.** A proxy must speak HTTP/1.1 to the nodes, for metrics and the stream too.
+- **Attacked.** The first case was run again on real processes: a 426 over HTTP/1.0, and a visible break over HTTP/1.1. A suspension's route still takes HTTP/1.0. No proxy was tried.

@@ -27,3 +27,5 @@ A suspension that was sent again undid a resumption that another token had made 
 - **A test that changed.** `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` demanded a 503 for a suspension that was relayed twice. With a name it must now succeed, and still undo nothing. The old demand is kept for the same suspension with no name.
 - **Cost.** A named contract or cancellation takes one more round trip to the leader, with no entry. The fleet group's outcomes, a relayed request and a shard's refusal have new fields. The shards forget the numbers at a declared theft or a new epoch, so a repeat after that gets a 503.
 - **Limits.** A revocation of a device may still be audited twice, though it cannot be undone.
+- **Attacked,** on real processes. Named suspensions, each undone by another token, were given all through a declared theft (74) and an accepted loss (68), and then sent again. Those from before got the 503, and those from after a 204.
+  No confirmed one undid its resumption, and a new name worked. One whose first try had got a 503 in the loss took effect at its repeat. Contracts and drains were only read. The test that changed was read, and is as strict.

@@ -17,3 +17,4 @@
 - **Fix.** A shard that has lost entries now waits for half ([O90](O90-loss-forgot-a-longer-lease.md)). In the epoch's other shards, until half are heard, the word of a tenth holds only while they are a tenth.
 - **Tests.** `shard.TestTwoLiarsThatAreHeardFirstDoNotProlongAnAcceptedLoss` fails without it, in both cases. `TestTheOnlyHomesThatAreHeardAfterALossAreBelieved` holds that the wait is kept while nobody else is heard.
 - **Cost.** None in the formats.
+- **Attacked,** by reading only. Nothing was found. No liars were played.

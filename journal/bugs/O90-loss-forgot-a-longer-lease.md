@@ -7,3 +7,5 @@
 - **Fix.** A shard that has lost entries waits for half of its homes too. Any half has enough that know the horizon.
 - **Test.** `shard.TestAnAcceptedLossAllowsForALeaseThatWasLengthenedAndShortenedAgain` fails without it.
 - **Cost.** If over half of a shard's homes are silent after it has lost entries, no share is raised anywhere for up to an hour, as after a restore. A leader that is outvoted counts as such a loss.
+- **Attacked,** on real processes, once. Three disks were lost with a lease of 5 minutes that the other two never heard of, and two thirds of the homes were then cut off. In the dip 102% of the contract acted, where the same script had shown 180%.
+  A lease that was shortened again was not played.

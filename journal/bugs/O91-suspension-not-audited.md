@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestTheAuditLogsLastWordOnASuspensionIsTrue` fails without it.
 - **Run again.** The tester's script, on real processes: 0 of 60 differ.
 - **Cost.** A command and a shard's view of a device each have a new field. An order that changes nothing may be audited, as after a new epoch.
+- **Attacked.** The first case was run again on real processes: 0 of 60 differ. The rule for leaving a line out was read against failed second steps, thefts and new epochs. Nothing was found.

@@ -9,3 +9,6 @@
 - **Test.** `apiserver.TestARefusedContractTakesNoFallbackAway` fails without it. C30's tests pass unchanged.
 - **Run again.** The tester's script, on real processes: every home has its 250 W.
 - **Cost.** The first enrolment after a smaller contract has failed takes 5 s longer. The fleet group has a new command, and a shard's refusal has another form.
+- **Attacked,** on real processes. The first case holds. A client that waits under 5 s was shut out for good: that is [O130](O130-impatient-enrolments-shut-out.md).
+  Four streams of enrolments ran against shrinking contracts, and against refused ones with no pause. Every enrolment succeeded, in up to 10 s, or 12 s with syncs of 400 ms.
+  With such syncs, 14 of 15 valid contracts were set, in three runs, and one got a 503 after 10 s; before the fix 6 of 6 were. Most of those that should have got a 422 got a 503. With syncs of 200 ms all were answered within 4.1 s.
