@@ -15,7 +15,7 @@ import (
 var (
 	errForeign    = errors.New("something else is controlling the equipment")
 	errOverridden = errors.New("the equipment was taken back during the response")
-	errInherited  = errors.New("the equipment has just been handed back, after an agent that died in a response")
+	errInherited  = errors.New("the equipment has just been handed back, and its draw may still show an earlier command")
 	errNoTimer    = errors.New("the equipment took a command without its revert timer: run prearm-agent probe")
 )
 
@@ -51,6 +51,8 @@ type actuator struct {
 	holding chan bool
 	// inherited is until when the command of an agent that died may be in force.
 	inherited time.Time
+	// noise is the most that the draw may differ between readings, and yet be at rest.
+	noise unit.Watts
 
 	sent     command // what the equipment may be following
 	failure  error   // of the last command, which is then sent again
@@ -66,6 +68,20 @@ type actuator struct {
 	timed bool
 	// foreign is when a command that was not ours was last seen.
 	foreign time.Time
+	// level is the draw as it was when it last moved by more than noise.
+	level unit.Watts
+	moved time.Time
+}
+
+// inherit takes how long ago an earlier agent last renewed a command that it did not release, and last released one.
+func (a *actuator) inherit(sinceHeld, sinceHandedBack time.Duration) {
+	const longestHold = revertTimeout + commandTimeout + timerSlack
+	if sinceHeld < longestHold {
+		a.inherited = time.Now().Add(longestHold - sinceHeld)
+	}
+	if since := min(sinceHeld-longestHold, sinceHandedBack); since < returnTimeout {
+		a.refusal, a.foreign = errInherited, time.Now().Add(-since)
+	}
 }
 
 // settle comes before run. An earlier agent's command may be in force, or have only just ended, and the
@@ -193,6 +209,9 @@ func (a *actuator) read(ctx context.Context) observation {
 	if err != nil || a.failure != nil {
 		return observation{failure: errors.Join(err, a.failure)}
 	}
+	if a.moved.IsZero() || max(state.Draw-a.level, a.level-state.Draw) > a.noise {
+		a.level, a.moved = state.Draw, time.Now()
+	}
 	ourTimer := likeOurTimer(state)
 	a.timed = a.timed || a.sent.hold && ourTimer
 	switch {
@@ -213,12 +232,18 @@ func (a *actuator) read(ctx context.Context) observation {
 		a.refusal = errNoTimer
 	case !a.sent.hold && state.Held:
 		a.refusal, a.foreign = errForeign, time.Now()
-	case time.Since(a.foreign) < idlePollInterval+followTimeout:
-		// The draw may still show that command, and is no baseline.
+	case a.returning():
 	default:
 		a.refusal = nil
 	}
 	return observation{State: state, refusal: a.refusal, took: took, sent: a.sent, sentFor: began.Sub(a.arrived)}
+}
+
+// returning reports whether the draw may still show a command that was not ours, and so is no baseline. The
+// equipment may follow the end of that late, and then gradually.
+func (a *actuator) returning() bool {
+	since := time.Since(a.foreign)
+	return since < idlePollInterval+followTimeout || since < returnTimeout && time.Since(a.moved) < restTimeout
 }
 
 func likeOurTimer(s driver.State) bool {

@@ -37,7 +37,7 @@ type world struct {
 	saveKept   func(handshake.Kept) error
 	save       func(state []byte) error
 	saveOptOut func(out bool) error
-	// markHolding records, for the next agent, whether the equipment is being held.
+	// markHolding records, for the next agent, that the equipment is being held, or has just been handed back.
 	markHolding func(held bool)
 	// markLate records whether the equipment has responded late since its probe.
 	markLate func(late bool)
@@ -61,6 +61,8 @@ type setup struct {
 	probedRead time.Duration
 	// lastHeld is when an earlier agent last gave a command that it did not release.
 	lastHeld time.Time
+	// handedBack is when an earlier agent, or the probe, last released one.
+	handedBack time.Time
 	// wasLate says that the equipment has responded late since its probe.
 	wasLate bool
 }
@@ -135,10 +137,8 @@ func (a *agent) boot() {
 
 // run returns once ctx has ended, the equipment has been handed back and the state is written.
 func (a *agent) run(ctx context.Context) {
-	actuator := &actuator{equipment: a.equipment, commands: a.commands, holding: make(chan bool, 1)}
-	if left := revertTimeout + commandTimeout + timerSlack - a.clock.Wall().Sub(a.lastHeld).Abs(); left > 0 {
-		actuator.inherited = time.Now().Add(left)
-	}
+	actuator := &actuator{equipment: a.equipment, commands: a.commands, holding: make(chan bool, 1), noise: a.credential.Rating.Percent(2)}
+	actuator.inherit(a.clock.Wall().Sub(a.lastHeld).Abs(), a.clock.Wall().Sub(a.handedBack).Abs())
 	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
 	actuator.onStillHeld = func(draw unit.Watts) { a.post(ctx, func(now unit.Instant) { a.device.NoteStillHeld(now, draw) }) }
 	actuator.settle(ctx, a.actuation)

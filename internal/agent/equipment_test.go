@@ -288,6 +288,70 @@ func TestARestartInADipGivesOnlyTheFallback(t *testing.T) {
 	}
 }
 
+// A rampingBattery's own controller takes over gradually, once a command has ended.
+type rampingBattery struct {
+	*home
+	perSecond float64 // watts
+}
+
+func (b rampingBattery) Read(ctx context.Context) (driver.State, error) {
+	s, err := b.home.Read(ctx)
+	if f := b.now(); !s.Held {
+		s.Draw = -unit.Watts(max(float64(f.setpoint)-b.perSecond*time.Since(f.until).Seconds(), 0))
+	}
+	return s, err
+}
+
+// Promise 4. The slowest ramp takes 4 s, which the probe only just accepts.
+func TestARestartInADipTakesNoBaselineFromARamp(t *testing.T) {
+	for how, end := range map[string]func(*home){
+		"a stop":                 func(h *home) { h.stop() },
+		"a kill":                 (*home).kill,
+		"a stop and a short run": func(h *home) { h.stop(); h.startOn(h.agent.equipment, 400*ms); h.pass(time.Second); h.stop() },
+	} {
+		for _, perSecond := range []float64{750, 2200} {
+			for after := time.Duration(0); after < 15*time.Second; after += 700 * ms {
+				synctest.Test(t, func(t *testing.T) {
+					h := newHome(t)
+					battery := rampingBattery{h, perSecond}
+					h.startOn(battery, 400*ms)
+					h.pass(10 * time.Second)
+					h.grid(dip, 4*time.Second)
+					end(h)
+					h.pass(after)
+					h.startOn(battery, 400*ms)
+					h.pass(8 * time.Second)
+					h.wantDelivering(fallback, fmt.Sprintf("at %g W/s, started %v after %s,", perSecond, after, how))
+				})
+			}
+		}
+	}
+}
+
+// A restless battery follows a home whose demand is never the same for two readings.
+type restless struct {
+	*home
+	reads unit.Watts
+}
+
+func (b *restless) Read(ctx context.Context) (driver.State, error) {
+	s, err := b.home.Read(ctx)
+	b.reads++
+	s.Draw += b.reads % 2 * 500
+	return s, err
+}
+
+func TestADrawThatNeverRestsIsOfferedAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.handedBack = time.Now()
+		h.startOn(&restless{home: h}, 200*ms)
+		if h.pass(returnTimeout + 2*time.Second); h.status().Offer == 0 {
+			t.Errorf("status %+v", h.status())
+		}
+	})
+}
+
 // A noisyBattery obeys each command 200 ms late, as the simulator's do. Unlike theirs, its power meter has noise.
 type noisyBattery struct {
 	noise float64 // the standard deviation, in watts
@@ -453,8 +517,8 @@ func TestAFolderKnowsWhenTheEquipmentWasLastHeld(t *testing.T) {
 	if dir.markHolding(true); time.Since(dir.lastHeld()) > time.Hour {
 		t.Errorf("after a renewal it says %v", dir.lastHeld())
 	}
-	if dir.markHolding(false); !dir.lastHeld().IsZero() {
-		t.Errorf("after a release it says %v", dir.lastHeld())
+	if dir.markHolding(false); !dir.lastHeld().IsZero() || time.Since(dir.handedBack()) > time.Hour {
+		t.Errorf("after a release it says %v and %v", dir.lastHeld(), dir.handedBack())
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	optOutFile = "opted-out"
 	probeFile  = "probe.json"
 	heldFile   = "holding"
+	backFile   = "handed-back"
 	lateFile   = "responded-late"
 	keysFile   = "keys.json"
 )
@@ -78,19 +79,23 @@ func (f folder) setOptedOut(out bool) error {
 	return durable.SyncDir(durable.OS, string(f))
 }
 
-// markHolding touches or removes an empty file. It need not outlast a power cut, since the revert timer is
+// markHolding touches one of two empty files. They need not outlast a power cut, since the revert timer is
 // quicker than a boot. If it fails, the next agent leaves the equipment to that timer.
 func (f folder) markHolding(held bool) {
 	if held {
 		_ = os.WriteFile(f.path(heldFile), nil, 0o600)
 	} else {
+		_ = os.WriteFile(f.path(backFile), nil, 0o600)
 		_ = os.Remove(f.path(heldFile))
 	}
 }
 
-// lastHeld returns when that file was last touched, or zero if there is none.
-func (f folder) lastHeld() time.Time {
-	info, err := os.Stat(f.path(heldFile))
+func (f folder) lastHeld() time.Time   { return f.touched(heldFile) }
+func (f folder) handedBack() time.Time { return f.touched(backFile) }
+
+// touched returns when a file was last written, or zero if there is none.
+func (f folder) touched(name string) time.Time {
+	info, err := os.Stat(f.path(name))
 	if err != nil {
 		return time.Time{}
 	}

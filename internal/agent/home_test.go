@@ -51,15 +51,16 @@ type facts struct {
 	commands              int
 	revert                time.Duration // of the last hold
 
-	diskDead bool
-	diskHung chan struct{}
-	disk     []byte
-	writes   int
-	optedOut bool
-	lastHeld time.Time
-	wasLate  bool
-	kept     handshake.Kept
-	hellos   int
+	diskDead   bool
+	diskHung   chan struct{}
+	disk       []byte
+	writes     int
+	optedOut   bool
+	lastHeld   time.Time
+	handedBack time.Time
+	wasLate    bool
+	kept       handshake.Kept
+	hellos     int
 
 	noUDP, noHTTPS bool
 	lie            func(*checkin.Request) checkin.Reply // if set, it answers in the cluster's place
@@ -173,12 +174,14 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 			_ = h.act(func(f *facts) bool {
 				if f.lastHeld = (time.Time{}); held {
 					f.lastHeld = time.Now()
+				} else {
+					f.handedBack = time.Now()
 				}
 				return true
 			})
 		},
 	}, setup{
-		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld, wasLate: h.now().wasLate,
+		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld, handedBack: h.now().handedBack, wasLate: h.now().wasLate,
 		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
 		stands: h.now().stands,
 	})

@@ -106,6 +106,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return f, err
 	}
 	dir.markLate(false)
+	dir.markHolding(false)
 	return f, nil
 }
 

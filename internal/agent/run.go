@@ -61,7 +61,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	a := newAgent(w, setup{
 		key: key, kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
-		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.SlowestRead.Duration(), lastHeld: dir.lastHeld(), wasLate: dir.wasLate(),
+		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.SlowestRead.Duration(),
+		lastHeld: dir.lastHeld(), handedBack: dir.handedBack(), wasLate: dir.wasLate(),
 	})
 	server := &http.Server{Handler: newPage(a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close

@@ -32,6 +32,11 @@ const (
 	// resumeTimeout is how long equipment is read that often once it has been handed back. A load may be shed
 	// again as it resumes, and those readings tell a ramp from a lower power.
 	resumeTimeout = 5 * time.Second
+	// After a command that was not this agent's, the draw is a baseline once it has not moved for restTimeout, which
+	// spans two readings. A home's own demand may never rest, so the wait ends after returnTimeout. That is over
+	// twice the slowest ramp that the probe lets a battery have.
+	restTimeout   = 1500 * time.Millisecond
+	returnTimeout = 10 * time.Second
 	// idlePollInterval is how often the equipment is read at other times.
 	idlePollInterval = time.Second
 	// commandTimeout is how long the equipment may take to answer one command or read.
