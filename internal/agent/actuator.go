@@ -63,7 +63,6 @@ type actuator struct {
 	refusal  error
 	lastRead time.Time
 	lastTook time.Duration
-	hung     bool // the last read waited in vain
 	// timed says that the equipment has shown our revert timer since sent.hold last changed.
 	timed bool
 	// foreign is when a command that was not ours was last seen.
@@ -104,9 +103,6 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 		case <-ctx.Done():
 			return
 		case c := <-commands:
-			if !c.hold && a.awaitsLink() {
-				continue
-			}
 			if changed := c != a.sent; a.send(ctx, c) && changed {
 				poll.Reset(0)
 			}
@@ -120,7 +116,7 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			poll.Reset(idlePollInterval)
 			resuming := !a.sent.hold && time.Since(a.changed) < resumeTimeout
 			// After a failure, a second try must fit into silenceTimeout.
-			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil || a.awaitsLink() {
+			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil || a.stuck() {
 				poll.Reset(fastPollInterval)
 			}
 		}
@@ -146,11 +142,12 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
+	again := a.releaseFailed()
 	a.sent = c
 	if c.hold {
 		a.noteHolding(true)
 		a.failure = a.equipment.Hold(ctx, c.draw, revertTimeout)
-	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertTimeout {
+	} else if a.failure = a.release(ctx, again); now.Sub(a.switched) > revertTimeout {
 		a.failure = nil // the revert timer has released it by now
 	}
 	if errors.Is(a.failure, driver.ErrTakenOver) {
@@ -165,11 +162,27 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	return true
 }
 
-// awaitsLink reports whether a hand-back has failed, and the equipment has not answered since. The next try
-// then waits for a reading: that is the last chance to see that the response went on meanwhile (promise 10).
-func (a *actuator) awaitsLink() bool {
-	return a.releaseFailed() && a.hung && time.Since(a.accepted) < revertTimeout
+// release hands the equipment back. It never waits for a reading (promise 7). So a second try's own look
+// may be the last chance to see that the response went on meanwhile (promise 10).
+func (a *actuator) release(ctx context.Context, again bool) error {
+	r, can := a.equipment.(recaller)
+	if !again || !can {
+		return a.equipment.Release(ctx)
+	}
+	found, err := r.Recall(ctx)
+	a.noteStillHeld(found)
+	return err
 }
+
+// noteStillHeld takes what the equipment has shown after a hand-back failed.
+func (a *actuator) noteStillHeld(s driver.State) {
+	if a.refusal == nil && s.Held && likeOurTimer(s) && !s.Replaced && !s.Idle {
+		a.onStillHeld(s.Draw)
+	}
+}
+
+// stuck reports whether a hand-back has failed, and our command may still be in force.
+func (a *actuator) stuck() bool { return a.releaseFailed() && time.Since(a.accepted) < revertTimeout }
 
 func (a *actuator) releaseFailed() bool { return !a.sent.hold && a.failure != nil }
 
@@ -202,9 +215,8 @@ func (a *actuator) read(ctx context.Context) observation {
 	state, err := a.equipment.Read(ctx)
 	took := min(time.Since(began), a.lastTook)
 	a.lastTook = time.Since(began)
-	a.hung = err != nil && a.lastTook >= commandTimeout/4
-	if err == nil && a.releaseFailed() && a.refusal == nil && state.Held && likeOurTimer(state) && !state.Replaced && !state.Idle {
-		a.onStillHeld(state.Draw)
+	if err == nil && a.releaseFailed() {
+		a.noteStillHeld(state)
 	}
 	if err != nil || a.failure != nil {
 		return observation{failure: errors.Join(err, a.failure)}

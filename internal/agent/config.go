@@ -40,6 +40,14 @@ type Equipment interface {
 	io.Closer
 }
 
+// A recaller is Equipment that looks before it releases.
+type recaller interface {
+	// Recall is Release, and returns the draw and the command that it found, or zero if it saw none.
+	Recall(context.Context) (driver.State, error)
+}
+
+var _, _ recaller = (*sunspec.Inverter)(nil), (*shelly.Relay)(nil)
+
 // Config is an agent's YAML file. Its paths are relative to that file.
 type Config struct {
 	// Credential is a device's, from prearm device enroll. A reference meter

@@ -668,6 +668,38 @@ func TestAHandBackIsTriedAgainThoughEveryReadIsRefused(t *testing.T) {
 	})
 }
 
+// An unreadable battery takes commands, while its reads may hang.
+type unreadable struct {
+	Equipment
+	hangs atomic.Bool
+}
+
+func (b *unreadable) Read(ctx context.Context) (driver.State, error) {
+	if b.hangs.Load() {
+		<-ctx.Done()
+		return driver.State{}, ctx.Err()
+	}
+	return b.Equipment.Read(ctx)
+}
+
+// Promise 7. The owner opts out while the link is away. It comes back, but only for commands.
+func TestAHandBackIsTriedAgainThoughEveryReadHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		battery := &unreadable{Equipment: h}
+		h.startOn(battery, 200*ms)
+		h.pass(10 * time.Second)
+		h.grid(dip, 4*time.Second)
+		battery.hangs.Store(true)
+		h.set(func(f *facts) { f.mute = true })
+		_, _ = h.agent.ask(t.Context(), h.agent.opt(true))
+		h.pass(2500 * ms)
+		h.set(func(f *facts) { f.mute = false })
+		h.pass(commandTimeout + 2*fastPollInterval)
+		h.wantDelivering(0, "one read after the link came back")
+	})
+}
+
 // Promise 10. Equipment that was taken back gives the same readings.
 func TestAGapThatOutlastsTheRevertTimerIsPaid(t *testing.T) {
 	if known.Bug(t, "H55", "are paid for") {

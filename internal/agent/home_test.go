@@ -267,6 +267,13 @@ func (h *home) Release(context.Context) error {
 	})
 }
 
+func (h *home) Recall(ctx context.Context) (found driver.State, err error) {
+	if !h.now().mute {
+		found, _ = h.Read(ctx)
+	}
+	return found, h.Release(ctx)
+}
+
 func (h *home) Reclaim(ctx context.Context, revert time.Duration) error {
 	if h.now().revert != revert {
 		return nil

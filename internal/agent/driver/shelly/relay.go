@@ -74,6 +74,10 @@ func (r *Relay) status(ctx context.Context) (s switchStatus, err error) {
 	return s, err
 }
 
+func (s switchStatus) metered() bool {
+	return s.Power != nil && math.Abs(*s.Power) <= float64(unit.Megawatt)
+}
+
 // offForGood reports whether the relay is off with no timer, which only its owner does.
 func (s switchStatus) offForGood() bool { return !s.Output && s.Timer <= 0 }
 
@@ -91,7 +95,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	if err != nil {
 		return driver.State{}, err
 	}
-	if status.Power == nil || math.Abs(*status.Power) > float64(unit.Megawatt) {
+	if !status.metered() {
 		return driver.State{}, errors.New("the relay does not meter its load: use a PM model")
 	}
 	s := driver.State{Draw: unit.Watts(math.Round(*status.Power)), Idle: status.offForGood(), Replaced: r.replaced(status)}
@@ -184,21 +188,30 @@ func (r *Relay) mayHold() bool { return r.holding || time.Now().Before(r.doubtEn
 // Release closes the relay, if it was we who opened it, and nobody has switched it since. It sends
 // nothing without a look: the caller tries again, and at worst our timer closes the relay.
 func (r *Relay) Release(ctx context.Context) error {
+	_, err := r.Recall(ctx)
+	return err
+}
+
+// Recall is Release, and returns the draw and the timer if it found the relay open by our command.
+func (r *Relay) Recall(ctx context.Context) (found driver.State, err error) {
 	r.shedUntil = time.Time{}
 	if !r.holding {
-		return nil
+		return found, nil
 	}
 	status, err := r.status(ctx)
 	if err != nil {
-		return err
+		return found, err
 	}
 	if r.switchedByAnother(status) {
 		r.holding = false
-		return nil
+		return found, nil
+	}
+	if !status.Output && status.metered() {
+		found = driver.State{Draw: unit.Watts(math.Round(*status.Power)), Held: true, RevertIn: r.timer}
 	}
 	_, err = r.set(ctx, setting{On: true})
 	r.holding = err != nil
-	return err
+	return found, err
 }
 
 // Reclaim closes a relay that is open by a timer of that length.

@@ -71,7 +71,7 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 			return errors.New("the inverter does not implement W, WHRtg or WHAvail, so no offer can be worked out")
 		}
 		s = driver.State{
-			Draw:     -unit.Watts(math.Round(float64(int16(power[0])) * l.watts)),
+			Draw:     l.draw(power[0]),
 			Held:     control[0] == enabled,
 			Replaced: v.hold.replacedBy(setpoint(control)),
 			RevertIn: revertIn(control),
@@ -81,6 +81,11 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 		return nil
 	})
 	return s, err
+}
+
+// draw converts the register W, in which export is positive.
+func (l *layout) draw(w uint16) unit.Watts {
+	return -unit.Watts(math.Round(float64(int16(w)) * l.watts))
 }
 
 // readControl returns the registers from WSetEna to WSetRvrtRem, and shows them to the hold.
@@ -154,8 +159,27 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 
 // Release hands the inverter back to its own controller, unless another has commanded it with a timer.
 // Until that has succeeded our setpoints are remembered, so that each try can tell.
-func (v *Inverter) Release(context.Context) error {
-	err := v.disableIf(func(control []uint16) bool { return revertIn(control) == 0 || v.hold.mayBe(setpoint(control)) })
+func (v *Inverter) Release(context.Context) error { return v.release(func(*layout, []uint16) {}) }
+
+// Recall is Release, and returns the draw and the timer if it found our setpoint in force. That takes a read more.
+func (v *Inverter) Recall(context.Context) (found driver.State, err error) {
+	err = v.release(func(l *layout, control []uint16) {
+		if power, err := v.link.Read(modbus.Holding, l.ac+acW, 1); err == nil && power[0] != noInt16 {
+			found = driver.State{Draw: l.draw(power[0]), Held: true, RevertIn: revertIn(control)}
+		}
+	})
+	return found, err
+}
+
+// release calls stillHeld first, if our setpoint is in force.
+func (v *Inverter) release(stillHeld func(l *layout, control []uint16)) error {
+	err := v.disableIf(func(l *layout, control []uint16) bool {
+		timed, ours := revertIn(control) > 0, v.hold.mayBe(setpoint(control))
+		if timed && ours {
+			stillHeld(l, control)
+		}
+		return !timed || ours
+	})
 	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
 	if err == nil {
 		v.hold = hold{}
@@ -165,16 +189,16 @@ func (v *Inverter) Release(context.Context) error {
 
 // Reclaim ends a setpoint whose timer was set to revert.
 func (v *Inverter) Reclaim(_ context.Context, revert time.Duration) error {
-	return v.disableIf(func(control []uint16) bool {
+	return v.disableIf(func(_ *layout, control []uint16) bool {
 		return revertIn(control) > 0 && timerSetting(control) == timerSeconds(revert)
 	})
 }
 
 // disableIf looks at the control registers, and ends their setpoint if it is ours.
-func (v *Inverter) disableIf(ours func(control []uint16) bool) error {
+func (v *Inverter) disableIf(ours func(l *layout, control []uint16) bool) error {
 	return v.with(func(l *layout) error {
 		control, err := v.readControl(l)
-		if err != nil || !ours(control) {
+		if err != nil || !ours(l, control) {
 			return err
 		}
 		return v.link.Write(l.control+ctlWSetEna, disabled)

@@ -214,6 +214,30 @@ func TestAReleaseThatIsTriedAgainEndsOnlyOurSetpoint(t *testing.T) {
 	}
 }
 
+func TestARecallTellsOnlyOfOurSetpoint(t *testing.T) {
+	for name, meddle := range map[string]func(control []uint16){
+		"nothing":            func([]uint16) {},
+		"the owner's cancel": func(r []uint16) { r[ctlWSetEna] = disabled },
+		"another's command":  func(r []uint16) { r[ctlWSet+1] = 1000 },
+	} {
+		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+		inverter := &Inverter{link: link}
+		if err := inverter.Hold(t.Context(), -3000, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		link.registers[2+2+65+acW] = 2900
+		_, _ = inverter.Read(t.Context())
+		meddle(link.control())
+		var want driver.State
+		if name == "nothing" {
+			want = driver.State{Draw: -2900, Held: true, RevertIn: time.Hour}
+		}
+		if found, err := inverter.Recall(t.Context()); err != nil || found != want || (link.control()[ctlWSetEna] == enabled) != (name == "another's command") {
+			t.Errorf("after %s it finds %+v, %v, and leaves %v", name, found, err, link.control()[ctlWSetEna:ctlWSet+2])
+		}
+	}
+}
+
 func TestOnlyASetpointWithOurTimerIsReclaimed(t *testing.T) {
 	for _, timer := range []time.Duration{10 * time.Second, time.Minute} {
 		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
