@@ -9,7 +9,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// ErrTakenOver says that a command was not sent, because the last has been cancelled or replaced at the equipment.
+// ErrTakenOver says that a command was not sent, because the last has been cancelled at the equipment, or another's is in force.
 var ErrTakenOver = errors.New("the equipment has been taken over")
 
 // A State is what equipment says about itself. Nothing in it is assumed from

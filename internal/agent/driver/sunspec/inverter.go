@@ -20,7 +20,8 @@ type Inverter struct {
 	link  registers
 	pace  driver.Pace
 	known atomic.Pointer[layout]
-	hold  hold // only for the goroutine whose equipment it is
+	// The hold, and the last one that was released, are only for the goroutine whose equipment it is.
+	hold, released hold
 }
 
 // New checks the address, but does not connect.
@@ -111,19 +112,22 @@ func revertIn(control []uint16) time.Duration {
 	return time.Duration(remaining) * time.Second
 }
 
-// Hold makes the inverter draw the given power, until revert has passed. It writes over our own
-// running command only after a look that it is still there.
+// Hold makes the inverter draw the given power, until revert has passed. It looks first, and writes over
+// no command but our own.
 func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration) error {
 	return v.with(func(l *layout) error {
 		first := !v.hold.running()
-		if first {
-			v.hold.shown = false
-		} else if found, err := v.readSetpoint(l); err != nil {
+		control, err := v.readControl(l)
+		switch {
+		case err != nil:
 			return err
-		} else if v.hold.lostTo(found) {
+		case first && control[0] == enabled && !v.hold.left(control) && !v.released.left(control),
+			!first && v.hold.lostTo(setpoint(control)):
 			v.hold = hold{}
 			return driver.ErrTakenOver
-		} else if v.hold.untimed {
+		case first:
+			v.hold.shown = false
+		case v.hold.untimed:
 			// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
 			if err := v.link.Write(l.control+ctlWSetEna, disabled); err != nil {
 				return err
@@ -151,7 +155,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			return err
 		}
 		if !first { // a response's first command is followed by a Read, which must not be held up
-			_, _ = v.readSetpoint(l) // if this fails, the next look will do
+			_, _ = v.readControl(l) // if this fails, the next look will do
 		}
 		return nil
 	})
@@ -182,7 +186,7 @@ func (v *Inverter) release(stillHeld func(l *layout, control []uint16)) error {
 	})
 	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
 	if err == nil {
-		v.hold = hold{}
+		v.hold, v.released = hold{}, v.hold
 	}
 	return err
 }

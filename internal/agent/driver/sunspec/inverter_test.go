@@ -173,6 +173,31 @@ func TestASetpointThatWasCancelledOrReplacedIsNotWrittenOver(t *testing.T) {
 	}
 }
 
+func TestAFirstCommandWritesOverNoSetpointButOurs(t *testing.T) {
+	for name, c := range map[string]struct {
+		watts, seconds uint16
+		taken          bool
+	}{
+		"another's":               {1000, 600, true},
+		"another's with no timer": {1000, 0, true},
+		"another's, of our power": {3000, 600, true},
+		"ours, still shown":       {3000, 10, false},
+	} {
+		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+		inverter := &Inverter{link: link}
+		if err := errors.Join(inverter.Hold(t.Context(), -3000, 10*time.Second), inverter.Release(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		r := link.control()
+		r[ctlWSetEna], r[ctlWSet+1], r[ctlWSetRvrtRem-1], r[ctlWSetRvrtRem+1] = enabled, c.watts, c.seconds, c.seconds
+		before := slices.Clone(link.registers)
+		err := inverter.Hold(t.Context(), -2000, 10*time.Second)
+		if errors.Is(err, driver.ErrTakenOver) != c.taken || slices.Equal(before, link.registers) != c.taken {
+			t.Errorf("over %s it gets %v, and leaves %v", name, err, r[ctlWSetEna:ctlWSet+2])
+		}
+	}
+}
+
 // A flaky link to a clipper can be silent.
 type flaky struct {
 	clipper

@@ -56,10 +56,7 @@ func (h *hold) replacedBy(s setpoint) bool {
 // lostTo reports whether our setpoint has been replaced, or cancelled at the inverter.
 func (h *hold) lostTo(s setpoint) bool { return h.replacedBy(s) || h.shown && !s.enabled() }
 
-func (v *Inverter) readSetpoint(l *layout) (s setpoint, err error) {
-	control, err := v.readControl(l)
-	if err == nil {
-		s = setpoint(control)
-	}
-	return s, err
+// left reports whether the inverter still shows a command of a hold that is over, as it may for a moment.
+func (h *hold) left(control []uint16) bool {
+	return h.mayBe(setpoint(control)) && timerSetting(control) == h.timer
 }
