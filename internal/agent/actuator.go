@@ -113,14 +113,22 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			o := a.read(ctx)
 			a.lastRead = time.Now()
 			observe(o)
-			poll.Reset(idlePollInterval)
-			resuming := !a.sent.hold && time.Since(a.changed) < resumeTimeout
-			// After a failure, a second try must fit into silenceTimeout.
-			if time.Since(a.changed) < followTimeout || resuming || a.sent.hold && o.failure != nil || a.stuck() {
-				poll.Reset(fastPollInterval)
-			}
+			poll.Reset(a.pollInterval(o))
 		}
 	}
+}
+
+// pollInterval returns the pause that follows a read.
+func (a *actuator) pollInterval(last observation) time.Duration {
+	switch since := time.Since(a.changed); {
+	case since < followTimeout, !a.sent.hold && since < resumeTimeout, a.stuck():
+		return fastPollInterval
+	case a.sent.hold && last.failure != nil:
+		return fastPollInterval // a second try must fit into silenceTimeout
+	case a.sent.hold:
+		return heldPollInterval
+	}
+	return idlePollInterval
 }
 
 // send gives the equipment a command if it is new, has failed, or is due for renewal. It reports

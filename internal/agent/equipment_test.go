@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"prearm/internal/agent/driver"
+	"prearm/internal/sys/clock"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -187,6 +188,65 @@ func (l *laggingLink) start() {
 	l.pass(10 * time.Second)
 	if s := l.status(); s.Mode != Armed {
 		l.t.Fatalf("not armed: %+v", s)
+	}
+}
+
+// Promise 7. Such a link only just passes a load's probe.
+func TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink(t *testing.T) {
+	for held := 4 * time.Second; held < 8*time.Second; held += 70 * ms {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.linkDelay = 200 * ms
+			(&laggingLink{home: h, read: 200 * ms, command: 200 * ms}).start()
+			h.grid(dip, held)
+			h.wantDelivering(share, "above its reserve")
+			h.set(func(f *facts) { f.stored = 1000 * driver.WattHour })
+			h.pass(time.Second)
+			h.wantDelivering(0, fmt.Sprint("a second after it reached its reserve, ", held, " into the dip,"))
+		})
+	}
+}
+
+// A stalling link keeps each request until it is back, as TCP does.
+type stalling struct {
+	*home
+	back time.Time
+}
+
+func (l *stalling) cross(ctx context.Context) error {
+	if wait := time.Until(l.back); wait < stall {
+		clock.Sleep(ctx, wait)
+	}
+	l.pass(20 * ms)
+	return ctx.Err()
+}
+
+const stall = 2500 * ms
+
+func (l *stalling) Read(ctx context.Context) (driver.State, error) {
+	if err := l.cross(ctx); err != nil {
+		return driver.State{}, err
+	}
+	return l.home.Read(ctx)
+}
+
+func (l *stalling) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
+	if err := l.cross(ctx); err != nil {
+		return err
+	}
+	return l.home.Hold(ctx, draw, revert)
+}
+
+// Promise 5.
+func TestAStallOfTwoAndAHalfSecondsDoesNotEndAResponse(t *testing.T) {
+	for held := 4 * time.Second; held < 8*time.Second; held += 70 * ms {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.startOn(&stalling{h, time.Now().Add(10*time.Second + held + stall)}, 300*ms)
+			h.pass(10 * time.Second)
+			h.grid(dip, 20*time.Second)
+			h.wantDelivering(share, fmt.Sprint("after a stall from ", held, " into the dip,"))
+		})
 	}
 }
 

@@ -37,6 +37,9 @@ const (
 	// twice the slowest ramp that the probe lets a battery have.
 	restTimeout   = 1500 * time.Millisecond
 	returnTimeout = 10 * time.Second
+	// heldPollInterval is the pause between reads in the rest of a response. An owner's limit must end that within a
+	// second, which has to cover this pause, a read and the hand-back. And silenceTimeout runs from the last read.
+	heldPollInterval = 200 * time.Millisecond
 	// idlePollInterval is how often the equipment is read at other times.
 	idlePollInterval = time.Second
 	// commandTimeout is how long the equipment may take to answer one command or read.
