@@ -60,6 +60,10 @@ class Controller {
   // read takes a reading of the frequency, in millihertz.
   read(reading) {
     this.#responder.read(reading);
+    this.#checkpoint();
+  }
+
+  #checkpoint() {
     const { activation } = this.#responder;
     if (activation && this.#now() >= this.#checkpointAt) { // rule 12: after acting
       const began = this.#now();
@@ -74,6 +78,7 @@ class Controller {
   // tick does whatever has come due. Call it every few tens of milliseconds.
   tick() {
     this.#responder.tick();
+    if (this.#responder.sensor.silent(this.#now())) this.#checkpoint();
     if (this.#offerFell()) { // rule 8
       this.#ask({ news: true, offer: Math.floor(this.#responder.offer * (this.#open ? 0.8 : 1)) });
     } else if (this.#offerReturned() || this.#holdingEnded()) {

@@ -140,8 +140,37 @@ test('rules 10 and 11: two wild readings start nothing, and a silent sensor ends
   assert.equal(bench.watts, 0);
   bench.run(1150, DIP);
   bench.run(1000);
+  assert.equal(bench.request.offer, 0);
+  bench.run(9000);
   const [{ earlyEnd, duration }] = bench.request.reports;
-  assert.deepEqual([bench.request.offer, earlyEnd, duration], [0, true, 1000]);
+  assert.deepEqual([bench.request.offer, earlyEnd, duration], [0, true, 11_000]);
+});
+
+test('rule 10: what is delivered in a pause of the sensor is reported', () => {
+  for (const curve of [STEP, { w: 2000, line: true, level: 0 }]) {
+    for (const pause of [1200, 5000, 9500]) {
+      const bench = armed({ curve });
+      bench.run(4000, DIP);
+      bench.run(pause);
+      bench.run(50, DIP);
+      assert.equal(bench.watts, 2000);
+      bench.dip(4950);
+      const joules = bench.request.reports.reduce((sum, { energy }) => sum + energy / 1000, 0);
+      const given = 2 * (9000 + pause + (curve.line ? 0 : 1000));
+      assert.ok(Math.abs(joules - given) < given / 100, `${joules} J for ${given} J, with a pause of ${pause} ms`);
+    }
+  }
+});
+
+test('rule 10: readings that come too seldom end the activation 11 s after the dip was last seen', () => {
+  const bench = armed();
+  bench.run(1150, DIP);
+  for (let i = 0; i < 10; i++) {
+    bench.run(1050);
+    bench.run(50, CALM);
+  }
+  const [{ earlyEnd, duration, depth }] = bench.request.reports;
+  assert.deepEqual([earlyEnd, duration, depth], [true, 12_000, 300]);
 });
 
 test('rule 13: a response ends at the device\'s own moment after the sustain time, and rule 14 lets no second one begin', () => {

@@ -7,6 +7,7 @@ const ACTIVATE_BELOW = 49_800;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const SENSOR_TIMEOUT = 1000;
+const BLIND_TIMEOUT = 10_000;
 const READING_INTERVAL = 50;
 const SLOT_LENGTH = 350;
 
@@ -28,6 +29,7 @@ const owed = ({ w, line }, frequency) => (line ? Math.round(w * Math.min(Math.ma
 class Sensor {
   frequency; // the median of five readings, once there are five
   readAt = -Infinity;
+  lowAt; // when the median was last at or below the release
   sawCalm = false; // the readings have been unbroken since a second of calm
 
   #window = []; // the last five of { at, reading }
@@ -43,12 +45,14 @@ class Sensor {
     this.#window = [...this.#window.slice(-4), { at, reading }];
     const sorted = this.#window.map((entry) => entry.reading).sort((a, b) => a - b);
     this.frequency = sorted.length === 5 ? sorted[2] : undefined;
+    if (this.frequency <= RELEASE_ABOVE) this.lowAt = at;
     this.#calmSince = this.frequency > RELEASE_ABOVE ? this.#calmSince ?? at : undefined;
     if (this.calmFor >= RELEASE_DELAY) this.sawCalm = true;
   }
 
   silent(at) { return at - this.readAt >= SENSOR_TIMEOUT; }
   working(at) { return this.frequency !== undefined && !this.silent(at); }
+  blind(at) { return at - this.readAt >= BLIND_TIMEOUT || at - this.lowAt >= RELEASE_DELAY + BLIND_TIMEOUT; }
   get calmFor() { return this.readAt - (this.#calmSince ?? this.readAt); }
 
   // extraLag is how much later the median is than it would be at 20 Hz. It lags by two readings (rule 17).
@@ -112,9 +116,9 @@ class Activation {
     this.response = new Response(terms, at + terms.sustain, ownMoment + windows * RESTORE_WINDOW);
   }
 
-  // measure notes a filtered reading, and the watts that the equipment says that it delivers.
+  // measure notes the filtered reading, if there is one, and the watts that the equipment says that it delivers.
   measure(at, frequency, watts) {
-    this.#lowest = Math.min(this.#lowest, frequency);
+    this.#lowest = Math.min(this.#lowest, frequency ?? Infinity);
     const asked = this.response?.watts;
     if (this.#toFull === 0 && asked > 0 && watts >= 0.9 * asked) this.#toFull = Math.max(at - this.#answeredAt, 1);
 
@@ -225,6 +229,7 @@ class Responder {
     const at = this.#now();
     const { frequency } = this.sensor;
     const { terms } = this.#plans;
+    if (!this.sensor.working(at)) return; // a response keeps its power through a pause in the readings
     if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger && !this.#awaitsRestoring(terms.curve, frequency)) {
       this.activation.answer(at, terms, this.#stagger);
       this.#remainder ??= this.#response;
@@ -247,7 +252,9 @@ class Responder {
       this.#remainder = undefined;
       this.#battery.deliver(this.#response.watts);
     }
-    if (this.activation && this.sensor.silent(at)) this.#end({ earlyEnd: true });
+    if (!this.activation) return;
+    if (this.sensor.silent(at)) this.activation.measure(at, undefined, this.#battery.watts);
+    if (this.sensor.blind(at)) this.#end({ earlyEnd: true }); // rule 10
   }
 
   // awaitsRestoring says whether a response must wait for the end of the last dip's, which is giving more (rule 13).
