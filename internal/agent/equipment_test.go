@@ -197,7 +197,8 @@ func TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := newHome(t)
 			h.linkDelay = 200 * ms
-			(&laggingLink{home: h, read: 200 * ms, command: 200 * ms}).start()
+			h.startOn(&laggingLink{home: h, read: 200 * ms, command: 200 * ms}, 300*ms)
+			h.pass(10 * time.Second)
 			h.grid(dip, held)
 			h.wantDelivering(share, "above its reserve")
 			h.set(func(f *facts) { f.stored = 1000 * driver.WattHour })
@@ -948,11 +949,20 @@ func onlyLateEquipmentIsWithdrawn(t *testing.T, equipment func(*home) Equipment,
 	}
 }
 
-// Promise 10. With a sound link, up to a second is paid, since that is how often the equipment is read.
+// Promise 10.
 func TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut(t *testing.T) {
+	overrideAsTheLinkHangs(t, 1100*ms)
+}
+
+// Promise 10. With a sound link, only the pause between two reads is paid.
+func TestAnOverrideAsTheLinkHangsIsPaidNoLongerThanOnASoundLink(t *testing.T) {
 	if known.Bug(t, "H55", "it reports") {
 		return
 	}
+	overrideAsTheLinkHangs(t, 300*ms)
+}
+
+func overrideAsTheLinkHangs(t *testing.T, over time.Duration) {
 	for held := 4 * time.Second; held < 5*time.Second; held += 100 * ms {
 		synctest.Test(t, func(t *testing.T) {
 			h := armedHome(t)
@@ -960,7 +970,7 @@ func TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut(t *testing.T) {
 			h.set(func(f *facts) { f.mute, f.until = true, time.Time{} })
 			h.pass(5 * time.Second)
 			h.grid(calm, time.Minute)
-			if r := h.now().reports[0]; r.Energy > share.For(held+1100*ms) {
+			if r := h.now().reports[0]; r.Energy > share.For(held+over) {
 				t.Errorf("held for %v, it reports %d", held, r.Energy)
 			}
 		})
