@@ -107,6 +107,9 @@ type agent struct {
 	diskFault   error
 	limited     string // which of the owner's limits leaves nothing to offer
 	logged      summary
+	// Once it is stopping, a draw of resumedAt shows that the equipment is back.
+	stopping  bool
+	resumedAt unit.Watts
 }
 
 func newAgent(w world, s setup) *agent {
@@ -135,13 +138,15 @@ func (a *agent) boot() {
 	a.device.NoteDirectory(a.clock.Now(), a.kept.LastTheft())
 }
 
-// run returns once ctx has ended, the equipment has been handed back and the state is written.
-func (a *agent) run(ctx context.Context) {
+// run returns once stop has ended, the equipment has been handed back and the state is written.
+func (a *agent) run(stop context.Context) {
+	ctx, end := context.WithCancel(context.WithoutCancel(stop))
+	defer context.AfterFunc(stop, func() { clock.Sleep(ctx, resumeTimeout); end() })()
 	actuator := &actuator{equipment: a.equipment, commands: a.commands, holding: make(chan bool, 1), noise: a.credential.Rating.Percent(2)}
 	actuator.inherit(a.clock.Wall().Sub(a.lastHeld).Abs(), a.clock.Wall().Sub(a.handedBack).Abs())
 	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
 	actuator.onStillHeld = func(draw unit.Watts) { a.post(ctx, func(now unit.Instant) { a.device.NoteStillHeld(now, draw) }) }
-	actuator.settle(ctx, a.actuation)
+	actuator.settle(stop, a.actuation)
 	a.boot()
 
 	var workers sync.WaitGroup
@@ -175,20 +180,23 @@ func (a *agent) run(ctx context.Context) {
 	})
 
 	wake := time.NewTimer(0)
-	for ctx.Err() == nil {
+	for stopped := stop.Done(); ctx.Err() == nil && !a.finished(); {
 		select {
 		case event := <-a.events:
 			now := a.clock.Now()
 			a.noteSilence(now)
 			event(now)
 		case <-wake.C:
-		case <-ctx.Done():
+		case <-stopped:
+			stopped = nil
+			a.beginStop(a.clock.Now())
 		}
 		now := a.clock.Now()
 		a.noteSilence(now)
 		a.step(ctx, now)
 		wake.Reset(min(a.device.Due(), now.Add(maxSleepInterval)).Sub(now))
 	}
+	end()
 	if a.device.Activated() {
 		a.write(a.clock.Now())
 	}
@@ -198,6 +206,20 @@ func (a *agent) run(ctx context.Context) {
 	a.sender.drop()
 	a.sender.running.Wait()
 	workers.Wait()
+}
+
+// beginStop hands the equipment back. What that delivers on its way back is still to be read (promise 10).
+func (a *agent) beginStop(now unit.Instant) {
+	a.noteSilence(now)
+	a.stopping, a.resumedAt = true, a.device.Baseline()-a.credential.Rating.Percent(2)
+	if a.device.Setpoint() > 0 {
+		a.updateEquipment(now)
+	}
+}
+
+// finished reports whether an agent that is stopping has nothing more to read.
+func (a *agent) finished() bool {
+	return a.stopping && (!a.device.Activated() || a.seen.failure != nil || a.seen.Idle || a.seen.Draw >= a.resumedAt)
 }
 
 // post reports whether the device's goroutine has taken the event.
@@ -331,7 +353,7 @@ func (a *agent) updateEquipment(now unit.Instant) {
 	if e.Unread || a.sensorLate || a.linkSlow || a.wasLate {
 		e.Lasting = device.OffLimits
 	}
-	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceTimeout {
+	if a.optedOut || a.stopping || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceTimeout {
 		e.Least = device.OffLimits
 	}
 	a.device.Observe(now, e)

@@ -389,6 +389,44 @@ func TestARestartInADipTakesNoBaselineFromARamp(t *testing.T) {
 	}
 }
 
+// Promise 10.
+func TestAnAgentThatIsStoppedReportsTheWayBack(t *testing.T) {
+	for _, perSecond := range []float64{750, 2200, 30_000} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.startOn(rampingBattery{h, perSecond}, 200*ms)
+			h.pass(10 * time.Second)
+			h.grid(dip, 4*time.Second)
+			stopped := time.Now()
+			h.stop()
+			f, wayBack := h.now(), time.Duration(float64(share)/perSecond*float64(time.Second))
+			if f.until.Sub(stopped) > 10*ms || time.Since(stopped) > wayBack+200*ms {
+				t.Errorf("at %g W/s it was handed back after %v, and the stop took %v", perSecond, f.until.Sub(stopped), time.Since(stopped))
+			}
+			h.grid(calm, 20*time.Second)
+			h.start()
+			h.pass(10 * time.Second)
+			given := share.For(stopped.Sub(f.from) - f.lag + wayBack/2)
+			if r := h.now().reports; len(r) != 1 || r[0].Energy < given*98/100 || r[0].Energy > given*102/100 {
+				t.Errorf("at %g W/s it gave %d, and reports %+v", perSecond, given, r)
+			}
+		})
+	}
+}
+
+func TestAStopEndsThoughTheDrawNeverComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.startOn(rampingBattery{h, 1}, 200*ms)
+		h.pass(10 * time.Second)
+		h.grid(dip, 4*time.Second)
+		stopped := time.Now()
+		if h.stop(); time.Since(stopped) > resumeTimeout+200*ms {
+			t.Errorf("it took %v", time.Since(stopped))
+		}
+	})
+}
+
 // A restless battery follows a home whose demand is never the same for two readings.
 type restless struct {
 	*home
@@ -769,6 +807,27 @@ func TestAGapThatOutlastsTheRevertTimerIsPaid(t *testing.T) {
 	if paid, given := longGap(t, 15*time.Second, func(*facts) {}); paid < 0.98*given {
 		t.Errorf("%.1f s are paid for %.1f", paid, given)
 	}
+}
+
+// Promise 10. Equipment that obeyed only as the gap ended gives the same readings.
+func TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid(t *testing.T) {
+	if known.Bug(t, "H55", "was reported for") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		for h.grid(dip, 0); h.now().setpoint == 0; {
+			h.pass(10 * ms)
+		}
+		h.set(func(f *facts) { f.mute = true })
+		h.pass(1500 * ms)
+		h.set(func(f *facts) { f.mute = false })
+		h.pass(8500 * ms)
+		h.grid(calm, time.Minute)
+		if r, given := h.now().reports[0], share.For(11*time.Second); r.Energy < given*98/100 {
+			t.Errorf("%d was reported for %d", r.Energy, given)
+		}
+	})
 }
 
 // Promise 10. The agent has given the response up, but cannot tell the equipment so.
