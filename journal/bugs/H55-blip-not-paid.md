@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, and an override just as the link hangs.
+- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, one that begins before a reading shows the response, and an override just as the link hangs.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.
@@ -25,8 +25,12 @@
   - *Cost.* `device.Equipment` gains `MayStayHeld`, and the device `NoteStillHeld`. Such a report can come 10 s late. The hand-back comes a read later: up to 0.3 s in those runs.
     If a hand-back is lost, and the equipment then takes commands while its reads still hang, it is left to its revert timer, as by a dead agent.
   - *What failed.* A look of 0.15 s before each try, which was then made anyway. A link that came back during the look left the gap unpaid, as in the test that had shown the bug.
+  - *Attacked.* With real agents, by 5.2 to 6.3 s of lost requests. Three batteries and two heaters were within 0.6%, and a heater whose timer ran out first was 56% short. Relays whose thermometers stayed silent were not handed back: see [H111](H111-hand-back-waited-for-a-reading.md), which ended the wait for a reading.
+    A battery and a heater that were overridden in the gap were paid only until their read timed out. The attack also showed the next case.
+- **Open: a gap before the first reading of the response.** A real heater whose link was lost for 1.8 s, just after its command, was 12.6% short. `agent.TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid` is expected to fail.
+  No fix was written: equipment that obeyed at once, and equipment that obeyed only as the gap ended, give the same readings, so any figure is wrong for one. The agent takes the lower.
 - **Open: a gap that no reading ends.** It is not paid if the equipment is let go first: by its revert timer, or by a hand-back that gets through though reads fail. `agent.TestAGapThatOutlastsTheRevertTimerIsPaid` is expected to fail.
   - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
   - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.
-- **Open: an override as the link hangs.** The last reading counts until the next read has timed out, up to 2 s. `agent.TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` is expected to fail.
+- **Open: an override as the link hangs.** The last reading counts until the next read has timed out, up to 1.2 s. It was 2 s before [H113](H113-limit-ended-a-response-late.md), and `agent.TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` now passes. The stricter `TestAnOverrideAsTheLinkHangsIsPaidNoLongerThanOnASoundLink` is expected to fail.
   - *What failed.* Opening the gap once a read was 0.2 s overdue passed that test. With real agents, an overridden heater went from 7.3% over to 2.1%. But two that stayed held, and gave the same readings, went from 0.4% short to 5%. That is the likelier case, so it was undone.

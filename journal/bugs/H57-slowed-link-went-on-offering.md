@@ -24,3 +24,4 @@
   - *Cost.* Sound equipment whose meter stalls for a response's first 3 s is withdrawn until it is probed.
   - *What failed.* For the lag of 1.2 s, the meter was cleared of blame if it showed every hand-back within 0.15 s. The test then passed in its first form. But a meter that keeps each measurement for a second or two can show a hand-back at once:
     71 of 400 sound homes with such meters were withdrawn within three dips, against none, and H90's test failed. It was not kept.
+  - *Attacked.* With real agents. A battery and a heater with steady meters that came to take 4 s were withdrawn, and said why. Sound ones that lost every request for 1.8 s, just after the command, stayed on offer. A changing command and a stalled agent were judged only by reading. Nothing was found.
