@@ -26,6 +26,9 @@ type Config struct {
 	Format format.Number
 	// Epoch rises with each restore or accepted loss, and Version with every change.
 	Epoch, Version uint64
+	// LastRestore, unless zero, is the epoch that the last restore or recovery began. RestoredAt is when its folders were made.
+	LastRestore uint64   `json:",omitempty"`
+	RestoredAt  unit.UTC `json:",omitempty"`
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
 	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
@@ -81,11 +84,13 @@ func (c *Config) Edition() Edition {
 // Newer reports whether c replaces old, which may be nil.
 func (c *Config) Newer(old *Config) bool { return old == nil || old.Edition().Before(c.Edition()) }
 
-// Restored returns the fleet config of a cluster that is restored from a backup of c.
+// Restored returns the fleet config of a cluster that is restored from a backup of c. Budget may have moved
+// between regions since, so none raises a share until all have relearned their plans (promise 5).
 func (c *Config) Restored(t topology.Topology) *Config {
 	next := c.next()
 	next.Epoch++
-	next.Rollout.Revision++
+	next.LastRestore = next.Epoch
+	next.Rollout = next.Rollout.relearn(c.Rollout.Since) // the books date the backup's sale by it
 	next.Topology = t
 	next.Costs = nil
 	return next
@@ -120,7 +125,7 @@ func (c *Config) Assignment(id shard.ID) shard.Assignment {
 	}
 	return shard.Assignment{
 		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
-		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
+		Hold: c.Rollout.Relearning, LastRestore: c.LastRestore, Loss: c.Losses[topology.GroupID(id)],
 		LastTheft: c.Keys.LastTheft, ReturnTimeout: c.Envelope.ReturnTimeout(),
 		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
 		Sold: c.Rollout.Due.Product, LoanCut: c.Rollout.LoanCut, Crossing: c.Rollout.crossing(),

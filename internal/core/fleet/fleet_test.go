@@ -361,6 +361,29 @@ func TestOnlyALaterEpochRefounds(t *testing.T) {
 	}
 }
 
+// Since the backup, one region's share may have gone to another, whose homes still hold it.
+func TestAfterARestoreNoShardRaisesAShareUntilEveryOneHasRelearnt(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+	var summaries []shard.Summary
+	for _, id := range g.Config.Topology.Shards() {
+		a := g.Config.Assignment(id)
+		if !a.Hold || a.LastRestore != a.Epoch {
+			t.Fatalf("shard %d is assigned %+v", id, a)
+		}
+		summaries = append(summaries, shard.Summary{Shard: id, Assignment: a, Shrunk: true, PlansFit: true})
+	}
+	summaries[0].Shrunk = false
+	if step := g.Config.NextStep(summaries); step != nil {
+		t.Errorf("while a shard learns, the next step is %+v", step)
+	}
+	summaries[0].Shrunk = true
+	g.must(Command{Advance: g.Config.NextStep(summaries)})
+	if after := g.Config.Assignment(summaries[0].Shard); after.Hold || !after.Supersedes(summaries[0].Assignment) {
+		t.Errorf("once all have relearnt, a shard is assigned %+v", after)
+	}
+}
+
 // noisyDip is a 20 Hz trace with a minute of calm on either side.
 func noisyDip(start unit.UTC, length time.Duration) (trace settlement.Trace) {
 	noise := rand.New(rand.NewPCG(uint64(start), 0))

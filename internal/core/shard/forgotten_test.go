@@ -396,3 +396,48 @@ func TestAFewLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
 		}
 	}
 }
+
+// The backup is taken while the fleet holds for another group's loss. The lease is lengthened later, with
+// some homes away, and only those are heard after the restore.
+func TestARestoreOfABackupFromJustAfterALossWaitsForHalfOfTheHomes(t *testing.T) {
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	hold := func(on bool) { w.reorder(r, func(o *shard.Assignment) { o.Hold = on }) }
+	r.assignment.Epoch++
+	hold(true)
+	w.run(time.Second)
+	backup := r.Snapshot()
+	hold(false)
+	w.until("learning", 2*static.Lease, r.relearnt)
+	darken(r.homes[70:], true)
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.run(time.Minute)
+	darken(r.homes[:70], true)
+	darken(r.homes[70:], false)
+	r.assignment.Terms, r.assignment.Hold = static, true
+	w.restore(r, backup)
+	w.run(time.Second)
+	hold(false) // there is no other region to wait for
+	w.staysWithinItsShare(r, 10*time.Minute)
+	darken(r.homes, false)
+	w.until("learning", 25*time.Minute, r.relearnt)
+}
+
+func TestASecondDisasterLeavesAHomeThatIsEnrolledAgainAMemberSinceTheFirst(t *testing.T) {
+	disasters := map[string]func(*world, *region){
+		"a restore": restoreNow,
+		"a loss":    func(_ *world, r *region) { r.NoteLoss(r.Summary().Loss + 1) },
+	}
+	for a, first := range disasters {
+		for b, second := range disasters {
+			both := func(w *world, r *region) {
+				first(w, r)
+				w.run(time.Second)
+				second(w, r)
+			}
+			if !memberAnHourAfterTheBackup(t, both, &plan.Curve{}) {
+				t.Errorf("after %s and then %s, it was no member in the time that was forgotten first", a, b)
+			}
+		}
+	}
+}

@@ -286,6 +286,7 @@ func (w *world) restore(r *region, backup []byte) {
 		w.t.Fatal(err)
 	}
 	r.assignment.Epoch++
+	r.assignment.LastRestore = r.assignment.Epoch
 	w.failover(r, 0, true)
 }
 
@@ -460,7 +461,9 @@ func (w *world) acceptLoss(r *region, earlier []byte) {
 	if earlier == nil {
 		r.assignment.Epoch++
 	} else {
+		lastRestore := r.assignment.LastRestore
 		w.restore(r, earlier)
+		r.assignment.LastRestore = lastRestore
 		r.NoteLoss(1)
 		r.assignment.Loss = 1
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -13,7 +14,7 @@ import (
 // (promise 5) until its assignment shows that the whole fleet has begun a new epoch for that loss.
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
-		s.loss, s.forgottenSince = number, s.moment()
+		s.loss, s.forgottenSince = number, cmp.Or(s.forgottenSince, s.moment())
 		s.forget(s.assignment.Terms.Lease)
 	}
 }

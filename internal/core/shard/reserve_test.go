@@ -270,6 +270,7 @@ func TestARestoredShardRelearnsItsPlans(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.assignment.Epoch++
+	r.assignment.LastRestore = r.assignment.Epoch
 	w.failover(r, 0, true)
 	w.run(40 * time.Second)
 	if r.floor() < 90 {
