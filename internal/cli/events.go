@@ -233,6 +233,11 @@ func availabilityCommand() *cobra.Command {
 			for _, h := range halfHours {
 				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest))
 			}
+			for _, h := range halfHours {
+				if h.Disowned > 0 {
+					t.line("The mean from %s leaves out %s MW, the most that disowned devices can have held.", when(h.From), megawatts(h.Disowned))
+				}
+			}
 		})
 	})
 }

@@ -96,7 +96,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
 	b = wire.Flags(b, c.confirm, c.suspended, c.testified, c.aware)
-	b = wire.Int(wire.Uint(b, c.granted), c.namedEnd)
+	b = wire.Uint(wire.Int(wire.Uint(b, c.granted), c.namedEnd), c.mostHeld)
 	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
 	b = wire.List(wire.List(b, f.stubs, appendDatedStub), f.fingerprints, wire.Fixed)
@@ -111,7 +111,7 @@ func readContact(r *wire.Reader) contact {
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 	}
 	r.Flags(&c.confirm, &c.suspended, &c.testified, &c.aware)
-	c.granted, c.namedEnd = plan.Version(r.Uint()), unit.Instant(r.Int())
+	c.granted, c.namedEnd, c.mostHeld = plan.Version(r.Uint()), unit.Instant(r.Int()), unit.Watts(r.Uint())
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
 		stubs: wire.ReadList(r, readDatedStub), fingerprints: wire.ReadList(r, (*wire.Reader).Fixed),

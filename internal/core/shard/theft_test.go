@@ -1,10 +1,12 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -101,4 +103,60 @@ func TestAfterATheftALiarDoesNotHoldUpAChangeOfContract(t *testing.T) {
 		w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(liar.ID, q.Append(nil))})
 		return r.Summary().Shrunk
 	})
+}
+
+// A thief's devices hold plans for over an hour. Half are revoked first, and disowned only later.
+func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
+	w := armed(t, 1, static, 60)
+	r := w.regions[0]
+	own := len(r.homes)
+	const offer = 500
+	periods := func() []shard.PeriodFloor {
+		s, err := shard.Restore(r.Snapshot())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s.Availability(0, unit.LastUTC, timeline.Evidence{TrustWall: true})
+	}
+	truth := map[unit.UTC]int64{} // the integral of what the fleet's own homes hold, by period
+	run := func(d time.Duration) {
+		w.run(d, w.every(time.Second, func() {
+			period := shard.PeriodOf(r.Summary().Time)
+			for _, h := range r.homes[:own] {
+				truth[period] += 1000 * int64(h.plan.Curve.Watts)
+			}
+		}))
+	}
+	run(70 * time.Minute)
+	theft := r.Summary().Time
+	for i := range own {
+		name := fmt.Sprint("false-", i)
+		theirs := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: offer}
+		r.homes = append(r.homes, &home{Member: w.commit(r, shard.Entry{Enroll: []shard.Applicant{theirs}}).Enrolled[0], offer: offer, lying: true})
+	}
+	darken(r.homes[:own/2], true) // so that their shares go to the thief
+	run(shard.Period)
+	theirs := r.homes[own:]
+	darken(theirs[:own/2], true)
+	for _, h := range theirs[:own/2] {
+		w.commit(r, shard.Entry{Revoke: h.ID})
+	}
+	run(shard.Period)
+
+	before := periods()
+	for _, h := range append(theirs, theirs...) { // an order may be repeated
+		w.commit(r, shard.Entry{Revoke: h.ID, Disown: true})
+	}
+	for i, p := range periods() {
+		switch most := truth[p.From] * 101 / 100; {
+		case p.From.Add(shard.Period) <= theft:
+			if p != before[i] {
+				t.Errorf("a half hour before the theft was %+v, and is now %+v", before[i], p)
+			}
+		case p.WattMillis > most || int64(p.Lowest)*p.Covered.Milliseconds() > most:
+			t.Errorf("a half hour is %+v, where the fleet's own homes held %d watt-milliseconds", p, truth[p.From])
+		case p.WattMillis+p.Disowned != before[i].WattMillis || p.Disowned > offer*int64(own)*p.Covered.Milliseconds():
+			t.Errorf("a half hour was %+v, and is now %+v", before[i], p)
+		}
+	}
 }
