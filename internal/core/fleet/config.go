@@ -26,9 +26,8 @@ type Config struct {
 	Format format.Number
 	// Epoch rises with each restore or accepted loss, and Version with every change.
 	Epoch, Version uint64
-	// LastRestore, unless zero, is the epoch that the last restore or recovery began. RestoredAt is when its folders were made.
-	LastRestore uint64   `json:",omitempty"`
-	RestoredAt  unit.UTC `json:",omitempty"`
+	// LastRestore, unless zero, is the epoch that the last restore or recovery began.
+	LastRestore uint64 `json:",omitempty"`
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
 	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
@@ -90,7 +89,8 @@ func (c *Config) Restored(t topology.Topology) *Config {
 	next := c.next()
 	next.Epoch++
 	next.LastRestore = next.Epoch
-	next.Rollout = next.Rollout.relearn(c.Rollout.Since) // the books date the backup's sale by it
+	next.Rollout.Revision++
+	next.Rollout.Relearning = true
 	next.Topology = t
 	next.Costs = nil
 	return next

@@ -89,7 +89,7 @@ func (s *State) advance(step *Advance, now Now) string {
 		s.Config = s.Config.next()
 		s.Config.Rollout = s.Config.begin(now, s.Time)
 		return "began a scheduled change to " + describe(s.Config.Rollout.Due)
-	case rollout.Shrinking && step.Shrunk == rollout.Revision:
+	case rollout.AwaitsShards() && step.Shrunk == rollout.Revision:
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.finish()
 		return "ordered " + describe(rollout.Due) + " in full"

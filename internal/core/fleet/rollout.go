@@ -44,6 +44,9 @@ type Rollout struct {
 	Relearning bool `json:",omitempty"`
 }
 
+// AwaitsShards reports whether the next step needs the shards' summaries. After a restore it does, even with no change of contract.
+func (r Rollout) AwaitsShards() bool { return r.Shrinking || r.Relearning }
+
 func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	r.Revision++
 	r.Since = now

@@ -140,7 +140,7 @@ func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capa
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
-		c.Change = &api.Change{Since: max(rollout.Since, config.RestoredAt).Time(), Waiting: []shard.ID{}}
+		c.Change = &api.Change{Since: rollout.Since.Time(), Waiting: []shard.ID{}}
 	}
 	for i := range readings {
 		r := &readings[i]

@@ -75,10 +75,9 @@ func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Config, si
 	}
 	authority.Cluster = newClusterID()
 	token, config := apiserver.NewSecret(), old.Restored(t)
-	config.RestoredAt = unit.FromTime(time.Now())
 	// The operator's own token may be newer than the backup.
 	name := fmt.Sprint("restore-", config.Epoch)
-	config.Tokens = append(slices.Clip(config.Tokens), fleet.NewToken(name, fleet.Administer, token, config.RestoredAt))
+	config.Tokens = append(slices.Clip(config.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
 	return founding{disk, dir, authority, config, token}.write(seed)
 }
 

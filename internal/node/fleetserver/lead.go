@@ -52,7 +52,7 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 		}
 	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)):
 		c.Advance = &fleet.Advance{}
-	case config.Rollout.Shrinking && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
+	case config.Rollout.AwaitsShards() && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
 		c.Advance = s.nextStep(ctx, config)
 		if c.Advance == nil {
 			return nil
