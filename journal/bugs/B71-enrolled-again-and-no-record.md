@@ -7,7 +7,7 @@
 - **Fix.** A shard remembers the time of its last entry before a restore or a loss. A home that comes with the fallback that it holds is a member from then on.
 - **Test.** `shard.TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup` fails without the fix.
 - **Run again.** On real processes, with `--held` added, there are 600 records. The tester's script as it was, without `--held`, still gives 442.
-- **Cost.** A new field in a shard's snapshot, and one in each member. After two restores, only the later one's forgotten time counts.
+- **Cost.** A new field in a shard's snapshot, and one in each member. After two restores, only the later one's forgotten time counted: see [O122](O122-second-disaster-before-enrolling-again.md).
 - **Open, with proof.** The time of a forgotten enrolment or revocation is on no disk and in no credential. Without `--held`, the cluster is told just what it is told of a new home, which must have no record; so the home has none until its report is placed.
   With `--held`, it is told the same whether the home was first enrolled before the dip or after; so it has a record, with no energy, either way. So has one that is revoked again, up to then.
   `shard.TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup` and `shard.TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment` are expected to fail.
