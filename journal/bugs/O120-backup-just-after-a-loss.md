@@ -6,6 +6,6 @@
 - **Cause.** A shard guessed why an epoch had begun: with a hold it was a loss, and without one a restore. The backup still had the hold, so the shard did not wait for half of its homes ([O2](O2-lease-lengthened-after-the-backup.md)).
 - **Fix.** The fleet config and each assignment name the epoch of the last restore or recovery. A shard that sees that change knows that it was restored, whatever else has happened.
 - **Test.** `shard.TestARestoreOfABackupFromJustAfterALossWaitsForHalfOfTheHomes` fails without it.
-- **Run again.** The tester's script: 103%.
+- **Run again.** The tester's script: 101%.
 - **Cost.** A new field in the fleet config, and in a shard's entries, snapshots and summaries.
 - **Attacked.** Not yet.

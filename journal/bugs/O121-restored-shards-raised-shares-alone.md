@@ -8,6 +8,7 @@
 - **Test.** `fleet.TestAfterARestoreNoShardRaisesAShareUntilEveryOneHasRelearnt` fails without it.
 - **Run again.** The tester's script: 69%, and north raises nothing while coast is unheard.
 - **Cost.** What the guide already said is now true. If over half of one shard's homes are silent after a restore, no region raises a share for up to an hour, so homes whose plans have ended stay on their fallbacks.
+  On real processes, a region with no share and one home that was enrolled but not installed held the others at nothing until the trial ended, after two minutes. A region with no homes held nobody.
   The hold also lasts while any shard has no leader, or has responses or plans beyond its share, and it takes the fleet group to end it. The audit log has an entry for its end.
 - **What failed.** At first the hold was shown as a change of contract, as it is after a loss. Three tests of restores and recoveries in virtual time rightly demand that none is shown then. They are unchanged.
 - **Attacked.** Not yet.
