@@ -10,4 +10,6 @@
 - **Cost.** None.
 - **Attacked,** by reading only. No false silence was seen, and the delay after the last change is bounded. But a lengthening takes `heard` back only as far as now, and so forgets the silence that has passed.
   While the period keeps going back and forth, each round within about the longer timeout, a silent region stayed hidden.
-- **The second fix.** The shard keeps the moment at which it would have been silent beside the time at which it last heard its homes, and changes no longer move that time. `shard.TestACheckInPeriodThatKeepsChangingHidesNoSilence` fails without it. A shard's snapshot has a new field. It was not run on real processes, and has not been attacked.
+- **The second fix.** The shard keeps the moment at which it would have been silent beside the time at which it last heard its homes, and changes no longer move that time. `shard.TestACheckInPeriodThatKeepsChangingHidesNoSilence` fails without it. A shard's snapshot has a new field.
+- **The second fix was attacked** on real processes. The period went between 2 s and 20 s every 3 s after the homes had stopped: silence showed after 12 s, and stayed. A shard's leader that was killed just after a shortening raised no false one.
+  A lengthening did, before this fix too: [C120](C120-false-silence-after-a-longer-period.md).

@@ -67,7 +67,7 @@ type calm struct {
 	votesSince, heard unit.Instant
 	// returnBy, on the slow clock, is handover.ReturnWindow after the shard was last silent.
 	returnBy unit.Instant
-	// dueByOldPeriod, on the slow clock, is when it would have been silent had its check-in period not been shortened.
+	// dueByOldPeriod, on the slow clock, is the earliest that it may be silent, after a change of its check-in period.
 	dueByOldPeriod unit.Instant
 }
 
@@ -200,10 +200,14 @@ func (s *Shard) silentAfter() unit.Instant {
 }
 
 // allowForOldPeriod keeps the moment at which the shard would be silent, as the check-in period is
-// shortened. Each device learns of that only when it next checks in.
+// shortened. Each device learns of that only when it next checks in. Of a longer period the devices
+// all learn at about the same time, and so are all away together for most of it.
 func (s *Shard) allowForOldPeriod(period time.Duration) {
-	if period < s.assignment.Terms.CheckIn {
-		s.calm.dueByOldPeriod = s.silentAfter()
+	switch c, old := &s.calm, s.assignment.Terms.CheckIn; {
+	case period < old:
+		c.dueByOldPeriod = s.silentAfter()
+	case period > old && old > 0:
+		c.dueByOldPeriod = max(c.dueByOldPeriod, c.heard.Add(period))
 	}
 }
 

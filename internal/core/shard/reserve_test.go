@@ -405,6 +405,22 @@ func TestAShorterCheckInPeriodNeitherRaisesNorHidesSilence(t *testing.T) {
 	}
 }
 
+func TestALongerCheckInPeriodRaisesNoSilence(t *testing.T) {
+	for _, seconds := range []time.Duration{2, 5, 10, 15, 20, 30} {
+		terms := static
+		terms.Lease, terms.CheckIn = 240*time.Second, seconds*time.Second
+		w := armed(t, 1, terms, 600)
+		r := w.regions[0]
+		w.run(2 * terms.CheckIn)
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.CheckIn = 40 * time.Second })
+		var silent bool
+		w.run(2*time.Minute, func() { silent = silent || r.Summary().Silent })
+		if silent {
+			t.Errorf("the region was silent after a change from %v", terms.CheckIn)
+		}
+	}
+}
+
 func TestChangesOfTheCheckInPeriodDoNotAddUpToHideSilence(t *testing.T) {
 	terms := static
 	terms.Lease, terms.CheckIn = 240*time.Second, 40*time.Second
