@@ -38,7 +38,9 @@
   The first test passed 120 plays of 120. The 39 kept schedules with droop pass under order 1, and the 57 of seeds 1 to 20 that have droop passed once.
 - **Cost.** Under droop, plans last 113 s of the default lease and 8.5 s of a lease of 12 s, and survive an outage that is shorter by as much. A change to static triples the check-ins until it is ordered, up to one a second. A shard's entry and snapshot changed.
 - **What failed.** With 2.5 s to replan, the first test failed in 4 plays of 37.
-- **Attacked.** Not yet.
+- **Attacked,** on real processes, under droop with two regions and 1% loss. With a lease of 12 s nobody lapsed when leaders were killed, paused or cut off, or two nodes killed, nor in seven kills with 3,300 homes. With a lease of 8 s some did: [C121](C121-short-droop-plans-lapsed-in-a-failover.md).
+  **The cost in an outage is real.** With a lease of 12 s and all nodes dead for 5 s, 215 homes of 700 lapsed, and a region could deliver 76% of its share. Before the fix none lapsed. With the default lease the outage that lapses nobody falls from 95 s to 88 s, by arithmetic.
+  The fix is kept: no promise names an outage that plans must outlast, and a longer lease buys the time back. Slow disks were not tried under droop.
 - **What is left.** A change may still take nearly all of its lease, as promise 5 allows. Static plans last the whole lease, so after a change of a standing static contract the others grew 0.6 to 0.8 s late with a lease of 12 s, and in time in one play with the default lease.
   They keep their old shares meanwhile. `TestAShareGrowsWithinALeaseThoughAStaticRegionIsCutOff` is expected to fail. The same cut for static plans is the attempt above that was undone.
-  Nor are droop plans cut to under four check-in periods or 5 s, so terms that near their limits can still be late.
+  Nor are droop plans cut to under four check-in periods, or to under 6 s more than the longest time between check-ins. So a lease under 12 s, or a long period, can still be late.

@@ -1,0 +1,11 @@
+# C121: with a short lease, droop plans lapsed when a leader was killed
+
+- **Status.** Mended. The fix of [C20](C20-cut-off-region-delays-a-change.md) caused it.
+- **Found by** a tester of that fix, on real processes, at 0070ea2.
+- **Symptom.** Under droop, with two regions, a lease of 8 s and the home network, a leader was killed seven times. In two runs 6 and 4 homes of 3,300 lapsed. Before that fix none did, nor with a lease of 12 s.
+- **Cause.** Plans were cut to 5.3 s, and so had as little as 3.7 s left when they were due for renewal. A failover and a lost packet can take that.
+- **Fix.** A plan is not cut so far that under 6 s would be left, which is what a lease of 12 s leaves (`handover.failoverTime`).
+- **Test.** `handover.TestDroopPlansAreNotShortenedIntoTheTimeForAFailover` fails without it. It holds the lengths only: the lapses are too rare for a sure test.
+- **Run again.** The same run on real processes lapsed nobody, once.
+- **Cost.** With a lease under 12 s, C20 is back in part: the others can turn static late if a shrinking region is cut off just then. A killed leader is far more common.
+- **Attacked.** Not yet. A contract whose own lease is under 8 s leaves less than 6 s in any case, and was not tried.
