@@ -21,3 +21,8 @@
 - **An attempt for switched loads.** We noted each load that was put at the foot while static loads were coming back, and left out up to twice its watts, for the hole that it leaves in the staircase. The heaters' test then passed.
   But `contained` demands those loads in the report ([C100](C100-checker-counted-waiting-batteries.md)), so it would have to be loosened, and liars would have more to move ([C101](C101-liars-send-batteries-to-the-foot.md)). It is not in.
   With no first dip, two seeds of the heaters got 96.7% and 99.6% of the line: a staircase has dents at any time.
+- **A second reader of that attempt** agrees that it should stay out, by reading alone.
+  - It passes only by loosening a check that is not wrong. A doctored history that must fail at 69 kW reported was rewritten to fail at 33 kW.
+  - The checker's allowance is wider than the fix. It takes twice the watts of any load that ever moved to the last step, even before the static loads, and the fix only those that moved beside them.
+  - It gives liars more to move, against promise 8, and made the region's figure fall under 90% in 4 plays of 16 of the loan's test, where it was 1 of 24.
+  - It gains a few points of a line that has dents of 3% at any time, and was never run on real processes.

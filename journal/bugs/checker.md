@@ -219,7 +219,7 @@ The refusal has a cost that no test shows. The simulator fills a rebooted meter'
 
 ## S57
 
-By the author of the change. No other reader has judged it yet.
+By the author of the change. [Another reader's verdict](#from-46d38d0-to-0070ea2) is below.
 
 | change | what it is | what was tried |
 |---|---|---|
@@ -233,3 +233,20 @@ By the author of the change. No other reader has judged it yet.
 |---|---|
 | `TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown`, now `TestAShareDoesNotFallWhileItsShardIsAway` | Overtaken. One case demanded that a share fall while its shard is away, which is [the bug](C61-smaller-contract-confirmed-unheard.md). Both keep their faults, and now demand the refusal, the old share, and that the share can still grow |
 | The case `contract` of `TestALendersShareShrinksWhileItCannotBeHeard` | Overtaken in the same way. Its scenario is the same. Its look demands the old share as sold, and no more than 105% of that. The case `block` keeps its limit, and also looks at what is sold |
+
+## From 46d38d0 to 0070ea2
+
+By someone who wrote none of these changes, and by reading alone. It covers every changed or removed line of the checker and of the tests.
+
+| change | verdict |
+|---|---|
+| 56c91f1: S57, above | The checker was wrong, and is now stricter. The old response is kept only while the home asks for exactly its watts, so it can excuse no rise. A line that happens to ask for the same counts too much, never too little |
+| 2516540: `capacity` leaves out batteries at the foot ([C100](C100-checker-counted-waiting-batteries.md)) | Stricter |
+| 2516540: `contained` does not demand them beside static loads | The old check was wrong: it blamed liars for a gap that is there without them. **The new one is not as strict,** since the old one also failed where liars did widen that gap. One history cannot tell the two apart, so C101's expected failure holds that case, and must stay. The allowance lasts a lease, though a check-in would usually do. It was not narrowed |
+| fe05105: `TestALoanComesBackAsStaticResponsesEnd/droop` adds up the devices' `armed_w` | The old one was wrong since C73, which rightly lowers the region's figure with no loan out. As strict about the loan: the sum is of the same floors that the region's figure had when the test was written, at the same times and limit. The region's own figure is now judged only at the end |
+| 726e61f: `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` | Overtaken, and stricter. A named suspension must now succeed, where a 503 was demanded. One with no name must still get that 503, and neither may undo the resumption |
+| 5bf45a7: B11's `TestAFalseTripWithNoDateIsInNoRecord` is two tests | Stricter. Both dips keep their scenario and demand, and have lost the mark |
+| 0d6bb37: H57's `TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` has all five cases | Stricter. Its mark could hide a failure of the other four, but `TestNoPowerMeterExcusesAResponseThatIsSecondsLate` plays those with no mark |
+| The tests of O65, H55, C20 and C74 lost their marks | Stricter. Each keeps its case and its demand, and a harder case that took a mark is a new test |
+| 2e90f8f: heavy tests left the quick run | CI still plays each. All are in `virtual` or `apiserver`, where `race-virtual` plays their quick form. `virtual` plays the long form of the first, and since 520e6e2 `long-node` that of the second |
+| An attempt at [C73](C73-plans-at-the-foot-count-in-full.md) loosens `contained` for switched loads | **Not taken.** The check that it changes is not wrong. See that page |

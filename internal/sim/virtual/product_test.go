@@ -543,6 +543,26 @@ amendments: [{at: 17s, mw: {south: 0.15}}]
 faults: [{at: 19.5s, do: kill, node: [0, 1, 3], for: 3s}]`), crash).demandWholeRegions(t)
 }
 
+// The share shrinks late in a dip, and frequency then rests so near the release that noise lets the homes go one by one.
+func TestAShareThatShrinksInADipIsWholeThoughTheReleaseIsSlow(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C74", "could deliver only") {
+		return
+	}
+	for seed := 1; seed <= 6 && !t.Failed(); seed++ { // by luck one play may have no gap
+		play(t, parsed(t, fmt.Sprintf(`
+name: shrink-before-a-slow-release
+seed: %d
+duration: 60s
+contract: {product: droop, lease: 24s}
+regions: [{name: south, devices: 400, mw: 0.25}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.5], [18.8s, 49.5], [19.3s, 49.851], [45s, 49.851], [45.5s, 50]]}
+amendments: [{at: 17s, mw: {south: 0.15}}]`, seed)), crash).demandWholeRegions(t)
+	}
+}
+
 // The north is cut off in a dip, just before its share shrinks. Its old plans outlive its responses by over half
 // a minute, so the south may not grow as if only those responses were left.
 func TestNoShareGrowsBesideOldPlansThatOutliveTheirResponses(t *testing.T) {
