@@ -9,4 +9,4 @@
 - **Run again.** The tester's script gets a 422 for each.
 - **Cost.** Field names are now case-sensitive.
 - **Attacked,** on real processes. About 40 commands of the command line and a live meter ran, and none was refused for its form. `device bar`, `unbar` and `cluster skip` did not get as far as a request. The console's changes and the documents' example were only read.
-  Odd queries, chunked bodies and other capitals in nested fields were refused or rightly read. Two things are left: a field that is given twice in the same spelling counts as its last value, and `{ }`, with a space, is refused where `{}` passes.
+  Odd queries, chunked bodies and other capitals in nested fields were refused or rightly read. `{ }`, with a space, was refused, and now passes. A field that is given twice in the same spelling counts as its last value, for the checks and the change alike, as is usual in JSON.

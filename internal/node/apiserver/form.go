@@ -52,5 +52,5 @@ func checkForm(request *http.Request, r route, takesBody bool) error {
 func saysSomething(body io.Reader) bool {
 	const enough = 16
 	start, err := io.ReadAll(io.LimitReader(body, enough))
-	return err != nil || len(start) == enough || !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(start)))
+	return err != nil || len(start) == enough || !slices.Contains([]string{"", "{}", "null"}, string(bytes.Join(bytes.Fields(start), nil)))
 }

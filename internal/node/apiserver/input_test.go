@@ -125,7 +125,7 @@ func TestAChangeThatWouldBeMisreadIsRefused(t *testing.T) {
 				w.Errorf("%s %s got %s: %s", c.method, c.path, answer.Status, text)
 			}
 		}
-		if answer, text := w.request("DELETE", "/v1/suspensions", w.profile.Token, []byte("{}\n")); answer.StatusCode != http.StatusNoContent {
+		if answer, text := w.request("DELETE", "/v1/suspensions", w.profile.Token, []byte("{ }\n")); answer.StatusCode != http.StatusNoContent {
 			w.Errorf("an empty object got %s: %s", answer.Status, text)
 		}
 	})
