@@ -9,4 +9,3 @@
 - **Cost.** If over half of a shard's homes are silent after it has lost entries, no share is raised anywhere for up to an hour, as after a restore. A leader that is outvoted counts as such a loss.
 - **Attacked,** on real processes, once. Three disks were lost with a lease of 5 minutes that the other two never heard of, and two thirds of the homes were then cut off. In the dip 102% of the contract acted, where the same script had shown 180%.
   A lease that was shortened again was not played.
-- **On real processes.** A tester of the operator's tools found the same at 46d38d0, before this fix: two nodes were down while the lease was lengthened, the other three lost their disks, and a dip got 180% of the contract. With the fix that script gives 102%.
