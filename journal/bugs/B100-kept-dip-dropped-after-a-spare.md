@@ -4,12 +4,13 @@
 - **Found by** a tester, on real processes, at 46d38d0.
 - **Symptom.** A meter kept a dip in an outage, and was stopped. A spare ran for 12 s. When the first started again there was no event, and the home was not paid. Nothing was logged, and the only recording was deleted.
 - **Cause.** The cluster refused any dip from before the end of another meter's run, even where the trace had a hole. The meter forgot a refused run once a later one was taken.
-- **Fix.** The cluster takes such samples, as a recording, if nobody has posted their time, and the two meters' readings of a node's clock agree to 0.1 s.
+- **Fix.** At first the cluster took such samples, as a recording, if nobody had posted their time, and the two meters' readings of a node's clock agreed to 0.1 s. The second fix replaced that.
   Before a meter forgets a refused dip, it writes it to `refused/` in its state folder, as `prearm meter import` reads it, and logs an error.
 - **Tests.** `refmeter.TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince` and `TestARefusedDipIsKeptAsARecordingToImport` fail without it.
 - **Run again.** On real processes the tester's case gives the event, settled 1.1% short. If the meter also restarted in the outage, before the dip, that boot has read no node's clock: the dip is set aside, and importing it gave the event.
-- **Cost.** Such a statement's clock is `recording`. At most 100 recordings are set aside, and later ones are only logged. One may be of a dip that the other meter posted.
+- **Cost.** At most 100 recordings are set aside, and later ones are only logged. One may be of a dip that the other meter posted.
 - **Second fix.** [B110](B110-kept-dip-refused-after-a-spare.md) replaces the cluster's rule. The clocks need not agree, and the statement's clock is `measured`. `TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers` now passes.
   That was also the refusal in `TestARefusedDipIsKeptAsARecordingToImport`, which now plays the open case, with the same checks.
 - **Open.** Where no node's clock connects a boot to the trace, and there are two holes, a sound date in the first cannot be told from that of a clock which has gone back from the second. A person must judge it.
   Taking it regardless was tried, and let such a clock put a dip into any old hole. `TestADipOfABootThatReachedNoNodeIsAnEventThoughTheTraceHasALaterHole` is expected to fail.
+- **Attacked,** together with B110, whose page says how. Nothing is left of the first rule: the cluster takes what fits a hole, and the meter sets aside what stays refused.

@@ -8,4 +8,5 @@
 - **Tests.** `settlement.TestWhatNoOtherRunMeasuredIsTakenLate` and `refmeter.TestADipThatAMeterKeptIsAnEventThoughASpareHasPostedSince`, which fail with neither fix.
 - **Run again.** On real processes the dip is an event of 6.0 s, settled to 0.3%. It is settled to 1.2% if the meter had also restarted in the outage.
 - **Cost.** A boot that shares no node's clock with the runs round the hole is taken at its own clock's word, as it would have been had it posted in turn, if the trace has no later hole.
-  If the spare began within the dip, each part is dated by its own meter's clock, so the event is too long or too short by their difference, or is two events. That was tested only up to 0.2 s.
+- **Attacked.** In virtual time, 400 mixes of a cut, a spare up to 20 s out, a restart or two meters at once, closed events and a lost answer. No dip was stated twice, and no runs overlapped.
+  That found [B122](B122-lost-answer-stopped-the-meter.md), [B123](B123-one-dip-by-two-clocks.md) and [B124](B124-slow-spare-leaves-no-room.md). An event that was closed before the kept part came stays as it was closed.

@@ -539,3 +539,71 @@ func TestADipThatAMeterKeptIsAnEventThoughASpareHasPostedSince(t *testing.T) {
 		}
 	}
 }
+
+// cutOffBesideASpare has a meter run on through a cut from 15 s to 2 min, and lose the first answer after that.
+// There are dips of 10 s at the given time and at 150 s. A spare, whose clock is ahead, posts from its start to 100 s.
+func cutOffBesideASpare(t *testing.T, dip, spareStarts, ahead time.Duration) (events []settlement.Event) {
+	const s = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero := time.Now()
+		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), dip, 150*s)
+		post, readClocks, lost := m.Post, m.ReadClocks, false
+		cut := func() bool { return time.Since(zero) > 15*s && time.Since(zero) < 120*s }
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			if cut() {
+				return errUnreachable
+			}
+			if err := post(ctx, trace); err != nil || lost || time.Since(zero) < 120*s {
+				return err
+			}
+			lost = true
+			return errUnreachable
+		}
+		m.ReadClocks = func(ctx context.Context, now func() time.Time) []api.Trip {
+			if cut() {
+				return nil
+			}
+			return readClocks(ctx, now)
+		}
+		var first sync.WaitGroup
+		first.Go(func() { runUntil(t, m, zero.Add(4*time.Minute)) })
+		time.Sleep(spareStarts)
+		measure(t, &books, t.TempDir(), zero, 100*s, stepAt(0, 0, ahead), dip)
+		first.Wait()
+		events = books.Events
+	})
+	return events
+}
+
+func twoDipsOfTenSeconds(events []settlement.Event) bool {
+	return len(events) == 2 && !slices.ContainsFunc(events, func(e settlement.Event) bool {
+		return !e.Over || (e.End.Sub(e.Crossing)-10*time.Second).Abs() > time.Second/2
+	})
+}
+
+func TestAMeterGoesOnThoughTheAnswerToADipThatASparePostedIsLost(t *testing.T) {
+	if events := cutOffBesideASpare(t, 50*time.Second, 40*time.Second, 0); !twoDipsOfTenSeconds(events) {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+func TestAKeptDipInWhichASpareBeganHasItsLengthWhateverTheSparesClock(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-20 * s, -3 * s, s, 3 * s, 15 * s} {
+		if events := cutOffBesideASpare(t, 50*s, 55*s, ahead); !twoDipsOfTenSeconds(events) {
+			t.Errorf("with a spare that is %v ahead, the events are %+v", ahead, events)
+		}
+	}
+}
+
+// Promise 10. By either meter's clock, the first dip is at times that the other has posted.
+func TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne(t *testing.T) {
+	if known.Bug(t, "B124", "is no event") {
+		return
+	}
+	if events := cutOffBesideASpare(t, 30*time.Second, 50*time.Second, -20*time.Second); len(events) == 0 {
+		t.Error("the later dip is no event")
+	}
+}

@@ -88,21 +88,23 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
 // For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
-	missed, samples := m.missed(run, m.notReplaced(samples), trips)
-	samples, err := m.withoutSharedDip(run, samples, trips, now)
+	into, lead, samples := m.leadIn(run, m.notReplaced(samples), trips)
+	missed, samples := m.missed(run, samples, trips)
+	samples, err := m.withoutSharedDip(run, m.withoutWhatWasShared(run, samples, trips), trips, now)
 	if err != nil {
 		return err
 	}
 	ended := m.runBefore(run).Left.To
 	first := samples.search(ended + 1)
 	refused := first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger)
-	if len(missed) > 0 {
+	if len(missed)+len(lead) > 0 {
 		refused = m.showsNewDip(samples[:first])
 	}
 	if refused {
 		return fmt.Errorf("%w: its previous run ended at %v", ErrRepeats, ended)
 	}
 	m.fill(run, missed)
+	m.fill(into, lead)
 	m.addToRun(run, samples[first:])
 	m.addTrips(run, trips)
 	return nil

@@ -82,3 +82,39 @@ func (m *Meter) fill(run timeline.RunID, samples Trace) {
 	}
 	m.Add(samples)
 }
+
+// leadIn takes out of a run's samples those of a dip at which another meter began, and dates them by that meter's clock.
+// By their own, they would change the event's length, or be at times that are used.
+func (m *Meter) leadIn(run timeline.RunID, samples Trace, trips []timeline.Tie) (into timeline.RunID, lead, rest Trace) {
+	if !slices.ContainsFunc(samples, Sample.low) {
+		return into, nil, samples
+	}
+	measured := func(s Sample) bool { return s.low() && anyHolds(m.Known, s.At) && !anyHolds(m.Silences, s.At) }
+	for i := len(m.Runs) - 1; i > 0; i-- {
+		before, after := m.Runs[i-1], m.Runs[i]
+		if after.ID.Boot == run.Boot || after.From.Sub(before.To) <= maxStep || !samples.span().widened(maxAhead).Holds(after.From) {
+			continue
+		}
+		ahead, known := m.ahead(run, after.ID, trips)
+		if !known || max(ahead, -ahead).Add(-alike) <= 0 {
+			continue
+		}
+		// Moving samples back takes room from the calm before them, and so moves any other dip that is there.
+		began, back := after.From+ahead, max(ahead, 0)
+		from, found := began.Add(mergeGap), false
+		for _, s := range slices.Backward(samples.during(Span{0, began - 1})) {
+			if s.low() && (from-back).Sub(s.At) < 2*mergeGap {
+				from, found = s.At, true
+			}
+		}
+		if !found || (from-back).Sub(before.To) <= maxStep {
+			continue
+		}
+		from = from.Add(-mergeGap)
+		lead = samples.during(Span{from, began - 1}).shifted(-ahead).during(Span{before.To + 1, after.From - 1})
+		if lead = m.notReplaced(lead); !slices.ContainsFunc(lead, measured) {
+			return after.ID, lead, slices.Concat(samples.during(Span{0, from - back - 1}), samples.during(Span{began, LastTime}))
+		}
+	}
+	return into, nil, samples
+}

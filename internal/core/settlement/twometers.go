@@ -18,6 +18,9 @@ const maxHeldBack = 2000
 // maxAhead is how far in the future the API lets a sample be.
 const maxAhead = time.Minute
 
+// alike is by how much two meters' clocks may differ, and each still date its own part of a dip.
+const alike = 500 * time.Millisecond
+
 // withoutSharedDip returns the samples that a run may post by its own clock. It leaves out those of a dip that
 // the last run, of another meter, has made an event. The nodes' clocks say which those are, since either wall clock may be wrong.
 //
@@ -49,10 +52,25 @@ func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []time
 	return nil, nil
 }
 
+// withoutWhatWasShared is [Meter.withoutSharedDip] for a post that is sent again, since its answer was lost. The run is the last by then.
+func (m *Meter) withoutWhatWasShared(run timeline.RunID, samples Trace, trips []timeline.Tie) Trace {
+	other := m.runBefore(run)
+	if other.ID.Boot == 0 || other.ID.Boot == run.Boot || m.Runs[len(m.Runs)-1].ID != run {
+		return samples
+	}
+	first := samples.search(m.Runs[len(m.Runs)-1].From)
+	if first == 0 || first == len(samples) {
+		return samples
+	}
+	if ahead, known := m.ahead(run, other.ID, trips); known && m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) {
+		return samples[first:]
+	}
+	return samples
+}
+
 // goesOnByAnotherClock reports whether samples begin soon after a run that stopped in a dip, still in it, by a clock
 // that would change its length or be refused.
 func (m *Meter) goesOnByAnotherClock(other Run, samples Trace, ahead unit.UTC) bool {
-	const alike = 500 * time.Millisecond
 	ended, began := other.Left.To, samples[0]
 	gap := (began.At - ahead).Sub(ended)
 	stoppedInADip := slices.ContainsFunc(m.Trace.during(Span{ended.Add(-grain), ended}), Sample.low) && len(m.EventsMeeting(Span{ended.Add(-maxStep), ended})) > 0

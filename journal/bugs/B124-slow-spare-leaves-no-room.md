@@ -1,0 +1,10 @@
+# A slow spare left no room for a kept dip, and that held back every later one
+
+- **Status.** Open.
+- **Found by** a tester of the fix of [B110](B110-kept-dip-refused-after-a-spare.md), in virtual time. It is older than that fix, and was not shown on real processes.
+- **Symptom.** A meter ran on through a cut, and kept a dip. A spare that was 20 s slow began 10 s after it. The first meter's backlog was then refused for ever, and a later dip was no event either. The meter logs that it is failing.
+- **Cause.** By its own clock the dip is at times that the spare has used, and by the spare's it is at times from before the cut. A meter sets a refused dip aside only once a later run is taken, and this one has no other run.
+- **Test.** `refmeter.TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne` is expected to fail.
+- **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room. Of 400 random mixes, 20 lacked an event before and 17 after, and 33 had a wrong length before and 4 after.
+  All of those have a slow spare, by 0.5 s, 3 s or mostly 20 s.
+- **Left to try.** The meter could post what follows a dip that has long been refused, and set the dip aside if that is taken.
