@@ -9,4 +9,5 @@
 - **Test.** `refmeter.TestAKeptDipInWhichASpareBeganHasItsLengthWhateverTheSparesClock`, which fails without it.
 - **Run again.** On real nodes with 600 simulated homes, and both meters played through the API, each event has 10.0 s, and no report is unplaced or missing.
   The errors were 2.9% and 3.3% on a busy machine, against 1.9% for a dip that one meter saw. The cause of that difference was not traced.
+- **Guards.** The 94 kept clock and reboot schedules pass in order 1.
 - **Cost.** The event is as wrong in UTC as the spare's clock was. Clocks within 0.5 s are taken to be alike. By reading, a dip that is cut between two posts of 5,000 samples, or whose meters share no node's clock, is still dated by both.
