@@ -23,11 +23,13 @@ import (
 )
 
 const (
-	// interval is the mean time between trains. For the first kept of them it is firstInterval.
+	// interval is the mean time between trains. It is firstInterval until the first measurements agree.
 	interval      = 20 * time.Second
 	firstInterval = time.Second
 	// kept is how many measurements the estimate rests on, so it follows a change within three minutes.
 	kept = 8
+	// mostEarlyTrains ends the wait for them to agree, on a machine whose rate is never steady.
+	mostEarlyTrains = 3 * kept
 
 	// A train has a quarter as many packets as the node has homes, up to maxTrain. One shorter than
 	// minTrain would measure nothing, and so few homes make no storm.
@@ -123,7 +125,7 @@ func (p *Prober) begin(now unit.Instant) {
 	p.peers = p.cfg.Peers()
 	size := min(p.cfg.Homes()/homesPerPacket, maxTrain)
 	mean := interval
-	if size >= minTrain && p.trains < kept {
+	if size >= minTrain && p.early() {
 		mean = firstInterval
 	}
 	p.next = now.Add(mean/2 + rand.N(mean)) // at random, so that two nodes' trains seldom meet
@@ -137,6 +139,15 @@ func (p *Prober) begin(now unit.Instant) {
 	for _, peer := range peers {
 		p.ask(peer, p.train.open(len(peers)), now)
 	}
+}
+
+// early reports whether the first measurements are still to be made. A new node's homes are joining, which slows
+// its trains for some seconds. Those measurements must not stay for minutes, or they could move homes for good.
+func (p *Prober) early() bool {
+	if p.trains < kept {
+		return true
+	}
+	return p.trains < mostEarlyTrains && len(p.measured) > 0 && slices.Min(p.measured) < slices.Max(p.measured)*9/10
 }
 
 func (p *Prober) receive(packet udp.Packet, now unit.Instant) {

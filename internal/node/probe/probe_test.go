@@ -1,0 +1,45 @@
+package probe
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"prearm/internal/core/storm"
+	"prearm/protocol/unit"
+)
+
+// measure plays a prober's first 40 s, in which each train measures the rate that is given for its number.
+func measure(rate func(train int) storm.PacketRate) *Prober {
+	p := &Prober{cfg: Config{
+		Peers: func() []netip.AddrPort { return make([]netip.AddrPort, 1) },
+		Homes: func() int { return 1000 },
+		Busy:  func() bool { return false },
+	}}
+	for now := unit.Instant(0); now.Sub(0) < 40*time.Second; now = p.next {
+		p.begin(now)
+		p.note(rate(p.trains))
+	}
+	return p
+}
+
+func TestTrainsThatJoiningHomesSlowedAreSoonForgotten(t *testing.T) {
+	for range 100 {
+		p := measure(func(train int) storm.PacketRate {
+			if train >= 2 && train <= 8 {
+				return 4000
+			}
+			return 6000
+		})
+		if p.Rate() != 6000 {
+			t.Fatalf("a machine that carries 6,000 packets a second is still taken for one of %v", p.Rate())
+		}
+	}
+}
+
+func TestAMachineThatIsNeverSteadyIsNotMeasuredWithoutEnd(t *testing.T) {
+	const most = 3*kept + 4 // the others are at least 10 s apart
+	if p := measure(func(train int) storm.PacketRate { return storm.PacketRate(3000 + train%2*3000) }); p.trains > most {
+		t.Errorf("it sent %d trains", p.trains)
+	}
+}
