@@ -19,9 +19,13 @@
   Other changes go through as before, and a block that is already booked begins on time.
 - **Tests.** `virtual.TestPlansKeepToWhatIsSoldThoughAShardIsOutOfReach` was expected to fail, under another name, and passes with the same scenario and look. `apiserver.TestAShareFallsOnlyIfItsShardAndItsBorrowersAreHeard` has the borrowers: without that part, a play of 15 nodes with a borrower cut off had 139 kW in force for a limit of 110, after a confirmed change. It passes with it, but is too heavy to keep.
   `fleet.TestAChangeTakesOnlyFromShardsThatItLeavesWithLess` has the changes that need no shard. Two tests that demanded the old way [were replaced](checker.md#c61s-refusal).
-- **Run again.** In virtual time only, 40 times in 40. The partition of seven real processes was not run again.
-- **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has.
+- **Run again.** In virtual time, 40 times in 40. For real processes, see below.
+- **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has, unless its own seats are halted or waiting.
 - **What failed.** The first version asked those shards once more, just before the commit. That made every smaller contract up to 200 ms later, and a test of restoring failed.
 - **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs, or 3 s more if some other shard is away. The 503 then says that the contract is set, as before.
-  `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. A loan that is made in that moment, to a shard that is then cut off, is not waited for either.
+  `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. The same goes for a borrower ([C130](C130-smaller-share-confirmed-without-its-borrower.md)).
 - **What is left to try.** Each shard would commit the smaller share before the fleet group does. It would need the whole schedule, and to learn when a change was given up, or it would stay short for good. Undoing an unconfirmed change would not do: callers may have read it.
+- **Attacked,** by another, on real processes. With a shard of seven nodes working across a partition, each of these was refused in 3 s: half its share, a smaller block, less cover, droop, a block of droop, and a smaller share or block for its lender. A third region was still lowered, and the far one raised, which once took 9 s.
+  A borrower that was cut off just after it had answered got a false confirmation: [C130](C130-smaller-share-confirmed-without-its-borrower.md).
+  On five nodes the refusal never came. Over 100 smaller contracts were all confirmed: just after two nodes were killed or paused, leaders among them, as they came back, and through two dips and a healing with 8,000 homes.
+  With every sync slowed to 0.5, 1 or 2 s, 6 single calls of 9 ran out of time with a 503, and 4 of 9 did before the fix. At 2 s the command line, which tries again, set three of three, in about 32 s each.

@@ -12,3 +12,5 @@
   and after a loss there could be too few names. Both needed a share that fell while its shard was away.
 - **Attacked.** The first fix, once, on seven real processes, for a share that cannot be lowered. It was lowered within 0.6 s after repeated, refused and dry-run enrolments, after revocations, beside a stream of enrolments, and with one or two nodes dead.
   With the shard away it was set, though not confirmed, also after an enrolment had failed in that outage. Nothing was found. The first case was not run again.
+- **Attacked.** The second fix, by another, three times on seven real processes, with three of the shard's nodes killed just after 400 enrolments. A tenth of the share was refused by every node that was asked, also after the nodes were back, and a larger share was set.
+  Each had heard of the enrolment, so no old summary was met. But a share that had room for all the fallbacks was refused too, twice in two, for the shard's absence alone. Nothing was found.

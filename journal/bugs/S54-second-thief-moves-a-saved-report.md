@@ -11,4 +11,6 @@
 - **What is left.** By reading, a home that reboots between the two thefts keeps the second thief's date, since it can no longer date the report. That is [S13](S13-what-a-stolen-node-leaves.md#a-wrong-time-misplaces-saved-reports)'s open case, and has its test and its known issue.
 - **Attacked,** by another, by reading only. A late request with the old date is refused by its number, so it cannot move the report back. One remote case lost a report: if the thief's date and the return to the true one were in the same log entry,
   the true date's withdrawal had the index of its new copy, and readers dropped both.
-- **That is mended.** A report now moves only once in an entry. A second move is not called saved, so the home sends it again, about a second later. `shard.TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate` fails without that. It has not been attacked.
+- **That is mended.** A report now moves only once in an entry. A second move is not called saved, so the home sends it again, about a second later. `shard.TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate` fails without that.
+- **Attacked** again, by another, by reading and with a test of the shard's core, not on real processes. One report was sent five times, with each sequence of three dates, split into entries in every way, and once more if the last was not called saved.
+  In all 3,888 cases a reader got it once, with the last date. Without the mend, 1,044 failed. Nothing was found.

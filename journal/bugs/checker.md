@@ -227,12 +227,19 @@ By the author of the change. [Another reader's verdict](#from-46d38d0-to-0070ea2
 
 ## C61's refusal
 
-By the author of the change. No other reader has judged it yet.
+The table is by the author of the change. The verdict below it is by a reader who wrote none of it.
 
 | change | what it is |
 |---|---|
 | `TestAShareFallsInAnOutageOnlyIfAllItsFallbacksAreKnown`, now `TestAShareDoesNotFallWhileItsShardIsAway` | Overtaken. One case demanded that a share fall while its shard is away, which is [the bug](C61-smaller-contract-confirmed-unheard.md). Both keep their faults, and now demand the refusal, the old share, and that the share can still grow |
 | The case `contract` of `TestALendersShareShrinksWhileItCannotBeHeard` | Overtaken in the same way. Its scenario is the same. Its look demands the old share as sold, and no more than 105% of that. The case `block` keeps its limit, and also looks at what is sold |
+
+**Both are accepted.** Each old case demanded that a share fall while its shard has no majority. To the API that looks just like a shard at work across a partition, so no system can pass those cases and keep promise 5. No fault, time, workload or seed changed, and nor did the checker.
+
+- The first is stricter: it names the status and the reason, in both cases.
+- The case `contract` allows more watts than it did, since more stays sold, and the same 105%. It no longer shows that a borrower cuts a loan from a lender that it cannot hear. The case `block` does: with that cut taken out it fails, at 139 kW for a limit of 110.
+- The case `contract` passes with `checkInTouch` taken out. By reading, the change then waits in vain for the shard's limit on fallbacks. The first test looks at the refusal itself.
+- No promise is withdrawn. Changes are promised with two of five nodes down, or one zone, which leaves every group its majority: [that was tried](C61-smaller-contract-confirmed-unheard.md). The guide's advice to lower a share that is short cannot be followed while its shard is away, and the guide says so.
 
 ## From 46d38d0 to 0070ea2
 

@@ -170,10 +170,8 @@ func isConflict(err error) bool {
 func checkInTouch(ids []shard.ID, readings []reading) error {
 	needed := slices.Clone(ids)
 	for _, r := range readings {
-		for _, loan := range r.Loans {
-			if loan.Lender == r.Shard && loan.Outstanding() > 0 && slices.Contains(ids, r.Shard) {
-				needed = append(needed, loan.Borrower)
-			}
+		if slices.Contains(ids, r.Shard) {
+			needed = append(needed, borrowersOf(&r.Summary)...)
 		}
 	}
 	for _, r := range readings {
@@ -184,18 +182,37 @@ func checkInTouch(ids []shard.ID, readings []reading) error {
 	return nil
 }
 
-// awaitShards returns once each shard that the schedule takes something from has its assignment. One that was
-// cut off just as the change was made may go on renewing its plans, so the contract is then not confirmed (promise 5).
+func borrowersOf(lender *shard.Summary) (ids []shard.ID) {
+	for _, loan := range lender.Loans {
+		if loan.Lender == lender.Shard && loan.Outstanding() > 0 {
+			ids = append(ids, loan.Borrower)
+		}
+	}
+	return ids
+}
+
+// awaitShards returns once each shard that the schedule takes something from has its assignment, and each that has borrowed from those.
+// One that was cut off just as the change was made may go on renewing its plans, so the contract is then not confirmed (promise 5).
 func (s *Server) awaitShards(ctx context.Context) error {
 	config := s.cfg.FleetConfig()
-	asked := make(map[shard.ID]struct{})
-	for _, id := range config.AskedToShrink() {
-		asked[id] = struct{}{}
+	asked := config.AskedToShrink()
+	borrowers, err := s.awaitAssignments(ctx, config, asked)
+	if err != nil {
+		return err
 	}
-	return inParallel(asked, func(id shard.ID, _ struct{}) error {
+	_, err = s.awaitAssignments(ctx, config, slices.DeleteFunc(borrowers, func(id shard.ID) bool { return slices.Contains(asked, id) }))
+	return err
+}
+
+// awaitAssignments waits until the given shards have their assignments, and returns the shards that then had loans from them.
+func (s *Server) awaitAssignments(ctx context.Context, config *fleet.Config, ids []shard.ID) (borrowers []shard.ID, err error) {
+	summaries := make(map[shard.ID]*shard.Summary)
+	for _, id := range ids {
+		summaries[id] = new(shard.Summary)
+	}
+	err = inParallel(summaries, func(id shard.ID, summary *shard.Summary) (err error) {
 		for {
-			summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
-			if err != nil {
+			if *summary, err = s.cfg.Shards.Summary(ctx, id, longSummaryTimeout); err != nil {
 				return fmt.Errorf("the contract is set, but shard %d may not have heard, and may keep its larger plans in force: bring back its nodes, and repeat this", id)
 			}
 			if !config.Assignment(id).Later(summary.Assignment) {
@@ -203,6 +220,10 @@ func (s *Server) awaitShards(ctx context.Context) error {
 			}
 		}
 	})
+	for _, summary := range summaries {
+		borrowers = append(borrowers, borrowersOf(summary)...)
+	}
+	return borrowers, err
 }
 
 func contractOf(c contract.Contract) api.Contract {

@@ -1,9 +1,16 @@
 package apiserver
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // Shard 1 is to give something up. Shard 2 has a loan from it, 3 has returned one, and 4 has borrowed from another.
@@ -18,6 +25,35 @@ func TestAShareFallsOnlyIfItsShardAndItsBorrowersAreHeard(t *testing.T) {
 			readings = append(readings, reading{Summary: shard.Summary{Shard: id, Loans: loans[id]}, heard: id != unheard, known: true})
 		}
 		if err := checkInTouch([]shard.ID{1}, readings); (err != nil) != refused {
+			t.Errorf("with shard %d unheard, the answer is %v", unheard, err)
+		}
+	}
+}
+
+// A partition is shards of which one is out of reach. The first has a loan out with the second, and has had one back from the third.
+type partition struct {
+	Shards
+	unheard shard.ID
+}
+
+func (p partition) Summary(_ context.Context, id shard.ID, _ time.Duration) (shard.Summary, error) {
+	if id == p.unheard {
+		return shard.Summary{}, errors.New("no answer")
+	}
+	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 100, Returned: 99}, {Lender: 1, Borrower: 3, Lent: 100, Returned: 100}}
+	return shard.Summary{Shard: id, Loans: loans}, nil
+}
+
+// All had answered when the first shard's share was lowered.
+func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveHeard(t *testing.T) {
+	config := &fleet.Config{
+		Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2, 3}}}},
+		Schedule: contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": 100, "south": 300}}},
+		Rollout:  fleet.Rollout{Limit: map[string]unit.Watts{"north": 600, "south": 300}},
+	}
+	for unheard, confirmed := range map[shard.ID]bool{1: false, 2: false, 3: true} {
+		s := &Server{cfg: Config{Shards: partition{unheard: unheard}, FleetConfig: func() *fleet.Config { return config }}}
+		if err := s.awaitShards(t.Context()); (err == nil) != confirmed {
 			t.Errorf("with shard %d unheard, the answer is %v", unheard, err)
 		}
 	}

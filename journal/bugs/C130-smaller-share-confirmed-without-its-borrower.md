@@ -1,0 +1,14 @@
+# A smaller share was confirmed though its borrower had not heard of it
+
+- **Status.** The false confirmation is mended. A borrower that is cut off as the change is made still keeps its loan, which is [C61](C61-smaller-contract-confirmed-unheard.md)'s open case.
+- **Found by** a tester of the core, on seven real processes. A tester of the fix of C61 found what that fix left of it, in the same way.
+- **Symptom.** The north's homes were cut off, and two regions covered its 600 kW. A partition left one of those working out of the fleet group's reach. The north was lowered to 100 kW, and the answer was a 200.
+  137% of what was sold then stayed armed for as long as the partition lasted, which breaks promise 5. C61's refusal mended that for a partition that had already begun.
+  If it began just after the borrower had answered, the change and its repeat still got a 200, with the same 137%, twice in two. With no partition it was at most 103%.
+- **Cause.** After the commit, the API waited only for the shards whose own share, cover or product fell. But a smaller share also recalls what was lent from it.
+- **Fix.** Once such a shard has its assignment, the API waits in the same way for each that still has a loan from it. So a loan that was made after the check counts too. If one does not answer, the 503 names it, and says that the contract is set.
+- **Test.** `apiserver.TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveHeard` fails without the fix. Its shards are stand-ins.
+- **Run again.** On seven real processes. The first case is refused, and at most 101% of what is sold is armed; with no partition it is confirmed. In the second, the change and its repeat get the 503, twice in two. After the healing a repeat gets a 200, and 103% at most is armed.
+- **Cost.** While a region that is to shrink has budget on loan, a change takes one more reading, of the borrowers. While one of those has no majority, any change to a schedule that lowers the lender, even in a block that was booked earlier, gets the 503, though it is made.
+- **What failed.** A test on nine nodes in virtual time, with a lender that had no homes: the loan that it waited for never came.
+- **Attacked.** Only by the fix's author, as above.
