@@ -331,7 +331,7 @@ func TestDroopPlansAreNotAvailableToAStaticContract(t *testing.T) {
 		r := w.regions[0]
 		w.reorder(r, func(o *shard.Assignment) { o.Sold = sold })
 		w.run(2 * time.Minute)
-		for _, period := range r.Availability(0, unit.LastUTC, timeline.Evidence{TrustWall: true}) {
+		for _, period := range r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}) {
 			wattMillis += period.WattMillis
 		}
 		return wattMillis

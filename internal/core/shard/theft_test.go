@@ -116,7 +116,7 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return s.Availability(0, unit.LastUTC, timeline.Evidence{TrustWall: true})
+		return s.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}})
 	}
 	truth := map[unit.UTC]int64{} // the integral of what the fleet's own homes hold, by period
 	run := func(d time.Duration) {

@@ -83,8 +83,10 @@ func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.St
 // do commits a command to the fleet group, in the caller's name.
 func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	who := caller(ctx)
-	if err := s.rateLimits.wait(ctx, who.Role, &c); err != nil {
-		return err
+	if !c.PostsMeter() { // the fleet group bounds a meter's samples itself
+		if err := s.rateLimits.wait(ctx, who.Role, 1); err != nil {
+			return err
+		}
 	}
 	ctx, cancel, err := s.beforeDeadline(ctx)
 	if err != nil {

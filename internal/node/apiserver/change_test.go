@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -121,6 +122,46 @@ func TestALongerLeaseThatIsHeldBackIsWarnedOf(t *testing.T) {
 			if got := codes(must(w.Capacity(w.ctx)).Warnings); slices.Contains(got, "lease_held_back coast") != (set > lease) {
 				w.Errorf("with a lease of %v the warnings are %v", set, got)
 			}
+		}
+	})
+}
+
+// A declaration leaves the shards as a partition does: they took droop to be sold, at a time for which the books have static.
+func TestAvailabilityGoesByTheProductThatTheBooksHaveAsSold(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.Product = contract.Droop
+		must(w.SetContract(w.ctx, sold))
+		from := time.Now()
+		w.live(w.armedFleet(), 2*lease)
+		paid := func() (sum unit.Watts) {
+			for _, h := range must(w.Availability(w.ctx, from, time.Now())) {
+				sum += h.Mean
+			}
+			return sum
+		}
+		asDroop := paid()
+		w.ok(w.authority.DeclareSale(w.ctx, api.Declaration{From: from, To: time.Now(), Product: contract.Static, Share: 2 * share, Reason: "it was static"}))
+		if asStatic := paid(); asDroop == 0 || asStatic > asDroop/4 {
+			w.Errorf("the same plans count for %d W under droop, and %d W under static", asDroop, asStatic)
+		}
+	})
+}
+
+func TestTheMostBlocksCanBeBookedOneByOne(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		operator := w.token("operator", "operate").At(0)
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.BasedOn = "" // each request adds to what is booked
+		from := time.Now().Truncate(day).Add(2 * day)
+		for i := range contract.MaxBlocks {
+			sold.Blocks = []api.Block{{From: from, To: from.Add(shard.Period), Shares: sold.Shares}}
+			began := time.Now()
+			if _, err := operator.SetContract(w.ctx, sold); err != nil || time.Since(began) > 5*time.Second {
+				w.Fatalf("booking %d took %v: %v", i+1, time.Since(began), err)
+			}
+			from = from.Add(shard.Period)
 		}
 	})
 }

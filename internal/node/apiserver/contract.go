@@ -58,7 +58,7 @@ func digestOf(schedule contract.Schedule) string {
 }
 
 func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
-	return s.amend(ctx, changeID(ctx, "set", in.Body), in.Body.BasedOn, func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, changeID(ctx, "set", in.Body), in.Body.BasedOn, len(in.Body.Blocks), func(old contract.Schedule) (contract.Schedule, error) {
 		given := scheduleOf(in.Body, old)
 		if err := given.Check(s.cfg.FleetConfig().Regions()); err != nil {
 			return given, invalid("%v", err)
@@ -92,7 +92,7 @@ func (n noBlock) Error() string { return n.refusal.Error() }
 
 func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.ContractStatus], error) {
 	from := unit.FromTime(in.From)
-	return s.amend(ctx, changeID(ctx, "cancel", from), "", func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, changeID(ctx, "cancel", from), "", 0, func(old contract.Schedule) (contract.Schedule, error) {
 		if _, ok := old.Booked(from); !ok {
 			return old, noBlock{huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))}
 		}
@@ -102,8 +102,9 @@ func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.Cont
 
 // amend commits an edit of the schedule. If the fleet config has changed meanwhile it
 // edits the new one, so that two operators cannot undo each other's blocks. But an edit that the
-// client made, of the schedule that basedOn names, is refused if that has been replaced. id is the [changeID].
-func (s *Server) amend(ctx context.Context, id uint64, basedOn string, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
+// client made, of the schedule that basedOn names, is refused if that has been replaced. id is the [changeID],
+// and sent is how many blocks the request has.
+func (s *Server) amend(ctx context.Context, id uint64, basedOn string, sent int, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
 	for {
 		if done, err := s.amendedBefore(ctx, id); done || err != nil {
 			return reply(s.contractStatus(), err)
@@ -131,6 +132,9 @@ func (s *Server) amend(ctx context.Context, id uint64, basedOn string, edit func
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}
 		if err := s.checkShards(ctx, config, schedule, now); err != nil {
+			return nil, err
+		}
+		if err := s.waitToList(ctx, schedule, sent); err != nil {
 			return nil, err
 		}
 		err = s.do(ctx, fleet.Command{ID: id, Amend: &schedule, IfVersion: config.Version})

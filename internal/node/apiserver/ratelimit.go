@@ -10,6 +10,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
 )
 
 // The audit log and the roster of devices are never pruned, so these constants limit what tokens can add to them.
@@ -18,6 +19,9 @@ const (
 	// changeBurst. At about 300 bytes each, that is at most 260 MB a day.
 	changesPerSecond = 10
 	changeBurst      = 5000
+	// The audit log has each contract whole, so it lists again the blocks that a change leaves alone. Those have an allowance
+	// of their own, at the same rate. Its burst is enough to book the most blocks one by one, and to cancel them so.
+	relistedBurst = contract.MaxBlocks * contract.MaxBlocks
 
 	// tokenRosterLimit is the most devices that tokens may enrol in one shard: 100,000, twice its
 	// planned size. The rest, up to shard.MaxMembers, is kept for the authority, so a stolen token
@@ -28,28 +32,32 @@ const (
 // rateLimits has a rate limit for each role, so that a flood from a stolen token cannot delay the administrator who revokes it.
 type rateLimits map[fleet.Role]*rate.Limiter
 
-func newRateLimits() rateLimits {
+func newRateLimits(burst int) rateLimits {
 	return rateLimits{
-		fleet.Operate:    rate.NewLimiter(changesPerSecond, changeBurst),
-		fleet.Administer: rate.NewLimiter(changesPerSecond, changeBurst),
+		fleet.Operate:    rate.NewLimiter(changesPerSecond, burst),
+		fleet.Administer: rate.NewLimiter(changesPerSecond, burst),
 	}
 }
 
-// wait blocks until the role's rate limit allows a command. A meter's samples are not limited here,
-// since the fleet group bounds them itself.
-func (a rateLimits) wait(ctx context.Context, role fleet.Role, c *fleet.Command) error {
+// wait blocks until the role's rate limit allows so many changes.
+func (a rateLimits) wait(ctx context.Context, role fleet.Role, changes int) error {
 	limiter := a[role]
-	if limiter == nil || c.PostsMeter() {
+	if limiter == nil {
 		return nil
 	}
-	cost := 1
-	if c.Amend != nil {
-		cost += min(len(c.Amend.Blocks), changeBurst-1) // the audit log lists them
-	}
-	if limiter.WaitN(ctx, cost) != nil {
+	if limiter.WaitN(ctx, changes) != nil {
 		return fmt.Errorf("tokens with the role %v are making more than %d changes a second at this node", role, changesPerSecond)
 	}
 	return nil
+}
+
+// waitToList blocks until the caller may add a schedule's blocks to the audit log. Each that it sent counts as a change.
+func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sent int) error {
+	role, sent := caller(ctx).Role, min(sent, len(schedule.Blocks))
+	if err := s.rateLimits.wait(ctx, role, sent); err != nil {
+		return err
+	}
+	return s.relistLimits.wait(ctx, role, len(schedule.Blocks)-sent)
 }
 
 // checkRosterRoom refuses a token that would take a shard past tokenRosterLimit.

@@ -10,6 +10,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
 
@@ -18,6 +19,7 @@ var (
 	caseCall         = newCall[settlement.EventID, fleet.Case]("fleet.case")
 	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
 	periodsCall      = newCall[settlement.Span, []fleet.Period]("fleet.periods")
+	staticTimesCall  = newCall[settlement.Span, shard.StaticTimes]("fleet.static-times")
 	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
 	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
 	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
@@ -31,6 +33,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, caseCall, (*fleet.Books).Case)
 	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
 	handleQuery(s, periodsCall, neverRefused((*fleet.Books).Periods))
+	handleQuery(s, staticTimesCall, neverRefused((*fleet.Books).StaticTimes))
 	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
 	handleQuery(s, keysTakenCall, neverRefused((*fleet.Books).KeysTaken))
 	handleQuery(s, surroundingsCall, neverRefused((*fleet.Books).Surroundings))
@@ -124,6 +127,11 @@ func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
 // Periods returns the half hours that meet a span.
 func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
 	return periodsCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
+}
+
+// StaticTimes returns when the static product was sold, in the half hours that meet a span.
+func (s *Server) StaticTimes(ctx context.Context, span settlement.Span) (shard.StaticTimes, error) {
+	return staticTimesCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,

@@ -93,7 +93,7 @@ func (s *Server) handleCalls() {
 		return state.Suspects(limit), nil
 	})
 	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
-		return state.Availability(q.From, q.To, q.Clocks), nil
+		return state.Availability(q), nil
 	})
 	handleQuery(s, membersCall, func(state *shard.Shard, p page) ([]shard.Device, error) {
 		return state.Devices(p.After, p.Limit), nil
