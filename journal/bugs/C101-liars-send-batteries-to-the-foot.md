@@ -1,6 +1,6 @@
 # Liars send more than their ratings to the foot of the droop line
 
-- **Status.** **Open.** No fix has been tried. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
+- **Status.** **Open.** Two attempts failed. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
 - **Found by** the controls that were played for [C100](C100-checker-counted-waiting-batteries.md).
 - **Symptom.** 1,000 batteries turn to droop as a dip begins, with a lease of 12 s. With no liars they are reported at 59 to 66% of their share at the least, in six runs.
   With liars rated at 6.3% of it they are reported at 41 to 49%, in six runs of three strategies. Promise 8 allows the liars their ratings. The report is whole again when the loads are back.
@@ -8,3 +8,21 @@
   So a home that changes that room by its rating, by claiming a response or by giving none, moves several ratings of batteries between the line and the foot, where they are not reported.
   A liar can do either just as an honest home does. Any report that is a straight line through that level has the same lever.
 - **Test.** `virtual.TestLiarsSendNoMoreThanTheirRatingsToTheFoot` is expected to fail.
+- **What failed.** A battery that does not fit on the line took the shallowest step that the static loads leave room for, in place of the foot, and was reported there.
+  Where the step also had to fit under the present ceiling, nothing changed: 60% with no liars, and 41% with them. Without that condition it was 61% and 41%, and C73's test failed, with 92% of the reported line. Neither is in.
+- **The test may measure timing, and not lies.** The report follows the peak of the static responses, which was 511 kW with no liars and 325 kW with them. The liars are rated at 60 kW.
+  The dip comes while plans turn to droop at about 470 kW a second. With liars the shard had been turning them for 1.2 to 1.3 s by then, and without for 1.0 s. We did not find why. Each of these was played once:
+
+  | change at | liars' ratings | least reported |
+  |---|---|---|
+  | 5 s | none | 59% |
+  | 5 s | 0.7% | 48% |
+  | 5 s | 6.3% | 44% |
+  | 5 s | 18.8% | 45% |
+  | 4.6 s | none | 44% |
+  | 4.8 s | none | 48% |
+  | 5.2 s | none | 71% |
+  | 5.2 s | 6.3% | 56% |
+
+  So the loss does not grow with the ratings, and honest homes alone show it if the change comes 0.2 to 0.4 s sooner. The lever that is described above is neither shown nor ruled out.
+  The test is unchanged. One that judges the lever must give both plays the same static plans at the dip.
