@@ -9,4 +9,7 @@
 - **Run again.** The second try succeeds, after 5.3 s in all, in two runs of two. O92's first case still holds, and its trial on slow disks went much as before.
 - **Cost.** If an enrolment waited and was not sent again, the next smaller contract of the same version may be checked twice.
 - **Limits.** Each try that gets a 503 while it waits has its own "enrolled" line in the audit log, which is written first.
-- **Attacked.** Not yet.
+- **Attacked,** on real processes, and it held. The first case holds, and so does O92's. With tries of 0.5 to 4 s, the enrolment succeeded after 5.3 to 5.7 s, or at the second try if they were 7 s apart.
+  A fleet leader that was killed or paused in the wait cost 5 s more, as the next counts anew. With syncs of 300 ms, tries of 1.5 to 4 s succeeded within 12 s.
+  After a wait that had been given up, a valid smaller contract was raced against an enrolment eight times, three of them with such syncs, and was set each time.
+  While another client sent refused contracts over and over, all nine enrolments succeeded, but in up to 16 s: a new limit can come before the enrolment's next look, which costs 5 s each time. Nothing bounds how often.

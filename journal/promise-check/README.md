@@ -3,7 +3,7 @@
 [86 promises](PROMISES.md) were listed at 4872d94, by someone who had written none of the code, and the list is frozen. A check that is kept apart from this project plays five node processes
 under load and faults, records what homes and operators send and get back, and judges the record against the list. It is run with a new seed, by someone who wrote none of the fixes.
 
-It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rate of 7.
+It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rate of 7. [The review's scripts, the drills and the field test](other-checks.md) reach some of those.
 
 | commit | seed | played | broken | held |
 |---|---|---|---|---|
@@ -19,6 +19,6 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 
 At ce16698 the second checker counted 105.7% in force, and `prearm sim check` 105.0%. The difference is 28 homes that were still handing back one response when the next dip began.
 Their setpoints had since fallen, for all but one towards their fallbacks, and it went on counting their old plans in full. A copy of it that ends such a response once the home asks for no more than its fallback finds no breach in that history.
-So this looks like the checker's fault. The check has not been changed, and its verdict stands.
+Another reader [counted again](second-checker.md), and found 105.0% at most: the checker was wrong, and the system kept promise 12. The frozen check has not been changed.
 
 No run has lost a saved report. The check has yet to exit 0.

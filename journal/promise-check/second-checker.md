@@ -1,0 +1,33 @@
+# The second checker's breach of promise 12, at ce16698
+
+**The checker was wrong, and the system kept the promise.** This is the verdict of a reader who wrote no fix, and neither the checker nor its corrected copy. It concerns `outage`, seed 372744002.
+
+- **The miscount.** A home may still be handing back a response when the next dip begins. It then gives the old power until that response's end, and falls to what the new one asks ([rule 13](../../docs/protocol.md#responding)).
+  The checker ends the old response only when the setpoint rises, or is nothing outside an activation. So it went on counting 957 W for a home that had fallen to its fallback's 62 W.
+  The promise counts a response until its load is restored, and fallbacks apart. It said so at 4872d94 too.
+- **Counted again,** every millisecond, by a new program that shares only the reading of the history. A home counts the largest of its valid plan, the plan of a response that is not yet released, and its setpoint unless a fallback set that.
+  At 149.72 s that gives 3,559,920 W, where the checker had 3,593,298 W. The most in the whole run is 3,570,000 W, which is 105% exactly.
+- **The copy** ends the old response once a home that is on its fallback asks for no more than that. By reading, it is a little looser than it need be: it also ends an old response that is smaller than the fallback, and has not fallen.
+  The patch below adds `f[0] < asked` to it. Both give the same sums at 49.8 Hz throughout this history. **Nobody else has read that added condition.**
+
+```diff
+--- checker/device.go
++++ checker/device.go
+@@ case power:
++			if open != nil && open.version == 0 && f[0] < asked && f[0] <= fallback.watts() {
++				running = 0
++			}
+ 			asked, delivered = f[0], f[1]
+```
+
+| history | the frozen checker | the copy | the patch |
+|---|---|---|---|
+| `outage` | `overshoot` | kept | kept |
+| `doctor.py`'s 20 forgeries of a small storm | all caught | all caught | all caught |
+| `outage`, forged so that those homes keep their old setpoints | not run | `overshoot` | `overshoot` |
+| the seed's other seven trials | kept | not run | kept |
+
+`doctor.py` has no forgery aimed at the changed lines, hence the third row.
+
+**What is left.** The checker counts too much in the same way when the new response is under a smaller plan. With the patch it still has 3,572,664 W at 111.75 s, by six such homes, where the new count has 3,569,988 W.
+That passes, since along the line it allows one rating for each region. It could raise another false alarm, but hides nothing.
