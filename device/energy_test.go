@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -387,5 +388,20 @@ func TestAReportWaitsForTheReadingThatEndsItsGap(t *testing.T) {
 		if got, want := r.stored().Reports[0].Energy.Joules(), 3000*c.paid.Seconds(); r.Device.disk.heldBack || math.Abs(got/want-1) > 0.02 {
 			t.Errorf("%s: it reports %.0f J of %.0f; held back: %v", name, got, want, r.Device.disk.heldBack)
 		}
+	}
+}
+
+// Promise 10. A load that would have stayed on, and is slow to resume, gives the same readings.
+func TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther(t *testing.T) {
+	if known.Bug(t, "H121", "are reported as") {
+		return
+	}
+	r := armedLoad(10)
+	r.run(4*time.Second, 49_600)
+	r.natural.Draw = 0
+	r.run(6*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	if got := r.stored().Reports[0].Energy.Joules(); got > 12_240 {
+		t.Errorf("3000 W for 4 s are reported as %v J", got)
 	}
 }

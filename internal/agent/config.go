@@ -46,7 +46,7 @@ type recaller interface {
 	Recall(context.Context) (driver.State, error)
 }
 
-var _, _ recaller = (*sunspec.Inverter)(nil), (*shelly.Relay)(nil)
+var _, _, _ recaller = (*sunspec.Inverter)(nil), (*shelly.Relay)(nil), (*ocpp.Charger)(nil)
 
 // Config is an agent's YAML file. Its paths are relative to that file.
 type Config struct {

@@ -9,3 +9,4 @@
 - **Run again.** The same script on real processes showed no such warning.
 - **Cost.** A cut at such a change is noticed after the new period, not three quarters of it.
 - **Attacked.** Only by its author, who ran C85's changes back and forth again on real processes.
+- **Attacked again.** By a second person, in a test: 105 mixes of two changes of period, 1 to 31 s apart, with 3, 20 and 150 homes. None raised a silence.

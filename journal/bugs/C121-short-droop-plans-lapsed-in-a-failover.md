@@ -8,4 +8,5 @@
 - **Test.** `handover.TestDroopPlansAreNotShortenedIntoTheTimeForAFailover` fails without it. It holds the lengths only: the lapses are too rare for a sure test.
 - **Run again.** The same run on real processes lapsed nobody, once.
 - **Cost.** With a lease under 12 s, C20 is back in part: the others can turn static late if a shrinking region is cut off just then. A killed leader is far more common.
-- **Attacked.** Not yet. A contract whose own lease is under 8 s leaves less than 6 s in any case, and was not tried.
+- **Not tried.** A contract whose own lease is under 8 s leaves less than 6 s in any case.
+- **Attacked.** By a second person, by reading only. No plan is longer than the lease, or shorter than before. At a lease of 12 s, a check-in over 2 s also leaves less than 3.5 s to replan: 2.9 s with one of 2.5 s. That was not run.

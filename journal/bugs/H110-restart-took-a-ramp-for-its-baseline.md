@@ -8,3 +8,4 @@
 - **Tests.** `agent.TestARestartInADipTakesNoBaselineFromARamp` fails without it. It tries stops, kills and two restarts in a row, with pauses of up to 15 s. `TestADrawThatNeverRestsIsOfferedAfterARestart` is a guard.
 - **Run again.** The real agent exports 165 W. It was still settled 21% short: see [H116](H116-stop-lost-the-way-back.md).
 - **Cost.** After a restart that closely follows a hand-back or a probe, the offer and the fallback come 2.5 to 10 s after that. After another's command they can take 10 s too. If the file cannot be written, only the old wait applies.
+- **Attacked.** By reading. On real processes, nine agents were only started again after a dip in which they had been stopped or killed, and all reported. How long the offer waits was not measured.

@@ -8,3 +8,4 @@
 - **Tests.** `agent.TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink` fails without it.
 - **Run again.** The twelve real agents' relays were closed within 0.4 s, and within 0.55 s in a second run.
 - **Cost.** Up to five times as many reads in a response.
+- **Attacked.** By reading only. Nothing was found.

@@ -8,3 +8,4 @@
 - **Tests.** `agent.TestAStallOfTwoAndAHalfSecondsDoesNotEndAResponse` fails without it.
 - **Run again.** None of the nine real agents gave up.
 - **Cost.** None beyond H113's. A stall of between about 2.7 and 3 s can still end a response. So can just over 2 s in which requests are lost rather than delayed, since each takes a second to time out.
+- **Attacked.** By reading only. Nothing was found.

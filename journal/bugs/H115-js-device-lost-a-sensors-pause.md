@@ -8,3 +8,4 @@
 - **Tests.** In `controller.test.js`, "what is delivered in a pause of the sensor is reported" and "readings that come too seldom…" fail without it. "A silent sensor ends the activation" had demanded the faulty report after 1 s. It now demands no offer after 1 s, and the whole report after 10 s.
 - **Run again.** The real device is 0.3% over, and its control 0.1%.
 - **Cost.** A device whose sensor has died reports 9 s later.
+- **Attacked.** By reading, and by running its tests. Nothing was found.

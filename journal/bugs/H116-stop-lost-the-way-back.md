@@ -8,3 +8,4 @@
 - **Tests.** `agent.TestAnAgentThatIsStoppedReportsTheWayBack` fails without it. `TestAStopEndsThoughTheDrawNeverComesBack` is a guard.
 - **Run again.** The real battery is 1.2% short, and one that steps back, which was 2.1% short, is 0.2% over.
 - **Cost.** A stop in a dip can take 5 s. Its hand-back waits for a read that is under way, up to a second. An agent that is killed still loses that time ([H55](H55-blip-not-paid.md)).
+- **Attacked.** On real processes, nine agents were stopped in a dip. Seven had a sound link, and handed back within 0.01 s, though one got a second signal and one was killed a second later. Two whose link was away for 0.6 s did so within 1 s. No stop took over 5.1 s. The battery of those two was settled 9% short, and the two ramps that were cut short 27 and 15% short, which is H55. A heater whose thermostat had opened was paid 5 s too much: [H121](H121-thermostat-opens-in-a-response.md).

@@ -257,3 +257,16 @@ By someone who wrote none of these changes, and by reading alone. It covers ever
 | The tests of O65, H55, C20 and C74 lost their marks | Stricter. Each keeps its case and its demand, and a harder case that took a mark is a new test |
 | 2e90f8f: heavy tests left the quick run | CI still plays each. All are in `virtual` or `apiserver`, where `race-virtual` plays their quick form. `virtual` plays the long form of the first, and since 520e6e2 `long-node` that of the second |
 | An attempt at [C73](C73-plans-at-the-foot-count-in-full.md) loosens `contained` for switched loads | **Not taken.** The check that it changes is not wrong. See that page |
+
+## The tests changed with H110 to H116, and with B110
+
+By someone who wrote none of these changes.
+
+| change | verdict |
+|---|---|
+| 3e57459: "a silent sensor ends the activation" | Accepted. The old one demanded the short report that is H115. No offer after 1 s is still demanded, and so is the early end, at an exact time |
+| 5ae65b5: the rig's battery has a `Recall` | **It was not as strict.** With that method taken out, `TestALongGapIsPaidOnlyIfTheEquipmentIsFoundStillHeld` and `TestAGapOfOverThreeSecondsIsPaid` fail. Chargers had none, so it hid [H120](H120-charger-released-unseen.md). Accepted now that every driver has one, which the compiler checks, and a test of its own. The rig's look still cannot fail apart from its release |
+| b914282: `TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` lost its mark | Stricter. It keeps its case and its 1.1 s, and the mark went to a new test with 0.3 s |
+| b914282: `TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink` starts its agent itself | Accepted. The link's delays and the limit of 1 s are the same |
+| e00e6ba: `TestAFolderKnowsWhenTheEquipmentWasLastHeld` | Stricter |
+| a5ea505: `TestARefusedDipIsKeptAsARecordingToImport` has another scenario | Accepted. Its old dip is no longer refused, and `…ThoughTheSparesClockDiffers` now demands that event with no mark. The new one is still refused, and every demand on the recording is the same |

@@ -31,6 +31,9 @@ const (
 	maxSkew  = 3 * time.Second
 	backdate = time.Minute
 
+	// lookTimeout is how long a hand-back that is tried again may wait for a sample.
+	lookTimeout = 250 * time.Millisecond
+
 	// maxMessageSize allows for a StopTransaction that carries the samples of a session of days.
 	maxMessageSize = 4 << 20
 
@@ -276,6 +279,23 @@ func (c *Charger) Release(ctx context.Context) error {
 	}
 	c.heldUntil, c.paused, c.suspended, c.lingers = time.Time{}, false, false, false
 	return nil
+}
+
+// Recall is Release, and returns what a brief look found first. It releases whatever comes of that look,
+// but waits until the charger answers at all: a link that came back after the look would carry the release alone.
+func (c *Charger) Recall(ctx context.Context) (driver.State, error) {
+	s, err := c.session()
+	if err != nil {
+		return driver.State{}, err
+	}
+	// Every charger must answer this, with no need of its meter. A refusal will do.
+	if _, err := s.call(ctx, "GetConfiguration", object{"key": []string{"HeartbeatInterval"}}); errors.Is(err, context.DeadlineExceeded) {
+		return driver.State{}, err
+	}
+	look, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	found, _ := c.Read(look)
+	return found, c.Release(ctx)
 }
 
 // Reclaim clears an earlier agent's profile, which has the same id as ours.

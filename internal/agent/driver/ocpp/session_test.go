@@ -32,6 +32,8 @@ type scriptedCharger struct {
 	pausedUntil time.Time
 	skew        time.Duration // of its clock
 	validTo     time.Time     // of the last profile
+	losesOne    bool          // the next request does not reach it
+	meterHung   bool          // it does not answer a request for a sample
 }
 
 func plugIn(t *testing.T, namesTransaction bool) (*Charger, *scriptedCharger) {
@@ -125,6 +127,10 @@ func (c *scriptedCharger) serve() {
 }
 
 func (c *scriptedCharger) obey(id json.RawMessage, action string) {
+	if c.losesOne || c.meterHung && action == `"TriggerMessage"` {
+		c.losesOne = false
+		return
+	}
 	c.send(3, id, map[string]any{"status": "Accepted"})
 	switch action {
 	case `"SetChargingProfile"`:
@@ -469,5 +475,45 @@ func TestAChargerIsVacantOnlyOnceItsSessionIsOver(t *testing.T) {
 	charger.with(charger.stopSession)
 	if s := readState(t, central); !s.Vacant {
 		t.Errorf("after the session: %+v", s)
+	}
+}
+
+// Promises 7 and 10.
+func TestARecallTellsOfAPausedCarAndReleasesItThoughItsMeterHangs(t *testing.T) {
+	central, c := plugIn(t, true)
+	recall := func() driver.State {
+		if err := central.Hold(t.Context(), 0, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		found, err := central.Recall(t.Context())
+		if err != nil || found.Draw != 0 {
+			t.Fatalf("it finds %+v, %v", found, err)
+		}
+		c.await("the car charges", func() bool { return c.watts() > 0 })
+		return found
+	}
+	// On a busy machine a look can run out of time.
+	for deadline := time.Now().Add(time.Minute); !recall().Held; {
+		if time.Now().After(deadline) {
+			t.Fatal("it never finds the car paused")
+		}
+	}
+	c.with(func() { c.meterHung = true })
+	if found := recall(); found.Held {
+		t.Errorf("with no sample it finds %+v", found)
+	}
+}
+
+// Promise 10. The link comes back just after the try began.
+func TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext(t *testing.T) {
+	central, c := plugIn(t, true)
+	if err := central.Hold(t.Context(), 0, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	c.with(func() { c.losesOne = true })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*lookTimeout)
+	defer cancel()
+	if found, err := central.Recall(ctx); err == nil {
+		t.Errorf("it released the car, and found %+v", found)
 	}
 }

@@ -233,6 +233,27 @@ func TestAReleaseLeavesWhatTheOwnerHasJustDone(t *testing.T) {
 	}
 }
 
+func TestARecallTellsOnlyOfARelayThatIsOpenByOurCommand(t *testing.T) {
+	for name, c := range map[string]struct {
+		meddle   func(*emulator.Relay)
+		held, on bool
+	}{
+		"nothing":         {func(*emulator.Relay) {}, true, true},
+		"the owner's on":  {func(p *emulator.Relay) { p.PressFor(true, 0) }, false, true},
+		"the owner's off": {func(p *emulator.Relay) { p.PressFor(false, 0) }, false, false},
+		"another's timer": {func(p *emulator.Relay) { p.PressFor(false, 2*time.Hour) }, false, false},
+	} {
+		relay, peer := start(t)
+		must(t, relay.Hold(t.Context(), 0, time.Hour))
+		c.meddle(peer)
+		found, err := relay.Recall(t.Context())
+		must(t, err)
+		if s := read(t, relay); found.Held != c.held || c.held && found.RevertIn != time.Hour || (s.Draw > 0) != c.on {
+			t.Errorf("after %s it finds %+v, and leaves %+v", name, found, s)
+		}
+	}
+}
+
 func read(t *testing.T, relay *Relay) driver.State {
 	t.Helper()
 	s, err := relay.Read(t.Context())

@@ -1,0 +1,12 @@
+# A charger was released unseen after a gap, and not paid for it
+
+- **Status.** Mended. The fix of [H111](H111-hand-back-waited-for-a-reading.md) caused it.
+- **Found by** a tester of that fix.
+- **Symptom.** Eight real agents' chargers lost every request for 4.6 to 6.4 s in a dip, with their sockets open. Four were settled 46 to 51% short. Before that fix all were within 0.7%.
+- **Cause.** A charger had no `Recall`. If the hand-back was the first to get through, nothing showed that the car had stayed paused.
+- **Fix.** A second try asks for a setting, to learn that the charger answers. It then waits up to 0.25 s for a sample, and releases with or without one.
+- **What failed.** With the look alone, two of the eight were still 47 and 52% short: the link can come back between the look and the release.
+- **Tests.** `ocpp.TestARecallTellsOfAPausedCarAndReleasesItThoughItsMeterHangs` and `TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext`. The second fails with the look alone. Neither builds with no `Recall`.
+- **Run again.** All eight are within 0.5%, and were released within 0.9 s of the link's return.
+- **Cost.** A second try takes a round trip and up to 0.25 s more. A charger that takes longer over a sample can still lose the gap ([H55](H55-blip-not-paid.md)). One that answers nothing is sent only the first release, and is then left to its revert timer.
+- **Attacked.** Not yet.
