@@ -267,6 +267,6 @@ By someone who wrote none of these changes.
 | 3e57459: "a silent sensor ends the activation" | Accepted. The old one demanded the short report that is H115. No offer after 1 s is still demanded, and so is the early end, at an exact time |
 | 5ae65b5: the rig's battery has a `Recall` | **It was not as strict.** With that method taken out, `TestALongGapIsPaidOnlyIfTheEquipmentIsFoundStillHeld` and `TestAGapOfOverThreeSecondsIsPaid` fail. Chargers had none, so it hid [H120](H120-charger-released-unseen.md). Accepted now that every driver has one, which the compiler checks, and a test of its own. The rig's look still cannot fail apart from its release |
 | b914282: `TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` lost its mark | Stricter. It keeps its case and its 1.1 s, and the mark went to a new test with 0.3 s |
-| b914282: `TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink` starts its agent itself | Accepted. The link's delays and the limit of 1 s are the same |
+| b914282: `TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink` starts its agent itself | Accepted. It also lowers the probe's time from 600 to 300 ms. With 600 the battery is not offered, so the test fails before it reaches the limit. The link's delays and the limit of 1 s are the same, and it still fails with the old pause between reads |
 | e00e6ba: `TestAFolderKnowsWhenTheEquipmentWasLastHeld` | Stricter |
 | a5ea505: `TestARefusedDipIsKeptAsARecordingToImport` has another scenario | Accepted. Its old dip is no longer refused, and `…ThoughTheSparesClockDiffers` now demands that event with no mark. The new one is still refused, and every demand on the recording is the same |
