@@ -9,3 +9,4 @@
 - **Test.** `refmeter.TestAFastPolledSensorIsNotTakenForASlowOneOnASteadyGrid`, which fails without it.
 - **Run again.** On real processes nothing is logged or unmeasured, the crossing is right to 0.01 s, and the pay factor is 1.
 - **Cost.** A sensor that is truly too slow is not said to be so while its value moves by one step at a time, since it then gives just what a fast one would. Its repeats count as readings every 1.4 s, so check in its data sheet how often it measures.
+- **Attacked.** Only by reading the change, briefly. Nothing was found.

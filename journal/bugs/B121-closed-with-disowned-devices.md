@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestARevisionThatPaysADeviceWhichHasSinceBeenDisownedCannotBeClosed`, which fails without it.
 - **Run again.** On real processes the answer is 409. The next revision leaves the 20 out, and is closed.
 - **Cost.** Closing needs those shards to answer, as it already did once any other statement was closed. A device that is disowned while the statement is being closed counts as disowned afterwards: reopen it, as the guide says.
+- **Attacked.** Only by reading the change, briefly. Nothing was found.

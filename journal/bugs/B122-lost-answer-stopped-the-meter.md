@@ -8,3 +8,4 @@
 - **Test.** `refmeter.TestAMeterGoesOnThoughTheAnswerToADipThatASparePostedIsLost`, which fails without it.
 - **Run again.** On real nodes, with both meters played through the API, the seven posts after the lost answer were refused before, and are now taken.
 - **Cost.** None is known.
+- **Attacked.** By test, in 210 mixes of the dip's time, the spare's start and its clock, each with a lost answer. It held where the clocks agreed, but not if the spare had stepped its own: [B150](B150-kept-dip-just-after-the-cut.md).

@@ -11,3 +11,5 @@
   The errors were 2.9% and 3.3% on a busy machine, against 1.9% for a dip that one meter saw. The cause of that difference was not traced.
 - **Guards.** The 94 kept clock and reboot schedules pass in order 1.
 - **Cost.** The event is as wrong in UTC as the spare's clock was. Clocks within 0.5 s are taken to be alike. By reading, a dip that is cut between two posts of 5,000 samples, or whose meters share no node's clock, is still dated by both.
+- **Attacked.** On real nodes, with both meters played through the API. The length was right with a spare 3 s fast or slow that began in the dip, one 20 s fast that began just after it, and a cut in mid-dip.
+  It was wrong for a dip just after the cut, and in virtual time the fix could stop a meter: [B150](B150-kept-dip-just-after-the-cut.md).

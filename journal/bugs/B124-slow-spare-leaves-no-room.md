@@ -7,4 +7,6 @@
 - **Test.** `refmeter.TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne` is expected to fail.
 - **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room. Of 400 random mixes, 20 lacked an event before and 17 after, and 33 had a wrong length before and 4 after.
   All of those have a slow spare, by 0.5 s, 3 s or mostly 20 s.
+- **With a little room.** If by a slow spare's clock the dip began before the cut, or within 2 s after it, the event can be too short, and nothing says so. On real nodes a spare that was 3 s slow made 7 s of a dip of 10 s, and 8% of the energy was not paid.
+  `refmeter.TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength` is expected to fail. No fix of this part was tried.
 - **Left to try.** The meter could post what follows a dip that has long been refused, and set the dip aside if that is taken.

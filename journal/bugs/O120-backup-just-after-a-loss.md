@@ -8,4 +8,4 @@
 - **Test.** `shard.TestARestoreOfABackupFromJustAfterALossWaitsForHalfOfTheHomes` fails without it.
 - **Run again.** The tester's script: 101%.
 - **Cost.** A new field in the fleet config, and in a shard's entries, snapshots and summaries.
-- **Attacked.** Not yet.
+- **Attacked.** Only by reading the change, briefly. Nothing was found.

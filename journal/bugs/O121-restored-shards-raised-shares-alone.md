@@ -11,4 +11,5 @@
   On real processes, a region with no share and one home that was enrolled but not installed held the others at nothing until the trial ended, after two minutes. A region with no homes held nobody.
   The hold also lasts while any shard has no leader, or has responses or plans beyond its share, and it takes the fleet group to end it. The audit log has an entry for its end.
 - **What failed.** At first the hold was shown as a change of contract, as it is after a loss. Three tests of restores and recoveries in virtual time rightly demand that none is shown then. They are unchanged.
-- **Attacked.** Not yet.
+- **Attacked.** On real processes, with one home that was never installed, in a region with no share. The fleet stayed at 0 W, and `status` said to do nothing: [O150](O150-hold-names-no-shard.md). Revoking that home ended the hold, and all was armed 5 s later.
+  By reading, such a shard cannot safely be left out of the hold. Its share and its silent homes are those of the backup: since then the homes may have been installed, and the region given a share and a longer lease. So revoke only homes that hold no plan.

@@ -8,4 +8,4 @@
 - **Test.** `shard.TestASecondDisasterLeavesAHomeThatIsEnrolledAgainAMemberSinceTheFirst` fails without it, in all four orders.
 - **Run again.** The tester's script gives 300 records in both of its cases.
 - **Cost.** B71's open part is wider. A home that is enrolled with `--held` has a record, with no energy, in every revision made from then on of any event since the shard's first restore or loss, however long ago. An outvoted leader counts as a loss.
-- **Attacked.** Not yet.
+- **Attacked.** Only by reading the change, briefly. Nothing was found.

@@ -10,4 +10,4 @@
 - **Cost.** The bound is loose, as those figures show, and can be zero: the devices did not all hold their largest shares at once. To be exact, a shard would keep a sum for each device in each half hour.
   An answer can now be below an earlier one, after a disowning and only then, since the earlier one was no lower bound. `armed_mean_w` and `disowned_mean_w` together do not fall.
   A stolen node that disowns true homes takes their time off in the same way, and only that sum, or a restore, gives it back. A shard's snapshot has new fields for each device and half hour.
-- **Attacked.** Not yet.
+- **Attacked.** The tester's script passes again on real processes: 5.1 MW s, of at most 10.0. That an answer can fall is a break of the promise as it was made, so it is listed as open: [O151](O151-availability-falls-on-disowning.md).

@@ -598,6 +598,27 @@ func TestAKeptDipInWhichASpareBeganHasItsLengthWhateverTheSparesClock(t *testing
 	}
 }
 
+// The dip begins a second after the cut. The slow spare steps its clock to get the dip past the end of the trace.
+func TestAKeptDipJustAfterTheCutHasItsLengthAndHoldsBackNoLaterOne(t *testing.T) {
+	const s = time.Second
+	for _, ahead := range []time.Duration{-8 * s, 3 * s, 20 * s} {
+		if events := cutOffBesideASpare(t, 16*s, 19*s, ahead); !twoDipsOfTenSeconds(events) {
+			t.Errorf("with a spare that is %v ahead, the events are %+v", ahead, events)
+		}
+	}
+}
+
+// Promise 10. By the spare's clock the dip began before the cut, so it cannot be moved there.
+func TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength(t *testing.T) {
+	if known.Bug(t, "B124", "the events are") {
+		return
+	}
+	const s = time.Second
+	if events := cutOffBesideASpare(t, 16*s, 24*s, -3*s); !twoDipsOfTenSeconds(events) {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
 // Promise 10. By either meter's clock, the first dip is at times that the other has posted.
 func TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne(t *testing.T) {
 	if known.Bug(t, "B124", "is no event") {

@@ -107,7 +107,8 @@ func (m *Meter) leadIn(run timeline.RunID, samples Trace, trips []timeline.Tie) 
 				from, found = s.At, true
 			}
 		}
-		if !found || (from-back).Sub(before.To) <= maxStep {
+		// A dip that goes on from the earlier run, or has no room to move back, stays where it is.
+		if !found || (from-back).Sub(before.To) <= maxStep && (back > 0 || samples[0].low()) {
 			continue
 		}
 		from = from.Add(-mergeGap)

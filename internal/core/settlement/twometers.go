@@ -62,8 +62,14 @@ func (m *Meter) withoutWhatWasShared(run timeline.RunID, samples Trace, trips []
 	if first == 0 || first == len(samples) {
 		return samples
 	}
-	if ahead, known := m.ahead(run, other.ID, trips); known && m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) {
-		return samples[first:]
+	// The other meter may have stepped its clock since the dip.
+	for _, r := range m.Runs {
+		if r.ID.Boot != other.ID.Boot || !samples.span().widened(maxAhead).Holds(r.From) && r.ID != other.ID {
+			continue
+		}
+		if ahead, known := m.ahead(run, r.ID, trips); known && m.showsOnlyKnownDips(samples[:first].shifted(-ahead)) {
+			return samples[first:]
+		}
 	}
 	return samples
 }

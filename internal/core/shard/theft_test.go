@@ -7,6 +7,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -158,5 +159,28 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 		case p.WattMillis+p.Disowned != before[i].WattMillis || p.Disowned > offer*int64(own)*p.Covered.Milliseconds():
 			t.Errorf("a half hour was %+v, and is now %+v", before[i], p)
 		}
+	}
+}
+
+// No figure can pass both this and the test above: the earlier answer counted devices that the shard could not know to be false.
+func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
+	if known.Bug(t, "O151", "has fallen") {
+		return
+	}
+	w := armed(t, 1, static, 60)
+	r := w.regions[0]
+	w.run(time.Minute)
+	armedFor := func() (wattMillis int64) {
+		for _, p := range r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}) {
+			wattMillis += p.WattMillis
+		}
+		return wattMillis
+	}
+	before := armedFor()
+	for _, h := range r.homes {
+		w.commit(r, shard.Entry{Revoke: h.ID, Disown: true})
+	}
+	if after := armedFor(); after < before {
+		t.Errorf("availability has fallen from %d to %d watt-milliseconds", before, after)
 	}
 }

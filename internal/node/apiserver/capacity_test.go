@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"prearm/api"
@@ -84,5 +85,20 @@ func TestOnlyWhatIsArmedForTheProductThatIsSoldCoversIt(t *testing.T) {
 		if c.Product != product || c.Fleet.Armed != want || c.Regions[0].Armed != want || c.Shards[0].Armed != want || short != (want < 1000) {
 			t.Errorf("under %v, want %d W armed, not %+v", product, want, c)
 		}
+	}
+}
+
+func TestTheShardThatHoldsARestoredFleetIsNamed(t *testing.T) {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1}}, {Name: "hill", Shards: []shard.ID{2}},
+	}}}
+	c := capacityOf(config, []reading{
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Learning: true, Shrunk: true}},
+		{region: "hill", heard: true, known: true, Summary: shard.Summary{Shard: 2, Learning: true}},
+	}, 1)
+	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool {
+		return w.Code == "restored" && strings.Contains(w.Message, "shards 2 (hill).") && strings.Contains(w.Remedy, "revoke")
+	}) {
+		t.Errorf("the warnings are %+v", c.Warnings)
 	}
 }

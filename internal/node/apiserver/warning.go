@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"prearm/api"
@@ -54,8 +55,7 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 		w.add("contract_changing", severity, "", remedy, "The contract is changing, and waits for shards %v.", c.Change.Waiting)
 	}
 	if slices.ContainsFunc(c.Shards, func(s api.ShardReading) bool { return s.Learning }) {
-		w.add("restored", api.Notice, "", "Nothing: it ends once every forgotten plan has expired.",
-			"The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans.")
+		w.restored(readings)
 	}
 	for i := range readings {
 		if r := &readings[i]; r.heard && r.HeldLease != 0 {
@@ -64,6 +64,23 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 		}
 	}
 	return w.worstFirst()
+}
+
+// restored names the shards that have not relearnt their plans, since any one of them holds the whole fleet.
+func (w *warnings) restored(readings []reading) {
+	message := "The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans."
+	var waiting []string
+	for i := range readings {
+		if r := &readings[i]; !r.heard || r.Learning && !r.Shrunk {
+			waiting = append(waiting, fmt.Sprintf("%d (%s)", r.Shard, r.region))
+		}
+	}
+	if len(waiting) > 0 {
+		message += " It waits for shards " + strings.Join(waiting, ", ") + "."
+	}
+	w.add("restored", api.Notice, "",
+		"Nothing, unless it outlasts a lease. A shard waits up to an hour to hear half of its devices: bring them back, or revoke those that were never installed or hold no plan.",
+		"%s", message)
 }
 
 // region gives the first cause that explains a region's state.
