@@ -12,7 +12,7 @@
 - **Tests.** `virtual.TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot` fails with the old check. Five doctored histories must fail the new one: batteries that wait for over a lease after the loads, or beside responses on the line;
   heaters at the foot that are left out; other homes that are left out meanwhile; and waiting batteries that are reported.
 - **Run again.** The history of order 3, as it was kept, passes the new check. The schedule then passed under 86 orders of 86.
-- **Cost.** In that time `contained` cannot see how many batteries the liars send to the foot. The old check could not tell them from the rest, but it failed. C101's test measures it by playing a run twice.
+- **Cost.** In that time `contained` cannot see how many batteries the liars send to the foot. The old check could not tell them from the rest, but it failed. C101's test plays a run twice, with liars and without, but may measure timing instead.
 - **What failed.** Nothing else was tried. To report those batteries would bring C73 back, and promise 5 keeps them off the line ([C21](C21-droop-beside-static-loads.md)).
 - **Seen beside it.** A battery can stay at the foot after the loads are back; by reading, when the line has no room for its whole share. In order 3 one did, with 2.6 kW.
   In one of 30 changes with 120 honest homes, 98.2% was reported 70 s later, and 101% could be delivered. That is within promise 15, and `contained` counts such a battery as missing.

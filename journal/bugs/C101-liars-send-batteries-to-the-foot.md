@@ -4,7 +4,7 @@
 - **Found by** the controls that were played for [C100](C100-checker-counted-waiting-batteries.md).
 - **Symptom.** 1,000 batteries turn to droop as a dip begins, with a lease of 12 s. With no liars they are reported at 59 to 66% of their share at the least, in six runs.
   With liars rated at 6.3% of it they are reported at 41 to 49%, in six runs of three strategies. Promise 8 allows the liars their ratings. The report is whole again when the loads are back.
-- **Cause,** by reading. While static loads are off, promise 5 is tight at the one level where their peak meets the line. A watt of room at level 10 is three watts of line.
+- **Suspected cause,** by reading. While static loads are off, promise 5 is tight at the one level where their peak meets the line. A watt of room at level 10 is three watts of line.
   So a home that changes that room by its rating, by claiming a response or by giving none, moves several ratings of batteries between the line and the foot, where they are not reported.
   A liar can do either just as an honest home does. Any report that is a straight line through that level has the same lever.
 - **Test.** `virtual.TestLiarsSendNoMoreThanTheirRatingsToTheFoot` is expected to fail.
@@ -26,3 +26,6 @@
 
   So the loss does not grow with the ratings, and honest homes alone show it if the change comes 0.2 to 0.4 s sooner. The lever that is described above is neither shown nor ruled out.
   The test is unchanged. One that judges the lever must give both plays the same static plans at the dip.
+- **Read by another,** who played nothing. The test does not show the lever. Its liars follow `misdate_reports`: they file false reports, but leave their offers and what they say of responses as an honest home's.
+  They also check in every second, which might be what moves the timing. The test compares one play of each kind, and honest plays alone differ by 7 points, which is more than these liars' ratings.
+  So it shows that the report is lower with these liars, and not why. It could go on failing after a true fix. The README now says no more than that.

@@ -8,7 +8,7 @@
 - **Counted again,** every millisecond, by a new program that shares only the reading of the history. A home counts the largest of its valid plan, the plan of a response that is not yet released, and its setpoint unless a fallback set that.
   At 149.72 s that gives 3,559,920 W, where the checker had 3,593,298 W. The most in the whole run is 3,570,000 W, which is 105% exactly.
 - **The copy** ends the old response once a home that is on its fallback asks for no more than that. By reading, it is a little looser than it need be: it also ends an old response that is smaller than the fallback, and has not fallen.
-  The patch below adds `f[0] < asked` to it. Both give the same sums at 49.8 Hz throughout this history. **Nobody else has read that added condition.**
+  The patch below adds `f[0] < asked` to it. Both give the same sums at 49.8 Hz throughout this history.
 
 ```diff
 --- checker/device.go
@@ -31,3 +31,13 @@
 
 **What is left.** The checker counts too much in the same way when the new response is under a smaller plan. With the patch it still has 3,572,664 W at 111.75 s, by six such homes, where the new count has 3,569,988 W.
 That passes, since along the line it allows one rating for each region. It could raise another false alarm, but hides nothing.
+
+## A second reader, of `f[0] < asked`
+
+**The condition is right.** This is by reading alone, by someone who wrote neither the checker, the copy nor the patch.
+
+- It only narrows when the copy ends a response. So the patch never counts less than the copy.
+- It stands before `asked` is overwritten, so it means that the setpoint fell. A setpoint that rises is left to the frozen lines, and a change in what is delivered alone ends nothing.
+- The patch counts less than the frozen checker only once a home in an activation on its fallback has fallen to that fallback's watts or under. It cannot then rise past the fallback's curve without breaking `lease`.
+- `fallback.watts()` is the whole fallback, and not what it owes at that frequency. So an old droop response that falls along its line to under that is ended early, and is then missing from the sums by level.
+  The home gives at most its fallback's watts by then, and its region's plans in force still count that setpoint. The copy does the same.
