@@ -270,3 +270,8 @@ By someone who wrote none of these changes.
 | b914282: `TestAnOwnersLimitEndsAResponseWithinASecondOnASlowLink` starts its agent itself | Accepted. It also lowers the probe's time from 600 to 300 ms. With 600 the battery is not offered, so the test fails before it reaches the limit. The link's delays and the limit of 1 s are the same, and it still fails with the old pause between reads |
 | e00e6ba: `TestAFolderKnowsWhenTheEquipmentWasLastHeld` | Stricter |
 | a5ea505: `TestARefusedDipIsKeptAsARecordingToImport` has another scenario | Accepted. Its old dip is no longer refused, and `…ThoughTheSparesClockDiffers` now demands that event with no mark. The new one is still refused, and every demand on the recording is the same |
+
+## The planted bug that outlives its sustain time
+
+`TestPlantedBugs` failed once in CI, at c06695d: the incident `stuck-sensors` passed with that bug planted. Only three of its homes stick low early enough, and each shows the bug only if it happens to hold a share then. In 24 plays, one to three did.
+The bug is now planted in a new incident, `many-stuck-sensors`. Four homes showed it in each of 24 plays, and 24 plays without the bug passed. The edit and the check that must break are the same, and `stuck-sensors` is still played as it was.

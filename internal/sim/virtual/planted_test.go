@@ -203,7 +203,7 @@ var plants = []plant{
 		{In: "internal/sim/liar:Liar.fillDisks", Old: "q.Reports = append(q.Reports, r)", New: "r.Partial, q.Part = true, &r"},
 	}},
 	{
-		"a response outlives its sustain time", "stuck-sensors", "owner",
+		"a response outlives its sustain time", "many-stuck-sensors", "owner",
 		in("device:Device.startResponse", "d.sustainEnd(now)", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []mutant.Edit{
