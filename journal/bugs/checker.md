@@ -275,3 +275,7 @@ By someone who wrote none of these changes.
 
 `TestPlantedBugs` failed once in CI, at c06695d: the incident `stuck-sensors` passed with that bug planted. Only three of its homes stick low early enough, and each shows the bug only if it happens to hold a share then. In 24 plays, one to three did.
 The bug is now planted in a new incident, `many-stuck-sensors`. Four homes showed it in each of 24 plays, and 24 plays without the bug passed. The edit and the check that must break are the same, and `stuck-sensors` is still played as it was.
+
+**Second reader, who did not write the change: accepted.** The old test was wrong. It demanded a breach that its incident gives only by chance: the three homes showed it in 23, 19 and 8 of the 24 plays, and none in all.
+The new one is as strict: the edit, the demand for `owner`, the lease and the sustain time are the same, and no limit of the checker changed. All 24 plays broke `owner` alone, each in four homes, with the old message.
+The new incident has no dip and no lossy links, but the old one still plays those without the bug. This rests on the diff and the logs of those plays and of CI, which were not played again. The failing play left no history, so its cause is inferred.
