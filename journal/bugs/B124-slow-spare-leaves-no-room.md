@@ -8,5 +8,6 @@
 - **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room. Of 400 random mixes, 20 lacked an event before and 17 after, and 33 had a wrong length before and 4 after.
   All of those have a slow spare, by 0.5 s, 3 s or mostly 20 s.
 - **With a little room.** If by a slow spare's clock the dip began before the cut, or within 2 s after it, the event can be too short, and nothing says so. On real nodes a spare that was 3 s slow made 7 s of a dip of 10 s, and 8% of the energy was not paid.
-  `refmeter.TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength` is expected to fail. No fix of this part was tried.
-- **Left to try.** The meter could post what follows a dip that has long been refused, and set the dip aside if that is taken.
+  `refmeter.TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength` is expected to fail.
+- **Tried, and not merged.** On the branch `late`, a kept dip takes the place of calm, and one that stays refused is set aside after a minute. Both tests pass there. Of 294 mixes in virtual time 7 are wrong, against 68 without it: in each, the spare began in the dip, before the cut by its own clock.
+  On real nodes, twice, the event of 7 s had 10.0 s, with pay factors of 0.79 and 1; why one was low was not traced. It has not been attacked, so it is not merged.

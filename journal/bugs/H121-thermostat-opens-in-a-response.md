@@ -4,5 +4,6 @@
 - **Found by** a tester of the fix of [H116](H116-stop-lost-the-way-back.md), on real processes, in one run.
 - **Symptom.** Two heaters' thermostats opened 5 s into a dip of 11 s. One was held to the end, and settled 148% over. The other's agent was stopped just then, and it was settled 104% over. With the thermostat closed, that stop was within 0.2%.
 - **Cause.** Behind an open relay the draw is zero either way. For 5 s after the hand-back, no draw is taken for a load that is slow to resume. Since H116 an agent that is stopping counts those 5 s too, as a running one does.
-- **No fix was tried.** While the relay is open, the readings are the same as those of a heater that would have stayed on. The last 5 s could be left out once a load has failed to resume, but that would underpay a car that takes longer to wake, so it needs a rule for heaters alone.
+- **No fix is possible from the readings while the relay is open.** Two heaters that are held for 6 s, and whose thermostats open after 1 s and after 5 s, draw the same throughout. One delivered five times what the other did, so no figure is within 2% of both. A flag on such a record was not tried.
+- **Tried, and not merged.** On the branch `late`, a heater is paid nothing once its relay has had time to obey a hand-back. On real processes, once, the stopped one was then 7% over, and the held one still 148%. It has not been attacked, so it is not merged.
 - **Test.** `device.TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther` is expected to fail.
