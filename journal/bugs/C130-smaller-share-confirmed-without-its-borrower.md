@@ -11,4 +11,5 @@
 - **Run again.** On seven real processes. The first case is refused, and at most 101% of what is sold is armed; with no partition it is confirmed. In the second, the change and its repeat get the 503, twice in two. After the healing a repeat gets a 200, and 103% at most is armed.
 - **Cost.** While a region that is to shrink has budget on loan, a change takes one more reading, of the borrowers. While one of those has no majority, any change to a schedule that lowers the lender, even in a block that was booked earlier, gets the 503, though it is made.
 - **What failed.** A test on nine nodes in virtual time, with a lender that had no homes: the loan that it waited for never came.
-- **Attacked.** Only by the fix's author, as above.
+- **Attacked,** on seven real processes, once each. With the borrower cut off just after the 200, 103% at most was armed from 16 s on. Cut off just after its first answer, the change and its repeat got the 503.
+  By reading, the API waits for the borrower's assignment, and not for the recall. A cut-off borrower then goes by its leader's fleet config, so a new leader that never had that config would keep the loan. That was not played.

@@ -13,3 +13,4 @@
   After eight spans in one half hour, the rest of its static time may count as zero. That bounds the record.
 - **What is left,** by reading. The books are read just before the shards. If the product changes between the two, that one answer can count a cut-off shard for the length of the call. The next is right.
 - **What failed.** Nothing else was tried.
+- **Attacked,** by test and on seven real processes. The fall that is given as a cost breaks a promise, and is now a known issue: [C160](C160-availability-falls-after-a-late-static-contract.md). No overstatement was found by reading.

@@ -10,3 +10,4 @@
 - **Cost.** A stolen token can add up to twice as much to the audit log in a day, and 112,896 more lines of blocks at once, at each node.
   A client that sends every booked block with each edit is charged for all of them, as before.
 - **What failed.** Nothing else was tried.
+- **Attacked,** on real processes, once. One token with the role `operate` booked 336 blocks singly at one node, cancelled them singly, and set the contract. Each got a 200 within 0.3 s.

@@ -9,4 +9,6 @@
 - **Tests.** `ocpp.TestARecallTellsOfAPausedCarAndReleasesItThoughItsMeterHangs` and `TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext`. The second fails with the look alone. Neither builds with no `Recall`.
 - **Run again.** All eight are within 0.5%, and were released within 0.9 s of the link's return.
 - **Cost.** A second try takes a round trip and up to 0.25 s more. A charger that takes longer over a sample can still lose the gap ([H55](H55-blip-not-paid.md)). One that answers nothing is sent only the first release, and is then left to its revert timer.
-- **Attacked.** Not yet.
+- **Attacked,** on real processes, once: eight chargers lost every request for 5 or 5.5 s. Three that then answered at once, one of them with an error to `GetConfiguration`, were within 0.7%.
+  One that then took 0.1 s over each answer was 4% short. At 0.3 and 0.6 s they were 55% short, which is H55, and were released 1.6 and 2.0 s after the link's return.
+  One that took 1.2 s, and one that ignores `GetConfiguration`, were 63 and 17% short, and were left to their revert timers. By reading, both would have been sent the release before this fix. None was overpaid.

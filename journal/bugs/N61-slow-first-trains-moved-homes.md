@@ -7,3 +7,4 @@
 - **Fix.** The measurements go on each second until the eight that are kept agree within a tenth, or 24 have been made. In 120 starts, at most one low one was left after 20 s.
 - **Test.** `probe.TestTrainsThatJoiningHomesSlowedAreSoonForgotten`, which fails without it. The test that showed it is unchanged.
 - **Cost.** Up to 16 more trains when a node starts.
+- **Attacked,** by reading, and its test was run five times. The early trains are bounded, and wait until a node has enough homes. No harm was seen. Nothing was played on real processes.

@@ -8,4 +8,5 @@
 - **Test.** `apiserver.TestTheShardThatHoldsARestoredFleetIsNamed` fails without it.
 - **Run again.** On real processes the notice names that home's shard alone.
 - **Cost.** None is known. The hold itself stays.
-- **Attacked.** Not yet.
+- **Attacked.** On real processes, once, after an accepted loss in place of a restore: the notice named that home's shard alone, and the fleet was armed within 6 s of revoking it.
+  By reading, a shard that holds the fleet only for its doubt about stuck sensors is not named.

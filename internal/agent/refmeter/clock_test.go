@@ -628,3 +628,71 @@ func TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne(t *testing.T) {
 		t.Error("the later dip is no event")
 	}
 }
+
+// dipsInACut returns the lengths of the events, to the second, when a meter is cut off from 15 to 120 s and its last answers before that are lost.
+// A spare runs meanwhile, and there is one more dip afterwards.
+func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) (lengths []time.Duration) {
+	const s = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero := time.Now()
+		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), append(slices.Clone(dips), 170*s)...)
+		post, readClocks := m.Post, m.ReadClocks
+		cutSince := func(from time.Duration) bool { return time.Since(zero) > from && time.Since(zero) < 120*s }
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			if cutSince(15 * s) {
+				return errUnreachable
+			}
+			if err := post(ctx, trace); !cutSince(12 * s) {
+				return err
+			}
+			return errUnreachable
+		}
+		m.ReadClocks = func(ctx context.Context, now func() time.Time) []api.Trip {
+			if cutSince(15 * s) {
+				return nil
+			}
+			return readClocks(ctx, now)
+		}
+		var first sync.WaitGroup
+		first.Go(func() { runUntil(t, m, zero.Add(200*s)) })
+		time.Sleep(spareStarts)
+		measure(t, &books, t.TempDir(), zero, spareEnds, ahead, dips...)
+		first.Wait()
+		for _, e := range books.Events {
+			lengths = append(lengths, e.End.Sub(e.Crossing).Round(s))
+		}
+	})
+	return lengths
+}
+
+// Promise 10. The backlog begins in the calm before the dip, though the cluster has taken the dip's start.
+func TestADipWhoseStartWasTakenWithNoAnswerIsOneEventBesideAFastSpare(t *testing.T) {
+	const s = time.Second
+	if lengths := dipsInACut(t, 26*s, 40*s, stepAt(0, 0, 20*s), 14*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s}) {
+		t.Errorf("the events last %v", lengths)
+	}
+}
+
+// Promise 10. The spare is 3 s fast, and stops between two dips.
+func TestTwoDipsInACutAreTwoEventsBesideAFastSpare(t *testing.T) {
+	if known.Bug(t, "B161", "the events last") {
+		return
+	}
+	const s = time.Second
+	if lengths := dipsInACut(t, 38*s, 52*s, stepAt(0, 0, 3*s), 40*s, 57*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s, 10 * s}) {
+		t.Errorf("the events last %v", lengths)
+	}
+}
+
+// Promise 10. The spare's clock jumps half a minute ahead between two dips.
+func TestEachDipInACutIsOneEventThoughTheSparesClockSteps(t *testing.T) {
+	if known.Bug(t, "B161", "the events last") {
+		return
+	}
+	const s = time.Second
+	if lengths := dipsInACut(t, 30*s, 110*s, stepAt(35*s, 0, 30*s), 22*s, 52*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s, 10 * s}) {
+		t.Errorf("the events last %v", lengths)
+	}
+}

@@ -108,7 +108,7 @@ func (m *Meter) leadIn(run timeline.RunID, samples Trace, trips []timeline.Tie) 
 			}
 		}
 		// A dip that goes on from the earlier run, or has no room to move back, stays where it is.
-		if !found || (from-back).Sub(before.To) <= maxStep && (back > 0 || samples[0].low()) {
+		if !found || (from-back).Sub(before.To) <= maxStep && (back > 0 || samples[0].low() || from <= before.To) {
 			continue
 		}
 		from = from.Add(-mergeGap)
