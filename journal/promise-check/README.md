@@ -16,9 +16,15 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | efc0263 | 1703485 | 7 trials: 132,871 calls, 110 faults, 136,809 saved reports. `meter` could not be judged, because of B28's third fix; that was mended | 15: in `amend` the fleet stayed on droop for a few seconds too long (C20), and in `blocks` a region that had shrunk fell to 92.7% for about a second (C74) | the rest |
 | 36c84ea | 738291467 | 8 trials: 154,571 calls, 129 faults, 165,804 saved reports | 15: in `amend` a region could deliver 7.6% of its share, as static fell due while a shrinking region was cut off. By its scenario that is C20; it was not traced | the rest |
 | ce16698 | 372744002 | 8 trials: 151,961 calls, 125 faults, 167,169 saved reports | 12: in `outage`, by the second checker alone; see below. 15: in `amend` a region that was to grow in a dip stayed at 54.6% of its new share while the shrinking one was cut off (C20), and was whole about 17 s late, as that one's loads came back (C22) | the rest |
+| 4924da9 | 294179172 | 8 trials: 155,267 calls, 126 faults, 165,991 saved reports | 1: in `blocks`, in one of 10,400 activations, by the second checker alone; see below | the rest |
 
 At ce16698 the second checker counted 105.7% in force, and `prearm sim check` 105.0%. The difference is 28 homes that were still handing back one response when the next dip began.
 Their setpoints had since fallen, for all but one towards their fallbacks, and it went on counting their old plans in full. A copy of it that ends such a response once the home asks for no more than its fallback finds no breach in that history.
 Another reader [counted again](second-checker.md), and found 105.0% at most: the checker was wrong, and the system kept promise 12. The frozen check has not been changed.
+
+At 4924da9 a 3 kW battery with no share, in a region that was cut off, turned to its fallback as its lease ended in a dip. The curve owed 57 W. It asked for 18 W at once, and delivered that 0.25 s later.
+A home need give only what it is able to, and this one's only `able` record, 65 s old, said 26 W. That record is renewed only on a change of 1% of the rating, here 30 W, but the second checker demands 97% of it.
+So the home probably gave all it could, and `prearm sim check` finds no breach of `act`. The history does not hold what it was able to give at that moment, so this is not proved, and the breach is counted.
+Promise 15 held with this seed, but C20, C22 and C74, which broke it with others, are still open.
 
 No run has lost a saved report. The check has yet to exit 0.
