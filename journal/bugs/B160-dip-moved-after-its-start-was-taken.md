@@ -8,4 +8,4 @@
 - **Test.** `refmeter.TestADipWhoseStartWasTakenWithNoAnswerIsOneEventBesideAFastSpare` fails without it.
 - **Run again.** Of 600 mixes in virtual time, seven became right, and none that was right became wrong. The 94 kept clock and reboot schedules pass in order 1.
 - **Cost.** In 28 others a spare stepped its clock, and the events are wrong either way. 27 had an event too many. They now lack a dip or more instead, just as before B150: see [B161](B161-two-dips-beside-a-wrong-spare.md).
-- **Attacked.** Not yet.
+- **Attacked.** By reading, and by comparing the saved results of the 600 mixes before and after it. None that was right became wrong, and nothing was found. Not on real processes.

@@ -7,3 +7,4 @@
 - **No fix is possible from the readings while the relay is open.** Two heaters that are held for 6 s, and whose thermostats open after 1 s and after 5 s, draw the same throughout. One delivered five times what the other did, so no figure is within 2% of both. A flag on such a record was not tried.
 - **Tried, and not merged.** On the branch `late`, a heater is paid nothing once its relay has had time to obey a hand-back. On real processes, once, the stopped one was then 7% over, and the held one still 148%. It has not been attacked, so it is not merged.
 - **Test.** `device.TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther` is expected to fail.
+- **Attacked.** The change that pays a heater nothing after its hand-back, only by reading. The probe times how fast a heater goes off, not how fast it comes on. So one whose relay is slower to close than to open is underpaid by the excess, up to 5 s, and nothing says so. That is not mended.
