@@ -10,7 +10,7 @@
 - **With a little room.** If by a slow spare's clock the dip began before the cut, or within 2 s after it, the event can be too short, and nothing says so. On real nodes a spare that was 3 s slow made 7 s of a dip of 10 s, and 8% of the energy was not paid.
   `refmeter.TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength` is expected to fail.
 - **Tried, and not merged.** On the branch `late`, a kept dip takes the place of calm, and one that stays refused is set aside after a minute. Both tests pass there. Of 294 mixes in virtual time 7 are wrong, against 68 without it: in each, the spare began in the dip, before the cut by its own clock.
-  On real nodes, twice, the event of 7 s had 10.0 s, with pay factors of 0.79 and 1; why one was low was not traced. It has not been attacked, so it is not merged.
+  On real nodes, twice, the event of 7 s had 10.0 s, with pay factors of 0.79 and 1; why one was low was not traced. It is not merged, since the attack below found that it causes new wrong answers, which are still to be mended.
 - **Attacked.** The change that lets a dip take the place of calm, by reading and by one play of 600 hard mixes in virtual time, not on real processes. 66 became right, 95 stayed wrong, and 6 became wrong.
   In those 6 the spare was 17 s slow or more, and a dip that used to be an event no longer is. In two, a later event is also 20 or 30 s early. By reading, one cause is that a dip past the end of a brief spare's run is refused, though there is room for it. That is not mended.
   The pay factor of 0.79 was not traced, but a run before the change had 0.96. By reading, a dip that is set aside is forgotten even if its recording cannot be written.
