@@ -17,6 +17,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/contract"
@@ -228,18 +229,36 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 	h.Suspended += s.Suspended
 }
 
+// covers returns the most that each shard would take on loan, where a change has made that less than its region's
+// limit. A shard that has heard of a smaller share may keep a loan of the old contract's size, but takes no new one.
+func covers(config *fleet.Config, readings []reading) map[shard.ID]unit.Watts {
+	cover := make(map[shard.ID]unit.Watts)
+	for i := range readings {
+		r := &readings[i]
+		cover[r.Shard] = ledger.Unbounded
+		has, ordered := &r.Assignment, config.Assignment(r.Shard)
+		if config.Rollout.Shrinking && has.Epoch == ordered.Epoch && has.Revision == ordered.Revision {
+			// Within one revision the share follows the schedule, and the shard may be on either side of an edge.
+			cover[r.Shard] = max(has.Share.Percent(has.Cover), ordered.Share.Percent(ordered.Cover))
+		}
+	}
+	return cover
+}
+
 // loans lists the loans between regions. The two sides may have different figures for a loan. Since a
 // loan raises a ceiling, the larger is reported, even if it comes from an old summary. But lenders may
 // offer more than a region may borrow, and it never uses the excess, so their figures count only up to
-// its limit.
+// its limit, and to the cover of a shard that has its present assignment.
 func loans(config *fleet.Config, readings []reading) []api.Loan {
 	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
+	cover := covers(config, readings)
 	publish := func(loan shard.Loan, watts unit.Watts) {
 		lender, _ := config.Topology.RegionOf(loan.Lender)
 		borrower, _ := config.Topology.RegionOf(loan.Borrower)
 		if watts > 0 && lender.Name != borrower.Name {
 			regions[api.Loan{Lender: lender.Name, Borrower: borrower.Name}] += watts
 			borrowed[borrower.Name] += watts
+			cover[loan.Borrower] -= watts
 		}
 	}
 	taken := make(map[[2]shard.ID]unit.Watts)
@@ -256,7 +275,7 @@ func loans(config *fleet.Config, readings []reading) []api.Loan {
 	}
 	for _, loan := range offered {
 		borrower, _ := config.Topology.RegionOf(loan.Borrower)
-		room := config.Rollout.BorrowLimit(borrower.Name) - borrowed[borrower.Name]
+		room := min(config.Rollout.BorrowLimit(borrower.Name)-borrowed[borrower.Name], cover[loan.Borrower])
 		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
 	}
 	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b api.Loan) int {

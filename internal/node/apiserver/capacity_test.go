@@ -75,6 +75,32 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 	}
 }
 
+// Two lenders have each offered the south's spare cover, while a change that halves its share is still under way.
+func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHeardOf(t *testing.T) {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}, {Name: "east", Shards: []shard.ID{3}},
+	}}}
+	config.Rollout = fleet.Rollout{Revision: 2, Shrinking: true, Limit: map[string]unit.Watts{"south": 800}}
+	config.Rollout.Ordered.Shares = map[string]unit.Watts{"south": 400}
+	for name, c := range map[string]struct {
+		assignment shard.Assignment
+		held, want unit.Watts
+	}{
+		"it has heard":                 {config.Assignment(2), 20, 100},
+		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800}, 20, 150},
+		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
+	} {
+		south := capacityOf(config, []reading{
+			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, c.held)}}}},
+			{Summary: shard.Summary{Shard: 2, Assignment: c.assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: c.held}}}},
+			{Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: 2, Lent: 90}}}},
+		}, 1).Regions[1]
+		if south.Borrowed != c.want {
+			t.Errorf("%s: the south is published as covering %d W, want %d", name, south.Borrowed, c.want)
+		}
+	}
+}
+
 func TestOnlyWhatIsArmedForTheProductThatIsSoldCoversIt(t *testing.T) {
 	for product, want := range map[contract.Product]unit.Watts{contract.Static: 120, contract.Droop: 1000} {
 		config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}

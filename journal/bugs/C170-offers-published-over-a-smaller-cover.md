@@ -1,0 +1,13 @@
+# C170: two lenders' offers were published over a smaller cover
+
+- **Status.** Mended.
+- **Found by** hand-over schedule 4100123, under order 1.
+- **Symptom.** The south's share fell from 40 to 25 kW as a dip began. Seventeen seconds later, one answer had it covering 6,274 W for others, where its cover allows 6,250 W. The next, 0.2 s later, had 6,250 W.
+- **Cause.** The north and the east each lent the south's spare cover at once. The south never holds more than its cover, and gave the other 24 W back in the entry in which it heard of them.
+  Until a borrower has heard of a loan, the API publishes the lender's figure, up to the region's limit. That limit is the old contract's until a change has finished, and the dip's responses held this one up.
+- **Fix.** During a change, a lender's figure counts only up to the cover of the borrower's assignment, if its summary shows that it has the present one (`apiserver.covers`). What a borrower says that it holds is still published whole.
+- **Test.** `apiserver.TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHeardOf` fails without it.
+- **Run again.** The schedule is kept, and passes under orders 1 to 4. It passed 40 plays of 40 with goroutines free.
+- **Cost.** None: no plan changes, and no format.
+- **What is left,** by reading. A borrower whose last summary is of an earlier assignment may still take the old cover, so offers to it are published up to that.
+- **What failed.** Nothing else was tried.
