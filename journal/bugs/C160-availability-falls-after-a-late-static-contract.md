@@ -6,4 +6,17 @@
   On seven real nodes the fleet's total did not fall, in four runs, since two other shards went on adding to it. In two of those it grew by 0.7 MW s, against 5.9 with no partition, of which those two shards' part is about 3.9.
 - **Cause.** A span keeps only its sum, its lowest and its highest floor. So the time that the shard had not heard is taken off at the highest.
 - **Test.** `shard.TestAvailabilityDoesNotFallWhenAShardHearsLateOfAStaticContract` is expected to fail.
-- **What failed.** No fix was tried, for lack of time. A shard could begin a new span when it loses touch with the fleet group.
+- **What failed.** Three fixes were built. Each was played on 1,000 drawn half hours of one shard's record. The floor wobbled by 3%, and moved about every ten minutes to a level up to tenfold apart. Static was sold from the moment of the first answer, and the shard never heard.
+
+  | a droop span also ends | answers that fell | the worst fall | bytes for a half hour |
+  |---|---|---|---|
+  | never, as now | 1,000 | 90% | 29 |
+  | when the floor moves by a tenth, up to eight times | 997 | 7% | 106 |
+  | every minute | 987 | 10% | 838 |
+  | every minute, and the open minute counts as zero | none | | 838 |
+
+  The first two only make the fall smaller. The first also uses up the spans that a return to static needs, whose time then counts as zero.
+  The last cures it, and the marked test passed. But the record's bound of 524,288 spans then holds one year of droop, not thirty, so old half hours would be lost, which is worse.
+  Every answer under droop also lags by up to a minute, and `TestDroopPlansCountForNothingWhileTheBooksHaveStaticAsSold` and `TestAProductThatChangesWithoutEndTakesFewSpansAndOverstatesNothing` failed. None was kept.
+- **What a cure needs.** Static may be sold from any moment at which an answer was given, so the record must be able to give each earlier answer again. The minutes could be merged once a shard knew that droop was still sold after them.
+  It hears only of changes today, so that takes a new message from the fleet group. That was not tried.
