@@ -320,6 +320,23 @@ frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]
 amendments: [{at: 57s, product: droop, mw: {north: 0.16, south: 0.08}}]`), crash).demandRecovery(t)
 }
 
+// A lease of 8 s cannot spare the time to replan: plans that were cut by so much would lapse in a failover.
+func TestTheFleetIsStaticWithinAShortLeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C121", "W are armed of 140000 W") {
+		return
+	}
+	play(t, parsed(t, `
+name: static-beside-a-cut-in-a-short-lease
+duration: 60s
+contract: {product: droop, lease: 8s, cover_percent: 0}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+faults: [{at: 20s, for: 20s, do: cut_region, region: south}]
+amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`), crash, at(28*time.Second), armedFor(140_000))
+}
+
 // The south is cut off just before its share is halved and the product turns static. The north must wait for its droop plans to end.
 func TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
