@@ -1062,3 +1062,30 @@ func TestOneWildMeasurementTripsNothingHoweverOftenItIsPolled(t *testing.T) {
 		})
 	}
 }
+
+// The sensor measured every 50 ms in its probe, and has since come to do so every 150 ms.
+func TestOneWildMeasurementTripsNothingThoughTheSensorHasSlowedSinceItsProbe(t *testing.T) {
+	if known.Bug(t, "B112", "wild ones led to") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.refresh = 50 * ms
+		probed, err := probe(t.Context(), h, h, enrolled.Applicant, Limits{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.stands, h.commands, h.refresh = probed.Stands.Duration(), 0, 150*ms
+		h.pass(ms / 2) // so that no poll comes just as the sensor measures
+		h.start()
+		h.pass(10 * time.Second)
+		for range 10 {
+			h.pass(h.refresh - time.Duration(time.Now().UnixNano())%h.refresh) // until the sensor measures
+			h.grid(49_000, h.refresh)
+			h.grid(calm, 2*time.Second+10*ms)
+		}
+		if n := h.now().commands; n > 0 {
+			t.Errorf("wild ones led to %d commands", n)
+		}
+	})
+}

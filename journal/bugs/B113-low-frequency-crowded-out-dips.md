@@ -7,5 +7,7 @@
 - **Fix.** When those are too many, only stays that reach the trigger are kept, with 5 s on each side. So is a stay at either end of the backlog, whose dip may have been posted or be yet to come.
 - **Test.** `refmeter.TestHoursOfLowFrequencyCrowdOutNoDip`, which fails without it.
 - **Run again.** That test is the first case. No real meter was run for hours.
-- **Cost.** The trace then has holes between its events. One unbroken stay below 49.85 Hz still counts in full, and takes the room of dips if it lasts for over 80 minutes.
+- **Cost.** The trace then has holes between its events.
+- **One unbroken stay** below 49.85 Hz still counted in full, and took the room of dips if it lasted for over 80 minutes, or 25 on disk. When the stays are too long, their time above 49.8 Hz is now kept at one reading a second, so it takes a twentieth of the room.
+  `refmeter.TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip`, of four hours, fails without that. By arithmetic, the disk now holds about 8 hours of such a stay, and memory 27. This part has not been attacked.
 - **Attacked,** by reading only. Nothing was found.

@@ -1,16 +1,17 @@
 # A slow spare left no room for a kept dip, and that held back every later one
 
-- **Status.** Open.
-- **Found by** a tester of the fix of [B110](B110-kept-dip-refused-after-a-spare.md), in virtual time. It is older than that fix, and was not shown on real processes.
-- **Symptom.** A meter ran on through a cut, and kept a dip. A spare that was 20 s slow began 10 s after it. The first meter's backlog was then refused for ever, and a later dip was no event either. The meter logs that it is failing.
-- **Cause.** By its own clock the dip is at times that the spare has used, and by the spare's it is at times from before the cut. A meter sets a refused dip aside only once a later run is taken, and this one has no other run.
-- **Test.** `refmeter.TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne` is expected to fail.
-- **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room. Of 400 random mixes, 20 lacked an event before and 17 after, and 33 had a wrong length before and 4 after.
-  All of those have a slow spare, by 0.5 s, 3 s or mostly 20 s.
-- **With a little room.** If by a slow spare's clock the dip began before the cut, or within 2 s after it, the event can be too short, and nothing says so. On real nodes a spare that was 3 s slow made 7 s of a dip of 10 s, and 8% of the energy was not paid.
-  `refmeter.TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength` is expected to fail.
-- **Tried, and not merged.** On the branch `late`, a kept dip takes the place of calm, and one that stays refused is set aside after a minute. Both tests pass there. Of 294 mixes in virtual time 7 are wrong, against 68 without it: in each, the spare began in the dip, before the cut by its own clock.
-  On real nodes, twice, the event of 7 s had 10.0 s, with pay factors of 0.79 and 1; why one was low was not traced. It is not merged, since the attack below found that it causes new wrong answers, which are still to be mended.
-- **Attacked.** The change that lets a dip take the place of calm, by reading and by one play of 600 hard mixes in virtual time, not on real processes. 66 became right, 95 stayed wrong, and 6 became wrong.
-  In those 6 the spare was 17 s slow or more, and a dip that used to be an event no longer is. In two, a later event is also 20 or 30 s early. By reading, one cause is that a dip past the end of a brief spare's run is refused, though there is room for it. That is not mended.
-  The pay factor of 0.79 was not traced, but a run before the change had 0.96. By reading, a dip that is set aside is forgotten even if its recording cannot be written.
+- **Status.** Mended in part: see "Still open".
+- **Found by** a tester of the fix of [B110](B110-kept-dip-refused-after-a-spare.md), in virtual time. It is older than that fix.
+- **Symptom.** A meter ran on through a cut, and kept a dip. A spare that was 20 s slow began 10 s after it. The first meter's backlog was then refused for ever, and a later dip was no event either.
+- **Cause.** By its own clock the dip is at times that the spare has used, and by the spare's it is at times from before the cut. A meter set a refused dip aside only once a later run was taken, and this one had no other run.
+- **With a little room.** If by a slow spare's clock the dip began before the cut, or within 2 s after it, the event was too short, and nothing said so. On real nodes a spare that was 3 s slow made 7 s of a dip of 10 s, and 8% of the energy was not paid.
+- **Fix.** The dip takes the place of calm, by any clock that has room, or else it is refused: see [B161](B161-two-dips-beside-a-wrong-spare.md), which also has the runs.
+  After a minute of refusals, a meter that the cluster has taken before posts its first dip alone, and sets that aside if it is refused too.
+- **Tests.** In `refmeter`: `TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne`, `TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength`, `TestAKeptDipTakesThePlaceOfCalmThatASlowSpareLeftInItsWay`, `TestAKeptDipInWhichAVerySlowSpareBeganHasItsLength` and `TestADipThatStaysRefusedIsSetAsideAndHoldsBackNoLaterOne`.
+  Also `settlement.TestAKeptDipHasItsLengthThoughAnotherEventIsInItsWay`. Each was seen to fail without the fix.
+- **Cost.** Calm samples that were posted can be forgotten. A dip that is refused for a minute must be imported by hand, even if it would have been taken later. If its recording cannot be written, it is forgotten, and the error says so.
+- **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room.
+  A rule of its own for slow spares made 66 of 600 mixes right, but lost a dip in 6 ([B170](B170-dip-past-a-brief-spare.md)). B161's fix took its place.
+- **Still open.** Only calm gives way, so another event or a closed statement can leave no room. The dip is then set aside, with an error, and its event is short or missing until it is imported.
+  `refmeter.TestAKeptDipHasItsLengthThoughASlowSpareHasPutAnotherOnItsEnd` is expected to fail. To make room, an event would have to move, and its statements and exclusions with it.
+  By reading, an event that has no room and is under 2 s out is not refused, and a backlog is not compared with a trace that has an imported or replaced part.

@@ -1,10 +1,27 @@
-# Two dips in one cut are misstated beside a spare with a wrong clock
+# Two dips in one cut were misstated beside a spare with a wrong clock
 
-- **Status.** Open.
-- **Found by** a tester of the fix of [B150](B150-kept-dip-just-after-the-cut.md), in virtual time. It is older than that fix, and was not played on real processes.
+- **Status.** Mended in part: see "Still open".
+- **Found by** a tester of the fix of [B150](B150-kept-dip-just-after-the-cut.md), in virtual time. It is older than that fix.
 - **Symptom.** A meter ran on through a cut with two dips of 10 s, 7 s apart. A spare that was 3 s fast saw the first, and stopped between them. They became one event of 24 s, and nothing said so.
-  If the spare's clock steps during the cut, an event can have the wrong length, or a dip be missing, and later ones with it.
-  About a quarter of 600 mixes had some wrong event. They were chosen to be hard, and include [B124](B124-slow-spare-leaves-no-room.md)'s slow spares.
-- **Cause,** by reading. Each meter dates its own part. The first dip is 3 s late by the spare's clock, so the second, by the meter's, is within the 5 s that join two dips. The cases with a step were not traced.
-- **Tests.** `refmeter.TestTwoDipsInACutAreTwoEventsBesideAFastSpare` and `TestEachDipInACutIsOneEventThoughTheSparesClockSteps` are expected to fail.
-- **What failed.** No fix was tried, for lack of time. B150's move let some of those backlogs in, but then stated a dip twice ([B160](B160-dip-moved-after-its-start-was-taken.md)).
+  If the spare's clock stepped during the cut, an event could have the wrong length, or a dip be missing, and later ones with it.
+- **Cause.** Each rule for two meters moves or drops samples by one other clock, and nothing looked at the events that came of it. Here the first dip was 3 s late by the spare's clock, so the second, by the meter's, was within the 5 s that join two dips.
+  A spare that steps has several clocks in one cut.
+- **Fix.** The backlog's clock never jumped, so it says what truly came when. `settlement/backlog.go` tries the post on a copy, dates each event by that clock, and compares.
+  A dip that is no event, or several, or has the wrong length, is put in whole by one clock, in the place of calm and of its own samples. If a dip is still over 2 s out, the post is refused, and the meter keeps its recording ([B124](B124-slow-spare-leaves-no-room.md)).
+- **Tests.** In `refmeter`: `TestTwoDipsInACutAreTwoEventsBesideAFastSpare`, `TestEachDipInACutIsOneEventThoughTheSparesClockSteps`, `TestADipBeforeASparesClockStepsHasItsLength` and `TestADipInWhichTheCutEndsIsOneEventThoughTheSparesClockHasStepped`.
+  Also `settlement.TestABacklogIsTakenOnlyIfEachOfItsDipsIsThenOneEvent`, of 500 drawn cuts with several spares. Each fails without this fix and B124's.
+- **Run again.** In virtual time, 2,400 hard mixes of dips, starts, stops and steps, each played twice. The first 600 are those that found the bug.
+
+  | | right | wrong, with an error and a recording | wrong, with no recording |
+  |---|---|---|---|
+  | before | 1,804 | 0 | 596 |
+  | now | 2,380 | 20 | 0 |
+
+  Eight of those that are now right have two dips under 5 s apart, which are one event. One mix went from right to a dip that is set aside.
+  There the spare was slow by just the time between the dips, so its part of the second lay on the first.
+- **Cost.** A backlog with a dip copies the meter's books once or twice. A dip that is fitted in by the spare's clock has that clock's date. One that is refused holds back later ones for a minute.
+- **What failed.** B150's move let some of those backlogs in, but then stated a dip twice ([B160](B160-dip-moved-after-its-start-was-taken.md)).
+  First forms of this fix overwrote the start of a dip that had been taken before the cut, and stated a dip twice when it was posted again. The mixes showed both.
+- **Still open.** A spare whose clock is set back can join two dips by its own posts. The backlog is then refused and set aside, since only moving an event would part them. If no other meter saw them, nothing says so.
+  `refmeter.TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem` is expected to fail.
+- **Attacked.** Not yet.

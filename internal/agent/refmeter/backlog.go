@@ -137,7 +137,7 @@ func (t *tail) takes(s sample) bool {
 }
 
 // dips returns the samples that are not calm, their neighbours, and the tail of each dip. If they are too many
-// for the room, it returns only those of events: a grid can run a little low for hours.
+// for the room, it returns only those of events, and then fewer of those: a grid can run a little low for hours.
 func (b *backlog) dips(room int) (dips []sample) {
 	tail := b.tail
 	for i, s := range b.samples {
@@ -146,9 +146,23 @@ func (b *backlog) dips(room int) (dips []sample) {
 		}
 	}
 	if len(dips) > room {
-		return b.events()
+		dips = b.events()
+	}
+	if len(dips) > room {
+		dips = withRestsThinned(dips)
 	}
 	return dips
+}
+
+// withRestsThinned keeps one sample in each calmInterval where frequency rests between plan.Trigger and plan.Release.
+func withRestsThinned(samples []sample) (kept []sample) {
+	for i, s := range samples {
+		stirs := func(near sample) bool { return near.run != s.run || near.f <= plan.Trigger || near.f >= plan.Release }
+		if i == 0 || i == len(samples)-1 || slices.ContainsFunc(samples[i-1:i+2], stirs) || samples[i+1].at.Sub(kept[len(kept)-1].at) > calmInterval {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // events returns the samples of each stay below plan.Release that has a dip, with its tail and as long before it.
@@ -263,6 +277,25 @@ func (b *backlog) dipOf(batch stretch) (dip sample, found bool) {
 		return b.samples[i], true
 	}
 	return b.lastDip, b.lastDip.run == batch.run() && batch.samples[0].at.Sub(b.lastDip.at) < afterDip
+}
+
+// throughFirstDip returns a copy of the samples until afterDip past the first dip. It returns none until
+// that time has come, or if another run is waiting.
+func (b *backlog) throughFirstDip(run runID) []sample {
+	if slices.ContainsFunc(b.samples, func(s sample) bool { return s.run != run }) {
+		return nil
+	}
+	var lastLow unit.UTC
+	var dipped bool
+	for i, s := range b.samples {
+		switch {
+		case s.f < plan.Release:
+			lastLow, dipped = s.at, dipped || s.isDip()
+		case dipped && s.at.Sub(lastLow) >= afterDip:
+			return slices.Clone(b.samples[:i+1])
+		}
+	}
+	return nil
 }
 
 // passOver drops the older half of a full batch with no dip, whose times the cluster already has. Otherwise

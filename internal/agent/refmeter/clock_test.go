@@ -610,9 +610,6 @@ func TestAKeptDipJustAfterTheCutHasItsLengthAndHoldsBackNoLaterOne(t *testing.T)
 
 // Promise 10. By the spare's clock the dip began before the cut, so it cannot be moved there.
 func TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength(t *testing.T) {
-	if known.Bug(t, "B124", "the events are") {
-		return
-	}
 	const s = time.Second
 	if events := cutOffBesideASpare(t, 16*s, 24*s, -3*s); !twoDipsOfTenSeconds(events) {
 		t.Errorf("the events are %+v", events)
@@ -621,11 +618,61 @@ func TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength(t *testing.T) {
 
 // Promise 10. By either meter's clock, the first dip is at times that the other has posted.
 func TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne(t *testing.T) {
-	if known.Bug(t, "B124", "is no event") {
-		return
-	}
 	if events := cutOffBesideASpare(t, 30*time.Second, 50*time.Second, -20*time.Second); len(events) == 0 {
 		t.Error("the later dip is no event")
+	}
+}
+
+// The cut comes before the dip or in it, and the spare begins in it or after it.
+func TestAKeptDipTakesThePlaceOfCalmThatASlowSpareLeftInItsWay(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ dip, spareStarts, ahead time.Duration }{
+		{30 * s, 50 * s, -20 * s},
+		{16 * s, 32 * s, -20 * s},
+		{10 * s, 26 * s, -8 * s},
+		{18 * s, 26 * s, -8 * s},
+	} {
+		if events := cutOffBesideASpare(t, c.dip, c.spareStarts, c.ahead); !twoDipsOfTenSeconds(events) {
+			t.Errorf("with %+v the events are %+v", c, events)
+		}
+	}
+}
+
+// The cluster refuses whatever has the first dip in it.
+func TestADipThatStaysRefusedIsSetAsideAndHoldsBackNoLaterOne(t *testing.T) {
+	const s = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero, state := time.Now(), t.TempDir()
+		m := meterOf(t, &books, state, zero, stepAt(0, 0, 0), 30*s, 70*s, 150*s)
+		post := m.Post
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			if slices.ContainsFunc(trace.Samples, func(x api.Sample) bool { return x.Hz < 49.8 && x.Time.Sub(zero) < 50*s }) {
+				return &api.Problem{Status: http.StatusConflict}
+			}
+			return post(ctx, trace)
+		}
+		runUntil(t, m, zero.Add(3*time.Minute))
+		if files, _ := filepath.Glob(filepath.Join(state, "refused", "*.csv")); len(files) != 1 || !twoDipsOfTenSeconds(books.Events) {
+			t.Errorf("the recordings are %v, and the events %+v", files, books.Events)
+		}
+	})
+}
+
+// Promise 10. By the spare's own clock, all that it saw of the dip is at times from before the cut.
+func TestAKeptDipInWhichAVerySlowSpareBeganHasItsLength(t *testing.T) {
+	const s = time.Second
+	if events := cutOffBesideASpare(t, 16*s, 24*s, -20*s); !twoDipsOfTenSeconds(events) {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+func oneAtATime(posting *sync.Mutex, post func(context.Context, api.Trace) error) func(context.Context, api.Trace) error {
+	return func(ctx context.Context, trace api.Trace) error {
+		posting.Lock()
+		defer posting.Unlock()
+		return post(ctx, trace)
 	}
 }
 
@@ -638,7 +685,8 @@ func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(t
 		time.Sleep(48 * time.Hour)
 		zero := time.Now()
 		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), append(slices.Clone(dips), 170*s)...)
-		post, readClocks := m.Post, m.ReadClocks
+		var posting sync.Mutex
+		post, readClocks := oneAtATime(&posting, m.Post), m.ReadClocks
 		cutSince := func(from time.Duration) bool { return time.Since(zero) > from && time.Since(zero) < 120*s }
 		m.Post = func(ctx context.Context, trace api.Trace) error {
 			if cutSince(15 * s) {
@@ -658,7 +706,9 @@ func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(t
 		var first sync.WaitGroup
 		first.Go(func() { runUntil(t, m, zero.Add(200*s)) })
 		time.Sleep(spareStarts)
-		measure(t, &books, t.TempDir(), zero, spareEnds, ahead, dips...)
+		spare := meterOf(t, &books, t.TempDir(), zero, ahead, dips...)
+		spare.Post = oneAtATime(&posting, spare.Post)
+		runUntil(t, spare, zero.Add(spareEnds))
 		first.Wait()
 		for _, e := range books.Events {
 			lengths = append(lengths, e.End.Sub(e.Crossing).Round(s))
@@ -677,9 +727,6 @@ func TestADipWhoseStartWasTakenWithNoAnswerIsOneEventBesideAFastSpare(t *testing
 
 // Promise 10. The spare is 3 s fast, and stops between two dips.
 func TestTwoDipsInACutAreTwoEventsBesideAFastSpare(t *testing.T) {
-	if known.Bug(t, "B161", "the events last") {
-		return
-	}
 	const s = time.Second
 	if lengths := dipsInACut(t, 38*s, 52*s, stepAt(0, 0, 3*s), 40*s, 57*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s, 10 * s}) {
 		t.Errorf("the events last %v", lengths)
@@ -688,11 +735,60 @@ func TestTwoDipsInACutAreTwoEventsBesideAFastSpare(t *testing.T) {
 
 // Promise 10. The spare's clock jumps half a minute ahead between two dips.
 func TestEachDipInACutIsOneEventThoughTheSparesClockSteps(t *testing.T) {
+	const s = time.Second
+	if lengths := dipsInACut(t, 30*s, 110*s, stepAt(35*s, 0, 30*s), 22*s, 52*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s, 10 * s}) {
+		t.Errorf("the events last %v", lengths)
+	}
+}
+
+var threeDipsOfTenSeconds = []time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Second}
+
+// Promise 10. The spare is 17 s slow, and runs for 5 s between two dips.
+func TestADipPastTheEndOfABriefSlowSparesRunIsAnEvent(t *testing.T) {
+	const s = time.Second
+	if lengths := dipsInACut(t, 28*s, 33*s, stepAt(0, 0, -17*s), 16*s, 33*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
+		t.Errorf("the events last %v", lengths)
+	}
+}
+
+// Promise 10. The spare's clock steps in the first dip, or between the two.
+func TestADipBeforeASparesClockStepsHasItsLength(t *testing.T) {
+	const s = time.Second
+	for _, step := range []time.Duration{48 * s, 55 * s} {
+		if lengths := dipsInACut(t, 43*s, 110*s, stepAt(step, 0, 20*s), 40*s, 60*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
+			t.Errorf("with a step at %v, the events last %v", step, lengths)
+		}
+	}
+}
+
+// Promise 10. The cut ends in the second dip, which the spare is posting by a clock that it has set back since the first.
+func TestADipInWhichTheCutEndsIsOneEventThoughTheSparesClockHasStepped(t *testing.T) {
+	const s = time.Second
+	for _, back := range []time.Duration{3 * s, 40 * s} {
+		if lengths := dipsInACut(t, 20*s, 125*s, stepAt(40*s, 0, -back), 22*s, 112*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
+			t.Errorf("with a step of %v, the events last %v", back, lengths)
+		}
+	}
+}
+
+// Promise 10. The cut begins in the first dip. A slow spare dates the second too soon after that for the first to end.
+func TestAKeptDipHasItsLengthThoughASlowSpareHasPutAnotherOnItsEnd(t *testing.T) {
+	if known.Bug(t, "B124", "the events last") {
+		return
+	}
+	const s = time.Second
+	if lengths := dipsInACut(t, 22*s, 110*s, stepAt(0, 0, -17*s), 10*s, 27*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
+		t.Errorf("the events last %v", lengths)
+	}
+}
+
+// Promise 10. The spare's own posts join the two, before the meter is back.
+func TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem(t *testing.T) {
 	if known.Bug(t, "B161", "the events last") {
 		return
 	}
 	const s = time.Second
-	if lengths := dipsInACut(t, 30*s, 110*s, stepAt(35*s, 0, 30*s), 22*s, 52*s); !slices.Equal(lengths, []time.Duration{10 * s, 10 * s, 10 * s}) {
+	if lengths := dipsInACut(t, 22*s, 110*s, stepAt(27*s, 3*s, -14*s), 14*s, 31*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
 		t.Errorf("the events last %v", lengths)
 	}
 }

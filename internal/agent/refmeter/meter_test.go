@@ -234,3 +234,34 @@ func TestHoursOfLowFrequencyCrowdOutNoDip(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10. The grid rests at 49.84 Hz for four hours with no break, but for a dip near each end.
+func TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip(t *testing.T) {
+	const samples, perDip = 4 * 3600 * 20, 200
+	var b backlog
+	for i := range samples {
+		s := sample{runID{boot: 1}, unit.UTC(50 * (i + 1)), 49_840}
+		if fromAnEnd := min(i, samples-1-i); 1000 <= fromAnEnd && fromAnEnd < 1000+perDip {
+			s.f = 49_600
+		}
+		b.keep(s)
+	}
+	_, saved, err := decode(encode(b.taken, b.worthSaving()))
+	if err != nil || len(saved) != 1 {
+		t.Fatalf("the disk has %d runs: %v", len(saved), err)
+	}
+	for place, kept := range map[string][]sample{"memory": b.samples, "the disk": saved[0].samples} {
+		inDips := 0
+		for i, s := range kept[1:] {
+			if s.isDip() {
+				inDips++
+			}
+			if gap := s.at.Sub(kept[i].at); gap > time.Second || s.isDip() != kept[i].isDip() && gap > 50*time.Millisecond {
+				t.Fatalf("%s has a gap of %v before %v", place, gap, s.at)
+			}
+		}
+		if inDips != 2*perDip {
+			t.Errorf("%s has %d samples of the dips", place, inDips)
+		}
+	}
+}

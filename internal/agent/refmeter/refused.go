@@ -2,6 +2,7 @@ package refmeter
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,12 +32,54 @@ func (m *Meter) setAside(runs int) {
 		}
 	})
 	for _, s := range refused {
-		if first := slices.IndexFunc(s.samples, sample.isDip); first >= 0 {
-			lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
-			path, err := m.record(s)
-			m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
-				"refused_date", s.samples[first].at.Time(), "lowest_hz", lowest.f.Hz(), "recording", path, "error", err)
+		m.keepRefused(s)
+	}
+}
+
+// keepRefused records a stretch that is about to be forgotten, and says so, if it has a dip.
+func (m *Meter) keepRefused(s stretch) {
+	if first := slices.IndexFunc(s.samples, sample.isDip); first >= 0 {
+		lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
+		path, err := m.record(s)
+		m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
+			"refused_date", s.samples[first].at.Time(), "lowest_hz", lowest.f.Hz(), "recording", path, "error", err)
+	}
+}
+
+// A holdUp says since when a backlog that begins with some sample has been refused.
+type holdUp struct {
+	first sample
+	since time.Time
+}
+
+// clearFirstDip is for a refused batch of the boot that the cluster last took, whose dips wait for no better clock.
+// After maxHeld it posts the first dip by itself, and sets that aside if it is refused too. So it holds back no later one.
+func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
+	if !slices.ContainsFunc(batch.samples, sample.isDip) {
+		return
+	}
+	var head []sample
+	m.with(func(b *backlog) {
+		if b.taken.boot == batch.run().boot {
+			head = b.throughFirstDip(batch.run())
 		}
+	})
+	if len(head) == 0 {
+		return
+	}
+	if m.held.first != head[0] {
+		m.held = holdUp{head[0], time.Now()}
+	}
+	if time.Since(m.held.since) < maxHeld {
+		return
+	}
+	alone := stretch{head[:min(len(head), batchSize)], batch.trips}
+	switch err := m.Post(ctx, alone.trace()); {
+	case err == nil:
+		m.with(func(b *backlog) { b.posted(alone) })
+	case repeats(err):
+		m.keepRefused(stretch{samples: (&backlog{samples: head}).dips(maxSamples)})
+		m.with(func(b *backlog) { b.posted(stretch{samples: head}) })
 	}
 }
 

@@ -86,8 +86,16 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
-// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed].
+// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed] and [backlog].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
+	if b, kept := m.backlogOf(run, samples, trips, now); kept {
+		return m.addBacklog(b)
+	}
+	return m.addAsPosted(run, samples, trips, now)
+}
+
+// addAsPosted is [Meter.AddLive] with no look at the events that result.
+func (m *Meter) addAsPosted(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
 	into, lead, samples := m.leadIn(run, m.notReplaced(samples), trips)
 	missed, samples := m.missed(run, samples, trips)
 	samples, err := m.withoutSharedDip(run, m.withoutWhatWasShared(run, samples, trips), trips, now)

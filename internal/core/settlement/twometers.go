@@ -121,22 +121,22 @@ func (m *Meter) ahead(run, other timeline.RunID, trips []timeline.Tie) (ahead un
 		return unit.UTC(run.Stepped - other.Stepped), true
 	}
 	// Each holds when the nodes' clocks read zero, by their latest ties.
-	own, others := make(map[uint64]unit.UTC), make(map[uint64]unit.UTC)
+	own, others := make(map[uint64]Span), make(map[uint64]Span)
 	for _, t := range m.Ties {
-		switch zero := (t.Zero.From + t.Zero.To) / 2; t.Boot {
+		switch t.Boot {
 		case run.Boot:
-			own[t.Clock] = zero + unit.UTC(run.Stepped)
+			own[t.Clock] = Span(t.Zero).shifted(time.Duration(run.Stepped) * time.Millisecond)
 		case other.Boot:
-			others[t.Clock] = zero + unit.UTC(other.Stepped)
+			others[t.Clock] = Span(t.Zero).shifted(time.Duration(other.Stepped) * time.Millisecond)
 		}
 	}
 	for _, t := range trips {
-		own[t.Clock] = (t.Zero.From + t.Zero.To) / 2
+		own[t.Clock] = Span(t.Zero)
 	}
 	var leads []unit.UTC
 	for clock, zero := range own {
 		if otherZero, read := others[clock]; read {
-			leads = append(leads, zero-otherZero)
+			leads = append(leads, likeliestLead(Span{zero.From - otherZero.To, zero.To - otherZero.From}))
 		}
 	}
 	if len(leads) == 0 {
@@ -144,4 +144,14 @@ func (m *Meter) ahead(run, other timeline.RunID, trips []timeline.Tie) (ahead un
 	}
 	slices.Sort(leads) // the median, since one node may lie
 	return leads[len(leads)/2], true
+}
+
+// likeliestLead picks from the times by which one clock may be ahead of another. A slow round trip leaves many,
+// and is no reason to move samples: clocks that follow UTC are taken to agree as nearly as the readings allow.
+func likeliestLead(leads Span) unit.UTC {
+	const inStep = 100 * time.Millisecond
+	if leads.widened(inStep).Holds(0) {
+		return leads.nearest(0)
+	}
+	return (leads.From + leads.To) / 2
 }
