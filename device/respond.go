@@ -75,6 +75,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 func (d *Device) act(now unit.Instant) {
 	d.awaitBattery(now)
 	d.awaitLoad(now)
+	d.awaitSwitch(now)
 	if d.meter.frequency <= plan.Release {
 		d.activation.lastLow = now
 	}
@@ -258,7 +259,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 func (d *Device) affectsDraw(now unit.Instant) bool { return d.setpoint > 0 || now < d.resumesBy }
 
 func (d *Device) delivered(now unit.Instant) unit.Watts {
-	if !d.affectsDraw(now) || d.resumption.done || d.equipment.Idle {
+	if !d.affectsDraw(now) || d.resumption.done || d.resumption.switchedOn || d.equipment.Idle {
 		return 0
 	}
 	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
