@@ -43,9 +43,9 @@ type Config struct {
 	Lease, Sustain time.Duration
 	// Actuation is the longest that the equipment takes to obey, or zero if that is not known.
 	Actuation time.Duration
-	// ResumesAtOnce says that a load draws what it wants as soon as it has obeyed a hand-back, as a heater
-	// behind a relay does. A car may take seconds more. It needs Actuation.
-	ResumesAtOnce bool
+	// Thermostat says that a load may stop wanting power in a response with no sign of it, as a heater
+	// behind a relay does. It needs Actuation.
+	Thermostat bool
 	// Gateways is how many addresses the shell has for the cluster; at least one.
 	Gateways int
 	// Seed must be a new random number at each boot. It gives the jitter that keeps devices from all

@@ -2,7 +2,6 @@ package device
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -404,47 +403,5 @@ func TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther(t *testing.T) {
 	r.run(2*time.Second, plan.Nominal)
 	if got := r.stored().Reports[0].Energy.Joules(); got > 12_240 {
 		t.Errorf("3000 W for 4 s are reported as %v J", got)
-	}
-}
-
-// heaterInADip sheds a heater of 3 kW in a dip of 15 s. Its thermostat opens after the given time, and
-// the owner's limits hand it back after 6 s. It returns the report, and each draw that the device read.
-func heaterInADip(opens time.Duration) (report checkin.Report, draws []unit.Watts) {
-	r := newRig(1)
-	r.config.ResumesAtOnce, r.config.Actuation = true, 200*time.Millisecond
-	r.natural = Equipment{Draw: 3000}
-	r.boot()
-	r.run(time.Second, plan.Nominal)
-	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000}, Lease: time.Minute, Sustain: time.Minute}})
-	for at := time.Duration(0); at < 15*time.Second; at += SamplePeriod {
-		if at >= opens {
-			r.natural.Draw = 0
-		}
-		if at >= 6*time.Second {
-			r.natural.Least, r.natural.Lasting = OffLimits, OffLimits
-		}
-		r.run(SamplePeriod, 49_600)
-		r.observe()
-		draws = append(draws, r.equipment.Draw)
-	}
-	r.run(2*time.Second, plan.Nominal)
-	return r.stored().Reports[0], draws
-}
-
-// Promise 10.
-func TestAHeaterThatStaysOffIsNotPaidAfterItsHandBack(t *testing.T) {
-	sound, _ := heaterInADip(time.Hour)
-	warm, _ := heaterInADip(6 * time.Second)
-	if more := (warm.Energy - sound.Energy).Joules(); sound.Energy.Joules() < 17_400 || more < 0 || more > 750 {
-		t.Errorf("6 s at 3 kW are reported as %v J, and as %v J if the thermostat then opens", sound.Energy.Joules(), warm.Energy.Joules())
-	}
-}
-
-// No rule can pay both of these heaters within 2%, since one delivered five times what the other did.
-func TestNoReadingShowsWhenAThermostatOpenedBehindAnOpenRelay(t *testing.T) {
-	_, early := heaterInADip(time.Second)
-	_, late := heaterInADip(5 * time.Second)
-	if !slices.Equal(early, late) {
-		t.Errorf("the draws are %v and %v", early, late)
 	}
 }

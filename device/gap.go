@@ -11,8 +11,8 @@ import (
 // maxGap is the longest that a gap stays open, and so that a report waits. No revert timer holds equipment for longer.
 const maxGap = 10 * time.Second
 
-// A gap is a time in a response for which the equipment could not be read. It has the activation's figures as
-// they were when it began.
+// A gap is a time for which only a later reading can tell what was delivered: the equipment could not be read in a
+// response, or a heater stays off after one. It has the activation's figures as they were when it began.
 type gap struct {
 	began     unit.Instant
 	baseline  unit.Watts
@@ -29,19 +29,23 @@ type gap struct {
 // reading may ever end it. If one does, and shows the response still in force, the gap is counted again at the lesser
 // of the readings on its two sides (promise 10).
 func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) {
-	a, g := &d.activation, d.activation.gap
-	switch {
-	case !d.activated && g == nil:
+	switch g := d.activation.gap; {
+	case !d.activated && g == nil, d.resumption.staysOff:
 	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && (!g.abandoned || d.setpoint == 0):
 	case d.setpoint == 0 || e.Idle || e.Least == OffLimits || g != nil && g.abandoned:
 		d.dropGap()
 	case e.Unread && g == nil && delivered > 0:
-		a.gap = &gap{began: now, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
-		a.gap.power.points = slices.Clone(a.power.points)
+		d.openGap(now, delivered)
 	case !e.Unread && g != nil:
 		d.payGap(now, e.Draw)
 	}
-	a.power.tentative = a.gap != nil
+}
+
+func (d *Device) openGap(now unit.Instant, delivered unit.Watts) {
+	a := &d.activation
+	a.gap = &gap{began: now, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
+	a.gap.power.points = slices.Clone(a.power.points)
+	a.power.tentative = true
 }
 
 // payGap ends the gap with a reading that was taken under the response.
@@ -79,7 +83,8 @@ func (d *Device) abandonGap() {
 
 // expireGap gives up a gap that has outlasted its response, once no reading can show that going on.
 func (d *Device) expireGap(now unit.Instant, accepted bool) {
-	if g := d.activation.gap; g != nil && g.abandoned && (accepted || now.Sub(g.began) > maxGap) {
+	g := d.activation.gap
+	if g != nil && (g.abandoned && (accepted || now.Sub(g.began) > maxGap) || d.resumption.staysOff && !d.affectsDraw(now)) {
 		d.dropGap()
 		d.due = now
 	}

@@ -39,7 +39,7 @@ type activation struct {
 
 	energy float64 // joules
 	power  polyline
-	gap    *gap // while the equipment is unread
+	gap    *gap // while what is delivered is in doubt
 }
 
 func (a *activation) use(version plan.Version, curve plan.Curve) {

@@ -35,6 +35,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// Clamp the draw to what can be encoded. A report that the cluster could not decode would block
 	// all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
+	d.followHeater(now, e)
 	delivered := d.delivered(now)
 	d.bridgeGap(now, e, delivered)
 	d.resumption.exports = d.resumption.exports || e.Least < 0
@@ -75,7 +76,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 func (d *Device) act(now unit.Instant) {
 	d.awaitBattery(now)
 	d.awaitLoad(now)
-	d.awaitSwitch(now)
+	d.awaitHeater(now)
 	if d.meter.frequency <= plan.Release {
 		d.activation.lastLow = now
 	}
@@ -121,6 +122,7 @@ func (d *Device) currentCurve(now unit.Instant) (plan.Version, plan.Curve) {
 
 // activate opens an activation.
 func (d *Device) activate(now unit.Instant) {
+	d.trustHeater(now)
 	d.dropGap()
 	d.disk.makeRoom()
 	d.activated = true
@@ -238,6 +240,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 	if w == d.setpoint {
 		return
 	}
+	d.trustHeater(now)
 	delivered := d.delivered(now)
 	if d.activated {
 		d.activation.addPoint(now, delivered)
@@ -259,7 +262,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 func (d *Device) affectsDraw(now unit.Instant) bool { return d.setpoint > 0 || now < d.resumesBy }
 
 func (d *Device) delivered(now unit.Instant) unit.Watts {
-	if !d.affectsDraw(now) || d.resumption.done || d.resumption.switchedOn || d.equipment.Idle {
+	if !d.affectsDraw(now) || d.resumption.done || d.resumption.staysOff || d.equipment.Idle {
 		return 0
 	}
 	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)

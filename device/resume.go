@@ -34,8 +34,8 @@ type resumption struct {
 	// and not by a timeout.
 	read  unit.Instant
 	shown bool
-	// switchedOn says that a load which resumes at once has had time to obey a hand-back, whatever it draws.
-	switchedOn bool
+	// staysOff says that a heater has had time to obey a hand-back, and has yet to draw.
+	staysOff bool
 	// jitters has a bit for each of the last readings at rest, which is set if the draw moved by a little.
 	jitters uint8
 	// exports says that the equipment has been able to export, and so is no mere load.
@@ -80,7 +80,6 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	r.untaken = true
 	r.done = false
 	r.shown = false
-	r.switchedOn = false
 	r.rising = false
 	if atRest {
 		r.started = now
@@ -247,16 +246,6 @@ func (d *Device) awaitBattery(now unit.Instant) {
 	}
 	d.endDelivery(now)
 	d.due = now // it wants a reading
-}
-
-// awaitSwitch ends a heater's delivery once its hand-back is overdue. If it still draws nothing, its thermostat
-// has opened (promise 10). The baseline stays, so a meter that is merely late costs no response.
-func (d *Device) awaitSwitch(now unit.Instant) {
-	r := &d.resumption
-	if d.config.ResumesAtOnce && r.actuation > 0 && r.overdue(now) && now.Sub(max(r.commanded, r.accepted)) > r.actuation {
-		d.stepToZero(now)
-		r.switchedOn = true
-	}
 }
 
 // endDelivery takes the equipment to have resumed, in a step.
