@@ -205,7 +205,7 @@ func (a *actuator) reclaim(ctx context.Context) error {
 	if !time.Now().Before(a.inherited) {
 		return nil
 	}
-	if err := a.equipment.Reclaim(ctx, revertTimeout); err != nil {
+	if err := a.equipment.Reclaim(ctx, revertTimeout, a.inherited); err != nil {
 		return err
 	}
 	a.inherited = time.Time{}

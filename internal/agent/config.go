@@ -36,7 +36,8 @@ type Equipment interface {
 	Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error
 	Release(context.Context) error
 	// Reclaim releases a command that an earlier agent may have left, if it looks like Hold's with that revert.
-	Reclaim(ctx context.Context, revert time.Duration) error
+	// That command's timer runs out by the given time.
+	Reclaim(ctx context.Context, revert time.Duration, by time.Time) error
 	io.Closer
 }
 

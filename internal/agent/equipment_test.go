@@ -496,7 +496,7 @@ func (b *noisyBattery) Release(ctx context.Context) error {
 	return b.Hold(ctx, ownDraw, 0)
 }
 
-func (b *noisyBattery) Reclaim(context.Context, time.Duration) error { return nil }
+func (b *noisyBattery) Reclaim(context.Context, time.Duration, time.Time) error { return nil }
 
 func (b *noisyBattery) Close() error { return nil }
 
@@ -592,6 +592,7 @@ func TestWhatADeadAgentHeldIsHandedBackByTheNext(t *testing.T) {
 	})
 	for name, end := range map[string]func(*home){
 		"a clean stop":       func(h *home) { h.stop() },
+		"a kill, 2 s since":  func(h *home) { h.kill(); h.pass(2 * time.Second) },
 		"a kill, long since": func(h *home) { h.kill(); h.pass(15 * time.Second) },
 	} {
 		inBubble(t, "but not another's command after "+name, func(t *testing.T) {

@@ -274,8 +274,8 @@ func (h *home) Recall(ctx context.Context) (found driver.State, err error) {
 	return found, h.Release(ctx)
 }
 
-func (h *home) Reclaim(ctx context.Context, revert time.Duration) error {
-	if h.now().revert != revert {
+func (h *home) Reclaim(ctx context.Context, revert time.Duration, by time.Time) error {
+	if f := h.now(); f.revert != revert || f.until.After(by) {
 		return nil
 	}
 	return h.Release(ctx)

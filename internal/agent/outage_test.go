@@ -181,11 +181,11 @@ func overBench(t *testing.T, dial client.Dialer) transport {
 // An idleHome has nothing to offer, which keeps the test cheap. Its agent checks in all the same.
 type idleHome struct{}
 
-func (idleHome) Close() error                                          { return nil }
-func (idleHome) Release(context.Context) error                         { return nil }
-func (idleHome) Hold(context.Context, unit.Watts, time.Duration) error { return nil }
-func (idleHome) Reclaim(context.Context, time.Duration) error          { return nil }
-func (idleHome) Read(context.Context) (driver.State, error)            { return driver.State{}, nil }
+func (idleHome) Close() error                                            { return nil }
+func (idleHome) Release(context.Context) error                           { return nil }
+func (idleHome) Hold(context.Context, unit.Watts, time.Duration) error   { return nil }
+func (idleHome) Reclaim(context.Context, time.Duration, time.Time) error { return nil }
+func (idleHome) Read(context.Context) (driver.State, error)              { return driver.State{}, nil }
 
 func (idleHome) Frequency(ctx context.Context) (unit.Millihertz, error) {
 	<-ctx.Done()

@@ -252,7 +252,7 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	if err := s.demand(ctx, "SetChargingProfile", object{"connectorId": c.config.Connector, "csChargingProfiles": profile}); err != nil {
 		return err
 	}
-	c.heldUntil = until
+	c.heldUntil, s.hailed = until, false
 	return nil
 }
 
@@ -288,8 +288,7 @@ func (c *Charger) Recall(ctx context.Context) (driver.State, error) {
 	if err != nil {
 		return driver.State{}, err
 	}
-	// Every charger must answer this, with no need of its meter. A refusal will do.
-	if _, err := s.call(ctx, "GetConfiguration", object{"key": []string{"HeartbeatInterval"}}); errors.Is(err, context.DeadlineExceeded) {
+	if err := s.awaitAnswer(ctx); err != nil {
 		return driver.State{}, err
 	}
 	look, cancel := context.WithTimeout(ctx, lookTimeout)
@@ -299,7 +298,9 @@ func (c *Charger) Recall(ctx context.Context) (driver.State, error) {
 }
 
 // Reclaim clears an earlier agent's profile, which has the same id as ours.
-func (c *Charger) Reclaim(ctx context.Context, _ time.Duration) error { return c.Release(ctx) }
+func (c *Charger) Reclaim(ctx context.Context, _ time.Duration, _ time.Time) error {
+	return c.Release(ctx)
+}
 
 // Close stops listening and hangs up.
 func (c *Charger) Close() error {

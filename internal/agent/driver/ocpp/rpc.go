@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -57,6 +58,9 @@ type session struct {
 	ended      chan struct{}
 	calls      int
 	configured bool
+	// hailed says that awaitAnswer has asked in this response, and answered that any result has come since, however late.
+	hailed   bool
+	answered atomic.Bool
 }
 
 func newSession(socket *websocket.Conn) *session {
@@ -76,6 +80,7 @@ func (s *session) serve(answer func(action string, payload []byte) (any, error))
 			return err
 		}
 		if f.kind != kindCall {
+			s.answered.Store(true)
 			offer(s.results, f)
 			continue
 		}
@@ -118,6 +123,20 @@ func (s *session) call(ctx context.Context, action string, payload any) (string,
 			return "", fmt.Errorf("charger: %s: no answer: %w", action, ctx.Err())
 		}
 	}
+}
+
+// awaitAnswer fails if nothing shows that the charger is listening.
+func (s *session) awaitAnswer(ctx context.Context) error {
+	if s.hailed && s.answered.Load() {
+		return nil
+	}
+	s.hailed = true
+	s.answered.Store(false)
+	// Every charger must answer this, with no need of its meter. A refusal will do.
+	if _, err := s.call(ctx, "GetConfiguration", object{"key": []string{"HeartbeatInterval"}}); errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
 }
 
 // demand makes a call that the charger has to accept.

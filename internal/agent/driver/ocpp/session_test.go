@@ -15,6 +15,7 @@ import (
 	"github.com/coder/websocket"
 
 	"prearm/internal/agent/driver"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -34,6 +35,8 @@ type scriptedCharger struct {
 	validTo     time.Time     // of the last profile
 	losesOne    bool          // the next request does not reach it
 	meterHung   bool          // it does not answer a request for a sample
+	// answers, if set, is given each request's answer to send, late or never. The request is obeyed anyway.
+	answers func(action string, send func())
 }
 
 func plugIn(t *testing.T, namesTransaction bool) (*Charger, *scriptedCharger) {
@@ -131,7 +134,11 @@ func (c *scriptedCharger) obey(id json.RawMessage, action string) {
 		c.losesOne = false
 		return
 	}
-	c.send(3, id, map[string]any{"status": "Accepted"})
+	if send := func() { c.send(3, id, map[string]any{"status": "Accepted"}) }; c.answers == nil {
+		send()
+	} else {
+		c.answers(action, send)
+	}
 	switch action {
 	case `"SetChargingProfile"`:
 		c.pausedUntil = time.Now().Add(time.Hour)
@@ -515,5 +522,48 @@ func TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext(t *testing.T) {
 	defer cancel()
 	if found, err := central.Recall(ctx); err == nil {
 		t.Errorf("it released the car, and found %+v", found)
+	}
+}
+
+// recallsRelease pauses a car, and then reads and recalls in turn, as the agent does once a hand-back has been lost.
+// It reports whether the car charges again within that many tries.
+func recallsRelease(t *testing.T, tries int, answers func(action string, send func())) (charges bool) {
+	central, c := plugIn(t, true)
+	holdFor(t, central, time.Hour)
+	c.with(func() { c.answers = answers })
+	for try := 0; try < tries && !charges; try++ {
+		for _, step := range []func(context.Context) (driver.State, error){central.Read, central.Recall} {
+			ctx, cancel := context.WithTimeout(t.Context(), lookTimeout)
+			_, _ = step(ctx)
+			cancel()
+		}
+		c.with(func() { charges = c.watts() > 0 })
+	}
+	return charges
+}
+
+// Promise 7.
+func TestARecallReleasesAChargerThatAnswersAnythingAtAll(t *testing.T) {
+	for name, answers := range map[string]func(string, func()){
+		"too late": func(_ string, send func()) { time.AfterFunc(2*lookTimeout, send) },
+		"but for its settings": func(action string, send func()) {
+			if action != `"GetConfiguration"` {
+				send()
+			}
+		},
+	} {
+		if !recallsRelease(t, 40, answers) {
+			t.Errorf("a charger that answers %s is left to its timer", name)
+		}
+	}
+}
+
+// Promise 7. It cannot be told from the charger of TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext.
+func TestARecallReleasesAChargerThatObeysButAnswersNothing(t *testing.T) {
+	if known.Bug(t, "H120", "is left to its timer") {
+		return
+	}
+	if !recallsRelease(t, 3, func(string, func()) {}) {
+		t.Error("the charger is left to its timer")
 	}
 }

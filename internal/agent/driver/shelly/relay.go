@@ -37,6 +37,10 @@ const maxLateness = 2 * time.Minute
 // firstLookTimeout is the longest that a response's first command waits for a look at the relay.
 const firstLookTimeout = 150 * time.Millisecond
 
+// timerMark is taken off each of our timers. A relay shows a timer's length to a hundredth of a second, so
+// ours can be told from a round one.
+const timerMark = 30 * time.Millisecond
+
 // A Relay is for one goroutine at a time.
 type Relay struct {
 	Config
@@ -78,6 +82,11 @@ func (s switchStatus) metered() bool {
 	return s.Power != nil && math.Abs(*s.Power) <= float64(unit.Megawatt)
 }
 
+// marked reports whether the timer is one that Hold set for that revert.
+func (s switchStatus) marked(revert time.Duration) bool {
+	return math.Abs(s.Timer-(revert-timerMark).Seconds()) < timerMark.Seconds()/2
+}
+
 // offForGood reports whether the relay is off with no timer, which only its owner does.
 func (s switchStatus) offForGood() bool { return !s.Output && s.Timer <= 0 }
 
@@ -103,7 +112,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 		// A timer that will turn the heater off is a command too: the relay has only one, so ours would wipe it.
 		// Use the timer's full length. It is an upper bound on the time left, and does not depend on
 		// the relay's clock.
-		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
+		s.Held, s.RevertIn = true, time.Duration(min(math.Ceil(status.Timer), math.MaxInt32)*float64(time.Second))
 	}
 	if s.Idle {
 		r.doubtEnds = time.Time{} // it is off by its owner's wish
@@ -133,8 +142,8 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 	ours := r.mayHold()
 	r.timer = revert
 	r.holding = true // even if the answer is lost
-	ends := time.Now().Add(revert)
-	wasOn, err := r.set(ctx, setting{ToggleAfter: revert.Seconds()})
+	ends := time.Now().Add(revert - timerMark)
+	wasOn, err := r.set(ctx, setting{ToggleAfter: (revert - timerMark).Seconds()})
 	switch {
 	case err != nil:
 		r.doubtEnds = time.Now().Add(maxLateness)
@@ -214,10 +223,10 @@ func (r *Relay) Recall(ctx context.Context) (found driver.State, err error) {
 	return found, err
 }
 
-// Reclaim closes a relay that is open by a timer of that length.
-func (r *Relay) Reclaim(ctx context.Context, revert time.Duration) error {
+// Reclaim closes a relay that is open by our timer of that length.
+func (r *Relay) Reclaim(ctx context.Context, revert time.Duration, _ time.Time) error {
 	status, err := r.status(ctx)
-	if err == nil && !status.Output && math.Abs(status.Timer-revert.Seconds()) < 1 {
+	if err == nil && !status.Output && status.marked(revert) {
 		_, err = r.set(ctx, setting{On: true})
 	}
 	return err

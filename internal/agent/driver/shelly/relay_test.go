@@ -397,8 +397,14 @@ func TestARenewalLeavesAHeaterThatTheOwnerHasSwitchedOn(t *testing.T) {
 func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
 	for _, timer := range []time.Duration{0, time.Hour, 2 * time.Hour} {
 		relay, peer := start(t)
-		peer.PressFor(false, timer)
-		if must(t, relay.Reclaim(t.Context(), time.Hour)); (peer.Draw() > 0) != (timer == time.Hour) {
+		if timer > 0 {
+			must(t, relay.Hold(t.Context(), 0, timer))
+		} else {
+			peer.Press(false)
+		}
+		next, err := New(relay.Config)
+		must(t, err)
+		if must(t, next.Reclaim(t.Context(), time.Hour, time.Now().Add(time.Hour))); (peer.Draw() > 0) != (timer == time.Hour) {
 			t.Errorf("with a timer of %v it draws %d W", timer, peer.Draw())
 		}
 	}
@@ -406,15 +412,12 @@ func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
 
 // The relay shows nothing but its timer's length to tell this command from a dead agent's.
 func TestAnothersCommandWithATimerLikeOursIsNotReclaimed(t *testing.T) {
-	if known.Bug(t, "H56", "another's command was ended") {
-		return
-	}
 	relay, peer := start(t)
 	must(t, relay.Hold(t.Context(), 0, time.Hour))
 	peer.PressFor(false, time.Hour)
 	next, err := New(relay.Config)
 	must(t, err)
-	if must(t, next.Reclaim(t.Context(), time.Hour)); peer.Draw() != 0 {
+	if must(t, next.Reclaim(t.Context(), time.Hour, time.Now().Add(time.Hour))); peer.Draw() != 0 {
 		t.Error("another's command was ended")
 	}
 }

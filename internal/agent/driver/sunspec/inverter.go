@@ -191,10 +191,11 @@ func (v *Inverter) release(stillHeld func(l *layout, control []uint16)) error {
 	return err
 }
 
-// Reclaim ends a setpoint whose timer was set to revert.
-func (v *Inverter) Reclaim(_ context.Context, revert time.Duration) error {
+// Reclaim ends a setpoint whose timer was set to revert, unless that was started too late to run out by the given time.
+func (v *Inverter) Reclaim(_ context.Context, revert time.Duration, by time.Time) error {
+	left := time.Until(by)
 	return v.disableIf(func(_ *layout, control []uint16) bool {
-		return revertIn(control) > 0 && timerSetting(control) == timerSeconds(revert)
+		return revertIn(control) > 0 && revertIn(control) <= left && timerSetting(control) == timerSeconds(revert)
 	})
 }
 

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/emulator"
 	"prearm/internal/agent/driver/modbus"
+	"prearm/internal/sys/known"
 )
 
 func TestAgainstPymodbus(t *testing.T) {
@@ -269,10 +271,55 @@ func TestOnlyASetpointWithOurTimerIsReclaimed(t *testing.T) {
 		if err := (&Inverter{link: link}).Hold(t.Context(), -3000, timer); err != nil {
 			t.Fatal(err)
 		}
-		err := (&Inverter{link: link}).Reclaim(t.Context(), 10*time.Second)
+		err := (&Inverter{link: link}).Reclaim(t.Context(), 10*time.Second, time.Now().Add(time.Hour))
 		if on := link.control()[ctlWSetEna] == enabled; err != nil || on != (timer == time.Minute) {
 			t.Errorf("with a timer of %v it is enabled: %v, %v", timer, on, err)
 		}
+	}
+}
+
+// reclaimAnothers has another controller replace a dead agent's setpoint, with a timer of the same length, and reports
+// whether the next agent ends that. The dead agent's own would have run out within left.
+func reclaimAnothers(t *testing.T, timer, left time.Duration) bool {
+	link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+	if err := (&Inverter{link: link}).Hold(t.Context(), -3000, timer); err != nil {
+		t.Fatal(err)
+	}
+	link.control()[ctlWSet+1] = 1000
+	if err := (&Inverter{link: link}).Reclaim(t.Context(), timer, time.Now().Add(left)); err != nil {
+		t.Fatal(err)
+	}
+	return link.control()[ctlWSetEna] != enabled
+}
+
+func TestACommandWhoseTimerBeganAfterOursIsNotReclaimed(t *testing.T) {
+	if reclaimAnothers(t, 10*time.Second, 9*time.Second) {
+		t.Error("another's command was ended")
+	}
+}
+
+func TestACommandThatCameWhileTheInverterWasSilentIsNotTakenForOurs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+		inverter := &Inverter{link: link}
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		link.control()[ctlWSet+1] = 1000 // with all of its 10 s left
+		if err := inverter.Release(t.Context()); err != nil || link.control()[ctlWSetEna] != enabled {
+			t.Errorf("another's command was ended: %v", err)
+		}
+	})
+}
+
+// An inverter that clipped the dead agent's setpoint to 1 kW would show the same registers.
+func TestACommandWhoseTimerBeganWithOursIsNotReclaimed(t *testing.T) {
+	if known.Bug(t, "H56", "another's command was ended") {
+		return
+	}
+	if reclaimAnothers(t, time.Hour, 2*time.Hour) {
+		t.Error("another's command was ended")
 	}
 }
 

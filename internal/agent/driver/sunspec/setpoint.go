@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// timerSlack allows a second for a command to arrive, and one for a timer that counts whole seconds.
+const timerSlack = 2 * time.Second
+
 // A setpoint is the registers from WSetEna to WSet.
 type setpoint [ctlWSet + 2 - ctlWSetEna]uint16
 
@@ -32,9 +35,11 @@ func (h *hold) add(s setpoint) {
 	h.ours = append(h.ours[max(len(h.ours)-remembered+1, 0):], s)
 }
 
-// see takes the first setpoint that is read after a command to be the result of that, unless it has another timer.
+// see takes the first setpoint that is read after a command to be the result of that, unless it has another timer,
+// or one that began later.
 func (h *hold) see(control []uint16) {
-	if s := setpoint(control); h.unseen && (revertIn(control) == 0 || timerSetting(control) == h.timer) {
+	ourTimer := timerSetting(control) == h.timer && revertIn(control) <= time.Until(h.ends)+timerSlack
+	if s := setpoint(control); h.unseen && (revertIn(control) == 0 || ourTimer) {
 		h.add(s)
 		h.shown = h.shown || s.enabled()
 	}
