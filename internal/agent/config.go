@@ -192,7 +192,7 @@ func (h Hardware) open(kind checkin.Kind) (s Sensor, e Equipment, err error) {
 	case checkin.Battery:
 		e, err = sunspec.New(*h.Battery)
 	case checkin.WaterHeater:
-		e, err = shelly.New(*h.Heater)
+		e, err = shelly.Listen(*h.Heater)
 	case checkin.EVCharger:
 		e, err = ocpp.Listen(*h.Charger)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"prearm/protocol/unit"
 )
 
@@ -24,11 +26,13 @@ type Relay struct {
 	timer     *time.Timer
 	timed     time.Duration
 	atPowerOn string
+	password  string
+	listeners map[*websocket.Conn]bool
 }
 
 // NewRelay starts a relay that is on, with water at 60 °C.
 func NewRelay(t testing.TB) *Relay {
-	r := &Relay{Load: newLoad(t), atPowerOn: "on"}
+	r := &Relay{Load: newLoad(t), atPowerOn: "on", listeners: map[*websocket.Conn]bool{}}
 	server := httptest.NewServer(http.HandlerFunc(r.serve))
 	t.Cleanup(server.Close)
 	r.URL = server.URL
@@ -55,8 +59,10 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
+	switched := on != r.on
 	r.on = on
 	r.timed = toggleAfter
+	r.notify(switched)
 	if toggleAfter > 0 {
 		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
 	}
@@ -68,6 +74,10 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 }
 
 func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/rpc" {
+		r.serveSocket(w, request)
+		return
+	}
 	result := map[string]any{}
 	r.change(func() {
 		switch request.URL.Path {

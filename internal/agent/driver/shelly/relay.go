@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/icholy/digest"
@@ -53,8 +54,15 @@ type Relay struct {
 	shedUntil time.Time
 	// timer is the length of our last.
 	timer time.Duration
-	// lookTimeout is firstLookTimeout, except in tests.
-	lookTimeout time.Duration
+	// lookTimeout is firstLookTimeout, and noticeDelay is maxNoticeDelay, except in tests.
+	lookTimeout, noticeDelay time.Duration
+
+	// boost is the last that was announced, until a look has dealt with it. The goroutine that listens sets it.
+	boost         atomic.Pointer[boost]
+	stopListening func()
+	// looked is when the last status that came was asked for.
+	looked time.Time
+	blind  blindSpot
 }
 
 // New checks c, but does not connect.
@@ -63,7 +71,7 @@ func New(c Config) (*Relay, error) {
 		return nil, fmt.Errorf("url %q: use http://host", c.URL)
 	}
 	transport := &digest.Transport{Username: "admin", Password: c.Password, Transport: &http.Transport{IdleConnTimeout: time.Minute}}
-	return &Relay{Config: c, client: http.Client{Transport: transport}, lookTimeout: firstLookTimeout}, nil
+	return &Relay{Config: c, client: http.Client{Transport: transport}, lookTimeout: firstLookTimeout, noticeDelay: maxNoticeDelay}, nil
 }
 
 // A switchStatus is the answer to Switch.GetStatus.
@@ -74,7 +82,10 @@ type switchStatus struct {
 }
 
 func (r *Relay) status(ctx context.Context) (s switchStatus, err error) {
-	err = r.call(ctx, &s, "Switch.GetStatus?id=%d", r.Switch)
+	asked := time.Now()
+	if err = r.call(ctx, &s, "Switch.GetStatus?id=%d", r.Switch); err == nil {
+		r.looked = asked
+	}
 	return s, err
 }
 
@@ -100,7 +111,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	if err := r.vet(ctx); err != nil {
 		return driver.State{}, err
 	}
-	status, err := r.status(ctx)
+	status, err := r.look(ctx)
 	if err != nil {
 		return driver.State{}, err
 	}
@@ -232,8 +243,13 @@ func (r *Relay) Reclaim(ctx context.Context, revert time.Duration, _ time.Time) 
 	return err
 }
 
-// Close has nothing to do: an idle connection ends by itself.
-func (r *Relay) Close() error { return nil }
+// Close stops listening. An idle connection ends by itself.
+func (r *Relay) Close() error {
+	if r.stopListening != nil {
+		r.stopListening()
+	}
+	return nil
+}
 
 // vet refuses a relay that would stay off after a power cut, which wipes its timer.
 func (r *Relay) vet(ctx context.Context) error {
@@ -271,6 +287,7 @@ func (r *Relay) set(ctx context.Context, s setting) (wasOn bool, err error) {
 		On bool `json:"was_on"`
 	}
 	err = r.noteFailure("Switch.Set", r.exchange(ctx, http.MethodPost, "Switch.Set", params, &before))
+	r.noteCommand()
 	return before.On, err
 }
 

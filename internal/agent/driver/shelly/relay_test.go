@@ -157,7 +157,7 @@ func TestAResponseDoesNotWaitForALookThatHangs(t *testing.T) {
 	}
 }
 
-// Promise 7. A relay has no command that depends on its state.
+// Promise 7. A relay has no command that depends on its state, and this one's notifications are not heard.
 func TestABoostThatBeginsBetweenALookAndACommandIsKept(t *testing.T) {
 	if known.Bug(t, "H19", "the owner wanted it on") {
 		return

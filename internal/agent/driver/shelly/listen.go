@@ -1,0 +1,124 @@
+package shelly
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"prearm/internal/sys/clock"
+)
+
+const (
+	// subscribeTimeout is how long the relay may take to accept a socket, and redialDelay the pause after one has failed.
+	subscribeTimeout = 5 * time.Second
+	redialDelay      = 5 * time.Second
+)
+
+var errLogin = errors.New("the relay does not take this login on its socket")
+
+// A frame is a message on the relay's socket: an answer, or a notification.
+type frame struct {
+	Result *switchStatus
+	Error  *struct {
+		Code    int
+		Message string
+	}
+	Method string
+	Params map[string]json.RawMessage
+}
+
+// Listen is New, and follows the relay's notifications until Close. All else works without them.
+func Listen(c Config) (*Relay, error) {
+	r, err := New(c)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	r.stopListening = stop
+	go func() {
+		// A login that was refused is not tried again, lest the relay lock the agent out.
+		for !errors.Is(r.listen(ctx, c), errLogin) && clock.Sleep(ctx, redialDelay) {
+		}
+	}()
+	return r, nil
+}
+
+// listen returns when the socket fails.
+func (r *Relay) listen(ctx context.Context, c Config) error {
+	brief, cancel := context.WithTimeout(ctx, subscribeTimeout)
+	defer cancel()
+	direct := &http.Client{Transport: &http.Transport{}}
+	defer direct.CloseIdleConnections()
+	socket, _, err := websocket.Dial(brief, c.URL+"/rpc", &websocket.DialOptions{HTTPClient: direct})
+	if err != nil {
+		return err
+	}
+	defer socket.CloseNow() //nolint:errcheck // it has failed already
+	status, err := subscribe(brief, socket, c)
+	if err != nil {
+		return err
+	}
+	for {
+		var f frame
+		if err := wsjson.Read(ctx, socket, &f); err != nil {
+			return err
+		}
+		status.Timer = 0 // a notification has only what has changed
+		if f.Method != "NotifyStatus" || json.Unmarshal(f.Params[fmt.Sprint("switch:", c.Switch)], &status) != nil {
+			continue
+		}
+		if now := time.Now(); status.Output && status.Timer > 0 {
+			r.boost.Store(&boost{heard: now, ends: now.Add(time.Duration(min(status.Timer, math.MaxInt32) * float64(time.Second)))})
+		}
+	}
+}
+
+// subscribe asks for the status. A relay notifies every socket that has asked it something, under a name of its own.
+func subscribe(ctx context.Context, socket *websocket.Conn, c Config) (switchStatus, error) {
+	request := map[string]any{"id": 1, "src": fmt.Sprint("prearm-", rand.Uint32()), "method": "Switch.GetStatus", "params": map[string]int{"id": c.Switch}}
+	err := wsjson.Write(ctx, socket, request)
+	for err == nil {
+		var f frame
+		switch err = wsjson.Read(ctx, socket, &f); {
+		case err != nil:
+		case f.Result != nil:
+			return *f.Result, nil
+		case f.Error == nil:
+		case f.Error.Code != http.StatusUnauthorized:
+			err = errors.New(f.Error.Message)
+		case request["auth"] != nil:
+			err = errLogin
+		default:
+			if request["auth"], err = login(f.Error.Message, c.Password); err == nil {
+				err = wsjson.Write(ctx, socket, request)
+			}
+		}
+	}
+	return switchStatus{}, err
+}
+
+// login answers a digest challenge, in the form that a socket takes.
+func login(challenge, password string) (map[string]any, error) {
+	var c struct {
+		Realm string
+		Nonce int64
+	}
+	if json.Unmarshal([]byte(challenge), &c) != nil {
+		return nil, errLogin
+	}
+	hash := func(format string, args ...any) string {
+		return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, format, args...)))
+	}
+	cnonce := rand.Int32()
+	response := hash("%s:%d:1:%d:auth:%s", hash("admin:%s:%s", c.Realm, password), c.Nonce, cnonce, hash("dummy_method:dummy_uri"))
+	return map[string]any{"realm": c.Realm, "username": "admin", "nonce": c.Nonce, "cnonce": cnonce, "response": response, "algorithm": "SHA-256"}, nil
+}
