@@ -53,13 +53,14 @@ var pageTemplate = sync.OnceValue(func() *template.Template {
 
 type page struct {
 	agent    *agent
+	running  context.Context // ends once the agent takes no more events
 	password string
 	// choosing is a lock. It is held while the opt-out is changed, so that memory and disk end up agreeing.
 	choosing chan struct{}
 }
 
-func newPage(a *agent, password string) http.Handler {
-	p := &page{agent: a, password: password, choosing: make(chan struct{}, 1)}
+func newPage(running context.Context, a *agent, password string) http.Handler {
+	p := &page{agent: a, running: running, password: password, choosing: make(chan struct{}, 1)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", p.show)
 	mux.HandleFunc("GET /status.json", p.show)
@@ -99,16 +100,15 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *page) choose(w http.ResponseWriter, r *http.Request, out bool) {
+	// A choice that has come stands, though its sender hangs up or the agent is stopping.
 	// An opt-out must not wait behind a write to a disk that has hung.
 	if out {
-		_, _ = p.agent.ask(r.Context(), p.agent.opt(true))
+		_, _ = p.agent.ask(p.running, p.agent.opt(true))
 	}
 	p.choosing <- struct{}{}
-	_, err := p.agent.ask(r.Context(), p.agent.opt(out))
-	if err == nil {
-		if err = p.agent.saveOptOut(out); err != nil {
-			err = fmt.Errorf("done, but only until the agent restarts: %w", err)
-		}
+	_, err := p.agent.ask(p.running, p.agent.opt(out))
+	if unsaved := p.agent.saveOptOut(out); unsaved != nil && err == nil {
+		err = fmt.Errorf("done, but only until the agent restarts: %w", unsaved)
 	}
 	<-p.choosing
 	switch {

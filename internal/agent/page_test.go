@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +14,7 @@ func (h *home) browse(password, method, url string, header ...string) *httptest.
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
-	newPage(h.agent, password).ServeHTTP(response, request)
+	newPage(h.t.Context(), h.agent, password).ServeHTTP(response, request)
 	return response
 }
 
@@ -55,6 +56,19 @@ func TestThePage(t *testing.T) {
 		h.wantPage("POST", "/opt-in")
 		h.pass(lease / 2)
 		h.wantPage("GET", "/", "<h1>Armed")
+	})
+	inBubble(t, "keeps a choice whose sender has hung up", func(t *testing.T) {
+		h := armedHome(t)
+		gone, hangUp := context.WithCancel(t.Context())
+		hangUp()
+		for i := range 40 {
+			path, out := []string{"/opt-out", "/opt-in"}[i%2], i%2 == 0
+			request := httptest.NewRequestWithContext(gone, "POST", "http://localhost"+path, nil)
+			newPage(t.Context(), h.agent, "").ServeHTTP(httptest.NewRecorder(), request)
+			if mode := h.status().Mode; (mode == OptedOut) != out || h.now().optedOut != out {
+				t.Fatalf("after %s it is %v, and the disk says %v", path, mode, h.now().optedOut)
+			}
+		}
 	})
 	inBubble(t, "opts out without a disk, and says so", func(t *testing.T) {
 		h := armedHome(t)

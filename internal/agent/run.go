@@ -64,7 +64,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.SlowestRead.Duration(),
 		lastHeld: dir.lastHeld(), handedBack: dir.handedBack(), wasLate: dir.wasLate(),
 	})
-	server := &http.Server{Handler: newPage(a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	running, stopped := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopped()
+	server := &http.Server{Handler: newPage(running, a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close
 	log.Info("started", "device", credential.Name, "page", "http://"+listener.Addr().String())
 	a.run(ctx)

@@ -1,6 +1,10 @@
 package agent
 
-import "time"
+import (
+	"time"
+
+	"prearm/internal/agent/driver"
+)
 
 // This file has the agent's timing. When the device sends, and to which gateway, is in device/retry.go.
 
@@ -31,7 +35,7 @@ const (
 	fastPollInterval = 50 * time.Millisecond
 	// resumeTimeout is how long equipment is read that often once it has been handed back. A load may be shed
 	// again as it resumes, and those readings tell a ramp from a lower power.
-	resumeTimeout = 5 * time.Second
+	resumeTimeout = driver.ResumeTimeout
 	// After a command that was not this agent's, the draw is a baseline once it has not moved for restTimeout, which
 	// spans two readings. A home's own demand may never rest, so the wait ends after returnTimeout. That is over
 	// twice the slowest ramp that the probe lets a battery have.

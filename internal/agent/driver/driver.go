@@ -12,6 +12,9 @@ import (
 // ErrTakenOver says that a command was not sent, because the last has been cancelled at the equipment, or another's is in force.
 var ErrTakenOver = errors.New("the equipment has been taken over")
 
+// ResumeTimeout is how long after a hand-back a load that draws nothing may yet be on its way back.
+const ResumeTimeout = 5 * time.Second
+
 // A State is what equipment says about itself. Nothing in it is assumed from
 // the commands that were sent.
 type State struct {

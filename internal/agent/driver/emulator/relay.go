@@ -23,6 +23,7 @@ type Relay struct {
 
 	mu        sync.Mutex
 	on        bool
+	warm      bool
 	timer     *time.Timer
 	timed     time.Duration
 	atPowerOn string
@@ -46,6 +47,9 @@ func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
 // PressFor switches the relay, and has its timer switch it back.
 func (r *Relay) PressFor(on bool, d time.Duration) { r.change(func() { r.turn(on, d) }) }
 
+// SetWarm opens or closes the heater's own thermostat.
+func (r *Relay) SetWarm(warm bool) { r.change(func() { r.warm = warm; r.heat() }) }
+
 // SetInitialState sets what the relay says that it does when power returns.
 func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
 
@@ -66,7 +70,11 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 	if toggleAfter > 0 {
 		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
 	}
-	if on {
+	r.heat()
+}
+
+func (r *Relay) heat() {
+	if r.on && !r.warm {
 		r.set(HeaterWatts)
 	} else {
 		r.set(0)

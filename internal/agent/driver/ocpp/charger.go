@@ -73,6 +73,9 @@ type Charger struct {
 	suspended   bool          // the charger has said that it obeys it
 	lingers     bool          // it has not said otherwise since, though the profile may have ended
 	declined    bool          // the car has wanted no power since it was paused
+	read        time.Time     // when the last reading was taken
+	letGo       time.Time     // when our last profile ended, or will
+	quit        time.Time     // when the car stopped before a response, if it has taken no power since
 	unwatched   bool          // a reading or a command has failed since the last profile was accepted
 }
 
@@ -173,7 +176,10 @@ func (c *Charger) Read(ctx context.Context) (_ driver.State, err error) {
 	// A sample is dated before it arrives, and often to the whole second, so an earlier one may say more.
 	least := time.Until(m.at)
 	c.ahead = min(max(c.ahead, least), least+time.Second)
-	c.transaction = m.transaction
+	c.transaction, c.read = m.transaction, time.Now()
+	if *m.power > chargingAbove && time.Since(c.quit) > windDown {
+		c.quit = time.Time{}
+	}
 	left := max(time.Until(c.heldUntil), 0)
 	c.paused = left > 0 && (c.paused || *m.power < pausedBelow)
 	// The status tells first: a car may take longer to wake than the profile takes to be renewed.
@@ -188,7 +194,7 @@ func (c *Charger) Read(ctx context.Context) (_ driver.State, err error) {
 	}
 	return driver.State{
 		Draw: *m.power, Held: left > 0 || c.lingers, RevertIn: left,
-		Charged: m.charged, Idle: off && m.unused || c.declined, Vacant: off && m.vacant,
+		Charged: m.charged, Idle: off && (m.unused || !c.quit.IsZero()) || c.declined, Vacant: off && m.vacant,
 	}, nil
 }
 
@@ -231,7 +237,9 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	if err != nil {
 		return err
 	}
+	c.noteQuit()
 	until := time.Now().Add(revert)
+	c.letGo = until
 	end := until.Add(c.ahead) // by the charger's clock
 	profile := object{
 		"chargingProfileId":      profileID,
@@ -256,6 +264,14 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	return nil
 }
 
+// noteQuit looks whether the car has stopped by itself, too lately for the last reading to show it (promise 10).
+// One that is waking from a pause has the same status.
+func (c *Charger) noteQuit() {
+	if at := c.connector.suspendedByCar(); at.After(c.read.Add(-windDown)) && at.After(c.letGo.Add(driver.ResumeTimeout)) {
+		c.quit = at
+	}
+}
+
 // checkStillHeld looks for an override that no reading may have shown, since a renewal would undo it.
 func (c *Charger) checkStillHeld(ctx context.Context) error {
 	if !c.unwatched || !time.Now().Before(c.heldUntil) {
@@ -278,6 +294,7 @@ func (c *Charger) Release(ctx context.Context) error {
 		return err
 	}
 	c.heldUntil, c.paused, c.suspended, c.lingers = time.Time{}, false, false, false
+	c.letGo = time.Now()
 	return nil
 }
 

@@ -21,6 +21,7 @@ const windDown = 2 * time.Second
 type connector struct {
 	mu     sync.Mutex
 	status string
+	since  time.Time // of that status
 	// chargerDown says that the charger as a whole is out of order, and the connector has not been seen to work since.
 	chargerDown bool
 	downSince   time.Time
@@ -53,10 +54,22 @@ func (c *connector) stop(id int) {
 func (c *connector) notify(status string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.status = status
+	if status != c.status {
+		c.status, c.since = status, time.Now()
+	}
 	if status == "Charging" && c.stopped { // a session that we have not been told of
 		c.issued, c.named, c.stopped, c.firstEnergy = 0, 0, false, nil
 	}
+}
+
+// suspendedByCar returns when the car stopped taking power, or zero if that is not the status.
+func (c *connector) suspendedByCar() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.status != "SuspendedEV" {
+		return time.Time{}
+	}
+	return c.since
 }
 
 // notifyCharger takes the status of the whole charger, which OCPP calls connector 0. A charger that is

@@ -567,3 +567,33 @@ func TestARecallReleasesAChargerThatObeysButAnswersNothing(t *testing.T) {
 		t.Error("the charger is left to its timer")
 	}
 }
+
+// Promises 10 and 1.
+func TestOnlyACarThatStoppedByItselfBeforeAResponseIsIdleInIt(t *testing.T) {
+	for _, waking := range []bool{false, true} {
+		for _, status := range []string{"SuspendedEV", "SuspendedEVSE"} {
+			central, charger := plugIn(t, true)
+			readState(t, central)
+			if waking {
+				central.letGo = time.Now().Add(time.Hour) // however slow this machine is
+			}
+			charger.notify("SuspendedEV")
+			charger.await("it is heard", func() bool { return !central.connector.suspendedByCar().IsZero() })
+			holdFor(t, central, time.Hour)
+			charger.notify(status)
+			if s := readState(t, central); s.Idle == waking {
+				t.Errorf("waking: %v; as %s it is %+v", waking, status, s)
+			}
+			if err := central.Release(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			central.quit = central.quit.Add(-windDown)
+			charger.notify("Charging")
+			readState(t, central)
+			holdFor(t, central, time.Hour)
+			if s := readState(t, central); s.Idle {
+				t.Errorf("once it has charged again it is %+v", s)
+			}
+		}
+	}
+}

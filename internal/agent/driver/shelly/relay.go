@@ -42,6 +42,9 @@ const firstLookTimeout = 150 * time.Millisecond
 // ours can be told from a round one.
 const timerMark = 30 * time.Millisecond
 
+// A heater whose thermostat is open draws under idleBelow.
+const idleBelow unit.Watts = 50
+
 // A Relay is for one goroutine at a time.
 type Relay struct {
 	Config
@@ -52,6 +55,8 @@ type Relay struct {
 	doubtEnds time.Time
 	// Until shedUntil, a hold that was answered keeps it off, unless somebody switches it.
 	shedUntil time.Time
+	// warm says that the thermostat had opened before our last response, and the heater has drawn nothing since.
+	warm bool
 	// timer is the length of our last.
 	timer time.Duration
 	// lookTimeout is firstLookTimeout, and noticeDelay is maxNoticeDelay, except in tests.
@@ -128,6 +133,8 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	if s.Idle {
 		r.doubtEnds = time.Time{} // it is off by its owner's wish
 	}
+	r.warm = r.warm && s.Draw < idleBelow
+	s.Idle = s.Idle || r.warm
 	r.holding = r.mayHold() && s.Held && !status.Output
 	if r.Thermometer != nil {
 		var probe struct {
@@ -178,7 +185,7 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 // look: the answer to a renewal is the same if the owner has switched the heater off, and our timer would turn it on.
 func (r *Relay) takenOver(ctx context.Context) (bool, error) {
 	if !r.holding && !r.shed() {
-		return r.boosted(ctx), nil
+		return r.lookFirst(ctx), nil
 	}
 	status, err := r.status(ctx)
 	if err != nil && !r.shedUntil.IsZero() {
@@ -194,11 +201,14 @@ func (r *Relay) switchedByAnother(s switchStatus) bool {
 // shed reports whether a relay that is on must have been switched by somebody else. A hold that was lost leaves it on too.
 func (r *Relay) shed() bool { return time.Now().Before(r.shedUntil) }
 
-// boosted looks whether the owner has set a timer since the last reading. A response cannot wait long for that.
-func (r *Relay) boosted(ctx context.Context) bool {
+// lookFirst looks whether the thermostat has opened since the last reading, or the owner has set a timer. A
+// response cannot wait long for that.
+func (r *Relay) lookFirst(ctx context.Context) (boosted bool) {
 	ctx, cancel := context.WithTimeout(ctx, r.lookTimeout)
 	defer cancel()
 	status, err := r.status(ctx)
+	atRest := err == nil && status.Output && time.Since(r.blind.to) > driver.ResumeTimeout
+	r.warm = r.warm || atRest && status.metered() && *status.Power < float64(idleBelow)
 	return err == nil && status.Timer > 0 && (status.Output || !r.mayHold())
 }
 

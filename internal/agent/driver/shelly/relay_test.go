@@ -421,3 +421,34 @@ func TestAnothersCommandWithATimerLikeOursIsNotReclaimed(t *testing.T) {
 		t.Error("another's command was ended")
 	}
 }
+
+// Promise 10.
+func TestAHeaterWhoseThermostatOpenedSinceTheLastReadingIsIdle(t *testing.T) {
+	relay, peer := start(t)
+	relay.lookTimeout = time.Minute
+	read(t, relay)
+	peer.SetWarm(true)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	held := read(t, relay)
+	must(t, relay.Release(t.Context()))
+	released := read(t, relay)
+	peer.SetWarm(false)
+	read(t, relay)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if next := read(t, relay); !held.Idle || !released.Idle || next.Idle {
+		t.Errorf("it is %+v, then %+v, and in the next response %+v", held, released, next)
+	}
+}
+
+// Promise 1.
+func TestAHeaterThatIsShedAgainBeforeItHasComeOnIsNotIdle(t *testing.T) {
+	relay, peer := start(t)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	peer.SetWarm(true)
+	must(t, relay.Release(t.Context()))
+	relay.blind.to = time.Now().Add(time.Hour) // however slow this machine is
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if s := read(t, relay); s.Idle {
+		t.Errorf("got %+v", s)
+	}
+}
