@@ -44,7 +44,7 @@ type Config struct {
 	// Actuation is the longest that the equipment takes to obey, or zero if that is not known.
 	Actuation time.Duration
 	// Thermostat says that a load may stop wanting power in a response with no sign of it, as a heater
-	// behind a relay does. It needs Actuation.
+	// behind a relay does.
 	Thermostat bool
 	// Gateways is how many addresses the shell has for the cluster; at least one.
 	Gateways int

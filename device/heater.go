@@ -9,8 +9,7 @@ import "prearm/protocol/unit"
 // awaitHeater opens that gap, once the hand-back is overdue.
 func (d *Device) awaitHeater(now unit.Instant) {
 	r := &d.resumption
-	overdue := r.actuation > 0 && r.overdue(now) && now.Sub(max(r.commanded, r.accepted)) > r.actuation
-	if d.config.Thermostat && overdue && d.activated && d.activation.gap == nil && d.delivered(now) > 0 {
+	if d.config.Thermostat && r.overdue(now) && d.activated && d.activation.gap == nil && d.delivered(now) > 0 {
 		d.openGap(now, d.delivered(now))
 		d.stepToZero(now)
 		r.staysOff = true

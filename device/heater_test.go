@@ -93,7 +93,7 @@ func TestAHeaterThatIsSlowToComeOnIsPaidUntilItDoes(t *testing.T) {
 		{4 * time.Second, 500 * time.Millisecond, 4500 * time.Millisecond},
 		{4 * time.Second, 4500 * time.Millisecond, 8500 * time.Millisecond},
 		{9 * time.Second, 4 * time.Second, 11 * time.Second}, // the release comes first
-		{9 * time.Second, time.Hour, 9200 * time.Millisecond},
+		{9 * time.Second, time.Hour, 9100 * time.Millisecond},
 	} {
 		const shed = 150 * time.Millisecond // after the dip began
 		if got, want := handBackAHeater(t, c.handBack, c.delay), 3000*(c.until-shed).Seconds(); math.Abs(got/want-1) > 0.02 {
