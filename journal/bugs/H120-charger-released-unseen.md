@@ -1,6 +1,6 @@
 # A charger was released unseen after a gap, and not paid for it
 
-- **Status.** Mended. The fix of [H111](H111-hand-back-waited-for-a-reading.md) caused it.
+- **Status.** Mended, but a charger that answers nothing gets no second hand-back. The fix of [H111](H111-hand-back-waited-for-a-reading.md) caused it.
 - **Found by** a tester of that fix.
 - **Symptom.** Eight real agents' chargers lost every request for 4.6 to 6.4 s in a dip, with their sockets open. Four were settled 46 to 51% short. Before that fix all were within 0.7%.
 - **Cause.** A charger had no `Recall`. If the hand-back was the first to get through, nothing showed that the car had stayed paused.
@@ -12,3 +12,8 @@
 - **Attacked,** on real processes, once: eight chargers lost every request for 5 or 5.5 s. Three that then answered at once, one of them with an error to `GetConfiguration`, were within 0.7%.
   One that then took 0.1 s over each answer was 4% short. At 0.3 and 0.6 s they were 55% short, which is H55, and were released 1.6 and 2.0 s after the link's return.
   One that took 1.2 s, and one that ignores `GetConfiguration`, were 63 and 17% short, and were left to their revert timers. By reading, both would have been sent the release before this fix. None was overpaid.
+- **Second fix.** Once the charger has answered anything since it was asked, however late, it is not asked again, and the release is sent.
+  - *Test.* `ocpp.TestARecallReleasesAChargerThatAnswersAnythingAtAll` fails without it.
+  - *Run again.* With real agents, after 4.6 s of lost requests: a charger that ignores `GetConfiguration` was released 1.5 s after the link's return, and was 0.5% short. One that took 1.2 s over each answer, and sent no samples, was released after 3.7 s, and was 61% short, which is H55.
+- **Open.** A charger that misses the first release, and then obeys but answers nothing, is left to its revert timer. It looks just like one whose link is still away, and a release that is sent to that unseen is this bug: see what failed, above.
+  `ocpp.TestARecallReleasesAChargerThatObeysButAnswersNothing` is expected to fail.

@@ -1,6 +1,6 @@
 # A response wiped a heater's boost timer
 
-- **Status.** Mended, but for what the owner does between the agent's look and its command.
+- **Status.** Mended, but for a boost between the agent's look and its command while the relay's notifications are not heard.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** A heater that its owner had turned on for a set time was on for good after a dip.
 - **Cause.** A relay has one timer. The driver saw it only while the relay was off, and replaced it.
@@ -11,7 +11,11 @@
 - **Attacked.** The first case passed again with real agents. A boost in a response's last second was still wiped: see [H30](H30-release-undoes-the-owner.md).
 - **Second fix.** A response's first command did not wait for a look, so a boost that began in the second before it was wiped. It now looks first, for up to 0.15 s.
   `shelly.TestAResponseLeavesABoostThatHasJustBegun` failed before, and `TestAResponseDoesNotWaitForALookThatHangs` is a guard. A heater is shed one round trip later.
-- **Open, with proof.** `Switch.Set` has no condition, wipes the timer, and answers only whether the relay was on. So a timer that is set after the last look leaves no trace in anything that the agent can read. That window is one round trip before each command, or a second if the first look is too slow to wait for (promise 1).
-  `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` is expected to fail.
+- **What no look can mend.** `Switch.Set` has no condition, wipes the timer, and answers only whether the relay was on. So a timer that is set after the last look leaves no trace in anything that the agent can ask for. That window is one round trip before each command, or a second if the first look is too slow to wait for (promise 1).
 - **Attacked again.** With real agents, boosts that began 0.2 s before a dip, and at its crossing, were left alone and ended by their timers. Nothing was found.
-  The proof holds for the calls that the driver makes. It does not cover a script on the relay, or its notifications over a WebSocket. Neither was tried, since only an emulator was at hand.
+- **Third fix.** The driver follows the relay's notifications over a WebSocket. If a boost was announced between a look and a command, and the relay is as that command left it, the next read sets the boost again for the time that it had left.
+  - *Tests.* `shelly.TestABoostThatACommandWipedIsSetAgain`, for a first command, a renewal and a release, fails without it. `TestABoostThatItsOwnerEndedIsNotSetAgain` is a guard.
+  - *Run again.* With real agents and a second emulator, boosts that began just before a first command and a renewal were back after 0.07 and 0.2 s. No real relay was at hand.
+  - *Cost.* One more connection to the relay. The heater is off for that moment, and the boost's end can move by a second.
+- **Open, with proof.** With no socket, nothing tells of the boost. That is so for 5 s after one breaks, and on a relay with a password whose challenge has another form than a numeric nonce: a login that fails is not repeated.
+  A script on the relay could see the boost, but would leave our code on the owner's equipment. It was not built. `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` is expected to fail.

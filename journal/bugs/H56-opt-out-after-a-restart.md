@@ -1,6 +1,6 @@
 # An opt-out just after a restart left the equipment held
 
-- **Status.** Mended, but the fix can end another controller's command.
+- **Status.** Mended, but at an inverter the fix can end another controller's command that came within about 2 s of ours.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The agent was killed in a response, and started at once. After an opt-out the equipment stayed held for 7 s, until the old timer ran out.
 - **Cause.** The new agent took the old one's command for another controller's, or did not see it.
@@ -9,5 +9,12 @@
 - **Run again.** With real agents the battery, the heater and the charger are back within 0.5 s of the start, before the opt-out. The time between the kill and the start is still not paid (H2).
 - **Cost.** The old response ends up to 9 s sooner, and the fallback follows some 3 s later. Another controller's command is ended if it came in those 12 s with a timer of exactly 10 s. With a disk that cannot be written, the timer hands back as before.
 - **Attacked.** The first case passed again with real agents: all three were back within 0.4 s of the start. Then another controller commanded a battery 2 s after a kill. The next agent left a command of 60 s alone, and ended one of 10 s.
-- **Open.** Neither an inverter nor a relay says whose command it holds. To note our setpoint in the file would tell most apart at an inverter, and the timer's start would at a relay whose clock is set. Neither was tried.
-  The fix stays, since an opt-out that is not obeyed is worse than up to 10 s of another's command. `shelly.TestAnothersCommandWithATimerLikeOursIsNotReclaimed` is expected to fail.
+- **Second fix.** A relay shows its timer's length to a hundredth of a second, so ours is now 9.97 s, and only that is reclaimed. An inverter counts whole seconds, but shows how many are left.
+  A timer that began over 2 s after our last command is another's, both after a restart and after the inverter was silent.
+  - *Tests.* `shelly.TestAnothersCommandWithATimerLikeOursIsNotReclaimed`, which was expected to fail, `sunspec.TestACommandWhoseTimerBeganAfterOursIsNotReclaimed` and `TestACommandThatCameWhileTheInverterWasSilentIsNotTakenForOurs` fail without it.
+    `TestOnlyARelayThatIsOffByOurTimerIsReclaimed` had a press stand in for our command, and now gives the command.
+  - *Run again.* With real agents, a battery and a heater were given a command of 10 s, 2 s after a kill, and the next agents left both alone. A heater and two batteries that nobody else commanded were handed back within 0.1 s of the start, which for one was 3.6 s after the kill.
+  - *Cost.* If a relay rounds its timers, an inverter's does not count down, or the file `holding` was not written, a dead agent's command is left to its timer.
+- **Open, with proof.** An inverter does not say whose command it holds, and may clip a setpoint. An agent that dies between its write and the next read cannot know what the inverter made of it.
+  So our setpoint, clipped, and another's of that value and timer in the same second leave the same registers and the same disk, even if that had our setpoint. One must be ended, and the other must not.
+  We end both, since an opt-out that is not obeyed is worse than up to 10 s of another's command. `sunspec.TestACommandWhoseTimerBeganWithOursIsNotReclaimed` is expected to fail.
