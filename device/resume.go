@@ -34,6 +34,8 @@ type resumption struct {
 	// and not by a timeout.
 	read  unit.Instant
 	shown bool
+	// staysOff says that a heater has had time to obey a hand-back, and has yet to draw.
+	staysOff bool
 	// jitters has a bit for each of the last readings at rest, which is set if the draw moved by a little.
 	jitters uint8
 	// exports says that the equipment has been able to export, and so is no mere load.
@@ -248,11 +250,15 @@ func (d *Device) awaitBattery(now unit.Instant) {
 
 // endDelivery takes the equipment to have resumed, in a step.
 func (d *Device) endDelivery(now unit.Instant) {
+	d.stepToZero(now)
+	d.resumption.done = true
+}
+
+func (d *Device) stepToZero(now unit.Instant) {
 	if delivered := d.delivered(now); d.activated && delivered > 0 {
 		d.activation.addPoint(now, delivered)
 		d.activation.addPoint(now, 0)
 	}
-	d.resumption.done = true
 }
 
 // maxBaselineWait returns how long after a crossing a response may wait for a reading of its baseline:

@@ -10,7 +10,7 @@
   A dip that is no event, or several, or has the wrong length, is put in whole by one clock, in the place of calm and of its own samples. If a dip is still over 2 s out, the post is refused, and the meter keeps its recording ([B124](B124-slow-spare-leaves-no-room.md)).
 - **Tests.** In `refmeter`: `TestTwoDipsInACutAreTwoEventsBesideAFastSpare`, `TestEachDipInACutIsOneEventThoughTheSparesClockSteps`, `TestADipBeforeASparesClockStepsHasItsLength` and `TestADipInWhichTheCutEndsIsOneEventThoughTheSparesClockHasStepped`.
   Also `settlement.TestABacklogIsTakenOnlyIfEachOfItsDipsIsThenOneEvent`, of 500 drawn cuts with several spares. Each fails without this fix and B124's.
-- **Run again.** In virtual time, 2,400 hard mixes of dips, starts, stops and steps, each played twice. The first 600 are those that found the bug.
+- **Run again.** The 95 kept clock and reboot schedules pass in order 1. In virtual time, 2,400 hard mixes of dips, starts, stops and steps, each played twice. The first 600 are those that found the bug.
 
   | | right | wrong, with an error and a recording | wrong, with no recording |
   |---|---|---|---|

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"prearm/protocol/unit"
 )
 
@@ -21,14 +23,17 @@ type Relay struct {
 
 	mu        sync.Mutex
 	on        bool
+	warm      bool
 	timer     *time.Timer
 	timed     time.Duration
 	atPowerOn string
+	password  string
+	listeners map[*websocket.Conn]bool
 }
 
 // NewRelay starts a relay that is on, with water at 60 °C.
 func NewRelay(t testing.TB) *Relay {
-	r := &Relay{Load: newLoad(t), atPowerOn: "on"}
+	r := &Relay{Load: newLoad(t), atPowerOn: "on", listeners: map[*websocket.Conn]bool{}}
 	server := httptest.NewServer(http.HandlerFunc(r.serve))
 	t.Cleanup(server.Close)
 	r.URL = server.URL
@@ -41,6 +46,9 @@ func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
 
 // PressFor switches the relay, and has its timer switch it back.
 func (r *Relay) PressFor(on bool, d time.Duration) { r.change(func() { r.turn(on, d) }) }
+
+// SetWarm opens or closes the heater's own thermostat.
+func (r *Relay) SetWarm(warm bool) { r.change(func() { r.warm = warm; r.heat() }) }
 
 // SetInitialState sets what the relay says that it does when power returns.
 func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
@@ -55,12 +63,18 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
+	switched := on != r.on
 	r.on = on
 	r.timed = toggleAfter
+	r.notify(switched)
 	if toggleAfter > 0 {
 		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
 	}
-	if on {
+	r.heat()
+}
+
+func (r *Relay) heat() {
+	if r.on && !r.warm {
 		r.set(HeaterWatts)
 	} else {
 		r.set(0)
@@ -68,6 +82,10 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 }
 
 func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/rpc" {
+		r.serveSocket(w, request)
+		return
+	}
 	result := map[string]any{}
 	r.change(func() {
 		switch request.URL.Path {

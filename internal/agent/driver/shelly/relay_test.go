@@ -157,7 +157,7 @@ func TestAResponseDoesNotWaitForALookThatHangs(t *testing.T) {
 	}
 }
 
-// Promise 7. A relay has no command that depends on its state.
+// Promise 7. A relay has no command that depends on its state, and this one's notifications are not heard.
 func TestABoostThatBeginsBetweenALookAndACommandIsKept(t *testing.T) {
 	if known.Bug(t, "H19", "the owner wanted it on") {
 		return
@@ -397,8 +397,14 @@ func TestARenewalLeavesAHeaterThatTheOwnerHasSwitchedOn(t *testing.T) {
 func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
 	for _, timer := range []time.Duration{0, time.Hour, 2 * time.Hour} {
 		relay, peer := start(t)
-		peer.PressFor(false, timer)
-		if must(t, relay.Reclaim(t.Context(), time.Hour)); (peer.Draw() > 0) != (timer == time.Hour) {
+		if timer > 0 {
+			must(t, relay.Hold(t.Context(), 0, timer))
+		} else {
+			peer.Press(false)
+		}
+		next, err := New(relay.Config)
+		must(t, err)
+		if must(t, next.Reclaim(t.Context(), time.Hour, time.Now().Add(time.Hour))); (peer.Draw() > 0) != (timer == time.Hour) {
 			t.Errorf("with a timer of %v it draws %d W", timer, peer.Draw())
 		}
 	}
@@ -406,15 +412,43 @@ func TestOnlyARelayThatIsOffByOurTimerIsReclaimed(t *testing.T) {
 
 // The relay shows nothing but its timer's length to tell this command from a dead agent's.
 func TestAnothersCommandWithATimerLikeOursIsNotReclaimed(t *testing.T) {
-	if known.Bug(t, "H56", "another's command was ended") {
-		return
-	}
 	relay, peer := start(t)
 	must(t, relay.Hold(t.Context(), 0, time.Hour))
 	peer.PressFor(false, time.Hour)
 	next, err := New(relay.Config)
 	must(t, err)
-	if must(t, next.Reclaim(t.Context(), time.Hour)); peer.Draw() != 0 {
+	if must(t, next.Reclaim(t.Context(), time.Hour, time.Now().Add(time.Hour))); peer.Draw() != 0 {
 		t.Error("another's command was ended")
+	}
+}
+
+// Promise 10.
+func TestAHeaterWhoseThermostatOpenedSinceTheLastReadingIsIdle(t *testing.T) {
+	relay, peer := start(t)
+	relay.lookTimeout = time.Minute
+	read(t, relay)
+	peer.SetWarm(true)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	held := read(t, relay)
+	must(t, relay.Release(t.Context()))
+	released := read(t, relay)
+	peer.SetWarm(false)
+	read(t, relay)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if next := read(t, relay); !held.Idle || !released.Idle || next.Idle {
+		t.Errorf("it is %+v, then %+v, and in the next response %+v", held, released, next)
+	}
+}
+
+// Promise 1.
+func TestAHeaterThatIsShedAgainBeforeItHasComeOnIsNotIdle(t *testing.T) {
+	relay, peer := start(t)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	peer.SetWarm(true)
+	must(t, relay.Release(t.Context()))
+	relay.blind.to = time.Now().Add(time.Hour) // however slow this machine is
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if s := read(t, relay); s.Idle {
+		t.Errorf("got %+v", s)
 	}
 }
