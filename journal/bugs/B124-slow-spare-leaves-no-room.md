@@ -9,6 +9,7 @@
   After a minute of refusals, a meter that the cluster has taken before posts its first dip alone, and sets that aside if it is refused too.
 - **Tests.** In `refmeter`: `TestAKeptDipThatASlowSpareLeftNoRoomForHoldsBackNoLaterOne`, `TestAKeptDipThatASlowSpareLeftLittleRoomForHasItsLength`, `TestAKeptDipTakesThePlaceOfCalmThatASlowSpareLeftInItsWay`, `TestAKeptDipInWhichAVerySlowSpareBeganHasItsLength` and `TestADipThatStaysRefusedIsSetAsideAndHoldsBackNoLaterOne`.
   Also `settlement.TestAKeptDipHasItsLengthThoughAnotherEventIsInItsWay`. Each was seen to fail without the fix.
+- **Run again.** On real nodes, once, with the spare 3 s slow: the event has 10.0 s and a pay factor of 1, and no report is unplaced or missing.
 - **Cost.** Calm samples that were posted can be forgotten. A dip that is refused for a minute must be imported by hand, even if it would have been taken later. If its recording cannot be written, it is forgotten, and the error says so.
 - **What failed.** Moving the dip to the spare's clock ([B123](B123-one-dip-by-two-clocks.md)) mends it only where there is room.
   A rule of its own for slow spares made 66 of 600 mixes right, but lost a dip in 6 ([B170](B170-dip-past-a-brief-spare.md)). B161's fix took its place.

@@ -19,6 +19,9 @@
 
   Eight of those that are now right have two dips under 5 s apart, which are one event. One mix went from right to a dip that is set aside.
   There the spare was slow by just the time between the dips, so its part of the second lay on the first.
+  On five real nodes with 600 homes, once, with both meters played through the API and the spare 3 s fast: two events of 10.0 s, with no report unplaced or missing, and energy within 0.7% of a run with the clocks alike.
+  The second event's pay factor was 0 in both runs, which was not traced: it begins 7 s after the first ends.
+  Of 1,500 drawn dips with gentle slopes, and noisy sensors up to 10 mHz apart, none was refused or stated twice. Without the fix 27 were refused.
 - **Cost.** A backlog with a dip copies the meter's books once or twice. A dip that is fitted in by the spare's clock has that clock's date. One that is refused holds back later ones for a minute.
 - **What failed.** B150's move let some of those backlogs in, but then stated a dip twice ([B160](B160-dip-moved-after-its-start-was-taken.md)).
   First forms of this fix overwrote the start of a dip that had been taken before the cut, and stated a dip twice when it was posted again. The mixes showed both.
