@@ -24,7 +24,7 @@ Another reader [counted again](second-checker.md), and found 105.0% at most: the
 
 At 4924da9 a 3 kW battery with no share, in a region that was cut off, turned to its fallback as its lease ended in a dip. The curve owed 57 W. It asked for 18 W at once, and delivered that 0.25 s later.
 A home need give only what it is able to, and this one's only `able` record, 65 s old, said 26 W. That record is renewed only on a change of 1% of the rating, here 30 W, but the second checker demands 97% of it.
-So the home probably gave all it could, and `prearm sim check` finds no breach of `act`. The history does not hold what it was able to give at that moment, so this is not proved, and the breach is counted.
+Another reader [rebuilt that home from the seed](second-checker.md#the-second-checkers-breach-of-promise-1-at-4924da9): by then it was able to give exactly 18 W. The checker was wrong, and the system kept promise 1.
 Promise 15 held with this seed, but C20, C22 and C74, which broke it with others, are still open.
 
 No run has lost a saved report. The check has yet to exit 0.

@@ -41,3 +41,58 @@ That passes, since along the line it allows one rating for each region. It could
 - The patch counts less than the frozen checker only once a home in an activation on its fallback has fallen to that fallback's watts or under. It cannot then rise past the fallback's curve without breaking `lease`.
 - `fallback.watts()` is the whole fallback, and not what it owes at that frequency. So an old droop response that falls along its line to under that is ended early, and is then missing from the sums by level.
   The home gives at most its fallback's watts by then, and its region's plans in force still count that setpoint. The copy does the same.
+
+# The second checker's breach of promise 1, at 4924da9
+
+**The checker was wrong, and the system kept the promise.** This is the verdict of a reader who wrote no fix. It concerns `blocks`, seed 294179172, and `south-0001459`, a battery of 3,000 W.
+**The patch below has not been read by another.**
+
+- **The proof.** A home's physics follow from the scenario's seed and its place in the fleet alone. `home.New` was given those (place 3859), and advanced by seconds with no device and no cluster.
+  It covers a household load of 2,974 W, so it is able to give 26 W, as the history says. After 23 s the load becomes 2,982 W, and it is able to give **18 W**, for the rest of the 249 s that were played.
+  The home was made over 8 s before the run's zero, so that change came by 15 s, long before the dip. It asked for 18 W and gave 18 W: its inverter was at its full 3,000 W.
+- **Two more witnesses,** which come from the device: its record in the statement has a baseline of −2,982 W, and its next share, at 168 s, was 18 W.
+- **The cause.** `able` is recorded only when it changes by 1% of the rating, here 30 W ([the history](../../docs/history.md#lanes)). The checker takes the last record as exact. `prearm sim check` allows that 1%.
+- **No patch that reads only the history can be as strict.** A home that was still able to give 26 W, and gave 18 W, would leave the same lane. To allow 1% of the rating would pass that one too.
+- **The patch** therefore takes the exact figure from outside, for named homes and times. With no `-able` it is the frozen checker. The figures must come from the physics, as above, and never from the device.
+
+```diff
+--- checker/device.go
++++ checker/device.go
+@@ // (a) A level binds
+-... || float64(delivered) >= 0.97*float64(canHold); !open.excused {
++... || float64(delivered) >= 0.97*float64(w.able(id, span{now, t}, canHold, rating)); !open.excused {
+--- checker/main.go
++++ checker/main.go
+@@ type world struct {
++	exact      []struct{ Device, From, To, Watts int64 }
+@@
++// able is the last record, unless the home's physics give an exact figure that is too near it to have been recorded.
++func (w *world) able(id int64, s span, recorded, rating int64) int64 {
++	for _, e := range w.exact {
++		if e.Device == id && e.From <= s.from && s.to <= e.To && e.Watts > 0 && max(e.Watts-recorded, recorded-e.Watts) < rating/100 {
++			return e.Watts
++		}
++	}
++	return recorded
++}
+@@ func main() {
++	exact := flag.String("able", "", "a JSON file of what some homes were exactly able to give")
+@@ readJSON(path("calls.json"), &calls)
++	if *exact != "" {
++		readJSON(*exact, &w.exact)
++	}
+```
+
+The file is `[{"Device":628748368473364,"From":15000000000,"To":218000000000,"Watts":18}]`.
+
+| history | the patch |
+|---|---|
+| `blocks`, with no file | `act`, as before |
+| `blocks`, with the file | kept |
+| forged so that this home gives 17 W, or nothing | `act` |
+| forged so that another home gives 96% | `act` |
+| not forged, but the file says that it was able to give 19 W | `act` |
+
+As in the frozen checker, a home that once gives all it can is excused for the rest of that activation.
+
+**What is left.** The frozen check can raise this false alarm again. The better cure is in the simulator, and needs no change to either checker: record `able` at every change while a device is activated, and as it begins. That was not tried.
