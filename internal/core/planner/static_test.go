@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"prearm/internal/core/ledger"
+	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The plans are under the peak of the static responses, but over the line at the crossing, where the
@@ -24,5 +26,35 @@ func TestAPlanWaitsAtTheFootSoThatALoanCanGoBack(t *testing.T) {
 	d.Limit = 110_000
 	if got := d.besideStaticLoads(line); got != foot.WithWatts(line.Watts) {
 		t.Errorf("with a loan to return, the plan became %+v", got)
+	}
+}
+
+// leavesTheFoot reports whether a battery returns to the line once all honest loads are back. Half of the share
+// still waits at the foot, and some homes of 3 kW each say that their static responses go on.
+func leavesTheFoot(claims unit.Watts) bool {
+	var others ledger.Totals
+	others.Planned = ledger.Sum{Total: 92_000, Line: 45_000}
+	others.Planned.Steps[plan.Deepest] = 47_000
+	others.Ceiling = others.Planned
+	others.Ceiling.Steps[0] = claims * 3_000
+	others.Ceiling.Total += claims * 3_000
+	d := decision{a: &ledger.Account{}, others: &others, keep: foot.WithWatts(1_000), Budget: Budget{
+		Product: contract.Droop, Target: 100_000, Limit: 100_000, Largest: 5_000, Crossing: plan.Deepest,
+	}}
+	return d.batteryForm(1_000).Shape == plan.Line
+}
+
+func TestOneHomeThatKeepsAStaticResponseKeepsNoBatteryAtTheFoot(t *testing.T) {
+	if !leavesTheFoot(1) {
+		t.Error("the battery stays at the foot")
+	}
+}
+
+func TestTwoHomesThatKeepStaticResponsesKeepNoMoreThanTheirRatingsAtTheFoot(t *testing.T) {
+	if known.Bug(t, "C172", "stay at the foot") {
+		return
+	}
+	if !leavesTheFoot(2) {
+		t.Error("48 kW stay at the foot, for responses of 6 kW")
 	}
 }
