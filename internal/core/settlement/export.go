@@ -163,12 +163,12 @@ func (t parquetTable) Close() error { return t.out.Close() }
 func (c *Chart) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{"t", "f_hz", "baseline_mw", "p_mw", "availability"}) // a failure shows in Error
-	available := "0"
-	if c.Sale.Share > 0 {
-		available = "1"
-	}
 	mw := func(w unit.Watts) string { return strconv.FormatFloat(w.MW(), 'f', 6, 64) }
 	for i, response := range c.Response {
+		available := "0"
+		if c.sold[i] > 0 {
+			available = "1"
+		}
 		hz := strconv.FormatFloat(c.Frequency[i].Hz(), 'f', 3, 64)
 		if err := out.Write([]string{c.Time(i).String(), hz, mw(-c.Baseline), mw(response - c.Baseline), available}); err != nil {
 			return err

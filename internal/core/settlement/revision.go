@@ -31,6 +31,23 @@ func (s Sale) SameTerms(other Sale) bool {
 	return s.Product == other.Product && s.Share == other.Share && s.Source == other.Source
 }
 
+// A Change is a sale that began while an event lasted.
+type Change struct {
+	Sale
+	// Lease is how long the fleet may take to follow it.
+	Lease time.Duration
+}
+
+// MaxChanges bounds the changes that an event is scored by. Later ones are left out.
+const MaxChanges = 256
+
+// SameChanges reports whether two lists ask for the same, allowing for times that later readings of the clocks have sharpened.
+func SameChanges(a, b []Change) bool {
+	return slices.EqualFunc(a, b, func(a, b Change) bool {
+		return a.SameTerms(b.Sale) && a.Lease == b.Lease && a.From.Sub(b.From).Abs() <= time.Second
+	})
+}
+
 // A Revision is one version of an event's statement. It holds no records, but an
 // index in each shard's log. Any node derives the same records from the reports up to there.
 type Revision struct {
@@ -40,10 +57,11 @@ type Revision struct {
 	Epoch uint64
 	// Closed says that it was made final. It stays so if the event is reopened.
 	Closed bool
-	// Event, Trace and Sale are what it was made from, besides the reports.
-	Event Event
-	Trace uint32 // a Trace.Sum
-	Sale  Sale
+	// Event, Trace, Sale and Changes are what it was made from, besides the reports.
+	Event   Event
+	Trace   uint32 // a Trace.Sum
+	Sale    Sale
+	Changes []Change `json:",omitempty"`
 	// Basis says which clock it trusted.
 	Basis Basis
 	// Unmeasured is what the trace did not show of the event.
@@ -110,7 +128,7 @@ func (r *Revision) MayHold(cut Cut, x *shard.Extract) bool {
 // the log indexes, which rise with every check-in.
 func (r *Revision) Same(other *Revision) bool {
 	return r.Epoch == other.Epoch && r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis && r.Unmeasured == other.Unmeasured &&
-		r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
+		r.Sale.SameTerms(other.Sale) && SameChanges(r.Changes, other.Changes) && slices.Equal(r.Excluded, other.Excluded) &&
 		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak && r.Estimated == other.Estimated &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }

@@ -41,17 +41,20 @@ type Chart struct {
 	// between Lower and Upper, which allow for lag and ramping.
 	Owed, Lower, Upper, Response []unit.Watts
 	Baseline                     unit.Watts
-	Sale                         Sale
 
 	trace Trace
-	// leastOwed and mostOwed are Owed, but for what a coarse trace leaves open.
+	// sold is the share at each tick, and largest is the greatest that it has been since the crossing.
+	sold, largest []unit.Watts
+	// leastOwed and mostOwed are Owed, but for what a coarse trace or a change of contract leaves open.
 	leastOwed, mostOwed []unit.Watts
 }
 
-// Chart sets a series against the contract.
-func (s *Series) Chart(trace Trace, sale Sale) *Chart {
-	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale, trace: trace}
+// Chart sets a series against the contract at the crossing, and the changes that followed it.
+func (s *Series) Chart(trace Trace, sale Sale, changes ...Change) *Chart {
+	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, trace: trace}
 	c.Owed = owed(c.Frequency, sale)
+	c.sold = slices.Repeat([]unit.Watts{sale.Share}, len(c.Owed))
+	c.largest = slices.Clone(c.sold)
 	lowest, highest := slices.Clone(c.Frequency), slices.Clone(c.Frequency)
 	for i := range c.Frequency {
 		if next := trace.search(c.Time(i)); next > 0 && next < len(trace) && trace[next].At != c.Time(i) && trace.coarse(next) {
@@ -60,8 +63,27 @@ func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 		}
 	}
 	c.leastOwed, c.mostOwed = owed(highest, sale), owed(lowest, sale)
+	for _, change := range changes {
+		c.follow(change, lowest, highest)
+	}
 	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
 	return c
+}
+
+// follow applies a change of contract. For a lease the fleet may give either the old or the new. No change ends a
+// running response, so what an earlier contract asked is never too much.
+func (c *Chart) follow(change Change, lowest, highest []unit.Millihertz) {
+	exact, least, most := owed(c.Frequency, change.Sale), owed(highest, change.Sale), owed(lowest, change.Sale)
+	for i := range c.Owed {
+		if c.Time(i) < change.From {
+			continue
+		}
+		if c.Time(i) < change.From.Add(change.Lease) {
+			least[i] = min(least[i], c.leastOwed[i])
+		}
+		c.Owed[i], c.leastOwed[i], c.mostOwed[i] = exact[i], least[i], max(most[i], c.mostOwed[i])
+		c.sold[i], c.largest[i] = change.Share, max(change.Share, c.largest[i])
+	}
 }
 
 // coarse reports whether nothing says when frequency moved between sample i and the one before: it did so faster than a
@@ -90,9 +112,9 @@ func (tr Trace) rate(i int) float64 {
 // band returns the bounds on a response that lags by least ticks or more, and
 // moves at most fastPercent of the contract in each.
 func (c *Chart) band(least, fastPercent int) (lowers, uppers []unit.Watts) {
-	slow, fast := c.Sale.Share.Percent(slowRampPercent), c.Sale.Share.Percent(fastPercent)
 	var lower, upper unit.Watts
 	for i := range c.Owed {
+		slow, fast := c.largest[i].Percent(slowRampPercent), c.largest[i].Percent(fastPercent)
 		from, to := max(i-mostLag, 0), max(i-least, 0)+1
 		lower = min(max(slices.Min(c.leastOwed[from:to]), lower-fast), lower+slow)
 		upper = min(max(slices.Max(c.mostOwed[from:to]), upper-slow), upper+fast)
@@ -137,7 +159,7 @@ func (c *Chart) LenientScore(e Event) Score {
 }
 
 func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
-	var outside []unit.Watts
+	var outside []Score
 	// Where the meter was silent, nobody knows what was owed.
 	scored := e.stay()
 	start, end := c.trace.silences(e)
@@ -148,16 +170,13 @@ func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
 		scored.To = end.From
 	}
 	for i, response := range c.Response {
-		if scored.Holds(c.Time(i)) {
-			outside = append(outside, max(lower[i]-response, response-upper[i], 0))
+		if scored.Holds(c.Time(i)) && c.largest[i] > 0 {
+			outside = append(outside, Score(max(lower[i]-response, response-upper[i], 0))/Score(c.largest[i]))
 		}
 	}
-	var worst unit.Watts
+	var worst Score
 	for i := errorTicks; i <= len(outside); i++ {
 		worst = max(worst, slices.Min(outside[i-errorTicks:i]))
 	}
-	if c.Sale.Share == 0 {
-		return 0
-	}
-	return Score(float64(worst) / float64(c.Sale.Share))
+	return worst
 }

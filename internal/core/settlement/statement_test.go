@@ -366,3 +366,34 @@ func TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestTheScoreFollowsAContractThatChangesInTheEvent(t *testing.T) {
+	const mw = unit.Megawatt
+	for name, c := range map[string]struct {
+		first, then unit.Watts // sold, before and from 2 s after the crossing
+		gave, later unit.Watts // before and from 3 s after it
+		k           float64
+	}{
+		"it grows, and the fleet follows":   {mw, 2 * mw, mw, 2 * mw, 1},
+		"it grows, and the fleet does not":  {mw, 2 * mw, mw, mw, 0},
+		"it grows, and the fleet passes it": {mw, 2 * mw, mw, 3 * mw, 0},
+		"it grows after a shortfall":        {mw, 10 * mw, mw.Percent(90), 10 * mw, 0},
+		"it shrinks, and the fleet follows": {2 * mw, mw, 2 * mw, mw, 1},
+		"it shrinks, and responses run on":  {2 * mw, mw, 2 * mw, 2 * mw, 1},
+		"it shrinks, and the fleet stops":   {2 * mw, mw, 2 * mw, 0, 0},
+		"it begins, and the fleet does not": {0, mw, 0, 0, 0},
+	} {
+		chart := NewSeries(theDip).Chart(dip, Sale{Share: c.first}, Change{Sale{From: theDip.Crossing.Add(2 * time.Second), Share: c.then}, 2 * time.Second})
+		for i := range chart.Response {
+			switch since := chart.Time(i).Sub(theDip.Crossing); {
+			case since > 3*time.Second:
+				chart.Response[i] = c.later
+			case since > 500*time.Millisecond:
+				chart.Response[i] = c.gave
+			}
+		}
+		if k := chart.LenientScore(theDip).K(); k != c.k {
+			t.Errorf("%s: K is %.2f, want %.0f", name, k, c.k)
+		}
+	}
+}
