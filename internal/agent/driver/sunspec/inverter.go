@@ -127,6 +127,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			return driver.ErrTakenOver
 		case first:
 			v.hold.shown = false
+			v.hold.follow(v.released)
 		case v.hold.untimed:
 			// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
 			if err := v.link.Write(l.control+ctlWSetEna, disabled); err != nil {
@@ -150,7 +151,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			ctlWSet - ctlWSetEna + 1: uint16(set),
 		}
 		v.hold.add(block) // even if the answer is lost
-		v.hold.unseen = true
+		v.hold.unseen, v.hold.wanted = true, true
 		if err := v.link.Write(l.control+ctlWSetEna, block[:]...); err != nil {
 			return err
 		}
@@ -184,7 +185,7 @@ func (v *Inverter) release(stillHeld func(l *layout, control []uint16)) error {
 		}
 		return !timed || ours
 	})
-	v.hold.shown = false // if the answer is lost, it was not the owner who cancelled it
+	v.hold.noteRelease()
 	if err == nil {
 		v.hold, v.released = hold{}, v.hold
 	}

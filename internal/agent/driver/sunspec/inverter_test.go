@@ -3,6 +3,7 @@ package sunspec
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"prearm/internal/agent/driver/emulator"
 	"prearm/internal/agent/driver/modbus"
 	"prearm/internal/sys/known"
+	"prearm/protocol/unit"
 )
 
 func TestAgainstPymodbus(t *testing.T) {
@@ -391,5 +393,64 @@ func TestACommandWithNoTimerIsNotWrittenOverAfterARenewalBrokeOff(t *testing.T) 
 		if err := inverter.Hold(t.Context(), -3000, time.Hour); !errors.Is(err, driver.ErrTakenOver) || r[ctlWSet+1] != 1000 {
 			t.Errorf("after %d requests the next try gets %v, and the setpoint is %v", answered, err, r[ctlWSetEna:ctlWSet+2])
 		}
+	}
+}
+
+// A laggard's registers show each write a while after it.
+type laggard struct {
+	clipper
+	lag     time.Duration
+	pending []pendingWrite
+}
+
+type pendingWrite struct {
+	due     time.Time
+	address uint16
+	values  []uint16
+}
+
+func (l *laggard) Write(address uint16, values ...uint16) error {
+	l.pending = append(l.pending, pendingWrite{time.Now().Add(l.lag), address, slices.Clone(values)})
+	return nil
+}
+
+func (l *laggard) Read(table modbus.Table, address, count uint16) ([]uint16, error) {
+	for ; len(l.pending) > 0 && !time.Now().Before(l.pending[0].due); l.pending = l.pending[1:] {
+		_ = l.clipper.Write(l.pending[0].address, l.pending[0].values...)
+	}
+	return l.clipper.Read(table, address, count)
+}
+
+// Promises 1, 5 and 7. On the droop line a noisy sensor near 49.8 Hz makes commands and hand-backs follow each other closely.
+func TestAnInverterThatShowsWritesLateIsTakenOverOnlyByItsOwner(t *testing.T) {
+	for _, lag := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}, lag: lag}
+			inverter, dice := &Inverter{link: link}, rand.New(rand.NewPCG(1, 2))
+			step := func(draw unit.Watts, pause time.Duration) {
+				var err error
+				if draw != 0 {
+					err = inverter.Hold(t.Context(), draw, 10*time.Second)
+				} else if inverter.hold.running() {
+					err = inverter.Release(t.Context())
+				}
+				for range 2 {
+					if s, unread := inverter.Read(t.Context()); err != nil || unread != nil || s.Replaced {
+						t.Fatalf("with a lag of %v, a command of %d W gets %v, and it reads %+v, %v", lag, draw, err, s, unread)
+					}
+					time.Sleep(pause)
+				}
+			}
+			for range 2000 {
+				step(min(unit.Watts(-16*(dice.IntN(16)-6)), 0), 25*time.Millisecond)
+			}
+			step(-16, 0)
+			step(0, 0)
+			step(-16, 2*time.Second)
+			link.control()[ctlWSetEna] = disabled
+			if err := inverter.Hold(t.Context(), -16, 10*time.Second); !errors.Is(err, driver.ErrTakenOver) {
+				t.Errorf("with a lag of %v, the owner's cancel gives %v", lag, err)
+			}
+		})
 	}
 }

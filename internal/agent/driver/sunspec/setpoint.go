@@ -8,6 +8,9 @@ import (
 // timerSlack allows a second for a command to arrive, and one for a timer that counts whole seconds.
 const timerSlack = 2 * time.Second
 
+// maxShowDelay is how long after a write the inverter's registers may still show what came before it.
+const maxShowDelay = 1500 * time.Millisecond
+
 // A setpoint is the registers from WSetEna to WSet.
 type setpoint [ctlWSet + 2 - ctlWSetEna]uint16
 
@@ -18,8 +21,13 @@ type hold struct {
 	// ours are the last that were written, and what the inverter showed just after: it may clip a
 	// setpoint, or be a few behind.
 	ours []setpoint
-	// shown says that the inverter has shown one of them enabled.
+	// shown says that the inverter has shown one of them enabled, with no release of ours still to come.
 	shown bool
+	// Until staleUntil it may show the stale ones, which are from before our last release, and then that release.
+	stale      []setpoint
+	staleUntil time.Time
+	// wanted says that a command has followed that release.
+	wanted bool
 	// unseen says that the inverter has not been read since the last command.
 	unseen bool
 	// timer is the seconds that we gave the last command.
@@ -39,13 +47,28 @@ func (h *hold) add(s setpoint) {
 // or one that began later.
 func (h *hold) see(control []uint16) {
 	ourTimer := timerSetting(control) == h.timer && revertIn(control) <= time.Until(h.ends)+timerSlack
-	if s := setpoint(control); h.unseen && (revertIn(control) == 0 || ourTimer) {
+	s := setpoint(control)
+	if h.unseen && (revertIn(control) == 0 || ourTimer) {
 		h.add(s)
-		h.shown = h.shown || s.enabled()
 	}
+	stale := time.Now().Before(h.staleUntil) && slices.Contains(h.stale, s)
+	h.shown = h.shown || h.wanted && s.enabled() && h.mayBe(s) && !stale
 	h.unseen = false
 	h.untimed = h.timed && timerSetting(control) == 0
 	h.timed = h.timed || h.shown && timerSetting(control) == h.timer
+}
+
+// noteRelease is for each try, since one whose answer is lost may have been obeyed. That is not the owner's cancel.
+func (h *hold) noteRelease() {
+	h.shown, h.wanted = false, false
+	h.stale, h.staleUntil = slices.Clone(h.ours), time.Now().Add(maxShowDelay)
+}
+
+// follow takes over the setpoints of a hold that has only just been released.
+func (h *hold) follow(released hold) {
+	if time.Now().Before(released.staleUntil) {
+		h.ours, h.stale, h.staleUntil = slices.Clone(released.stale), released.stale, released.staleUntil
+	}
 }
 
 func (h *hold) running() bool { return time.Now().Before(h.ends) }
