@@ -9,6 +9,13 @@ import (
 
 // Add returns t with a new node, the last of Nodes, which holds no seat yet.
 func (t Topology) Add(s Site) (Topology, error) {
+	if err := t.checkZone(s, "", t.Sites()); err != nil {
+		return t, err
+	}
+	return t.add(s)
+}
+
+func (t Topology) add(s Site) (Topology, error) {
 	if err := t.checkSite(s); err != nil {
 		return t, err
 	}
@@ -67,7 +74,10 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 			return t, fmt.Errorf("replacing %q would leave %v without a majority: let the last replacement finish, or use prearm recover if three of its machines are gone for good", name, g)
 		}
 	}
-	if next, err = next.Add(with); err != nil {
+	if err := t.checkZone(with, name, next.Sites()); err != nil {
+		return t, err
+	}
+	if next, err = next.add(with); err != nil {
 		return t, err
 	}
 	return next, nil

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"prearm/protocol/checkin"
 )
@@ -92,6 +94,20 @@ type Topology struct {
 
 // New lays out a cluster. It ignores the regions' Shards, and numbers its own.
 func New(sites []Site, regions []Region) (Topology, error) {
+	return Topology{Regions: regions}.Refound(sites)
+}
+
+// Refound lays out a new cluster with the same regions. A node that had no zone may stay without.
+func (t Topology) Refound(sites []Site) (Topology, error) {
+	for _, site := range sites {
+		if err := t.checkZone(site, site.Name, sites); err != nil {
+			return Topology{}, err
+		}
+	}
+	return layOut(sites, t.Regions)
+}
+
+func layOut(sites []Site, regions []Region) (Topology, error) {
 	var t Topology
 	if len(sites) < Voters {
 		return t, fmt.Errorf("%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
@@ -101,10 +117,7 @@ func New(sites []Site, regions []Region) (Topology, error) {
 	}
 	var err error
 	for _, site := range sites {
-		if err := checkZone(site, sites); err != nil {
-			return Topology{}, err
-		}
-		if t, err = t.Add(site); err != nil {
+		if t, err = t.add(site); err != nil {
 			return Topology{}, err
 		}
 	}
@@ -166,26 +179,35 @@ func (t Topology) assignSeats() (Topology, error) {
 	return t, err
 }
 
+var validHost = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if _, notIP := netip.ParseAddr(host); err != nil || port == "" || notIP != nil && !validHost.MatchString(host) {
+		return errors.New("write it as host:port")
+	}
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil || port[0] == '0' {
+		return errors.New("give a port from 1 to 65535")
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		return errors.New("give the one that others dial; prearm node --bind says where to listen")
+	}
+	return nil
+}
+
 func (t Topology) checkSite(s Site) error {
 	if err := checkName("node", s.Name); err != nil {
 		return err
 	}
 	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"gateway", s.Gateway}, {"api", s.API}} {
-		host, port, err := net.SplitHostPort(a.addr)
-		if err != nil || host == "" || port == "" {
-			return fmt.Errorf("node %q: %s address %q: write it as host:port", s.Name, a.key, a.addr)
-		}
-		if net.ParseIP(host).IsUnspecified() {
-			return fmt.Errorf("node %q: %s address %q: give the one that others dial; prearm node --bind says where to listen", s.Name, a.key, a.addr)
+		if err := checkAddress(a.addr); err != nil {
+			return fmt.Errorf("node %q: %s address %q: %w", s.Name, a.key, a.addr, err)
 		}
 	}
 	if s.Mesh == s.API {
 		return fmt.Errorf("node %q: mesh and api are both %s: give each its own port", s.Name, s.Mesh)
 	}
 	for _, n := range t.Members() {
-		if err := checkZone(s, []Site{n.Site}); err != nil {
-			return err
-		}
 		if n.Name == s.Name {
 			return fmt.Errorf("there is already a node named %q: choose another name", s.Name)
 		}
@@ -207,6 +229,14 @@ func (t Topology) Node(id NodeID) (Node, bool) {
 // Members returns the nodes that have not been removed.
 func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Sites returns the members' sites.
+func (t Topology) Sites() (sites []Site) {
+	for _, n := range t.Members() {
+		sites = append(sites, n.Site)
+	}
+	return sites
 }
 
 // Gateways returns the active nodes at which a shard's homes check in. If there is more than one zone,

@@ -194,3 +194,20 @@ func TestEveryStepIsSafeAndTheEndIsEven(t *testing.T) {
 		checkEven(t, top)
 	})
 }
+
+func TestANodesAddressesMustBeOnesThatCanBeDialled(t *testing.T) {
+	for address, valid := range map[string]bool{
+		"x:65535": true, "[::1]:9": true, "[fe80::1%eth0]:9": true, "a-b.example.:9": true,
+		"x:0": false, "x:65536": false, "x:-9": false, "x:+9": false, "x:09": false, "x:http": false, "x:": false, ":9": false, "a b:9": false, "x/y:9": false,
+	} {
+		for _, s := range []Site{
+			{Name: "x", Mesh: address, Gateway: "x:2", API: "x:3"},
+			{Name: "x", Mesh: "x:1", Gateway: address, API: "x:3"},
+			{Name: "x", Mesh: "x:1", Gateway: "x:2", API: address},
+		} {
+			if _, err := cluster(5, 1).Add(s); (err == nil) != valid {
+				t.Errorf("adding %+v gives %v", s, err)
+			}
+		}
+	}
+}

@@ -70,10 +70,13 @@ func (t Topology) activeInterleaved() []NodeID {
 }
 
 // checkZone refuses a node with no zone among nodes that have one. Otherwise a forgotten zone would
-// count as a separate one, though the node may share a building with others.
-func checkZone(s Site, others []Site) error {
+// count as a separate one, though the node may share a building with others. succeeds names the node, if any, whose place it takes.
+func (t Topology) checkZone(s Site, succeeds string, others []Site) error {
 	if s.Zone != "" {
 		return checkName("zone", s.Zone)
+	}
+	if old, err := t.Named(succeeds); err == nil && old.Zone == "" {
+		return nil // the cluster is being given zones, and this leaves it no worse
 	}
 	for _, other := range others {
 		if other.Zone != "" {

@@ -213,3 +213,21 @@ func TestAForgottenZoneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// While a cluster is being given zones, its old nodes have none.
+func TestANodeWithNoZoneCanBeSucceededAmongOthersThatHaveOne(t *testing.T) {
+	mixed := grown(cluster(5, 1), "ab")
+	if _, err := mixed.Replace("node1", site(1)); err != nil {
+		t.Errorf("replacing: %v", err)
+	}
+	if _, err := mixed.Refound(mixed.Sites()); err != nil {
+		t.Errorf("restoring: %v", err)
+	}
+	_, replacing := mixed.Replace("node6", site(6))
+	_, restoring := mixed.Refound(append(mixed.Sites(), site(8)))
+	for _, err := range []error{replacing, restoring} {
+		if !strings.Contains(fmt.Sprint(err), "has no zone") {
+			t.Errorf("a forgotten zone gives %v", err)
+		}
+	}
+}

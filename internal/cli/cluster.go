@@ -82,7 +82,7 @@ func (j *joinFlags) join(s session) error {
 	if err != nil {
 		return err
 	}
-	if err := bootstrap.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
+	if err := bootstrap.CheckNewcomer(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
 	change, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,12 +70,12 @@ type seeder func(*nodedir.Folder, []topology.GroupID) error
 func (f founding) write(seed seeder) error {
 	names := []string{operatorFolder}
 	for _, n := range f.config.Topology.Nodes {
-		if n.Name == operatorFolder {
-			return fmt.Errorf("a node cannot be named %q, as the operator's folder is: choose another name", n.Name)
+		if err := checkNodeName(n.Name); err != nil {
+			return err
 		}
 		names = append(names, n.Name)
 	}
-	if err := CheckAbsent(f.disk, f.dir, names...); err != nil {
+	if err := checkAbsent(f.disk, f.dir, names...); err != nil {
 		return err
 	}
 	keys, err := f.authority.foundKeys(f.config)
@@ -100,8 +101,33 @@ func (f founding) write(seed seeder) error {
 	return err
 }
 
-// CheckAbsent returns an error if dir already has a folder with one of the names.
-func CheckAbsent(disk vfs.FS, dir string, names ...string) error {
+func checkNodeName(name string) error {
+	if name == operatorFolder {
+		return fmt.Errorf("a node cannot be named %q, as the operator's folder is: choose another name", name)
+	}
+	return nil
+}
+
+// CheckNewcomer returns an error unless [Authority.Admit] may write a node's folder under dir.
+// It may finish one that an interrupted try had begun.
+func CheckNewcomer(disk vfs.FS, dir, name string) error {
+	if err := checkNodeName(name); err != nil {
+		return err
+	}
+	identity := nodedir.IdentityPath(dir, name)
+	files, err := disk.List(filepath.Dir(identity))
+	files = slices.DeleteFunc(files, func(file string) bool { return file == durable.Draft(filepath.Base(identity)) })
+	switch {
+	case err == nil && len(files) == 0:
+		return nil
+	case slices.Equal(files, []string{filepath.Base(identity)}):
+		return fmt.Errorf("%s already exists: if an interrupted run of this command wrote it, the node has been added, so start it and see that your profile lists it; otherwise write to another folder", identity)
+	}
+	return checkAbsent(disk, dir, name)
+}
+
+// checkAbsent returns an error if dir already has a folder with one of the names.
+func checkAbsent(disk vfs.FS, dir string, names ...string) error {
 	for _, name := range names {
 		path := filepath.Join(dir, name)
 		if _, err := disk.Stat(path); err == nil {

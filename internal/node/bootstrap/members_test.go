@@ -2,14 +2,21 @@ package bootstrap
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/durable"
+	"prearm/internal/sys/known"
+	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/directory"
 )
 
@@ -52,4 +59,48 @@ func TestARestoreFromBeforeATheftDisplacesItsDirectory(t *testing.T) {
 			t.Errorf("homes that hold directory %d refuse the restored cluster's %d", theft, restored)
 		}
 	})
+}
+
+func TestANewcomersFolderMayBeOneThatAnInterruptedTryBegan(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		files []string
+		want  string
+	}{
+		{"e", nil, "<nil>"},
+		{"e", []string{"identity.json.new"}, "<nil>"},
+		{"e", []string{"identity.json"}, "the node has been added"},
+		{"e", []string{"identity.json", "data"}, "may hold a cluster's only keys"},
+		{"operator", nil, "choose another name"},
+	} {
+		disk := vfs.NewMem()
+		err := disk.MkdirAll("/out/e", 0o700)
+		for _, file := range c.files {
+			err = errors.Join(err, durable.Replace(vfsdisk.Of(disk), "/out/e/"+file))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckNewcomer(disk, "/out", c.name); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s, with %q: got %v, want %q", c.name, c.files, err, c.want)
+		}
+	}
+}
+
+// The first restore is made on a machine whose clock is a day fast, and the second an hour later, by a true clock.
+func TestARestoreDisplacesOneThatWasMadeByAFastClock(t *testing.T) {
+	if known.Bug(t, "O164", "refuse the second restore's") {
+		return
+	}
+	backup := &directory.Directory{Serial: 1}
+	restoreAfter := func(shown time.Duration) (serial uint64) {
+		synctest.Test(t, func(*testing.T) { // each begins at the same time
+			time.Sleep(shown)
+			serial = overriding(backup)
+		})
+		return serial
+	}
+	if first, second := restoreAfter(24*time.Hour), restoreAfter(time.Hour); second <= first {
+		t.Errorf("homes that hold directory %d refuse the second restore's %d", first, second)
+	}
 }

@@ -68,7 +68,7 @@ func Recover(d Disaster, disk vfs.FS, authority Authority, dir string) (*Recover
 			return err
 		}
 		if r.Sites == nil {
-			r.Sites = sitesOf(r.FleetConfig)
+			r.Sites = r.FleetConfig.Topology.Sites()
 		}
 		return refound(disk, dir, authority, r.FleetConfig, r.Sites, r.seed)
 	})

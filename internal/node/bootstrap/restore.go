@@ -31,14 +31,7 @@ func OpenBackup(file io.ReaderAt, size int64, authority Authority) (*Backup, err
 }
 
 // Sites returns the nodes that the cluster had.
-func (b *Backup) Sites() []topology.Site { return sitesOf(b.FleetConfig) }
-
-func sitesOf(c *fleet.Config) (sites []topology.Site) {
-	for _, n := range c.Topology.Members() {
-		sites = append(sites, n.Site)
-	}
-	return sites
-}
+func (b *Backup) Sites() []topology.Site { return b.FleetConfig.Topology.Sites() }
 
 // NoteTheft makes the restored cluster tell homes that a node was stolen, as
 // [Authority.Admit] does, and ends its tokens. A backup from before the theft knows nothing of it.
@@ -69,7 +62,7 @@ func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Config, si
 	if err := format.Shipped.Check(old.Format); err != nil {
 		return fmt.Errorf("the old cluster: %w", err)
 	}
-	t, err := topology.New(sites, old.Topology.Regions)
+	t, err := old.Topology.Refound(sites)
 	if err != nil {
 		return err
 	}

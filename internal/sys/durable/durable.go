@@ -34,10 +34,13 @@ func SyncDir(disk Disk, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
+// Draft names the file that an interrupted [Replace] may leave behind.
+func Draft(path string) string { return path + ".new" }
+
 // Replace makes a file hold the parts, end to end. After a crash it is the old
 // file or the new, never a mixture.
 func Replace(disk Disk, path string, parts ...[]byte) error {
-	draft := path + ".new"
+	draft := Draft(path)
 	file, err := disk.Create(draft)
 	if err != nil {
 		return err
