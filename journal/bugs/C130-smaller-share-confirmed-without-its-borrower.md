@@ -12,4 +12,10 @@
 - **Cost.** While a region that is to shrink has budget on loan, a change takes one more reading, of the borrowers. While one of those has no majority, any change to a schedule that lowers the lender, even in a block that was booked earlier, gets the 503, though it is made.
 - **What failed.** A test on nine nodes in virtual time, with a lender that had no homes: the loan that it waited for never came.
 - **Attacked,** on seven real processes, once each. With the borrower cut off just after the 200, 103% at most was armed from 16 s on. Cut off just after its first answer, the change and its repeat got the 503.
-  By reading, the API waits for the borrower's assignment, and not for the recall. A cut-off borrower then goes by its leader's fleet config, so a new leader that never had that config would keep the loan. That was not played.
+  By reading, the API waits for the borrower's assignment, and not for the recall. A cut-off borrower then goes by its leader's fleet config, so a new leader that never had that config would keep the loan.
+
+## The borrower's next leader
+
+- **Fix.** The API now waits until each borrower's own log has the cut: the lender's recall, or the one that it makes itself when it does not hear the lender (`Summary.LagsBehind`). That goes for a borrower whose own share falls, too.
+- **Test.** `apiserver.TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveCutTheirLoans` fails without it. Its shards are stand-ins: the change of leader itself was not played.
+- **Cost.** Such a confirmation waits for the lender's news, which takes about a second, or 2 s more across a broken link. If a borrower cannot hear its lender and has missed part of a loan, the answer is the 503 that says that the contract is set.

@@ -34,6 +34,19 @@ func (m *Summary) NewsFor(id ID) Neighbour {
 	return n
 }
 
+// LagsBehind reports whether a borrower has yet to cut its loan as a lender's summary asks: by hearing
+// of the recall, or by [Loan.followUnheard]. A later epoch has ended all loans.
+func (m *Summary) LagsBehind(lender *Summary) bool {
+	account := func(of *Summary) Loan {
+		copies := loans{accounts: slices.Clip(of.Loans)}
+		return *copies.account(lender.Shard, m.Shard)
+	}
+	ours, theirs := account(m), account(lender)
+	heard := max(ours.Recalled, ours.Returned) >= theirs.Recalled
+	followed := ours.Lent >= theirs.Lent && ours.Share <= lender.Assignment.Share
+	return !heard && !followed && m.Assignment.Epoch <= lender.Assignment.Epoch
+}
+
 // loans holds one shard's copies of its loan accounts. A lender learns late of a return, and a
 // borrower late of a loan, so each errs towards having less budget.
 type loans struct {

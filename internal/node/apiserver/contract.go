@@ -17,12 +17,16 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
 // longSummaryTimeout is the wait for a shard's summary where the call should outlast a Raft election.
 const longSummaryTimeout = 3 * time.Second
+
+// recallPollInterval is how often a borrower is asked whether it has cut its loan.
+const recallPollInterval = 100 * time.Millisecond
 
 func (s *Server) contractRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
@@ -195,39 +199,50 @@ func borrowersOf(lender *shard.Summary) (ids []shard.ID) {
 	return ids
 }
 
-// awaitShards returns once each shard that the schedule takes something from has its assignment, and each that has borrowed from those.
-// One that was cut off just as the change was made may go on renewing its plans, so the contract is then not confirmed (promise 5).
+// awaitShards returns once each shard that the schedule takes something from has its assignment, and each that has borrowed from those
+// has cut its loan. One that was cut off just as the change was made may go on renewing its plans, so the contract is then not confirmed (promise 5).
 func (s *Server) awaitShards(ctx context.Context) error {
 	config := s.cfg.FleetConfig()
-	asked := config.AskedToShrink()
-	borrowers, err := s.awaitAssignments(ctx, config, asked)
+	lenders := make(map[shard.ID]*shard.Summary)
+	for _, id := range config.AskedToShrink() {
+		lenders[id] = new(shard.Summary)
+	}
+	err := inParallel(lenders, func(id shard.ID, summary *shard.Summary) (err error) {
+		*summary, err = s.awaitShard(ctx, config, id, nil)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	_, err = s.awaitAssignments(ctx, config, slices.DeleteFunc(borrowers, func(id shard.ID) bool { return slices.Contains(asked, id) }))
-	return err
+	borrowedFrom := make(map[shard.ID][]*shard.Summary)
+	for _, lender := range lenders {
+		for _, id := range borrowersOf(lender) {
+			borrowedFrom[id] = append(borrowedFrom[id], lender)
+		}
+	}
+	return inParallel(borrowedFrom, func(id shard.ID, own []*shard.Summary) error {
+		_, err := s.awaitShard(ctx, config, id, own)
+		return err
+	})
 }
 
-// awaitAssignments waits until the given shards have their assignments, and returns the shards that then had loans from them.
-func (s *Server) awaitAssignments(ctx context.Context, config *fleet.Config, ids []shard.ID) (borrowers []shard.ID, err error) {
-	summaries := make(map[shard.ID]*shard.Summary)
-	for _, id := range ids {
-		summaries[id] = new(shard.Summary)
-	}
-	err = inParallel(summaries, func(id shard.ID, summary *shard.Summary) (err error) {
-		for {
-			if *summary, err = s.cfg.Shards.Summary(ctx, id, longSummaryTimeout); err != nil {
-				return fmt.Errorf("the contract is set, but shard %d may not have heard, and may keep its larger plans in force: bring back its nodes, and repeat this", id)
+// awaitShard waits until a shard has its assignment, and has followed the given lenders. The assignment alone would not do for
+// a borrower: it cuts a loan by its leader's fleet config, and its next leader may have an older one.
+func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.ID, lenders []*shard.Summary) (shard.Summary, error) {
+	for {
+		summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
+		if err == nil && !config.Assignment(id).Later(summary.Assignment) {
+			if !slices.ContainsFunc(lenders, summary.LagsBehind) {
+				return summary, nil
 			}
-			if !config.Assignment(id).Later(summary.Assignment) {
-				return nil
+			if !clock.Sleep(ctx, recallPollInterval) {
+				err = ctx.Err()
 			}
 		}
-	})
-	for _, summary := range summaries {
-		borrowers = append(borrowers, borrowersOf(summary)...)
+		if err != nil {
+			return summary, fmt.Errorf("the contract is set, but shard %d may not have heard, and may keep its larger plans in force: bring back its nodes, and repeat this", id)
+		}
 	}
-	return borrowers, err
 }
 
 func contractOf(c contract.Contract) api.Contract {

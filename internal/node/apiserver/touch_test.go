@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"prearm/api/topology"
@@ -55,6 +56,49 @@ func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveHeard(t *testing.T) {
 		s := &Server{cfg: Config{Shards: partition{unheard: unheard}, FleetConfig: func() *fleet.Config { return config }}}
 		if err := s.awaitShards(t.Context()); (err == nil) != confirmed {
 			t.Errorf("with shard %d unheard, the answer is %v", unheard, err)
+		}
+	}
+}
+
+// A recall is a lender whose share has fallen from 600 W to 100 W, and its borrower, which has its own assignment.
+type recall struct {
+	Shards
+	borrowers shard.Loan
+}
+
+func (r recall) Summary(_ context.Context, id shard.ID, _ time.Duration) (shard.Summary, error) {
+	if id == 1 {
+		loan := shard.Loan{Lender: 1, Borrower: 2, Lent: 600, Recalled: 500, Share: 600}
+		return shard.Summary{Shard: id, Assignment: shard.Assignment{Share: 100}, Loans: []shard.Loan{loan}}, nil
+	}
+	r.borrowers.Lender, r.borrowers.Borrower = 1, 2
+	return shard.Summary{Shard: id, Loans: []shard.Loan{r.borrowers}}, nil
+}
+
+// Until its log has the cut, a borrower's next leader may know nothing of it.
+func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveCutTheirLoans(t *testing.T) {
+	for _, south := range []unit.Watts{300, 400} { // its own share may fall too
+		config := &fleet.Config{
+			Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}},
+			Schedule: contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": 100, "south": 300}}},
+			Rollout:  fleet.Rollout{Limit: map[string]unit.Watts{"north": 600, "south": south}},
+		}
+		for loan, confirmed := range map[shard.Loan]bool{
+			{Lent: 600, Share: 600}:                false,
+			{Lent: 300, Recalled: 250, Share: 100}: false, // old news may yet bring it the rest
+			{Lent: 600, Recalled: 500, Share: 100}: true,
+			{Lent: 600, Recalled: 500, Share: 900}: true, // the share has been raised again
+			{Lent: 600, Recalled: 499, Share: 100}: true, // it does not hear the lender, and has made the cut itself
+			{Lent: 600, Returned: 600, Share: 600}: true,
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+				defer cancel()
+				s := &Server{cfg: Config{Shards: recall{borrowers: loan}, FleetConfig: func() *fleet.Config { return config }}}
+				if err := s.awaitShards(ctx); (err == nil) != confirmed {
+					t.Errorf("with the borrower at %+v, the answer is %v", loan, err)
+				}
+			})
 		}
 	}
 }
