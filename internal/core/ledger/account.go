@@ -74,6 +74,9 @@ const (
 // inCeiling reports whether the account's plans are counted as perhaps in force.
 func (a *Account) inCeiling() bool { return a.state == leased || a.state == expired }
 
+// Absent reports whether the device holds no plan and no response, even if its sensor is faulty.
+func (a *Account) Absent() bool { return a.state == absent }
+
 // MissedPlan reports whether the device's last request showed that it had not taken the grant before.
 func (a *Account) MissedPlan() bool { return a.missed > 0 }
 

@@ -490,3 +490,30 @@ func TestSilentResponsesEndBeforeTheLeasesOfTheirSmallerPlans(t *testing.T) {
 		}
 	}
 }
+
+// A lender keeps room for two of its largest homes. One of a megawatt is enrolled by mistake, and taken out again.
+func TestARevokedDevicesRatingHoldsBackNoLoan(t *testing.T) {
+	for _, fromSnapshot := range []bool{false, true} {
+		w := newWorld(t, 4, static, 200, 1000)
+		w.run(30 * time.Second)
+		north := w.regions[0]
+		huge := north.homes[0].Applicant
+		huge.ID, huge.Name, huge.Rating = huge.ID+1<<40, "huge", checkin.MaxWatts
+		for _, e := range []shard.Entry{{Enroll: []shard.Applicant{huge}}, {Revoke: huge.ID}} {
+			if out := w.commit(north, e); out.Err != nil {
+				t.Fatal(out.Err)
+			}
+		}
+		if fromSnapshot {
+			var err error
+			if north.Shard, err = shard.Restore(north.Snapshot()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		north.cut = true
+		w.run(static.Lease + 30*time.Second)
+		if lent, share := north.Summary().Lent, north.assignment.Share; lent < share.Percent(80) {
+			t.Errorf("%d W of %d W are lent", lent, share)
+		}
+	}
+}

@@ -75,6 +75,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	for position := range s.contacts {
 		s.contacts[position].id = s.roster.members[position].ID
 	}
+	s.dropLeavers()
 	return s, nil
 }
 
