@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"prearm/internal/core/settlement"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // overtaken applies a command that an actor sent at a turn.
@@ -96,5 +99,46 @@ func TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID(t *testing.T) {
 	g.must(c)
 	if g.must(c); g.Config.Version != c.IfVersion+1 {
 		t.Errorf("version %d has become %d", c.IfVersion, g.Config.Version)
+	}
+}
+
+// repeatUndoes sets a contract, has others change it and do more, and reports whether a repeat of the first then takes effect.
+func repeatUndoes(t *testing.T, more func(g *group, id uint64)) bool {
+	g := founded(t)
+	g.amendTo(1, 300)
+	g.amendTo(2, 200)
+	for id := range uint64(maxOutcomes + 50) {
+		more(g, id+3)
+	}
+	if n := len(g.Outcomes); n > maxOutcomes+2 {
+		t.Errorf("%d outcomes are kept", n)
+	}
+	g.amendTo(1, 300)
+	return g.Config.Schedule.Standing.Shares["north"] != 200
+}
+
+func (g *group) amendTo(id uint64, north unit.Watts) {
+	g.must(Command{ID: id, Amend: &contract.Schedule{Standing: sold(contract.Static, north, 100)}, IfVersion: g.Config.Version})
+}
+
+func TestBulkWorkDoesNotLetARepeatedContractUndoALaterOne(t *testing.T) {
+	for name, more := range map[string]func(*group, uint64){
+		"suspensions": func(g *group, id uint64) {
+			g.must(Command{ID: id, Suspension: new(checkin.DeviceID(id)), Note: "suspended"})
+		},
+		"revocations": func(g *group, id uint64) { g.must(Command{ID: id, Note: "revoked"}) },
+	} {
+		if repeatUndoes(t, more) {
+			t.Errorf("after many %s, the repeat undid a later contract", name)
+		}
+	}
+}
+
+func TestARepeatUndoesNothingHoweverManyChangesOfItsKindCameBetween(t *testing.T) {
+	if known.Bug(t, "O165", "undid a later contract") {
+		return
+	}
+	if repeatUndoes(t, func(g *group, id uint64) { g.amendTo(id, 200) }) {
+		t.Error("the repeat undid a later contract")
 	}
 }
