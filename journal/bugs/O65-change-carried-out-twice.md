@@ -9,7 +9,7 @@
   If the client is refused after a try that may have arrived, it says that this may have taken effect.
 - **Tests.** `apiserver.TestARelayedChangeIsNeitherRepeatedNorCalledRefused`, `TestARotationWhoseAnswerWasLostMakesOneSecret` and `TestARefusalAfterALostAnswerSaysThatTheChangeMayBeDone` fail without the fix.
 - **Run again.** On real nodes both relayed requests get a 503 and the device stays resumed, 2 times in 2. After a lost answer each rotation makes one secret, and `token revoke` succeeds.
-- **Cost.** A new header. While the leader changes, a relayed request that is truly refused may first get a 503. The log remembers 2,048 outcomes, and a repeat after more than that is taken as new.
+- **Cost.** A new header. While the leader changes, a relayed request that is truly refused may first get a 503. The log remembers 2,048 outcomes, and a repeat after more than that could be taken as new: see [O165](O165-repeat-after-bulk-work.md).
 - **Attacked.** On real processes, one named rotation was sent to five nodes at once, again after the leader was killed, and again after all five were. It made one secret.
   A named revocation, repeated after a failover, left a new token of that name alone. The same name on another revocation was taken as a new change. Nothing was found.
 
@@ -26,6 +26,6 @@ A suspension that was sent again undid a resumption that another token had made 
 - **Run again.** On real processes a named suspension and a named contract were undone by another token, and then sent again to each of five nodes, and again after all five had been killed. Nothing was undone, and each was audited once.
 - **A test that changed.** `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` demanded a 503 for a suspension that was relayed twice. With a name it must now succeed, and still undo nothing. The old demand is kept for the same suspension with no name.
 - **Cost.** A named contract or cancellation takes one more round trip to the leader, with no entry. The fleet group's outcomes, a relayed request and a shard's refusal have new fields. The shards forget the numbers at a declared theft or a new epoch, so a repeat after that gets a 503.
-- **Limits.** A revocation of a device may still be audited twice, though it cannot be undone.
+- **Revocations.** A device's revocation or disowning could still be audited twice. Its line now has such an id too. `apiserver.TestARevocationThatIsSentAgainIsAuditedOnce` fails without that, for both.
 - **Attacked,** on real processes. Named suspensions, each undone by another token, were given all through a declared theft (74) and an accepted loss (68), and then sent again. Those from before got the 503, and those from after a 204.
   No confirmed one undid its resumption, and a new name worked. One whose first try had got a 503 in the loss took effect at its repeat. Contracts and drains were only read. The test that changed was read, and is as strict.

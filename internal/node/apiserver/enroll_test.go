@@ -16,6 +16,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake/handshaketest"
@@ -216,6 +217,31 @@ func TestARefusedContractDoesNotShutOutEnrolmentsThatWaitBriefly(t *testing.T) {
 		w.ok(err)
 		if got, want := must(w.Capacity(w.ctx)).Regions[1].Fallbacks, share.Percent(*sold.Fallback); got != want {
 			w.Errorf("the fallbacks are %d W, want %d W", got, want)
+		}
+	})
+}
+
+// refusedContract returns a smaller contract that the shards are told of, and that the fleet group then refuses.
+func (w *world) refusedContract() api.Contract {
+	sold := must(w.Contract(w.ctx)).Contract
+	sold.BasedOn, sold.Shares["coast"], sold.Sustain = "", share/10, api.InSeconds(5*time.Minute)
+	_, err := w.SetContract(w.ctx, sold)
+	w.refused(err, 422, "envelope")
+	return sold
+}
+
+// The line is written first, so that no device is enrolled without one.
+func TestAnEnrolmentThatIsGivenUpIsNotAuditedAsDone(t *testing.T) {
+	if known.Bug(t, "O130", "and the audit log says") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.refusedContract()
+		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+		defer cancel()
+		_ = w.Call(ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 10)}, nil)
+		if must(w.Capacity(w.ctx)).Regions[1].Fallbacks == 0 && w.audited("enrolled 10 devices") > 0 {
+			w.Error("no device is enrolled, and the audit log says that ten were")
 		}
 	})
 }

@@ -55,7 +55,7 @@ type handedOut struct {
 
 // limitFallbacks runs on the fleet group's leader. It leaves out the shards that do not answer.
 func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.FallbackLimit) (map[shard.ID]handedOut, error) {
-	if err := s.catchUp(ctx); err != nil {
+	if err := cmp.Or(s.limitDoubt.giveWay(ctx), s.catchUp(ctx)); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
@@ -80,6 +80,8 @@ const (
 	// limitPatience is how long enrolments wait for a smaller contract to be set, and limitPollInterval how often they look.
 	limitPatience     = 5 * time.Second
 	limitPollInterval = 100 * time.Millisecond
+	// enrolmentsTurn is how long no new limit is set once they have waited that long.
+	enrolmentsTurn = time.Second
 )
 
 // A doubt is how long enrolments have waited on one version of the fleet config. It outlives each
@@ -88,6 +90,26 @@ type doubt struct {
 	mu      sync.Mutex
 	version uint64
 	since   time.Time
+	// turnEnds is when limits may be set again.
+	turnEnds time.Time
+}
+
+// takeTurn holds new limits back. Otherwise a run of refused contracts could keep enrolments waiting for good.
+func (d *doubt) takeTurn() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.turnEnds = time.Now().Add(enrolmentsTurn)
+}
+
+// giveWay waits until the enrolments' present turn, if any, is over.
+func (d *doubt) giveWay(ctx context.Context) error {
+	d.mu.Lock()
+	left := time.Until(d.turnEnds)
+	d.mu.Unlock()
+	if left > 0 && !clock.Sleep(ctx, left) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // lasted notes that an enrolment waits on a version, and returns the time since the first did.
@@ -110,6 +132,7 @@ func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants 
 			return members, err
 		}
 		if version := s.cfg.FleetConfig().Version; s.limitDoubt.lasted(version) >= limitPatience {
+			s.limitDoubt.takeTurn()
 			if err := s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Lapse: version}); err != nil {
 				return nil, fmt.Errorf("the enrolment is not finished: %s", err.Error()) // other shards may have taken theirs, so this is no 4xx
 			}

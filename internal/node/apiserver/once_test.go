@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -110,6 +113,45 @@ func TestAnAmendmentThatIsSentAgainUndoesNoLaterOne(t *testing.T) {
 		must(w.losingAnAnswer(func() { sell(other, 2*share, block) }).CancelBlock(w.ctx, from))
 		if blocks := must(w.Contract(w.ctx)).Contract.Blocks; len(blocks) != 1 {
 			w.Errorf("a confirmed change was undone: the blocks are %+v", blocks)
+		}
+	})
+}
+
+func TestARevocationThatIsSentAgainIsAuditedOnce(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		send := w.naming(http.MethodDelete, fmt.Sprintf("/v1/devices/%v?disown=true", w.homes("coast", 1)[0].ID), nil)
+		send()
+		send()
+		if n := w.audited("revoked and disowned"); n != 1 {
+			w.Errorf("the audit log has the disowning %d times", n)
+		}
+
+		// Neither copy finds the device revoked.
+		w.bench.Net.SetDelay(20 * time.Millisecond)
+		send = w.naming(http.MethodDelete, fmt.Sprintf("/v1/devices/%v", w.homes("north", 1)[0].ID), nil)
+		var copies sync.WaitGroup
+		copies.Go(send)
+		copies.Go(send)
+		copies.Wait()
+		if n := w.audited("revoked device"); n != 1 {
+			w.Errorf("the audit log has the revocation %d times", n)
+		}
+	})
+}
+
+// The first answer has the only copy of the new token's secret, so a repeat must make another.
+func TestATokenResetThatIsSentAgainEndsNoLaterToken(t *testing.T) {
+	if known.Bug(t, "O166", "was ended by the repeat") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		reset := w.naming(http.MethodPost, "/v1/token-resets", nil)
+		reset()
+		must(w.authority.CreateToken(w.ctx, "later", "read"))
+		reset()
+		time.Sleep(time.Second)
+		if !slices.ContainsFunc(must(w.authority.Tokens(w.ctx)), func(t api.Token) bool { return t.Name == "later" }) {
+			w.Error("a token that was made since was ended by the repeat")
 		}
 	})
 }

@@ -79,34 +79,51 @@ func (c *starvedClock) Now() unit.Instant {
 	return c.now
 }
 
+const starvedHomes = 20
+
+// starve gives a starved leader a batch in which each home has a true report. It counts the requests and the reports that go on to the log.
+func starve(t *testing.T) (served, checked int) {
+	c := startCluster(t)
+	var batch shard.Batch
+	for i := range starvedHomes {
+		name, key := fmt.Sprint("home-", i), handshake.NewDeviceKey()
+		home := shard.Applicant{ID: checkin.Place(name, []shard.ID{theShard}), Name: name, Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: key.Public()}
+		c.must(c.leader().do(t.Context(), &job{enroll: []shard.Applicant{home}}))
+		q := checkin.Request{Number: 1<<32 | 1, Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1, Duration: time.Second, Energy: unit.Joule}}}
+		batch = batch.Append(home.ID, key.Sign(home.ID, q.Append(nil)))
+	}
+	starved := &proposer{server: &Server{cfg: Config{Clock: &starvedClock{}}}, group: c.leader().group}
+	kept, err := starved.withoutForgeries(t.Context(), batch)
+	c.must(err)
+
+	for _, body := range kept.Bodies {
+		var q checkin.Request
+		c.must(q.Decode(body))
+		served, checked = served+1, checked+len(q.Reports)
+	}
+	if n := starved.server.unsigned.Load(); n > 0 {
+		t.Errorf("%d true reports are counted as forged", n)
+	}
+	return served, checked
+}
+
 // Promise 8. A gateway waits plan.RequestLife for its batch, and all work that takes longer is lost.
 func TestAStarvedLeaderServesABatchWithTheReportsThatItHadTimeToCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const homes = 20
-		c := startCluster(t)
-		var batch shard.Batch
-		for i := range homes {
-			name, key := fmt.Sprint("home-", i), handshake.NewDeviceKey()
-			home := shard.Applicant{ID: checkin.Place(name, []shard.ID{theShard}), Name: name, Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: key.Public()}
-			c.must(c.leader().do(t.Context(), &job{enroll: []shard.Applicant{home}}))
-			q := checkin.Request{Number: 1<<32 | 1, Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1, Duration: time.Second, Energy: unit.Joule}}}
-			batch = batch.Append(home.ID, key.Sign(home.ID, q.Append(nil)))
+		served, checked := starve(t)
+		if spent := time.Duration(checked) * time.Second; served != starvedHomes || checked == 0 || spent > plan.RequestLife/2 {
+			t.Errorf("%d requests of %d are served, and %d reports were checked in %v", served, starvedHomes, checked, spent)
 		}
-		starved := &proposer{server: &Server{cfg: Config{Clock: &starvedClock{}}}, group: c.leader().group}
-		kept, err := starved.withoutForgeries(t.Context(), batch)
-		c.must(err)
+	})
+}
 
-		served, checked := 0, 0
-		for _, body := range kept.Bodies {
-			var q checkin.Request
-			c.must(q.Decode(body))
-			served, checked = served+1, checked+len(q.Reports)
-		}
-		if spent := time.Duration(checked) * time.Second; served != homes || checked == 0 || spent > plan.RequestLife/2 {
-			t.Errorf("%d requests of %d are served, and %d reports were checked in %v", served, homes, checked, spent)
-		}
-		if n := starved.server.unsigned.Load(); n > 0 {
-			t.Errorf("%d true reports are counted as forged", n)
+func TestAStarvedLeaderLeavesNoReportForALaterCheckIn(t *testing.T) {
+	if known.Bug(t, "N60", "must be sent again") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, checked := starve(t); checked < starvedHomes {
+			t.Errorf("%d reports of %d must be sent again", starvedHomes-checked, starvedHomes)
 		}
 	})
 }
