@@ -11,5 +11,8 @@
 - **Open, with proof.** The time of a forgotten enrolment or revocation is on no disk and in no credential. Without `--held`, the cluster is told just what it is told of a new home, which must have no record; so the home has none until its report is placed.
   With `--held`, it is told the same whether the home was first enrolled before the dip or after; so it has a record, with no energy, either way. So has one that is revoked again, up to then.
   `shard.TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup` and `shard.TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment` are expected to fail.
-  Credentials that carried the time of enrolment would narrow the second. That was not tried.
+- **The attempt that failed.** For the second, an application carried the moment of its first enrolment, as a credential could, and the shard took the home for a member from then. This was built in the shard alone. A home was enrolled 90 minutes after the backup.
+  With the meter's time, which is the default, it gained nothing. The moment was in an era of the clock that the restore had forgotten, so it could not be put on the trace, and the home counted from the shard's beginning.
+  With trusted wall clocks it was exact. But if those had been 20 minutes fast, the home was no member for its first 20 minutes, which is this bug's first and worse symptom.
+  By reading, it would help with the meter's time only for a home that was enrolled in the backup's own last era. It was dropped.
 - **Attacked.** On real processes, with `--held` and half of the homes off line, there were 600 records. Reading found nothing more. It was not tried after an accepted loss.

@@ -24,7 +24,12 @@
 - **What failed.** The first version asked those shards once more, just before the commit. That made every smaller contract up to 200 ms later, and a test of restoring failed.
 - **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs, or 3 s more if some other shard is away. The 503 then says that the contract is set, as before.
   `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. The same goes for a borrower ([C130](C130-smaller-share-confirmed-without-its-borrower.md)).
-- **What is left to try.** Each shard would commit the smaller share before the fleet group does. It would need the whole schedule, and to learn when a change was given up, or it would stay short for good. Undoing an unconfirmed change would not do: callers may have read it.
+- **The attempt that failed.** Each shard committed the smaller share before the fleet group did, and held it until it saw a later fleet config. A change that was given up made that config at once. This was built for a standing share, without blocks, covers or borrowers.
+  Nine nodes in virtual time were cut apart at 60 moments, 20 ms apart. No shard was then over what was sold. But in 33 plays the answer was "the contract is not changed", and a lease later the shard still had 60% of its sold share, as it would until the healing.
+  So an excess that the caller is told of became a shortfall, against a contract that still stands. It was dropped.
+- **Why no order of commits will do.** Take the last message between the fleet group's side and the shard's that either needs before it acts on the change, and cut just before it arrives. Its sender cannot tell that from a cut just after.
+  So after some cut, one side has acted and the other has not. If that is the fleet group, the shard is over the contract, and if it is the shard, it is under. Only a shard that stops renewing without the fleet group is never over, and then it is short in every such outage.
+  Undoing an unconfirmed change would not do either: callers may have read it, and the shard may have taken it.
 - **Attacked,** by another, on real processes. With a shard of seven nodes working across a partition, each of these was refused in 3 s: half its share, a smaller block, less cover, droop, a block of droop, and a smaller share or block for its lender. A third region was still lowered, and the far one raised, which once took 9 s.
   A borrower that was cut off just after it had answered got a false confirmation: [C130](C130-smaller-share-confirmed-without-its-borrower.md).
   On five nodes the refusal never came. Over 100 smaller contracts were all confirmed: just after two nodes were killed or paused, leaders among them, as they came back, and through two dips and a healing with 8,000 homes.
