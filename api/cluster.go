@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -139,6 +140,14 @@ type TokenRequest struct {
 	Role string  `json:"role" enum:"meter,read,operate,administer"`
 	Life Seconds `json:"life_s,omitempty" exclusiveMinimum:"0" doc:"How long it lasts: 90 days unless given, and 366 at most."`
 }
+
+// A TokenReset has the secret of the one token that is to be left. The caller chooses it, so that a repeat can have the same.
+type TokenReset struct {
+	Secret string `json:"secret" pattern:"^prearm_[A-Za-z0-9]{26,100}$" doc:"prearm_, and then at least 26 random letters or digits."`
+}
+
+// NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
+func NewSecret() string { return "prearm_" + rand.Text() }
 
 // Keys is the public side of what protects the devices' traffic.
 type Keys struct {

@@ -256,7 +256,7 @@ func (c *Client) RequestToken(ctx context.Context, r api.TokenRequest) (api.Toke
 
 // ResetTokens ends every token, and returns a new one that may administer. It needs the authority.
 func (c *Client) ResetTokens(ctx context.Context) (api.Token, error) {
-	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/token-resets"})
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/token-resets", body: api.TokenReset{Secret: api.NewSecret()}})
 }
 
 // RevokeToken ends a token.

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/protocol/unit"
 )
-
-// NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
-func NewSecret() string { return "prearm_" + rand.Text() }
 
 func (s *Server) accessRoutes() {
 	serve(s, route{pattern: "GET /v1/whoami", id: "get-whoami", summary: "See the caller's own token"},
@@ -52,18 +48,19 @@ func (s *Server) createToken(ctx context.Context, in *body[api.TokenRequest]) (*
 	if life < api.InSeconds(time.Minute) || life > api.InSeconds(fleet.MaxTokenLife) {
 		return nil, invalid("a token cannot last %g s: give it from a minute to %d days", life, fleet.MaxTokenLife/day)
 	}
-	token, shown := s.newToken(name, role, life.Duration())
+	token, shown := s.newToken(name, role, api.NewSecret(), life.Duration())
 	return reply(shown, s.do(ctx, fleet.Command{Grant: &token}))
 }
 
-func (s *Server) resetTokens(ctx context.Context, _ *struct{}) (*body[api.Token], error) {
-	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, fleet.TokenLife)
-	return reply(shown, s.do(ctx, fleet.Command{ResetTokens: &token}))
+func (s *Server) resetTokens(ctx context.Context, in *body[api.TokenReset]) (*body[api.Token], error) {
+	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, in.Body.Secret, fleet.TokenLife)
+	undated := token // each try has a time of its own
+	undated.Created, undated.Expires = 0, 0
+	return reply(shown, s.do(ctx, fleet.Command{ID: changeID(ctx, fleet.Command{ResetTokens: &undated}), ResetTokens: &token}))
 }
 
 // newToken returns a token as the fleet config keeps it, and as its maker is shown it.
-func (s *Server) newToken(name string, role fleet.Role, life time.Duration) (kept fleet.Token, shown api.Token) {
-	secret := NewSecret()
+func (s *Server) newToken(name string, role fleet.Role, secret string, life time.Duration) (kept fleet.Token, shown api.Token) {
 	kept = fleet.NewToken(name, role, secret, s.now())
 	kept.Expires = kept.Created.Add(life)
 	shown = tokenOf(kept)

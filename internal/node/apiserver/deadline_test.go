@@ -194,10 +194,14 @@ func (l deafLink) Read(b []byte) (int, error) {
 
 // losingAnAnswer returns a client that loses the answer to its next change. It calls meanwhile before it tries another node.
 func (w *world) losingAnAnswer(meanwhile func()) *client.Client {
+	return w.losingAnAnswerAs(w.profile, meanwhile)
+}
+
+func (w *world) losingAnAnswerAs(profile client.Profile, meanwhile func()) *client.Client {
 	var writes atomic.Int64
 	var connected atomic.Bool
 	writes.Store(-1)
-	c := must(client.NewWithDialer(w.profile, func(ctx context.Context, network, address string) (net.Conn, error) {
+	c := must(client.NewWithDialer(profile, func(ctx context.Context, network, address string) (net.Conn, error) {
 		if connected.Swap(true) {
 			meanwhile()
 		}
@@ -235,6 +239,18 @@ func TestARefusalAfterALostAnswerSaysThatTheChangeMayBeDone(t *testing.T) {
 		c := w.losingAnAnswer(func() { must(w.authority.ResetTokens(w.ctx)) })
 		_, err := c.RotateKeys(w.ctx, api.Rotation{})
 		w.refused(err, http.StatusUnauthorized, "may have taken effect")
+	})
+}
+
+// A token is made between the two tries.
+func TestAResetOfTheTokensThatIsSentAgainTakesEffectOnce(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		var between api.Token
+		c := w.losingAnAnswerAs(w.authorityProfile, sync.OnceFunc(func() { between = must(w.authority.CreateToken(w.ctx, "meter", "read")) }))
+		fresh := must(c.ResetTokens(w.ctx))
+		time.Sleep(time.Second)
+		w.ok(w.whoami(w.with(fresh.Secret)))
+		w.ok(w.whoami(w.with(between.Secret)))
 	})
 }
 

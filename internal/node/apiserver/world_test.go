@@ -37,9 +37,10 @@ type world struct {
 	bench   *virtual.Bench
 	profile client.Profile
 	// authority calls as the holder of the authority, with no token.
-	authority *client.Client
-	web       *http.Client
-	nodes     map[topology.NodeID]*node.Node
+	authority        *client.Client
+	authorityProfile client.Profile
+	web              *http.Client
+	nodes            map[topology.NodeID]*node.Node
 }
 
 const (
@@ -112,6 +113,7 @@ func (w *world) connect() {
 	w.Client = w.with(w.profile.Token)
 	holder := must(must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder))).Empower(w.profile))
 	holder.Token = ""
+	w.authorityProfile = holder
 	w.authority = must(client.NewWithDialer(holder, w.bench.Dial))
 	w.Cleanup(w.authority.Close)
 	roots := x509.NewCertPool()

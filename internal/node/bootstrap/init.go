@@ -20,7 +20,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
-	"prearm/internal/node/apiserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
@@ -35,7 +34,7 @@ func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
 
 // InitOn is Init on the given file system.
 func InitOn(disk vfs.FS, spec Spec, dir string) error {
-	token := apiserver.NewSecret()
+	token := api.NewSecret()
 	config, err := spec.config(token, time.Now())
 	if err != nil {
 		return err

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
-	"prearm/internal/node/apiserver"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/nodedir"
 	"prearm/protocol/unit"
@@ -67,7 +67,7 @@ func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Config, si
 		return err
 	}
 	authority.Cluster = newClusterID()
-	token, config := apiserver.NewSecret(), old.Restored(t)
+	token, config := api.NewSecret(), old.Restored(t)
 	// The operator's own token may be newer than the backup.
 	name := fmt.Sprint("restore-", config.Epoch)
 	config.Tokens = append(slices.Clip(config.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
