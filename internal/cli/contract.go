@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -166,8 +167,20 @@ func printBookings(t table, given, booked []api.Block) {
 	for _, b := range booked {
 		if missingFrom(given, b) {
 			t.line("the block from %v to %v is still booked", unit.FromTime(b.From), unit.FromTime(b.To))
+		} else if kept := sharesKept(given, b); len(kept) > 0 {
+			t.line("the block from %v still has its own shares for %v: to drop those, cancel it, and set this again", unit.FromTime(b.From), kept)
 		}
 	}
+}
+
+// sharesKept returns the regions that a booked block names, though it was given without them.
+func sharesKept(given []api.Block, booked api.Block) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(booked.Shares)), func(region string) bool {
+		return slices.ContainsFunc(given, func(b api.Block) bool {
+			_, named := b.Shares[region]
+			return named && unit.FromTime(b.From) == unit.FromTime(booked.From)
+		})
+	})
 }
 
 const exampleContract = `product: static          # or droop

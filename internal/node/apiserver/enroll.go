@@ -93,7 +93,7 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	if len(applicants) == 0 || len(applicants) > api.MaxEnrolment {
 		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), api.MaxEnrolment)
 	}
-	if faults := api.CheckApplicants(applicants, config.Regions()); len(faults) > 0 {
+	if faults := checkApplicants(applicants, config); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
 	release, err := s.enrolling.hold(ctx, applicants)
@@ -130,6 +130,22 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		}
 		return err
 	})
+}
+
+// checkApplicants adds to [api.CheckApplicants] that no name may be a possible id. A command that was given
+// such a name, as by an operator who reads it in the audit log, would act on another device.
+func checkApplicants(applicants []api.Applicant, config *fleet.Config) []api.Fault {
+	faults := api.CheckApplicants(applicants, config.Regions())
+	for i, a := range applicants {
+		var id checkin.DeviceID
+		if id.UnmarshalText([]byte(a.Name)) != nil {
+			continue
+		}
+		if _, possible := config.Topology.RegionOf(id.Shard()); possible && len(faults) < api.MaxFaults {
+			faults = append(faults, api.DeviceFault(i, fmt.Sprintf("name %q could be the id of another device: give it a prefix", a.Name)))
+		}
+	}
+	return faults
 }
 
 // enrolmentNote returns the audit log's words for an enrolment that may repeat an earlier one.

@@ -324,3 +324,14 @@ func TestAKeyOfLowOrderIsNotEnrolled(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDeviceIsNamedAsAnothersID(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		list := applicants("coast", 1)
+		list[0].Name = w.homes("north", 1)[0].ID.String()
+		_, err := w.Enroll(w.ctx, list, nil)
+		w.refused(err, 422, "could be the id of another device")
+		list[0].Name = "70b3d57ed0001234" // a serial number, which is of no shard
+		must(w.Enroll(w.ctx, list, nil))
+	})
+}

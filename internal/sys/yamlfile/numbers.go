@@ -100,6 +100,8 @@ func misread(n ast.ScalarNode, t reflect.Type) (remedy string) {
 	switch {
 	case t.Kind() == reflect.String && isNumber && fmt.Sprint(n.GetValue()) != written:
 		return "this would be read as a number: put it in quotes"
+	case (whole || zero.CanFloat()) && n.Type() == ast.NullType:
+		return "this has no value: give one, or leave the key out"
 	case (whole || zero.CanFloat()) && leadingZero.MatchString(written):
 		return "this would be read as octal: leave out the leading zero"
 	case whole && err == nil && value != math.Trunc(value):

@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -43,5 +44,14 @@ func TestNumbersThatAreReadAsWrittenAreTaken(t *testing.T) {
 	err := Decode([]byte("{percent: 0, register: 0x46, devices: 96_000, mw: 0.5, name: 12, password: '0123'}"), &file)
 	if got := fmt.Sprint(file); err != nil || got != "{0 70 96000 0.5 12 0123}" {
 		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestANumberThatIsLeftBlankIsNotTakenForZero(t *testing.T) {
+	for _, text := range []string{"shares:\n  north:\n", "shares:\n  north:\n  coast: 1\n", "shares: {north: null}", "shares: {north: ~}"} {
+		var file struct{ Shares map[string]float64 }
+		if err := Decode([]byte(text), &file); !strings.Contains(fmt.Sprint(err), "has no value") {
+			t.Errorf("%q: got %v, %v", text, file, err)
+		}
 	}
 }
