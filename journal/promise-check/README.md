@@ -17,6 +17,7 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | 36c84ea | 738291467 | 8 trials: 154,571 calls, 129 faults, 165,804 saved reports | 15: in `amend` a region could deliver 7.6% of its share, as static fell due while a shrinking region was cut off. By its scenario that is C20; it was not traced | the rest |
 | ce16698 | 372744002 | 8 trials: 151,961 calls, 125 faults, 167,169 saved reports | 12: in `outage`, by the second checker alone; see below. 15: in `amend` a region that was to grow in a dip stayed at 54.6% of its new share while the shrinking one was cut off (C20), and was whole about 17 s late, as that one's loads came back (C22) | the rest |
 | 4924da9 | 294179172 | 8 trials: 155,267 calls, 126 faults, 165,991 saved reports | 1: in `blocks`, in one of 10,400 activations, by the second checker alone; see below | the rest |
+| b830895 | 624933914 | 8 trials: 154,022 calls, 125 faults, 168,094 saved reports | 36: in `heal`, availability fell by 10 W of 239,910 W as a droop block ended; see below | the rest |
 
 At ce16698 the second checker counted 105.7% in force, and `prearm sim check` 105.0%. The difference is 28 homes that were still handing back one response when the next dip began.
 Their setpoints had since fallen, for all but one towards their fallbacks, and it went on counting their old plans in full. A copy of it that ends such a response once the home asks for no more than its fallback finds no breach in that history.
@@ -26,5 +27,9 @@ At 4924da9 a 3 kW battery with no share, in a region that was cut off, turned to
 A home need give only what it is able to, and this one's only `able` record, 65 s old, said 26 W. That record is renewed only on a change of 1% of the rating, here 30 W, but the second checker demands 97% of it.
 Another reader [rebuilt that home from the seed](second-checker.md#the-second-checkers-breach-of-promise-1-at-4924da9): by then it was able to give exactly 18 W. The checker was wrong, and the system kept promise 1.
 Promise 15 held with this seed, but C20, C22 and C74, which broke it with others, are still open.
+
+At b830895 a droop block ended while a region was cut off. For about 2 s, seven answers from all five nodes gave the half hour a lower mean than one just before. The fault is the system's.
+The cause is by reading, and fits the figures. A shard hears of the static product a moment late, and that moment is taken off its droop time at the highest floor of that time, though it was added at the present one.
+The cut had brought that far lower, so power that had been counted was taken back. The fix of C190, as it then was, covers only a floor of nothing.
 
 No run has lost a saved report. The check has yet to exit 0.
