@@ -86,7 +86,7 @@ func (s survey) loss() (newest raftstore.Loss) {
 }
 
 // dropGivenUp makes each log that was given up count as an empty disk.
-func (s survey) dropGivenUp() {
+func (s *survey) dropGivenUp() {
 	newest := s.loss()
 	for seat, a := range s.answers {
 		if a != nil && a.loss.Number < newest.Number && newest.GivesUp(a.last) {

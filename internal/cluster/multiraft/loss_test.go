@@ -192,3 +192,35 @@ func TestALossThatTwoNodesCannotActOnCondemnsNoDisk(t *testing.T) {
 		c.recover()
 	})
 }
+
+// The loss is saved, and node 1 is back before anyone has been elected. It keeps its longer log until the
+// group has gone on, so nobody may wait for a candidate whose log is as long.
+func TestADiskThatWasGivenUpHoldsUpNoElection(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.misled.Store(true)
+		c.mustSave(1, 5)
+		c.settle()
+		kept := c.promised()
+		loss := raftstore.Loss{Number: 1 << 30, Decided: 1000, Kept: c.node(4).Replica(group).store.Last()}
+		c.kill(4, 5)
+		c.mustSave(1, 10)
+		c.kill(1)
+		c.wipe(2, 3)
+		c.mu.Lock()
+		c.saved, c.digests = kept, map[uint64]uint64{}
+		c.mu.Unlock()
+		c.start(2, 3, 4, 5)
+		time.Sleep(3 * time.Second)
+		for _, id := range everyone[1:] {
+			c.must(c.node(id).Replica(group).store.SaveLoss(loss, 0))
+		}
+		c.start(1)
+		time.Sleep(3 * time.Second)
+		for _, id := range everyone[1:] { // node 1 was away when this was decided
+			c.node(id).Decide(Decision{Stopped: []NodeID{1}, AcceptLoss: true, Time: 1000})
+		}
+		c.mustSave(4, 1)
+		c.recover()
+		c.holdsOnly(1, c.promised())
+	})
+}
