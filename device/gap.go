@@ -34,6 +34,8 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && (!g.abandoned || d.setpoint == 0):
 	case d.setpoint == 0 || e.Idle || e.Least == OffLimits || g != nil && g.abandoned:
 		d.dropGap()
+	case e.Unread && g == nil && d.obeysUnseen():
+		d.openGap(d.resumption.obeyedBy(), d.setpoint)
 	case e.Unread && g == nil && delivered > 0:
 		d.openGap(now, delivered)
 	case !e.Unread && g != nil:
@@ -41,9 +43,16 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	}
 }
 
-func (d *Device) openGap(now unit.Instant, delivered unit.Watts) {
+// obeysUnseen reports whether the equipment has accepted a response's command, and no reading can be expected
+// to have shown that yet. A gap then begins when the equipment must have obeyed.
+func (d *Device) obeysUnseen() bool {
+	r := &d.resumption
+	return d.activation.toFull == 0 && r.actuation > 0 && !r.untaken && !r.inTransit && r.read < r.obeyedBy()
+}
+
+func (d *Device) openGap(began unit.Instant, delivered unit.Watts) {
 	a := &d.activation
-	a.gap = &gap{began: now, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
+	a.gap = &gap{began: began, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
 	a.gap.power.points = slices.Clone(a.power.points)
 	a.power.tentative = true
 }
@@ -53,8 +62,11 @@ func (d *Device) payGap(now unit.Instant, draw unit.Watts) {
 	a, g := &d.activation, d.activation.gap
 	if least := min(g.delivered, g.baseline-draw); least > 0 {
 		a.energy, a.power = g.energy, g.power
-		a.addPoint(g.began, least)
-		a.addPoint(cmp.Or(g.released, now), least)
+		ended := cmp.Or(g.released, now)
+		began := min(g.began, ended)
+		a.holdUntil(began)
+		a.addPoint(began, least)
+		a.addPoint(ended, least)
 		if g.abandoned && g.released == 0 {
 			a.addPoint(now, 0)
 		}

@@ -72,6 +72,13 @@ func (a *activation) addPoint(now unit.Instant, delivered unit.Watts) {
 	a.power.add(p, max(powerTolerance*float64(delivered), minPowerTolerance))
 }
 
+// holdUntil repeats the last point, so that the next makes a step.
+func (a *activation) holdUntil(at unit.Instant) {
+	if n := len(a.power.points); n > 0 {
+		a.addPoint(at, a.power.points[n-1].Watts)
+	}
+}
+
 func (a *activation) report(now unit.Instant) checkin.Report {
 	return checkin.Report{
 		Version:   a.version,

@@ -234,6 +234,9 @@ func (r *resumption) hadTimeToObey(at unit.Instant) bool {
 	return !r.untaken && !r.inTransit && at.Sub(max(r.commanded, r.accepted)) > r.lag+SamplePeriod/2
 }
 
+// obeyedBy returns the latest that equipment which keeps to Config.Actuation obeys the newest command.
+func (r *resumption) obeyedBy() unit.Instant { return max(r.commanded, r.accepted).Add(r.actuation) }
+
 // isBattery reports whether the equipment follows a line or exports, which nothing else does.
 func (d *Device) isBattery() bool {
 	return d.response.curve.Shape == plan.Line || d.equipment.Draw < 0

@@ -810,22 +810,38 @@ func TestAGapThatOutlastsTheRevertTimerIsPaid(t *testing.T) {
 	}
 }
 
-// Promise 10. Equipment that obeyed only as the gap ended gives the same readings.
+// gapAfterTheCommand plays a dip in which the link is away for the 1.5 s after the response's command.
+func gapAfterTheCommand(h *home) checkin.Report {
+	for h.grid(dip, 0); h.now().setpoint == 0; {
+		h.pass(10 * ms)
+	}
+	synctest.Wait() // a read that is due at this very instant comes first
+	h.set(func(f *facts) { f.mute = true })
+	h.pass(1500 * ms)
+	h.set(func(f *facts) { f.mute = false })
+	h.pass(8500 * ms)
+	h.grid(calm, time.Minute)
+	return h.now().reports[0]
+}
+
+// Promise 10.
 func TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if r, given := gapAfterTheCommand(armedHome(t)), share.For(11*time.Second); r.Energy < given*98/100 || r.Energy > given {
+			t.Errorf("%d was reported for %d", r.Energy, given)
+		}
+	})
+}
+
+// Promise 10. Equipment that obeyed at once gives the same readings.
+func TestEquipmentThatObeyedOnlyAsAGapEndedIsNotPaidForIt(t *testing.T) {
 	if known.Bug(t, "H55", "was reported for") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
 		h := armedHome(t)
-		for h.grid(dip, 0); h.now().setpoint == 0; {
-			h.pass(10 * ms)
-		}
-		h.set(func(f *facts) { f.mute = true })
-		h.pass(1500 * ms)
-		h.set(func(f *facts) { f.mute = false })
-		h.pass(8500 * ms)
-		h.grid(calm, time.Minute)
-		if r, given := h.now().reports[0], share.For(11*time.Second); r.Energy < given*98/100 {
+		h.set(func(f *facts) { f.lag = 1400 * ms })
+		if r, given := gapAfterTheCommand(h), share.For(9700*ms); r.Energy > given*102/100 {
 			t.Errorf("%d was reported for %d", r.Energy, given)
 		}
 	})

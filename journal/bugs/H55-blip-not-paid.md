@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, one that begins before a reading shows the response, and an override just as the link hangs.
+- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, the start of one that begins before a reading shows the response, and an override just as the link hangs.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.
@@ -27,8 +27,12 @@
   - *What failed.* A look of 0.15 s before each try, which was then made anyway. A link that came back during the look left the gap unpaid, as in the test that had shown the bug.
   - *Attacked.* With real agents, by 5.2 to 6.3 s of lost requests. Three batteries and two heaters were within 0.6%, and a heater whose timer ran out first was 56% short. Relays whose thermometers stayed silent were not handed back: see [H111](H111-hand-back-waited-for-a-reading.md), which ended the wait for a reading.
     A battery and a heater that were overridden in the gap were paid only until their read timed out. The attack also showed the next case.
-- **Open: a gap before the first reading of the response.** A real heater whose link was lost for 1.8 s, just after its command, was 12.6% short. `agent.TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid` is expected to fail.
-  No fix was written: equipment that obeyed at once, and equipment that obeyed only as the gap ended, give the same readings, so any figure is wrong for one. The agent takes the lower.
+- **Fifth fix.** A real heater whose link was lost for 1.8 s, just after its command, was 12.6% short. If the command was accepted, such a gap is now paid from when the probe says that it must have been obeyed, at the lesser of the command and the reading that ends it.
+  - *Test.* `agent.TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid`, which was expected to fail. It now lets a read that is due at the very instant of the cut come first.
+    In one play of 200 nothing was paid. By reading, the cut had come first, the last reading was a second older, and the response was given up: that is the gap that no reading ends, below.
+  - *Run again.* With real agents, in a dip of 14 s, three heaters were 1.6 to 1.7% short, and two batteries 2.8%.
+  - *Cost.* In virtual time, sound equipment went from 19% short to 1.3%. Equipment that had come to take 0.6 s went from 15% short to 4% over, and at 1.4 s from 8% short to 12% over. The first is much the likeliest, so the fix stays.
+- **Open, with proof: when it obeyed in that gap.** Equipment that obeyed at once, and equipment that obeyed only as the gap ended, give the same readings, so any figure is wrong for one. `agent.TestEquipmentThatObeyedOnlyAsAGapEndedIsNotPaidForIt` is expected to fail.
 - **Open: a gap that no reading ends.** It is not paid if the equipment is let go first: by its revert timer, or by a hand-back that gets through though reads fail. `agent.TestAGapThatOutlastsTheRevertTimerIsPaid` is expected to fail.
   - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
   - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.
