@@ -67,7 +67,12 @@ class Transport {
 
 function postHTTPS(address, message, onAnswer) {
   // The messages authenticate both sides, so nothing rests on the certificate.
-  const options = { method: 'POST', rejectUnauthorized: false, signal: AbortSignal.timeout(ANSWER_TIMEOUT) };
+  const options = {
+    method: 'POST',
+    rejectUnauthorized: false,
+    ALPNProtocols: ['prearm-home', 'http/1.1'],
+    signal: AbortSignal.timeout(ANSWER_TIMEOUT),
+  };
   const request = https.request(`https://${address}/c`, options, (response) => {
     let answer = Buffer.alloc(0);
     response.on('error', ignore);
@@ -80,4 +85,4 @@ function postHTTPS(address, message, onAnswer) {
   request.on('error', ignore).end(message);
 }
 
-module.exports = { Transport, decodeAck, encodePost };
+module.exports = { Transport, decodeAck, encodePost, postHTTPS };

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/agent/driver"
 	"prearm/protocol/unit"
 )
 
@@ -55,6 +56,10 @@ func (c *connector) notify(status string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if status != c.status {
+		// A charger may keep its session while the car is away, and say only this. One that is waking says it briefly.
+		if c.status == "SuspendedEV" && time.Since(c.since) > driver.ResumeTimeout {
+			c.firstEnergy = nil
+		}
 		c.status, c.since = status, time.Now()
 	}
 	if status == "Charging" && c.stopped { // a session that we have not been told of

@@ -597,3 +597,24 @@ func TestOnlyACarThatStoppedByItselfBeforeAResponseIsIdleInIt(t *testing.T) {
 		}
 	}
 }
+
+// Promise 7: the departure limit would take a car that has come back empty to have all that it needs.
+func TestACarThatMayHaveBeenAwayIsCountedAfresh(t *testing.T) {
+	for away, want := range map[time.Duration]unit.Joules{time.Second: 900, time.Minute: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var c connector
+			charged := func(meter unit.Joules) unit.Joules {
+				s := sample{power: new(unit.Watts(7000)), energy: &meter}
+				c.complete(&s)
+				return s.charged
+			}
+			charged(100)
+			c.notify("SuspendedEV")
+			time.Sleep(away)
+			c.notify("Charging")
+			if got := charged(1000); got != want {
+				t.Errorf("suspended for %v, it has taken %d J", away, got)
+			}
+		})
+	}
+}
