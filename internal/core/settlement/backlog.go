@@ -110,7 +110,13 @@ func (m *Meter) addFitted(b backlog) error {
 		}
 	}
 	wrong := slices.Concat(begun, missing)
-	for _, dip := range wrong[:min(len(wrong), maxFitted)] {
+	wrong = wrong[:min(len(wrong), maxFitted)]
+	for _, dip := range wrong {
+		if s, found := m.disputed(b, dip); found {
+			return fmt.Errorf("%w, or a sensor is faulty: its %.3f Hz at %v contradicts what was posted of the same moment", ErrRepeats, s.Frequency.Hz(), s.At)
+		}
+	}
+	for _, dip := range wrong {
 		m.fit(b, dip)
 	}
 	rest := b.withoutDips()
@@ -124,6 +130,35 @@ func (m *Meter) addFitted(b backlog) error {
 		return fmt.Errorf("%w, or another meter's was wrong, and left no room to state the dip at %v once and with its length", ErrRepeats, wrong[0].Crossing)
 	}
 	return nil
+}
+
+// disputed returns a sample of a dip that is far from all that the trace has within maxStep of the same true moment.
+// One of the two sensors is then faulty, and only the operator can say which.
+func (m *Meter) disputed(b backlog, dip Event) (Sample, bool) {
+	samples := b.samples.during(dip.stay().widened(maxStep)).tamed().during(dip.stay())
+	for _, r := range m.Runs {
+		ahead, known := b.ahead[r.ID]
+		if !known || r.To < b.since {
+			continue
+		}
+		for _, s := range samples.during(Span{r.From + ahead, r.To + ahead}) {
+			round := Span{s.At - ahead, s.At - ahead}.widened(maxStep)
+			if r.covers(round) && !anyMeets(m.Silences, round) && s.farFrom(m.Trace.Around(round)) {
+				return s, true
+			}
+		}
+	}
+	return Sample{}, false
+}
+
+// farFrom reports whether no sound meter could have read a sample where another posted those of round.
+// If none of those was kept, frequency was above plan.Trigger.
+func (s Sample) farFrom(round Trace) bool {
+	if len(round) == 0 {
+		return s.Frequency < plan.Trigger-depthMargin
+	}
+	return !slices.ContainsFunc(round, func(other Sample) bool { return other.Frequency <= s.Frequency+maxDisagreement }) ||
+		!slices.ContainsFunc(round, func(other Sample) bool { return other.Frequency >= s.Frequency-maxDisagreement })
 }
 
 // withoutDips returns the samples that are in no dip which is over.

@@ -136,3 +136,25 @@ func TestASlowRoundTripDoesNotShortenADipInWhichTheMeterReboots(t *testing.T) {
 		t.Errorf("the events are %+v", m.Events)
 	}
 }
+
+// Promise 10. The first meter's sensor is faulty in the cut. It shows a dip that the spare saw as calm, or too long a one.
+func TestABacklogDoesNotOverwriteWhatASpareMeasuredOfTheSameMoments(t *testing.T) {
+	for name, c := range map[string]struct {
+		spare, faulty []int
+		slow, until   int
+	}{
+		"a false dip":                  {nil, []int{80}, 0, 120},
+		"beside a slow spare":          {nil, []int{90}, 3, 120},
+		"in calm that was thinned out": {nil, []int{300}, 0, 1500},
+		"a dip that is twice as long":  {[]int{80}, []int{80, 90}, 0, 120},
+	} {
+		var m Meter
+		if err := errors.Join(postStretch(&m, 1, 0, 60, 0), postStretch(&m, 2, 65, c.until, c.slow, c.spare...)); err != nil {
+			t.Fatal(err)
+		}
+		was := m.clone()
+		if err := postStretch(&m, 1, 60, c.until+10, 0, c.faulty...); !errors.Is(err, ErrRepeats) || !reflect.DeepEqual(m, was) {
+			t.Errorf("%s: the answer is %v, and the events %+v", name, err, m.Events)
+		}
+	}
+}
