@@ -9,5 +9,6 @@
 - **Run again.** That test is the first case. No real meter was run for hours.
 - **Cost.** The trace then has holes between its events.
 - **One unbroken stay** below 49.85 Hz still counted in full, and took the room of dips if it lasted for over 80 minutes, or 25 on disk. When the stays are too long, their time above 49.8 Hz is now kept at one reading a second, so it takes a twentieth of the room.
-  `refmeter.TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip`, of four hours, fails without that. By arithmetic, the disk now holds about 8 hours of such a stay, and memory 27. This part has not been attacked.
-- **Attacked,** by reading only. Nothing was found.
+  `refmeter.TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip`, of four hours, fails without that. By arithmetic, the disk now holds about 8 hours of such a stay, and memory 27.
+- **Attacked,** the first part by reading, and the second by test. Four hours at 49.85 Hz itself, with noise of 3 mHz, still crowded out dips, since each crossing of that level was kept.
+  Such noise is now thinned too. `refmeter.TestOneLongStayAtTheVeryReleaseCrowdsOutNoDip` fails without that. Nine levels and noises from 49.82 to 49.858 Hz kept both dips. Hours at 49.8 Hz itself count as one long dip, and still fill the room.

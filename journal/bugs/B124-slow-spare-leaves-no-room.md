@@ -16,3 +16,5 @@
 - **Still open.** Only calm gives way, so another event or a closed statement can leave no room. The dip is then set aside, with an error, and its event is short or missing until it is imported.
   `refmeter.TestAKeptDipHasItsLengthThoughASlowSpareHasPutAnotherOnItsEnd` is expected to fail. To make room, an event would have to move, and its statements and exclusions with it.
   By reading, an event that has no room and is under 2 s out is not refused, and a backlog is not compared with a trace that has an imported or replaced part.
+- **Attacked,** with [B161](B161-two-dips-beside-a-wrong-spare.md). In virtual time, a meter that restarted in the cut put all its kept dips into one recording when one had no room, in 6 of 600 mixes. It logged the error, and none of those was right before the fix.
+  One mix showed a dip of 10 s stated as 8 s with no error, which is the limit above. An imported or replaced part was not played.

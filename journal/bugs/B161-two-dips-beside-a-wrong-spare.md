@@ -27,4 +27,9 @@
   First forms of this fix overwrote the start of a dip that had been taken before the cut, and stated a dip twice when it was posted again. The mixes showed both.
 - **Still open.** A spare whose clock is set back can join two dips by its own posts. The backlog is then refused and set aside, since only moving an event would part them. If no other meter saw them, nothing says so.
   `refmeter.TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem` is expected to fail.
-- **Attacked.** Not yet.
+- **Attacked,** on real nodes and by test. That found [B180](B180-backlog-overwrote-a-sound-spare.md), which this fix caused, and [B181](B181-long-kept-dip-posted-in-parts.md).
+  - On real nodes, a dip was fitted into an event that had two revisions and an exclusion. It kept its number and the exclusion, and the first revision's records were the same bytes from each node. That revision's `series.csv` changed, since it is drawn from the trace as it now is.
+  - 1,200 new mixes in virtual time had long dips, or a reboot or a step of the first meter's clock in the cut. None that was right before the fix is wrong.
+  - On a loaded machine, a backlog took 0.02 to 0.04 s with a year's samples in the books, and 0.16 to 0.5 s with full books. The most was for 32 dips.
+  - The pay factor of 0 is true of the fleet. By the homes' own history, 320 of 370 kW was still off from the first dip when the second began. So the response was early, and the score penalises that.
+  - The lock that orders the posts in `dipsInACut` loosened nothing. But `cutOffBesideASpare` had none, and four of its tests failed under `-race`, each in the sixth or seventh play in one process. The lock is now in `postTo`, for all.

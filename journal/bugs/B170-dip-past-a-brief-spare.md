@@ -9,3 +9,4 @@
 - **Run again.** All six mixes are right.
 - **Cost.** None beyond B161's.
 - **What failed.** An exception for dips past the spare's run mended only two of the six.
+- **Attacked,** by test only, with [B161](B161-two-dips-beside-a-wrong-spare.md). Its mixes have brief spares that are up to 17 s slow. Nothing of this kind was found.

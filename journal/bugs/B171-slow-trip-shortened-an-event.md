@@ -9,4 +9,4 @@
 - **Tests.** `settlement.TestASlowRoundTripDoesNotShortenADipInWhichTheMeterReboots`, which fails without it. The schedule is kept in `testdata/failed`.
 - **Run again.** The schedule passes in orders 1 to 6.
 - **Cost.** If two clocks truly differ by a few tenths of a second, and the trips are slow enough to hide that, a dip that they share is out by that difference. It was out by up to half of the trips' time before.
-- **Attacked.** Not yet.
+- **Attacked,** by reading, and its schedule was played again in order 1. Nothing was found. A trip may take 1 s, so the difference that the cost speaks of can reach about 1.1 s if both meters' lines are that slow.

@@ -154,15 +154,30 @@ func (b *backlog) dips(room int) (dips []sample) {
 	return dips
 }
 
-// withRestsThinned keeps one sample in each calmInterval where frequency rests between plan.Trigger and plan.Release.
+// withRestsThinned keeps about one sample in each calmInterval where frequency rests above plan.Trigger.
 func withRestsThinned(samples []sample) (kept []sample) {
-	for i, s := range samples {
-		stirs := func(near sample) bool { return near.run != s.run || near.f <= plan.Trigger || near.f >= plan.Release }
-		if i == 0 || i == len(samples)-1 || slices.ContainsFunc(samples[i-1:i+2], stirs) || samples[i+1].at.Sub(kept[len(kept)-1].at) > calmInterval {
-			kept = append(kept, s)
-		}
+	for len(samples) > 0 {
+		kept = append(kept, samples[0])
+		samples = samples[nextWorthKeeping(samples):]
 	}
 	return kept
+}
+
+// nextWorthKeeping returns the index of the last sample, within calmInterval of the first, to which a line
+// from that changes no stay. Noise can cross plan.Release many times a second, and that ends none.
+func nextWorthKeeping(samples []sample) int {
+	const noise = 10
+	first, next, onlyNoise := samples[0], 1, true
+	for i, s := range samples {
+		if s.run != first.run || s.f <= plan.Trigger || s.at.Sub(first.at) > calmInterval {
+			break
+		}
+		onlyNoise = onlyNoise && plan.Release <= s.f && s.f < plan.Release+noise
+		if onlyNoise || max(first.f, s.f) < plan.Release {
+			next = max(i, 1)
+		}
+	}
+	return next
 }
 
 // events returns the samples of each stay below plan.Release that has a dip, with its tail and as long before it.
@@ -323,11 +338,35 @@ func byRun(samples []sample) (stretches []stretch) {
 	return stretches
 }
 
-// batches returns a copy of what each run would post next.
-func (b *backlog) batches() []stretch {
+// firstBatch returns the first batchSize samples of a run. If those end in a dip it goes on through that, up to most
+// samples, since only a whole dip can be set against what another meter posted of it (promise 10).
+func firstBatch(samples []sample, most int) []sample {
+	samples = samples[:min(len(samples), most)]
+	var tail tail
+	var dipped bool
+	for i, s := range samples {
+		if tail.takes(s) {
+			dipped = dipped || s.isDip()
+			continue
+		}
+		if i >= batchSize && dipped {
+			return samples[:i]
+		} else if i >= batchSize {
+			break
+		}
+		dipped = false
+	}
+	if dipped {
+		return samples
+	}
+	return samples[:min(len(samples), batchSize)]
+}
+
+// batches returns a copy of what each run would post next, with no more than most samples in each.
+func (b *backlog) batches(most int) []stretch {
 	batches := byRun(b.samples)
 	for i, s := range batches {
-		batches[i] = stretch{slices.Clone(s.samples[:min(len(s.samples), batchSize)]), slices.Clone(b.trips[s.run()])}
+		batches[i] = stretch{slices.Clone(firstBatch(s.samples, most)), slices.Clone(b.trips[s.run()])}
 	}
 	return batches
 }

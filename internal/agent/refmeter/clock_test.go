@@ -22,10 +22,15 @@ import (
 	"prearm/protocol/unit"
 )
 
+// applying lets the books take one post at a time, as the log does. Virtual time alone does not order two meters' posts.
+var applying sync.Mutex
+
 // postTo takes a meter's posts into the real books, and refuses them as the API does.
 func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.Context, api.Trace) error {
 	firstClocks := make(map[uint64]int64)
 	return func(_ context.Context, post api.Trace) error {
+		applying.Lock()
+		defer applying.Unlock()
 		if _, err := api.CheckSamples(post.Samples, time.Now()); err != nil {
 			return &api.Problem{Status: http.StatusUnprocessableEntity}
 		}
@@ -668,14 +673,6 @@ func TestAKeptDipInWhichAVerySlowSpareBeganHasItsLength(t *testing.T) {
 	}
 }
 
-func oneAtATime(posting *sync.Mutex, post func(context.Context, api.Trace) error) func(context.Context, api.Trace) error {
-	return func(ctx context.Context, trace api.Trace) error {
-		posting.Lock()
-		defer posting.Unlock()
-		return post(ctx, trace)
-	}
-}
-
 // dipsInACut returns the lengths of the events, to the second, when a meter is cut off from 15 to 120 s and its last answers before that are lost.
 // A spare runs meanwhile, and there is one more dip afterwards.
 func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) (lengths []time.Duration) {
@@ -685,8 +682,7 @@ func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(t
 		time.Sleep(48 * time.Hour)
 		zero := time.Now()
 		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), append(slices.Clone(dips), 170*s)...)
-		var posting sync.Mutex
-		post, readClocks := oneAtATime(&posting, m.Post), m.ReadClocks
+		post, readClocks := m.Post, m.ReadClocks
 		cutSince := func(from time.Duration) bool { return time.Since(zero) > from && time.Since(zero) < 120*s }
 		m.Post = func(ctx context.Context, trace api.Trace) error {
 			if cutSince(15 * s) {
@@ -706,9 +702,7 @@ func dipsInACut(t *testing.T, spareStarts, spareEnds time.Duration, ahead func(t
 		var first sync.WaitGroup
 		first.Go(func() { runUntil(t, m, zero.Add(200*s)) })
 		time.Sleep(spareStarts)
-		spare := meterOf(t, &books, t.TempDir(), zero, ahead, dips...)
-		spare.Post = oneAtATime(&posting, spare.Post)
-		runUntil(t, spare, zero.Add(spareEnds))
+		measure(t, &books, t.TempDir(), zero, spareEnds, ahead, dips...)
 		first.Wait()
 		for _, e := range books.Events {
 			lengths = append(lengths, e.End.Sub(e.Crossing).Round(s))
@@ -791,4 +785,78 @@ func TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem(t *testing.T
 	if lengths := dipsInACut(t, 22*s, 110*s, stepAt(27*s, 3*s, -14*s), 14*s, 31*s); !slices.Equal(lengths, threeDipsOfTenSeconds) {
 		t.Errorf("the events last %v", lengths)
 	}
+}
+
+// tenSecondsEach returns the dips of 10 s that make up long ones. Those are given as their starts and ends in turn.
+func tenSecondsEach(bounds ...time.Duration) (dips []time.Duration) {
+	for long := range slices.Chunk(bounds, 2) {
+		for at := long[0]; at < long[1]; at += 10 * time.Second {
+			dips = append(dips, at)
+		}
+	}
+	return dips
+}
+
+// Promise 10. The meter cannot post from 15 to 340 s, and keeps over batchSize samples of dips.
+func TestLongKeptDipsHaveTheirLengthsBesideASpare(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		dips, want          []time.Duration
+		starts, ends, ahead time.Duration
+	}{
+		"its clock is right": {tenSecondsEach(22*s, 222*s, 229*s, 289*s), []time.Duration{200 * s, 60 * s}, 232 * s, 237 * s, 0},
+		"it is slow":         {tenSecondsEach(22*s, 322*s), []time.Duration{300 * s}, 315 * s, 334 * s, -3 * s},
+		"it is fast":         {tenSecondsEach(22*s, 322*s), []time.Duration{300 * s}, 320 * s, 334 * s, 20 * s},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var books settlement.Meter
+				time.Sleep(48 * time.Hour)
+				zero := time.Now()
+				m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), c.dips...)
+				post := m.Post
+				m.Post = func(ctx context.Context, trace api.Trace) error {
+					if at := time.Since(zero); at > 15*s && at < 340*s {
+						return errUnreachable
+					}
+					return post(ctx, trace)
+				}
+				var first sync.WaitGroup
+				first.Go(func() { runUntil(t, m, zero.Add(380*s)) })
+				time.Sleep(c.starts)
+				measure(t, &books, t.TempDir(), zero, c.ends, stepAt(0, 0, c.ahead), c.dips...)
+				first.Wait()
+				var lengths []time.Duration
+				for _, e := range books.Events {
+					lengths = append(lengths, e.End.Sub(e.Crossing).Round(s))
+				}
+				if !slices.Equal(lengths, c.want) {
+					t.Errorf("the events last %v", lengths)
+				}
+			})
+		})
+	}
+}
+
+func TestALongKeptDipIsPostedInPartsOnALineThatIsTooSlowForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		taken := 0
+		m := &Meter{Post: func(_ context.Context, post api.Trace) error {
+			if len(post.Samples) > batchSize {
+				time.Sleep(40 * time.Second)
+				return context.DeadlineExceeded
+			}
+			taken += len(post.Samples)
+			return nil
+		}}
+		for at := range unit.UTC(3 * batchSize) {
+			m.backlog.keep(sample{runID{boot: 1}, 50 * (at + 1), 49_600})
+		}
+		for range 3 {
+			_ = m.post(t.Context())
+		}
+		if taken != 3*batchSize {
+			t.Errorf("%d samples were taken", taken)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
@@ -262,6 +263,33 @@ func TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip(t *testing.T) {
 		}
 		if inDips != 2*perDip {
 			t.Errorf("%s has %d samples of the dips", place, inDips)
+		}
+	}
+}
+
+// Promise 10. The grid rests at 49.85 Hz for four hours, so noise takes it across that all the time. There is a dip near each end.
+func TestOneLongStayAtTheVeryReleaseCrowdsOutNoDip(t *testing.T) {
+	const samples, perDip = 4 * 3600 * 20, 200
+	for _, lowOneIn := range []int{2, 10} {
+		var b backlog
+		rng := rand.New(rand.NewPCG(1, 1))
+		for i := range samples {
+			s := sample{runID{boot: 1}, unit.UTC(50 * (i + 1)), 49_851}
+			if fromAnEnd := min(i, samples-1-i); 1000 <= fromAnEnd && fromAnEnd < 1000+perDip {
+				s.f = 49_600
+			} else if rng.IntN(lowOneIn) == 0 {
+				s.f = 49_849
+			}
+			b.keep(s)
+		}
+		_, saved, err := decode(encode(b.taken, b.worthSaving()))
+		if err != nil || len(saved) != 1 {
+			t.Fatalf("the disk has %d runs: %v", len(saved), err)
+		}
+		for place, kept := range map[string][]sample{"memory": b.samples, "the disk": saved[0].samples} {
+			if dips := slices.DeleteFunc(slices.Clone(kept), func(s sample) bool { return !s.isDip() }); len(dips) != 2*perDip {
+				t.Errorf("with one in %d below, %s has %d samples of the dips", lowOneIn, place, len(dips))
+			}
 		}
 	}
 }

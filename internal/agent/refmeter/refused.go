@@ -73,7 +73,7 @@ func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
 	if time.Since(m.held.since) < maxHeld {
 		return
 	}
-	alone := stretch{head[:min(len(head), batchSize)], batch.trips}
+	alone := stretch{firstBatch(head, len(batch.samples)), batch.trips}
 	switch err := m.Post(ctx, alone.trace()); {
 	case err == nil:
 		m.with(func(b *backlog) { b.posted(alone) })
