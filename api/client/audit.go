@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"prearm/api"
 )
@@ -68,6 +69,9 @@ func ReadAudit(copied io.Reader, visit func(api.AuditEntry)) (whole int64, err e
 	for lines := bufio.NewReader(copied); ; {
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
+			if whole == 0 && !beginsAudit(line) {
+				return 0, fmt.Errorf("%w at line 1", ErrBrokenChain)
+			}
 			return whole, nil
 		} else if err != nil {
 			return whole, err
@@ -80,4 +84,11 @@ func ReadAudit(copied io.Reader, visit func(api.AuditEntry)) (whole int64, err e
 		last = entry
 		whole += int64(len(line))
 	}
+}
+
+// beginsAudit reports whether a crash can have left this of a copy's first line. A disk may show zeros for what it lost.
+func beginsAudit(part []byte) bool {
+	const opening = `{"number":1,`
+	written, _, _ := strings.Cut(string(part), "\x00")
+	return strings.HasPrefix(written, opening) || strings.HasPrefix(opening, written)
 }

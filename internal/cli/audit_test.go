@@ -33,3 +33,15 @@ func TestACopyOfTheAuditLogSurvivesASecondCopier(t *testing.T) {
 
 	o.types("restore fresh.backup --audit audit.jsonl --out trial --authority "+bootstrap.AuthorityPath("."), command.ExitOK, "Restored")
 }
+
+func TestACopyOfTheAuditLogOverwritesNoOtherFile(t *testing.T) {
+	o := newOperator(t)
+	const other = `{"token":"the only copy"}`
+	o.writes("other.json", other)
+	o.types("audit copy other.json", command.ExitBroken, "at line 1")
+	if got := o.reads("other.json"); got != other {
+		t.Errorf("the file now holds %q", got)
+	}
+	o.writes("torn.jsonl", `{"number":1,"ti`)
+	o.types("audit copy torn.jsonl", command.ExitOK)
+}
