@@ -258,7 +258,7 @@ func (g Group) CaughtUp() (n int) {
 // with the reference meter's.
 type Clock struct {
 	Stepped    Seconds  `json:"stepped_s" doc:"How far it has leapt in the last hour, unless the meter has confirmed it since."`
-	MeterAhead *Seconds `json:"meter_ahead_s,omitempty" doc:"How far the reference meter's clock is ahead of it, while the meter posts live."`
+	MeterAhead *Seconds `json:"meter_ahead_s,omitempty" doc:"How far the reference meter's clock is ahead of it, while the meter posts live, or blocks still go by the time that it last told."`
 }
 
 // A Halt is a log entry that a seat cannot apply.

@@ -51,7 +51,9 @@ func (n *Node) adopt(c *fleet.Config, proof []mesh.Signature) {
 		n.diskFault(nodedir.Explain(err))
 		return
 	}
-	n.fleetConfig.Store(c)
+	if old := n.fleetConfig.Swap(c); c.Forgeries > old.Forgeries {
+		n.mesh.DisownMeter()
+	}
 	n.proven.Store(&provenConfig{c, proof})
 	n.dialPeers()
 	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version, "format", c.Format)

@@ -7,7 +7,7 @@
 - **Fix.** It holds each change until the event's end, too, and what is owed follows them. For the lease that a change may take, the band holds both contracts. After that it asks for the new one, and allows up to the old,
   since no change ends a running response. A statement whose changes have since been declared or dated otherwise must be settled again before it is closed.
 - **Tests.** `settlement.TestTheScoreFollowsAContractThatChangesInTheEvent` and `fleet.TestAnEventHasTheChangesOfContractThatCameInIt`. Neither builds without the fix; the tester's script is what showed the old answer.
-- **Run again.** That script, once: an error of 1.3%, and a factor of 1.
+- **Run again.** That script, once: an error of 1.3%, and a factor of 1. Its three cases with droop got 0, and so did a control with no change of contract: there the fleet comes back more slowly than the line falls.
 - **Cost.** The books' format changed: sales have their lease, and revisions their changes. Only the first 256 changes in an event are followed, and such a statement is closed only with `accept_gap`.
   The lease of grace is this contract's term, like the staggered return of load. A grid operator who grants none will score lower. A change from before the crossing has none, as before.
 - **What failed.** Nothing else was tried.

@@ -26,11 +26,14 @@ func (c meterClock) agrees(now unit.Instant, offset time.Duration) bool {
 	return c.live(now) && (c.offset-offset).Abs() <= unit.MeterTolerance
 }
 
-// keepsPaceWith reports whether the meter's time has moved on since an earlier
+// longestPace is the most time between a live meter's posts. Recordings that are sent on a schedule keep pace too.
+const longestPace = 15 * time.Second
+
+// keepsPaceWith reports whether the meter's time has moved on since a recent
 // post by as much as the monotonic clock, to within a half or a second.
 func (c meterClock) keepsPaceWith(earlier meterClock) bool {
-	tolerance := min(c.seen.Sub(earlier.seen)/2, time.Second)
-	return earlier.offset != 0 && (c.offset-earlier.offset).Abs() < tolerance
+	between := c.seen.Sub(earlier.seen)
+	return earlier.offset != 0 && between < longestPace && (c.offset-earlier.offset).Abs() < min(between/2, time.Second)
 }
 
 // shifted restates c for a monotonic clock that reads d more.

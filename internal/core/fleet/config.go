@@ -41,6 +41,8 @@ type Config struct {
 	Barred []checkin.DeviceID `json:",omitempty"`
 	Tokens []Token
 	Keys   Keys
+	// Forgeries counts the times that the meter's posts have been said to be forged.
+	Forgeries uint64 `json:",omitempty"`
 	// Envelope goes into every credential, so it is fixed when the cluster is founded.
 	Envelope plan.Envelope
 }

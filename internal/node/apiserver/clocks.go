@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -67,8 +68,8 @@ func (s *Server) linkClock(ctx context.Context, in *body[api.ClockLink]) (*struc
 
 func clockOf(c mesh.Clocks) api.Clock {
 	clock := api.Clock{Stepped: api.InSeconds(c.Stepped.Round(time.Millisecond))}
-	if c.Meter != 0 && c.Cluster != 0 {
-		clock.MeterAhead = new(api.InSeconds(c.Meter.Sub(c.Cluster)))
+	if meter := cmp.Or(c.Meter, fleet.NowBy(c.Cluster, c.MeterHeld).Meter); meter != 0 && c.Cluster != 0 {
+		clock.MeterAhead = new(api.InSeconds(meter.Sub(c.Cluster)))
 	}
 	return clock
 }
@@ -99,7 +100,8 @@ func (w *warnings) clocks(c *api.Cluster) {
 			"Cluster time has leapt by %v, and no meter confirms it.", stepped.Round(time.Second))
 	}
 	if ahead := c.Clock.MeterAhead; ahead != nil && ahead.Duration().Abs() > unit.MeterTolerance {
-		w.add("meter_clock_differs", api.Degraded, "", "Find which is wrong, and set it. If it was the meter, replace its recording with prearm meter import --replace.",
+		w.add("meter_clock_differs", api.Degraded, "", "Find which is wrong, and set it. If it was the meter, replace its recording with prearm meter import --replace. "+
+			"Blocks go by the lesser of the two times' contracts until an hour after the meter's last post, or a replacement with --forged.",
 			"The reference meter's clock is %v ahead of cluster time.", ahead.Duration().Round(time.Second))
 	}
 }

@@ -474,3 +474,58 @@ func TestAStolenMeterTokensReadingsCanBeUndone(t *testing.T) {
 		}
 	})
 }
+
+// bookCoast books a block that has coast's share at watts for an hour, from a time ahead.
+func (w *world) bookCoast(ahead time.Duration, watts unit.Watts) {
+	c := must(w.Contract(w.ctx)).Contract
+	c.Blocks = []api.Block{{From: time.Now().Add(ahead), To: time.Now().Add(ahead + time.Hour), Shares: map[string]unit.Watts{"coast": watts}}}
+	must(w.SetContract(w.ctx, c))
+}
+
+func (w *world) soldInAll() unit.Watts { return must(w.Capacity(w.ctx)).Fleet.Share }
+
+func (w *world) postSample(query string, ahead time.Duration) {
+	body := fmt.Sprintf(`{"samples": [{"t": %q, "hz": 50}]}`, time.Now().Add(ahead).Format(time.RFC3339Nano))
+	w.request(http.MethodPost, "/v1/meter"+query, w.profile.Token, []byte(body))
+}
+
+func TestRecordingsThatAreSentOnAScheduleAreNotTakenForALiveMeter(t *testing.T) {
+	for query, every := range map[string]time.Duration{"?must_agree=true": time.Second, "": 20 * time.Second} {
+		t.Run(every.String(), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				standing := w.soldInAll()
+				w.bookCoast(every+5*time.Second, 15_000)
+				w.postSample(query, -time.Hour)
+				time.Sleep(every)
+				w.postSample(query, -time.Hour)
+				time.Sleep(15 * time.Second)
+				if w.soldInAll() <= standing {
+					w.Error("the block has not begun")
+				}
+			})
+		})
+	}
+}
+
+func TestAMetersTimeThatHoldsTheFleetDownIsShownUntilItIsCalledForged(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		standing, since := w.soldInAll(), time.Now()
+		warned := func() bool {
+			return slices.ContainsFunc(must(w.Cluster(w.ctx)).Warnings, func(x api.Warning) bool { return x.Code == "meter_clock_differs" })
+		}
+		w.bookCoast(day-time.Minute, 8_000)
+		for range 3 {
+			w.postSample("", day)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(20 * time.Second)
+		if w.soldInAll() != standing && !warned() {
+			w.Error("the fleet is held at tomorrow's block, with no warning")
+		}
+		must(w.authority.ReplaceMeter(w.ctx, api.Recording{From: since, To: time.Now(), Reason: "theft", Forged: true}))
+		time.Sleep(5 * time.Second)
+		if sold := w.soldInAll(); sold != standing || warned() {
+			w.Errorf("%d W are said to be sold, of %d; warned: %v", sold, standing, warned())
+		}
+	})
+}
