@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// maxArmedParts bounds the parts of a span.
+const maxArmedParts = 16
+
+// An armedPart is a stretch of an armedSpan.
+type armedPart struct {
+	length     time.Duration
+	wattMillis int64
+	highest    unit.Watts
+}
+
+// armedParts follow each other from the start of their span to its end.
+type armedParts []armedPart
+
+func (p armedPart) joined(next armedPart) armedPart {
+	return armedPart{p.length + next.length, p.wattMillis + next.wattMillis, max(p.highest, next.highest)}
+}
+
+// slack is the most by which a piece of it can be overstated by its highest floor.
+func (p armedPart) slack() int64 { return int64(p.highest)*p.length.Milliseconds() - p.wattMillis }
+
+// with adds a part. If that makes too many, it joins the two that lose least for their age: most news is only a moment late.
+func (parts armedParts) with(next armedPart) armedParts {
+	if parts = append(parts, next); len(parts) <= maxArmedParts {
+		return parts
+	}
+	var age time.Duration
+	best, least := 0, math.Inf(1)
+	for i := len(parts) - 2; i >= 0; i-- {
+		age += parts[i+1].length
+		if loss := float64(parts[i].joined(parts[i+1]).slack()) / float64(age+time.Millisecond); loss <= least {
+			best, least = i, loss
+		}
+	}
+	parts[best] = parts[best].joined(parts[best+1])
+	return slices.Delete(parts, best+1, best+2)
+}
+
+// leastIntegral returns the least that the floor's integral can be between two true times, leaving out static time.
+func (parts armedParts) leastIntegral(begins, first, last unit.UTC, static StaticTimes) (sum int64) {
+	for _, p := range parts {
+		ends := begins.Add(p.length)
+		if from, to := max(begins, first), min(ends, last); from < to {
+			rest := p.length - to.Sub(from) + static.within(from, to)
+			sum += max(p.wattMillis-int64(p.highest)*rest.Milliseconds(), 0)
+		}
+		begins = ends
+	}
+	return sum
+}
+
+func (parts armedParts) append(b []byte) []byte {
+	return wire.List(b, parts, func(b []byte, p armedPart) []byte {
+		return wire.Uint(wire.Uint(wire.Millis(b, p.length), p.wattMillis), p.highest)
+	})
+}
+
+func readArmedParts(r *wire.Reader) armedParts {
+	return wire.ReadList(r, func(r *wire.Reader) armedPart {
+		return armedPart{length: r.Millis(), wattMillis: int64(r.Uint()), highest: unit.Watts(r.Uint())}
+	})
+}
