@@ -106,6 +106,8 @@ type Contract struct {
 	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
 	Blocks   []Block               `json:"blocks,omitempty" doc:"To book, or to change those with the same start. Other booked blocks stay."`
 	BasedOn  string                `json:"based_on,omitempty" doc:"Names the contract that was read. If it is sent back, and the contract has changed since, the answer is 409."`
+
+	ReplaceBlocks bool `json:"replace_blocks,omitempty" doc:"Each block that is given keeps nothing of the one that is booked with the same start."`
 }
 
 // A Block is a period of delivery with shares of its own.

@@ -209,7 +209,7 @@ func contractSetCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		if overwrite {
-			c.BasedOn = ""
+			c.BasedOn, c.ReplaceBlocks = "", true
 		}
 		status, err := s.SetContract(s.ctx, c)
 		if err == nil && wait {
@@ -232,7 +232,7 @@ func contractSetCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only when every shard has shrunk, and shares may grow")
 	// --overwrite saves showing the contract again. It is off because it undoes any change that was made in between. Turn
 	// it on when the file is the whole truth. Its gain was not measured. See the page of O9 in journal/bugs.
-	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "set it even if the contract has changed since the file was shown")
+	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "set it even if the contract has changed since the file was shown, and replace its blocks whole")
 	return cmd
 }
 

@@ -173,6 +173,12 @@ func (o operator) changesTheContract() {
 	if again := o.types("contract show", command.ExitOK); again != shown {
 		o.Errorf("the contract did not survive being shown and set:\n%s\nwas:\n%s", again, shown)
 	}
+	o.writes("theirs.yaml", strings.Replace(exampleContract, "{north: 50}", "{coast: 2}", 1))
+	o.types("contract set theirs.yaml", command.ExitOK)
+	o.types("contract set contract.yaml --overwrite", command.ExitOK)
+	if again := o.types("contract show", command.ExitOK); again != shown {
+		o.Errorf("--overwrite left another's share in the block:\n%s\nwas:\n%s", again, shown)
+	}
 	o.writes("contract.yaml", "{product: static, lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
 	o.types("contract set contract.yaml", command.ExitOK, "the block from 2030-01-01T23:00:00.000Z to 2030-01-02T03:00:00.000Z is still booked")
 	o.types("contract cancel 2030-01-01T23:00:00Z", command.ExitOK)

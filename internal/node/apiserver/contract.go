@@ -63,6 +63,11 @@ func digestOf(schedule contract.Schedule) string {
 
 func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
 	return s.amend(ctx, changeID(ctx, "set", in.Body), in.Body.BasedOn, len(in.Body.Blocks), func(old contract.Schedule) (contract.Schedule, error) {
+		if in.Body.ReplaceBlocks {
+			old = old.Without(func(booked contract.Block) bool {
+				return slices.ContainsFunc(in.Body.Blocks, func(b api.Block) bool { return unit.FromTime(b.From) == booked.From })
+			})
+		}
 		given := scheduleOf(in.Body, old)
 		if err := given.Check(s.cfg.FleetConfig().Regions()); err != nil {
 			return given, invalid("%v", err)

@@ -55,7 +55,7 @@ type handedOut struct {
 
 // limitFallbacks runs on the fleet group's leader. It leaves out the shards that do not answer.
 func (s *Server) limitFallbacks(ctx context.Context, limits map[shard.ID]shard.FallbackLimit) (map[shard.ID]handedOut, error) {
-	if err := cmp.Or(s.limitDoubt.giveWay(ctx), s.catchUp(ctx)); err != nil {
+	if err := cmp.Or(s.limitDoubt.giveWay(ctx), s.confirmToken(ctx)); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
@@ -126,6 +126,10 @@ func (d *doubt) lasted(version uint64) time.Duration {
 // its limit behind, so after a while the version that it would amend is made to lapse. If it is only slow, it is checked again.
 // This runs on the fleet group's leader.
 func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop := s.watchToken(ctx, 0, cancel) // one try goes on for as long as the shard has no leader
+	defer stop()
 	for {
 		members, err := s.cfg.Shards.Enroll(ctx, id, applicants)
 		if !errors.Is(err, shard.ErrLimitInDoubt) {
@@ -134,14 +138,20 @@ func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants 
 		if version := s.cfg.FleetConfig().Version; s.limitDoubt.lasted(version) >= limitPatience {
 			s.limitDoubt.takeTurn()
 			if err := s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Lapse: version}); err != nil {
-				return nil, fmt.Errorf("the enrolment is not finished: %s", err.Error()) // other shards may have taken theirs, so this is no 4xx
+				return nil, unfinished(err)
 			}
 		}
 		if !clock.Sleep(ctx, limitPollInterval) {
 			return nil, err
 		}
+		if err := s.confirmToken(ctx); err != nil {
+			return nil, unfinished(err)
+		}
 	}
 }
+
+// unfinished hides the status of an error that ends an enrolment. Other shards may have taken theirs, so it is no 4xx.
+func unfinished(err error) error { return fmt.Errorf("the enrolment is not finished: %s", err.Error()) }
 
 func fallbacksFit(config *fleet.Config, schedule contract.Schedule, readings []reading) error {
 	if i := slices.IndexFunc(readings, func(r reading) bool { return !r.known }); i >= 0 {

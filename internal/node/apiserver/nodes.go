@@ -217,7 +217,7 @@ func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 	return &huma.StreamResponse{Body: func(h huma.Context) {
 		_, w := humago.Unwrap(h)
 		w.Header().Set("Content-Type", zipMedia)
-		digest, err := s.cfg.Admin.Backup(ctx, &downloader{w: w})
+		digest, err := s.cfg.Admin.Backup(ctx, &downloader{ctx: ctx, w: w})
 		if err == nil {
 			err = note(api.BackupFinished(digest))
 		}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,9 +96,15 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 			return nil, problem(err)
 		}
 		cancel()
+		if err := s.checkToken(ctx); err != nil {
+			return nil, problem(err)
+		}
 		out, err := inTurn(ctx, s, func(ctx context.Context) (*O, error) { return handler(ctx, in) })
-		if method == http.MethodGet && errors.Is(ctx.Err(), context.Canceled) {
-			err = errStopping // the read was cut short, and would say that nothing is armed
+		if method == http.MethodGet {
+			if errors.Is(ctx.Err(), context.Canceled) {
+				err = errStopping // the read was cut short, and would say that nothing is armed
+			}
+			err = cmp.Or(s.checkToken(ctx), err) // it may have read what came after its token
 		}
 		if err != nil {
 			return nil, problem(err)
@@ -133,6 +140,13 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			s.refuse(h, problem(err))
 			return
 		}
+		ctx, end := context.WithCancel(ctx)
+		defer end()
+		stop := s.watchToken(ctx, lastWords, func() {
+			end()
+			hangUp(w)
+		})
+		defer stop()
 		if who.Role == fleet.Authority && !r.anyNode {
 			redirected, err := s.redirectToLeader(ctx, w, request)
 			if err != nil {

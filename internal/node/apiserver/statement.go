@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -276,7 +277,7 @@ func (s *Server) sendFile(name, media string, lacking []shard.ID, write func(io.
 		for _, id := range lacking {
 			w.Header().Add("Prearm-Lacking-Shard", strconv.Itoa(int(id)))
 		}
-		out := &downloader{w: w}
+		out := &downloader{ctx: h.Context(), w: w}
 		switch err := write(out); {
 		case err == nil:
 		case !out.begun:
@@ -290,12 +291,17 @@ func (s *Server) sendFile(name, media string, lacking []shard.ID, write func(io.
 }
 
 // A downloader fails a write that stalls for a minute, so that a stalled client cannot keep its place in a gate.
+// It also fails once its request has been cancelled.
 type downloader struct {
+	ctx   context.Context
 	w     http.ResponseWriter
 	begun bool
 }
 
 func (d *downloader) Write(p []byte) (int, error) {
+	if err := d.ctx.Err(); errors.Is(err, context.Canceled) {
+		return 0, err
+	}
 	d.begun = true
 	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(time.Minute)) // where there are deadlines
 	return d.w.Write(p)

@@ -1,0 +1,140 @@
+package apiserver_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/sys/known"
+)
+
+// hold sends the first node a request whose body, of the given length, is yet to come.
+func (w *world) hold(pattern, token string, length int) *tls.Conn {
+	conn := must(w.greet("http/1.1"))
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", pattern, token, length)
+	time.Sleep(10 * time.Millisecond) // for it to take its place
+	return conn
+}
+
+const closing = "POST /v1/events/1/statements/1/close"
+
+func TestARevokedTokensRequestsGiveUpTheirPlaces(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		stolen := must(w.CreateToken(w.ctx, "stolen", "operate")).Secret
+		for range 34 {
+			defer w.hold(closing, stolen, 2).Close()
+		}
+		if resp, _ := w.request(http.MethodGet, "/v1/strays", w.profile.Token, nil); resp.StatusCode != http.StatusServiceUnavailable {
+			w.Fatalf("the gate is not full: %s", resp.Status)
+		}
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		if resp, body := w.request(http.MethodGet, "/v1/strays", w.profile.Token, nil); resp.StatusCode != http.StatusOK || time.Since(began) > 10*time.Second {
+			w.Errorf("after %v the operator gets %s", time.Since(began), body)
+		}
+	})
+}
+
+func TestAReadThatWaitedWhileItsTokenWasRevokedIsRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		stolen := must(w.CreateToken(w.ctx, "stolen", "read")).Secret
+		first, second := w.hold(closing, w.profile.Token, 2), w.hold(closing, w.profile.Token, 2)
+		read := w.hold("GET /v1/strays", stolen, 0)
+		defer read.Close()
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		time.Sleep(500 * time.Millisecond)
+		first.Close()
+		second.Close()
+		if answer, _ := io.ReadAll(read); !strings.HasPrefix(string(answer), "HTTP/1.1 401") {
+			w.Errorf("it gets %.20q", answer)
+		}
+	})
+}
+
+// Each connection asks for more backups than it can hold, so one of them stalls, in the gate.
+func TestARevokedTokensUnreadBackupsGiveUpTheirPlaces(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		stolen := must(w.CreateToken(w.ctx, "stolen", "administer")).Secret
+		for range 2 {
+			conn := must(w.greet("http/1.1"))
+			defer conn.Close()
+			fmt.Fprint(conn, strings.Repeat("GET /v1/backup HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "+stolen+"\r\n\r\n", 100))
+		}
+		time.Sleep(25 * time.Second)
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		began := time.Now()
+		if resp, body := w.request(http.MethodGet, "/v1/strays", w.profile.Token, nil); resp.StatusCode != http.StatusOK || time.Since(began) > 10*time.Second {
+			w.Errorf("after %v the operator gets %s", time.Since(began), body)
+		}
+	})
+}
+
+func TestATokenCanRevokeItself(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		own := w.with(must(w.CreateToken(w.ctx, "own", "administer")).Secret)
+		w.bench.Net.SetDelay(50 * time.Millisecond)
+		w.ok(own.RevokeToken(w.ctx, "own"))
+	})
+}
+
+// enrolInDoubt leaves an enrolment waiting on the limit of a refused contract. Any change of the fleet config ends that doubt.
+func (w *world) enrolInDoubt(c *client.Client) <-chan error {
+	sold := must(w.Contract(w.ctx)).Contract
+	sold.Shares["coast"], sold.Sustain = share/10, api.InSeconds(5*time.Minute)
+	_, err := c.SetContract(w.ctx, sold)
+	w.refused(err, 422, "envelope")
+	answer := make(chan error, 1)
+	go func() {
+		answer <- c.Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 1)}, nil)
+	}()
+	time.Sleep(time.Second + 50*time.Millisecond) // between two of its tries
+	return answer
+}
+
+func (w *world) onRoster(node topology.NodeID) bool {
+	var found struct{ Devices []api.Device }
+	w.ok(w.At(int(node)-1).Call(w.ctx, http.MethodGet, "/v1/devices?region=coast&name=coast-0", nil, &found))
+	return len(found.Devices) > 0
+}
+
+func TestAnEnrolmentThatWaitsEndsWithItsToken(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		answer := w.enrolInDoubt(w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret))
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		if err := <-answer; err == nil || w.onRoster(1) {
+			w.Errorf("the enrolment ended with %v, and the device is enrolled: %t", err, w.onRoster(1))
+		}
+	})
+}
+
+// The fleet group's leader has checked the token, and its message to the shard's leader is then held up.
+func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
+	if known.Bug(t, "S63", "enrolled after the revocation") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		groups := must(w.Cluster(w.ctx)).Groups
+		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
+		w.Log(fleet, coast)
+		answer := w.enrolInDoubt(w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1))
+		w.bench.Net.Cut(fleet, coast)
+		time.Sleep(100 * time.Millisecond)
+		w.ok(w.At(int(fleet)-1).RevokeToken(w.ctx, "stolen"))
+		time.Sleep(50 * time.Millisecond)
+		before := w.onRoster(coast)
+		w.bench.Net.Heal()
+		<-answer
+		time.Sleep(time.Second)
+		if !before && w.onRoster(coast) {
+			w.Error("the device was enrolled after the revocation was confirmed")
+		}
+	})
+}
