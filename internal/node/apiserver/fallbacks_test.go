@@ -57,7 +57,8 @@ func TestARunOfRefusedContractsDoesNotShutOutAnEnrolment(t *testing.T) {
 				return &fleet.Config{Version: version.Load(), Topology: topology.Topology{Regions: regions}}
 			},
 		}}
-		ctx, cancel := context.WithTimeout(t.Context(), limitPatience+time.Second)
+		ctx := context.WithValue(t.Context(), callerKey{}, principal{Token: fleet.Token{Role: fleet.Authority}})
+		ctx, cancel := context.WithTimeout(ctx, limitPatience+time.Second)
 		var contracts sync.WaitGroup
 		defer contracts.Wait()
 		defer cancel()

@@ -123,7 +123,6 @@ func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		groups := must(w.Cluster(w.ctx)).Groups
 		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
-		w.Log(fleet, coast)
 		answer := w.enrolInDoubt(w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1))
 		w.bench.Net.Cut(fleet, coast)
 		time.Sleep(100 * time.Millisecond)
@@ -131,7 +130,7 @@ func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		before := w.onRoster(coast)
 		w.bench.Net.Heal()
-		<-answer
+		w.Log("the enrolment ended with", <-answer)
 		time.Sleep(time.Second)
 		if !before && w.onRoster(coast) {
 			w.Error("the device was enrolled after the revocation was confirmed")
