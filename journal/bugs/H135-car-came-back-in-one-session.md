@@ -6,5 +6,5 @@
 - **Cause.** What a car had taken was counted afresh only for a new transaction.
 - **Fix.** It is also counted afresh after over 5 s of `SuspendedEV`, which is all that such a charger says.
 - **Test.** `ocpp.TestACarThatMayHaveBeenAwayIsCountedAfresh` fails without it.
-- **Run again.** Not yet.
+- **Run again.** With the tester's script the car is not offered, and has 84 Wh at its departure.
 - **Cost.** A car that only paused by itself, or took over 5 s to wake, is offered less before its departure.

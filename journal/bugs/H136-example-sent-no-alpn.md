@@ -6,5 +6,5 @@
 - **Cause.** It named no protocols.
 - **Fix.** It offers the two that the protocol asks for.
 - **Test.** The example's "the TLS hello says that it is from a home" fails without it.
-- **Run again.** Not yet.
+- **Run again.** With the tester's script, 22 of 22 hellos had the name.
 - **Cost.** None.
