@@ -309,6 +309,9 @@ func (m *Meter) replace(ctx context.Context, p period, now time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	_, err := m.admin.ReplaceMeter(ctx, recording)
+	if errors.Is(err, client.ErrReplaced) {
+		return nil // every event is settled again at the end of the run
+	}
 	if len(recording.Samples) == 0 && refused(err, http.StatusUnprocessableEntity) {
 		return nil // the period is so far ahead that the meter's samples were refused too
 	}
