@@ -16,3 +16,26 @@
 - **What failed.** Nothing else was tried. To report those batteries would bring C73 back, and promise 5 keeps them off the line ([C21](C21-droop-beside-static-loads.md)).
 - **Seen beside it.** A battery can stay at the foot after the loads are back; by reading, when the line has no room for its whole share. In order 3 one did, with 2.6 kW.
   In one of 30 changes with 120 honest homes, 98.2% was reported 70 s later, and 101% could be delivered. That is within promise 15, and `contained` counts such a battery as missing.
+
+## The allowance is narrowed
+
+A second reader found the new check [less strict than the old](checker.md#from-46d38d0-to-0070ea2), since one static load excused every battery. **This change has yet to be read by another.**
+
+- **Fix.** `contained` excuses only as many watts at the foot as honest homes' static loads take the room of (`check/foot.go`). Promise 5 is tight where their peak meets the line, so that is the region's limit times the part of their peak that is off.
+  It looks back two check-in periods and 8 s, or a lease if that is less. The peak is counted anew after a dip, a cut, a loss of power, a slow fault of nodes or a change's lease, since the cluster may not have heard the earlier one.
+- **What it found.** The looser check hid a real breach of promise 8: see [C101](C101-liars-send-batteries-to-the-foot.md). The narrowed one fails 35 of 40 plays of that scenario. Its test plays up to eight, and failed as expected 40 times of 40.
+- **Tests.** Two more doctored histories must fail, and the looser check passed both: more batteries wait than the loads take the room of, with the whole peak and with a lower one. A third, with the lower peak, must pass.
+  The history that must pass now ends its answers at 54 s, not 64 s: its later ones are what must now fail.
+- **Run.** All passed:
+
+  | what | plays |
+  |---|---|
+  | Harsh 9700021, with goroutines free | 80, of which 40 were kept histories that were judged again |
+  | the 15 kept schedules with liars, under orders 1 to 3 | 45. One, Harsh 7200022 under order 1, was killed for lack of memory before it was judged, and was played again alone |
+  | Slow 4100067 and 4100076, the other two with liars and a change to droop, free | 12 each |
+  | drawn changes to droop near a dip, with `claim_quiet` or `stay_in_bounds` liars, leases of 12 and 24 s, and mostly a kill, an outage, a cut of some homes or a loss of power | 100. The first check would have failed a quarter |
+  | `TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot`, `TestOneHomeDoesNotHoldUpALargerDroopBlock` | 40 and 20 |
+
+- **What is still excused.** The bound is the most that the loads can displace, and not what they did. While they are near their peak, or near the one counted anew, that is every battery, and one history cannot say how many the liars added.
+  With the default lease the look back is 68 s, which is longer than loads take to come back, so there the change only ends the allowance sooner. No play with that lease and a change to droop was aimed at it.
+- **Cost.** While C101 is open, a newly drawn schedule with liars and a change to droop near a dip can fail `contained`, and rightly.

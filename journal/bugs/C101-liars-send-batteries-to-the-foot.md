@@ -29,3 +29,8 @@
 - **Read by another,** who played nothing. The test does not show the lever. Its liars follow `misdate_reports`: they file false reports, but leave their offers and what they say of responses as an honest home's.
   They also check in every second, which might be what moves the timing. The test compares one play of each kind, and honest plays alone differ by 7 points, which is more than these liars' ratings.
   So it shows that the report is lower with these liars, and not why. It could go on failing after a true fix. The README now says no more than that.
+- **A lever is shown,** by the [stricter check](C100-checker-counted-waiting-batteries.md). 152 batteries turn to droop 1.5 s before a dip, and five liars are rated at 10% of the share.
+  The least reported was 38 to 53% with no liars (8 plays), 39 to 50% with `stay_in_bounds`, 5 to 21% with `babble`, and 7 to 36% with `invent_plan` (4 plays each). It comes 20 to 40 s after the release, and batteries that were on the line leave it.
+  `noteStaticPeak` forgets the peak whenever `Holding` less `Frozen` is 3 or less. A liar takes that count there and back, and the peak was seen to fall from 32.5 to 12.1 kW. No line then fits beside the loads that are still off.
+  `virtual.TestLiarsDoNotTakeBatteriesOffTheLineAsTheLastLoadsComeBack` is expected to fail. No fix was tried.
+  With `keep_holding`, batteries still wait a lease after the last honest load is back, and `contained` failed in 2 plays of 4, before the change too. That was not traced, and has no test.

@@ -97,7 +97,7 @@ func (f *fleet) checkContained() {
 // What they may have added is judged with promises 2 and 5.
 func (f *fleet) checkHonestPlans(i int) {
 	promise, found, sums := &f.findings.Contained, f.findings.regions[i], &f.totals.regions[i]
-	disturbed := f.disturbed(i)
+	disturbed, displaced := f.disturbed(i), f.displaced(i)
 	for c, call := range f.calls {
 		if call.from < 0 || call.to >= f.Duration-tickInterval {
 			continue
@@ -111,10 +111,8 @@ func (f *fleet) checkHonestPlans(i int) {
 		// With no liars the region would have its share, if its homes could spare it.
 		due := min(enough*f.share(i, call.from), float64(sums.able[tick])*usable)
 		slack := found.liars + found.rating + max(f.partlyCut(i, call.from), f.partlyCut(i, call.to))
-		acknowledged := float64(sums.acknowledged[c])
-		if f.besideStaticLoads(i, call) {
-			acknowledged = float64(sums.reportable[c])
-		}
+		// Batteries at the foot of the line are not demanded, as far as honest homes' static loads keep them there.
+		acknowledged := max(float64(sums.reportable[c]), float64(sums.acknowledged[c])-f.mayWait(displaced, call))
 		switch planned := float64(sums.planned[tick]); {
 		case planned < due-slack-f.heldByOldResponses(i, call):
 			promise.breaks(func() string {
@@ -128,21 +126,6 @@ func (f *fleet) checkHonestPlans(i int) {
 			})
 		}
 	}
-}
-
-// besideStaticLoads reports whether, under droop, honest homes of the region have had the loads of static responses
-// off in the lease before a call. Promise 5 then keeps batteries at the foot of the line, with no liar to blame.
-func (f *fleet) besideStaticLoads(region int, c call) bool {
-	if due, _ := f.contractsAt(c.from); !due.droop {
-		return false
-	}
-	static, last := func(c contract) bool { return !c.droop }, f.totals.tick(c.from)
-	for tick := f.totals.tick(c.from - f.Lease); tick <= last; tick++ {
-		if f.totals.regions[region].oldResponsesAt(0, tick) > 0 && slices.ContainsFunc(f.outlasting.earlier[tick], static) {
-			return true
-		}
-	}
-	return false
 }
 
 // heldByOldResponses returns how much of a region's share may be held by other regions' responses that have

@@ -252,8 +252,7 @@ func part(watts, of float64) float64 {
 func (f *fleet) excused(region int) []span {
 	spans := f.dipsAndCuts(region)
 	for _, fault := range f.Faults {
-		losesPower := fault.Do == "reboot_devices" || fault.Do == "rollback_devices"
-		if from := f.lasting(fault).from; losesPower && (fault.Region == "" || fault.Region == f.Regions[region].Name) {
+		if from := f.lasting(fault).from; f.cutsPower(fault, region) {
 			spans = append(spans, span{from, from + f.Lease})
 		}
 	}

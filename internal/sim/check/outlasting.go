@@ -59,6 +59,8 @@ type outlasting struct {
 	// excess is by region and tick: the most share that its old responses have held beyond its new limit, and at
 	// most what that limit fell by. It lasts until one lease after they have come under that limit.
 	excess [][]float64
+	// staticOff is by region and tick: see foot.go.
+	staticOff [][]float64
 }
 
 // findOutlasting also raises each sum of old responses to its recent peak, until the last of those loads is
@@ -85,6 +87,7 @@ func (f *fleet) findOutlasting() {
 			running[tick] = r.oldResponsesAt(deepest, tick) > 0
 		}
 		o.excess = append(o.excess, f.excessOf(i, o.earlier))
+		o.staticOff = append(o.staticOff, f.staticLoadsOff(i, o.earlier))
 		for _, level := range r.oldResponses {
 			level.holdPeaks(running, int(max(f.Lease, restoreWithin+actWithin)/tickInterval))
 		}

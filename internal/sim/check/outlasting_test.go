@@ -70,17 +70,24 @@ func armSouth(s *story, homes int, when float64) {
 }
 
 // waitAtTheFoot turns the product to droop in the dip, with a lease of 5 s and one liar. At the release the batteries
-// go on the line, but for thirty that wait at its foot. The last static load is restored at 59.6 s.
+// go on the line, but for thirty that wait at its foot. The last static load is restored at 59.6 s, and the last answer is at 54 s.
 func waitAtTheFoot(s *story, h *home) {
 	s.run.Lease = 5 * time.Second
 	s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{100_000}, Droop: true}}
 	raise(s, 100, plan.Curve{Watts: 1000, Shape: plan.Line})
 	raise(s, 31, plan.Curve{Watts: 1000, Level: plan.Deepest})
 	lie(s, h)
-	s.calls = s.calls[:65]
+	s.calls = s.calls[:55]
 	for _, call := range s.calls[20:] {
 		call.Regions[0].Armed = 69_000
 	}
+}
+
+// besideALowerPeak is waitAtTheFoot with one more answer, and a loss of power that leaves the peak in doubt until 40 s.
+func besideALowerPeak(s *story, h *home, answered float64) {
+	waitAtTheFoot(s, h)
+	s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(31), Until: at(32)}}
+	s.answer(answered, answered+0.1, 69_000)
 }
 
 var changesInADip = []doctoring{
@@ -150,7 +157,13 @@ var changesInADip = []doctoring{
 	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
 	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
 	{"a liar is not blamed for batteries that wait beside static loads", "", "", waitAtTheFoot},
-	{"but is if they wait for over a lease after those", "contained", "at 65.000 s 69000 W were reported", func(s *story, h *home) {
+	{"but is for more than those loads take the room of", "contained", "at 57.000 s 69000 W were reported", func(s *story, h *home) {
+		waitAtTheFoot(s, h)
+		s.answer(57, 57.1, 69_000)
+	}},
+	{"which is more if their peak was lower", "", "", func(s *story, h *home) { besideALowerPeak(s, h, 60) }},
+	{"but has a bound then too", "contained", "at 62.000 s 69000 W were reported", func(s *story, h *home) { besideALowerPeak(s, h, 62) }},
+	{"or if they wait for over a lease after those", "contained", "at 65.000 s 69000 W were reported", func(s *story, h *home) {
 		waitAtTheFoot(s, h)
 		s.answer(65, 65.1, 69_000)
 	}},

@@ -513,6 +513,28 @@ func TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot(t *testing.T) {
 	o.demand(t, north.LiarsRating > 0 && north.ReportedMin < 0.85, "the liars are rated at %v, and %v was reported", north.LiarsRating, north.ReportedMin)
 }
 
+// Late in the hand-back few loads are off, so they explain few batteries at the foot.
+func TestLiarsDoNotTakeBatteriesOffTheLineAsTheLastLoadsComeBack(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C101", "W were reported in north") {
+		return
+	}
+	// One play in eight is spared, by the timing of the lies.
+	for plays := 0; plays < 8 && !t.Failed(); plays++ {
+		o := play(t, parsed(t, `
+name: last-loads
+seed: 792182
+duration: 80s
+contract: {lease: 12s}
+regions: [{name: north, devices: 152, mw: 0.146}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}, hostile: {share: 0.02, strategy: babble}}
+frequency: {points: [[0s, 50], [9s, 50], [9.5s, 49.6], [16s, 49.6], [16.5s, 50]]}
+amendments: [{at: 7.5s, product: droop}]`), crash)
+		o.demand(t, o.Kept(), "broken: %v", o.Promises.Contained.Examples)
+	}
+}
+
 // No history says how many would have waited with no liars, so this plays both.
 func TestLiarsSendNoMoreThanTheirRatingsToTheFoot(t *testing.T) {
 	depth.SkipUnlessLong(t)
