@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/icholy/digest"
@@ -37,6 +38,13 @@ const maxLateness = 2 * time.Minute
 // firstLookTimeout is the longest that a response's first command waits for a look at the relay.
 const firstLookTimeout = 150 * time.Millisecond
 
+// timerMark is taken off each of our timers. A relay shows a timer's length to a hundredth of a second, so
+// ours can be told from a round one.
+const timerMark = 30 * time.Millisecond
+
+// A heater whose thermostat is open draws under idleBelow.
+const idleBelow unit.Watts = 50
+
 // A Relay is for one goroutine at a time.
 type Relay struct {
 	Config
@@ -47,10 +55,19 @@ type Relay struct {
 	doubtEnds time.Time
 	// Until shedUntil, a hold that was answered keeps it off, unless somebody switches it.
 	shedUntil time.Time
+	// warm says that the thermostat had opened before our last response, and the heater has drawn nothing since.
+	warm bool
 	// timer is the length of our last.
 	timer time.Duration
-	// lookTimeout is firstLookTimeout, except in tests.
-	lookTimeout time.Duration
+	// lookTimeout is firstLookTimeout, and noticeDelay is maxNoticeDelay, except in tests.
+	lookTimeout, noticeDelay time.Duration
+
+	// boost is the last that was announced, until a look has dealt with it. The goroutine that listens sets it.
+	boost         atomic.Pointer[boost]
+	stopListening func()
+	// looked is when the last status that came was asked for.
+	looked time.Time
+	blind  blindSpot
 }
 
 // New checks c, but does not connect.
@@ -59,7 +76,7 @@ func New(c Config) (*Relay, error) {
 		return nil, fmt.Errorf("url %q: use http://host", c.URL)
 	}
 	transport := &digest.Transport{Username: "admin", Password: c.Password, Transport: &http.Transport{IdleConnTimeout: time.Minute}}
-	return &Relay{Config: c, client: http.Client{Transport: transport}, lookTimeout: firstLookTimeout}, nil
+	return &Relay{Config: c, client: http.Client{Transport: transport}, lookTimeout: firstLookTimeout, noticeDelay: maxNoticeDelay}, nil
 }
 
 // A switchStatus is the answer to Switch.GetStatus.
@@ -70,12 +87,20 @@ type switchStatus struct {
 }
 
 func (r *Relay) status(ctx context.Context) (s switchStatus, err error) {
-	err = r.call(ctx, &s, "Switch.GetStatus?id=%d", r.Switch)
+	asked := time.Now()
+	if err = r.call(ctx, &s, "Switch.GetStatus?id=%d", r.Switch); err == nil {
+		r.looked = asked
+	}
 	return s, err
 }
 
 func (s switchStatus) metered() bool {
 	return s.Power != nil && math.Abs(*s.Power) <= float64(unit.Megawatt)
+}
+
+// marked reports whether the timer is one that Hold set for that revert.
+func (s switchStatus) marked(revert time.Duration) bool {
+	return math.Abs(s.Timer-(revert-timerMark).Seconds()) < timerMark.Seconds()/2
 }
 
 // offForGood reports whether the relay is off with no timer, which only its owner does.
@@ -91,7 +116,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	if err := r.vet(ctx); err != nil {
 		return driver.State{}, err
 	}
-	status, err := r.status(ctx)
+	status, err := r.look(ctx)
 	if err != nil {
 		return driver.State{}, err
 	}
@@ -103,11 +128,13 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 		// A timer that will turn the heater off is a command too: the relay has only one, so ours would wipe it.
 		// Use the timer's full length. It is an upper bound on the time left, and does not depend on
 		// the relay's clock.
-		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
+		s.Held, s.RevertIn = true, time.Duration(min(math.Ceil(status.Timer), math.MaxInt32)*float64(time.Second))
 	}
 	if s.Idle {
 		r.doubtEnds = time.Time{} // it is off by its owner's wish
 	}
+	r.warm = r.warm && s.Draw < idleBelow
+	s.Idle = s.Idle || r.warm
 	r.holding = r.mayHold() && s.Held && !status.Output
 	if r.Thermometer != nil {
 		var probe struct {
@@ -133,8 +160,8 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 	ours := r.mayHold()
 	r.timer = revert
 	r.holding = true // even if the answer is lost
-	ends := time.Now().Add(revert)
-	wasOn, err := r.set(ctx, setting{ToggleAfter: revert.Seconds()})
+	ends := time.Now().Add(revert - timerMark)
+	wasOn, err := r.set(ctx, setting{ToggleAfter: (revert - timerMark).Seconds()})
 	switch {
 	case err != nil:
 		r.doubtEnds = time.Now().Add(maxLateness)
@@ -158,7 +185,7 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 // look: the answer to a renewal is the same if the owner has switched the heater off, and our timer would turn it on.
 func (r *Relay) takenOver(ctx context.Context) (bool, error) {
 	if !r.holding && !r.shed() {
-		return r.boosted(ctx), nil
+		return r.lookFirst(ctx), nil
 	}
 	status, err := r.status(ctx)
 	if err != nil && !r.shedUntil.IsZero() {
@@ -174,11 +201,14 @@ func (r *Relay) switchedByAnother(s switchStatus) bool {
 // shed reports whether a relay that is on must have been switched by somebody else. A hold that was lost leaves it on too.
 func (r *Relay) shed() bool { return time.Now().Before(r.shedUntil) }
 
-// boosted looks whether the owner has set a timer since the last reading. A response cannot wait long for that.
-func (r *Relay) boosted(ctx context.Context) bool {
+// lookFirst looks whether the thermostat has opened since the last reading, or the owner has set a timer. A
+// response cannot wait long for that.
+func (r *Relay) lookFirst(ctx context.Context) (boosted bool) {
 	ctx, cancel := context.WithTimeout(ctx, r.lookTimeout)
 	defer cancel()
 	status, err := r.status(ctx)
+	atRest := err == nil && status.Output && time.Since(r.blind.to) > driver.ResumeTimeout
+	r.warm = r.warm || atRest && status.metered() && *status.Power < float64(idleBelow)
 	return err == nil && status.Timer > 0 && (status.Output || !r.mayHold())
 }
 
@@ -214,17 +244,22 @@ func (r *Relay) Recall(ctx context.Context) (found driver.State, err error) {
 	return found, err
 }
 
-// Reclaim closes a relay that is open by a timer of that length.
-func (r *Relay) Reclaim(ctx context.Context, revert time.Duration) error {
+// Reclaim closes a relay that is open by our timer of that length.
+func (r *Relay) Reclaim(ctx context.Context, revert time.Duration, _ time.Time) error {
 	status, err := r.status(ctx)
-	if err == nil && !status.Output && math.Abs(status.Timer-revert.Seconds()) < 1 {
+	if err == nil && !status.Output && status.marked(revert) {
 		_, err = r.set(ctx, setting{On: true})
 	}
 	return err
 }
 
-// Close has nothing to do: an idle connection ends by itself.
-func (r *Relay) Close() error { return nil }
+// Close stops listening. An idle connection ends by itself.
+func (r *Relay) Close() error {
+	if r.stopListening != nil {
+		r.stopListening()
+	}
+	return nil
+}
 
 // vet refuses a relay that would stay off after a power cut, which wipes its timer.
 func (r *Relay) vet(ctx context.Context) error {
@@ -262,6 +297,7 @@ func (r *Relay) set(ctx context.Context, s setting) (wasOn bool, err error) {
 		On bool `json:"was_on"`
 	}
 	err = r.noteFailure("Switch.Set", r.exchange(ctx, http.MethodPost, "Switch.Set", params, &before))
+	r.noteCommand()
 	return before.On, err
 }
 
