@@ -19,7 +19,7 @@
 
 ## The allowance is narrowed
 
-A second reader found the new check [less strict than the old](checker.md#from-46d38d0-to-0070ea2), since one static load excused every battery. **This change has yet to be read by another.**
+A second reader found the new check [less strict than the old](checker.md#from-46d38d0-to-0070ea2), since one static load excused every battery. Another [has read this change](checker.md#c100s-narrowed-allowance).
 
 - **Fix.** `contained` excuses only as many watts at the foot as honest homes' static loads take the room of (`check/foot.go`). Promise 5 is tight where their peak meets the line, so that is the region's limit times the part of their peak that is off.
   It looks back two check-in periods and 8 s, or a lease if that is less. The peak is counted anew after a dip, a cut, a loss of power, a slow fault of nodes or a change's lease, since the cluster may not have heard the earlier one.

@@ -279,3 +279,36 @@ The bug is now planted in a new incident, `many-stuck-sensors`. Four homes showe
 **Second reader, who did not write the change: accepted.** The old test was wrong. It demanded a breach that its incident gives only by chance: the three homes showed it in 23, 19 and 8 of the 24 plays, and none in all.
 The new one is as strict: the edit, the demand for `owner`, the lease and the sustain time are the same, and no limit of the checker changed. All 24 plays broke `owner` alone, each in four homes, with the old message.
 The new incident has no dip and no lossy links, but the old one still plays those without the bug. This rests on the diff and the logs of those plays and of CI, which were not played again. The failing play left no history, so its cause is inferred.
+
+## C100's narrowed allowance
+
+By someone who wrote none of [this change](C100-checker-counted-waiting-batteries.md#the-allowance-is-narrowed). **Accepted.** The check before it was wrong: it passed C101's fall to about a tenth of the share in four plays of four, and the new one failed all four.
+
+- **It is never looser than that check.** It excuses watts only where that one excused every battery, and never demands less than it did. Both were worked out at each judged answer of the plays below, and the new one never asked for less.
+- **It is still not as strict as the check of 4872d94,** which demanded every battery. That one was wrong too, since batteries wait with no liar. Near the loads' peak all are excused, so liars who add to them only then are not caught. C101's test of two plays must stay.
+- **The shortened history is rightly shortened.** The answers that it lost are those that the looser check should not have passed, and one of them, at 57 s, must now fail.
+- **Guards taken out.** The doctored histories catch eight of ten changes: no allowance, twice it, no bound, no floor at the other homes' shares, a peak never or always in doubt, a look back of two leases, and old responses of any product.
+  They miss a look back of one lease, since theirs is 5 s, and an allowance that goes on once the product is static again. Both lines are right by reading.
+- **It did not fail now and then.** These are the tests that have liars and turn from static to droop, among the kept schedules, seeds 1 to 20 of each family, and the written scenarios. Each was played with goroutines free.
+
+  | test | plays, all passed | least margin beside static loads, as a part of the share |
+  |---|---|---|
+  | Harsh 9700021 | 60 | 12% |
+  | Slow 4100076 | 20 | 10% |
+  | `TestLiarsAreNotBlamedForAllBatteriesThatWaitAtTheFoot` | 20 | 10% |
+  | Fault 2, Slow 4100067, `TestOneHomeDoesNotHoldUpALargerDroopBlock` | 20 each | no answer is judged there, so nothing changes |
+
+  Each least margin is the same as under the looser check. The three kept schedules also pass under orders 1 to 3, and C101's new test failed as expected 20 times of 20.
+- **The default lease.** Ten plays of a change near a dip of 51 to 121 s passed. Eight had `claim_quiet` or `stay_in_bounds` liars, and five of those had answers judged beside static loads, with 8% or more to spare.
+  The two checks demanded the same at each, so this shows no false alarm, and no gain.
+
+## C171's demand for recovery
+
+By someone who wrote none of it. The change lets a region end short by all the responses that faulty sensors keep running. **Not taken: the old demand is wrong only in part, and the new one is not as strict.**
+
+- **Where the old one is wrong.** Promise 5 counts false responses, and nothing can end them. Once they are large enough, no system can reach 97% less one device. In Forgetful 4100075 they are 29% of the north's share.
+- **Where it is right.** Promise 5 allows 105%, so false responses of up to 8% of the share leave room for 97%. The change excuses those too.
+  Its own history that must pass has 5% of them and a report of 92.1%, where 100% is allowed and the old demand was 95%.
+  The system does use that room: with 600 homes and false responses of 4.7% it ended at 100.0%. The old demand there is 95.2%, and the new one 92.3%. A system that lost that room would now pass.
+- **The sum itself is sound.** Its histories catch five of six changes: any sensor, a true dip, ratings for responses, adding the device's rating, and no allowance. They miss counting a fallback's response, or one that has not begun.
+- **What would do.** Excuse the false responses and one device, less 8%, and never more than the false responses. That is the old demand up to 8%, and the change's own in 4100075, which passes with it under orders 1 to 3. This reader wrote that form, so another must read it.

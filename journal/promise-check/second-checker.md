@@ -45,7 +45,7 @@ That passes, since along the line it allows one rating for each region. It could
 # The second checker's breach of promise 1, at 4924da9
 
 **The checker was wrong, and the system kept the promise.** This is the verdict of a reader who wrote no fix. It concerns `blocks`, seed 294179172, and `south-0001459`, a battery of 3,000 W.
-**The patch below has not been read by another.**
+The patch below [has been read by another](#a-second-reader-of--able).
 
 - **The proof.** A home's physics follow from the scenario's seed and its place in the fleet alone. `home.New` was given those (place 3859), and advanced by seconds with no device and no cluster.
   It covers a household load of 2,974 W, so it is able to give 26 W, as the history says. After 23 s the load becomes 2,982 W, and it is able to give **18 W**, for the rest of the 249 s that were played.
@@ -96,3 +96,21 @@ The file is `[{"Device":628748368473364,"From":15000000000,"To":218000000000,"Wa
 As in the frozen checker, a home that once gives all it can is excused for the rest of that activation.
 
 **What is left.** The frozen check can raise this false alarm again. The better cure is in the simulator, and needs no change to either checker: record `able` at every change while a device is activated, and as it begins. That was not tried.
+
+## A second reader, of `-able`
+
+**The checker was wrong, and the patch is as strict, so long as its file is true.** This is by someone who wrote neither the checker nor the patch.
+
+- **The cause is as told.** `host/site.go` records `able` only on a change of 1% of the rating, or to nothing. The lane has one such record, of 26 W, at −7.5 s.
+- **The physics were played again,** with the author's program, whose seed is made as the host makes it. Of the south's 1,600 homes, only `south-0001459` is rated at 3,000 W and able to give 26 W at the start. It falls to 18 W after 23 s. That code has not changed since 4924da9.
+- **The patch** was applied to a fresh copy. It changes one comparison, for one home, in the times named, by less than 1% of its rating. The sums of capacity still use the record.
+
+| `blocks` | the patch |
+|---|---|
+| with no file | `act`, as with the frozen checker |
+| with the file | kept |
+| forged so that the home gives 17 W, or nothing | `act` |
+| the file names another home, begins at 59 s, or says 0 W or 19 W | `act` |
+| forged so that the home gives 1 W, **and the file says 1 W** | kept |
+
+The last row is its limit: the checker cannot test the file. So each entry needs its own proof from the physics, and the frozen checker's verdict must be given beside it. This one entry has that proof.
