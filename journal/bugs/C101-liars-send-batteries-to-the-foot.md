@@ -1,6 +1,21 @@
 # Liars send more than their ratings to the foot of the droop line
 
-- **Status.** **Open.** Two attempts failed. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
+- **Status.** **Open.** Liars are a cause, in two ways, and five attempts failed: two below, two in [C172](C172-two-homes-keep-batteries-at-the-foot.md), and the one that follows. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
+- **What is known now.** The doubts further down are older, and hold only for the first test. 152 batteries turn to droop 1.5 s before a dip, with a lease of 12 s, and five liars are rated at 10% of the share.
+  With `babble` or `invent_plan` they make the shard forget the static peak, and batteries leave the line. With `keep_holding` they keep batteries at the foot after the honest loads are back, which is C172.
+- **The last attempt** helps, but is no cure, and is not in. The shard remembered the highest peak and the least load off since the last dip, for up to 45 s. A plan could be kept by those, but not raised.
+  Each play was judged by a `contained` that excuses only the batteries that honest loads take the room of.
+
+  | liars | least reported, without it | plays that failed | least reported, with it | plays that failed |
+  |---|---|---|---|---|
+  | `babble` | 7 to 36% | 12 of 12 | 42 to 69% | 0 of 12 |
+  | `invent_plan` | 3 to 46% | 8 of 12 | 35 to 64% | 2 of 12 |
+  | `keep_holding` | not played again | 2 of 4, in C172 | 40 to 51% | 2 of 4 |
+  | `babble`, in drawn schedules, most with a second dip or a cut of some homes | not noted | 15 of 50 | not noted | 11 of 50 |
+
+  Eight more runs of up to eight plays with `babble` failed three times, at 54 to 56 s, with 24 to 27 kW less reported than honest homes had acknowledged. That was not traced.
+  Promise 5 held in those 50 drawn schedules, in 50 more with no liars, and in the ten kept schedules with droop and a change, under order 1.
+  It was left out because promise 8 still breaks, it rests promise 5 on a longer memory, it changes the shard's snapshot, and no one else had tried to break it.
 - **Found by** the controls that were played for [C100](C100-checker-counted-waiting-batteries.md).
 - **Symptom.** 1,000 batteries turn to droop as a dip begins, with a lease of 12 s. With no liars they are reported at 59 to 66% of their share at the least, in six runs.
   With liars rated at 6.3% of it they are reported at 41 to 49%, in six runs of three strategies. Promise 8 allows the liars their ratings. The report is whole again when the loads are back.
