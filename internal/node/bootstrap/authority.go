@@ -43,6 +43,8 @@ type Authority struct {
 	SigningKey handshake.SigningKey `json:"signing_key"`
 	// BackupKey is the private key, in age's form, that alone opens a backup.
 	BackupKey string `json:"backup_key"`
+	// Founded is the serial of the directory with which this Cluster began.
+	Founded uint64 `json:"founded,omitempty"`
 }
 
 func newAuthority() (Authority, error) {

@@ -58,6 +58,12 @@ func overriding(before *directory.Directory) uint64 {
 	return max(uint64(time.Now().UnixMilli()), before.Serial+fleet.MaxSkip+2)
 }
 
+// refounding returns the serial of a restored cluster's directory, or of the theft that it tells of. It also displaces those of
+// the cluster that the authority's file came with, which an older backup knows nothing of, and which a fast clock may have dated.
+func (a Authority) refounding(before *directory.Directory) uint64 {
+	return overriding(&directory.Directory{Serial: max(before.Serial, a.Founded)})
+}
+
 func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }
 
 // foundKeys returns the keys that a new or restored cluster starts with. It has
@@ -78,7 +84,7 @@ func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 	}
 	before.LastNode = 0 // a new cluster numbers its nodes afresh
 	next := successor(before, nodes)
-	next.Serial = overriding(before)
+	next.Serial = a.refounding(before)
 	keys.Directory = a.sign(next)
 	keys.LastTheft = before.LastTheft
 	return keys, nil

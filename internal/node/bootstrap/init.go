@@ -81,7 +81,11 @@ func (f founding) write(seed seeder) error {
 	if err != nil {
 		return err
 	}
-	f.config.Keys = keys
+	first, err := keys.OpenDirectory()
+	if err != nil {
+		return err
+	}
+	f.config.Keys, f.authority.Founded = keys, first.Serial
 	errs := make([]error, len(f.config.Topology.Nodes))
 	err = f.writeOperator()
 	if err == nil {

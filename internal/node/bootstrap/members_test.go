@@ -14,6 +14,9 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/known"
 	"prearm/internal/sys/vfsdisk"
@@ -87,7 +90,50 @@ func TestANewcomersFolderMayBeOneThatAnInterruptedTryBegan(t *testing.T) {
 	}
 }
 
+// One backup is restored by a clock that is a day fast, and then by a true one, with the authority that the first restore wrote.
+func TestARestoreDisplacesTheOneThatWroteItsAuthority(t *testing.T) {
+	spec, err := parseSpec([]byte(sampleSpec))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var authority Authority
+	var backup *fleet.Config
+	restoreAfter := func(shown time.Duration) (serial uint64) {
+		synctest.Test(t, func(t *testing.T) { // each begins at the same time
+			var err error
+			if backup == nil {
+				backup, err = spec.config("token", time.Now())
+				if err == nil {
+					authority, err = newAuthority()
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(shown)
+			disk, config := vfs.NewMem(), *backup
+			err = founding{disk, "/out", authority, &config, "token"}.write(func(*nodedir.Folder, []topology.GroupID) error { return nil })
+			if err != nil {
+				t.Fatal(err)
+			}
+			if authority, err = LoadAuthority(disk, AuthorityPath("/out")); err != nil {
+				t.Fatal(err)
+			}
+			signed, err := config.Keys.OpenDirectory()
+			if err != nil {
+				t.Fatal(err)
+			}
+			serial = signed.Serial
+		})
+		return serial
+	}
+	if first, second := restoreAfter(24*time.Hour), restoreAfter(time.Hour); second <= first {
+		t.Errorf("homes that hold directory %d refuse the second restore's %d", first, second)
+	}
+}
+
 // The first restore is made on a machine whose clock is a day fast, and the second an hour later, by a true clock.
+// It has an authority's file from before the first.
 func TestARestoreDisplacesOneThatWasMadeByAFastClock(t *testing.T) {
 	if known.Bug(t, "O164", "refuse the second restore's") {
 		return

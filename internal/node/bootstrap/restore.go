@@ -41,7 +41,7 @@ func (b *Backup) NoteTheft(authority Authority) error {
 		return err
 	}
 	next := successor(before, before.Nodes)
-	next.Serial = overriding(before)
+	next.Serial = authority.refounding(before)
 	next.LastTheft = next.Serial
 	b.FleetConfig.Keys.Directory = authority.sign(next)
 	b.FleetConfig.Tokens = nil // the thief may have seen any of them
