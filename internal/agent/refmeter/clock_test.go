@@ -838,6 +838,43 @@ func TestLongKeptDipsHaveTheirLengthsBesideASpare(t *testing.T) {
 	}
 }
 
+// Promise 10. As above, but the line takes no post of over batchSize samples in time, so the dip of 300 s goes in parts.
+func TestAKeptDipThatIsPostedInPartsHasItsLengthBesideASpare(t *testing.T) {
+	if known.Bug(t, "B181", "the events last") {
+		return
+	}
+	const s = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero, dips := time.Now(), tenSecondsEach(22*s, 322*s)
+		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), dips...)
+		post := m.Post
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			if at := time.Since(zero); at > 15*s && at < 340*s {
+				return errUnreachable
+			}
+			if len(trace.Samples) > batchSize {
+				time.Sleep(40 * s)
+				return context.DeadlineExceeded
+			}
+			return post(ctx, trace)
+		}
+		var first sync.WaitGroup
+		first.Go(func() { runUntil(t, m, zero.Add(600*s)) })
+		time.Sleep(320 * s)
+		measure(t, &books, t.TempDir(), zero, 334*s, stepAt(0, 0, 20*s), dips...)
+		first.Wait()
+		var lengths []time.Duration
+		for _, e := range books.Events {
+			lengths = append(lengths, e.End.Sub(e.Crossing).Round(s))
+		}
+		if !slices.Equal(lengths, []time.Duration{300 * s}) {
+			t.Errorf("the events last %v", lengths)
+		}
+	})
+}
+
 func TestALongKeptDipIsPostedInPartsOnALineThatIsTooSlowForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		taken := 0
