@@ -30,6 +30,11 @@
 - **Why no order of commits will do.** Take the last message between the fleet group's side and the shard's that either needs before it acts on the change, and cut just before it arrives. Its sender cannot tell that from a cut just after.
   So after some cut, one side has acted and the other has not. If that is the fleet group, the shard is over the contract, and if it is the shard, it is under. Only a shard that stops renewing without the fleet group is never over, and then it is short in every such outage.
   Undoing an unconfirmed change would not do either: callers may have read it, and the shard may have taken it.
+- **The argument, checked** by a second reader, by reading only. It holds, for what it claims: no order keeps the shard both from being over and from being under. It is the two generals' problem.
+  The change begins on one side, so some message is needed, and a run that succeeds has a last one. Its sender needs nothing later, and acts. Timeouts and agreed times do not help, as the sender's view is the same in both runs. Nor does passing the news through homes, whose links can be cut at the same moment.
+  It does not show that the excess is unavoidable. Committing in the shard first ends it, as the attempt showed, and leaves a shortfall instead. So the open case is a choice between two harms, and promise 5 alone could be kept.
+  The attempt's false answer, "the contract is not changed", was not forced either: it could have said that the shard may already have the smaller share. That would still leave the shard short of a contract that stands.
+  The argument also needs a cut that leaves each group a majority, on different sides. Groups with the same voters allow none, which is why five nodes are safe, but more nodes would then share no work.
 - **Attacked,** by another, on real processes. With a shard of seven nodes working across a partition, each of these was refused in 3 s: half its share, a smaller block, less cover, droop, a block of droop, and a smaller share or block for its lender. A third region was still lowered, and the far one raised, which once took 9 s.
   A borrower that was cut off just after it had answered got a false confirmation: [C130](C130-smaller-share-confirmed-without-its-borrower.md).
   On five nodes the refusal never came. Over 100 smaller contracts were all confirmed: just after two nodes were killed or paused, leaders among them, as they came back, and through two dips and a healing with 8,000 homes.
