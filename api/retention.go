@@ -39,9 +39,17 @@ type ShardCut struct {
 
 // NextExport is what is past the retention period, as far as one export can hold it.
 type NextExport struct {
-	Plan *ExportPlan `json:"plan,omitempty" doc:"Left out if nothing can be exported."`
-	More bool        `json:"more" doc:"Another export can follow at once."`
-	Open uint64      `json:"open_event,omitempty" doc:"An event that is past the period or near it, and holds up what follows until its statement is closed."`
+	Plan   *ExportPlan `json:"plan,omitempty" doc:"Left out if nothing can be exported."`
+	More   bool        `json:"more" doc:"Another export can follow at once."`
+	Open   uint64      `json:"open_event,omitempty" doc:"An event that is past the period or near it, and holds up what follows until its statement is closed."`
+	Missed *MissedDip  `json:"missed_dip,omitempty" doc:"Holds up what follows until a recording makes it an event, or abandon_until is at least its last crossing."`
+}
+
+// A MissedDip is a time at which many homes reported a dip that is no event.
+type MissedDip struct {
+	First time.Time `json:"first_crossing"`
+	Last  time.Time `json:"last_crossing"`
+	Homes int       `json:"homes"`
 }
 
 // An ExportReceipt proves that its sender has a copy of an export, so that the nodes may delete what is in it.

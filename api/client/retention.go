@@ -25,7 +25,16 @@ func (c *Client) SetRetention(ctx context.Context, period time.Duration) (api.Re
 
 // NextExport plans the export of what is past the retention period.
 func (c *Client) NextExport(ctx context.Context) (api.NextExport, error) {
-	return fetch[api.NextExport](ctx, c, get("/v1/retention/next"))
+	return c.NextExportAbandoning(ctx, time.Time{})
+}
+
+// NextExportAbandoning is NextExport, but does not stop for missed dips up to a time. Once exported, those can never be settled.
+func (c *Client) NextExportAbandoning(ctx context.Context, until time.Time) (api.NextExport, error) {
+	r := request{method: http.MethodGet, path: "/v1/retention/next", timeout: longTimeout}
+	if !until.IsZero() {
+		r.path += "?abandon_until=" + until.UTC().Format(time.RFC3339Nano)
+	}
+	return fetch[api.NextExport](ctx, c, r)
 }
 
 // DownloadExport copies a planned export to w. If it fails, what w got is not

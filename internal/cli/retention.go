@@ -36,15 +36,26 @@ func retentionCommand() *cobra.Command {
 		}
 		return s.showRetention(s.SetRetention(s.ctx, period))
 	})
+	var abandon string
 	export := byAuthority(&cobra.Command{
 		Use:   "export FOLDER",
 		Short: "Export what is past the period, verify the files, and delete it from the nodes",
 		Long: `Export the reports that are past the retention period, with the closed statements
 that rest on them. Each file is synced and read back, and the cluster checks its
 checksum. Only then do the nodes delete what it holds, so FOLDER has the only copy.
-The exit status is 1 if a statement that is not closed holds up the rest.`,
+The exit status is 1 if a statement that is not closed holds up the rest, or a dip
+that homes reported and that is no event yet.`,
 		Args: cobra.ExactArgs(1),
-	}, func(s session, args []string) error { return s.exportExpired(args[0]) })
+	}, func(s session, args []string) error {
+		var until time.Time
+		if abandon != "" {
+			if err := until.UnmarshalText([]byte(abandon)); err != nil {
+				return fmt.Errorf("--abandon-until %q: write it as 2030-01-01T23:00:00Z", abandon)
+			}
+		}
+		return s.exportExpired(args[0], until)
+	})
+	export.Flags().StringVar(&abandon, "abandon-until", "", "do not stop for dips up to this `TIME` that are no event; they can then never be settled")
 	return command.Group("retention", "Export old reports, and get their disk space back", show, set, export)
 }
 
@@ -92,14 +103,14 @@ func exportName(before time.Time, sum string) string {
 	return fmt.Sprintf("before-%s-%.8s.zip", before.UTC().Format("20060102T150405Z"), sum)
 }
 
-func (s session) exportExpired(folder string) error {
+func (s session) exportExpired(folder string, abandon time.Time) error {
 	if err := durable.MakeDir(durable.OS, folder); err != nil {
 		return err
 	}
 	next := api.NextExport{More: true}
 	for next.More {
 		var err error
-		if next, err = s.NextExport(s.ctx); err != nil {
+		if next, err = s.NextExportAbandoning(s.ctx, abandon); err != nil {
 			return err
 		}
 		if next.Plan == nil {
@@ -116,8 +127,20 @@ func (s session) exportExpired(folder string) error {
 			return fmt.Errorf("keep %s if prearm retention show lists it: %w", exportName(next.Plan.Before, sum), err)
 		}
 	}
-	if err := s.showRetention(s.Retention(s.ctx)); err != nil || next.Open == 0 {
+	if err := s.showRetention(s.Retention(s.ctx)); err != nil {
 		return err
+	}
+	return heldUp(next)
+}
+
+// heldUp says what keeps the rest from being exported, if anything does.
+func heldUp(next api.NextExport) error {
+	if dip := next.Missed; dip != nil {
+		return command.Broken(fmt.Errorf("%d homes reported a dip at %s that is no event: import its recording with prearm meter import and settle it, or give it up for good with --abandon-until %s",
+			dip.Homes, dip.First.UTC().Format(time.RFC3339), dip.Last.Add(time.Second).UTC().Format(time.RFC3339)))
+	}
+	if next.Open == 0 {
+		return nil
 	}
 	return command.Broken(fmt.Errorf("event %d is past the period or near it, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
 }

@@ -1,8 +1,13 @@
-# O168: an export takes the reports of a dip that is no event yet
+# O168: an export took the reports of a dip that was no event yet
 
-- **Status.** Open. No fix was built, for lack of time.
+- **Status.** Mended.
 - **Found by** a tester of the operator's tools, on real processes.
-- **Symptom.** The meter missed a dip, so its 299 reports were strays. Once they were past the retention period, an export took them, with no word. The recording was then imported, and the event could never be settled. The reports are in the export's CSV files.
-- **Cause.** Only an open event holds an export up.
-- **What is left to try.** Stop at reports that fit no event. False trips are such reports too, and never become events, so the operator would need a way to let them go.
-- **Test.** `apiserver.TestAnExportKeepsTheReportsOfADipThatIsNoEventYet` is expected to fail.
+- **Symptom.** The meter missed a dip, so its 299 reports were strays. Once they were past the retention period, an export took them, with no word. The recording was then imported, and the event could never be settled.
+- **Cause.** Only an open event held an export up.
+- **Fix.** The plan of an export reads the dated reports that are in no event. If three homes, and one in a thousand, have one within a minute or two, it stops as far short of them as of an open event.
+  The command exits with 1, and names the dip and both ways on: import its recording, or `--abandon-until`. Fewer homes are taken for false trips, and hold up nothing.
+- **Tests.** `apiserver.TestAnExportKeepsTheReportsOfADipThatIsNoEventYet` was expected to fail, and passes unchanged. `TestOneHomesFalseTripsHoldUpNoExport` and `settlement.TestOnlyManyHomesTogetherTellOfAMissedDip` guard the other side.
+  `TestAStatementMadeJustAfterAnExportStaysReadable` needs such a dip to be exported, so it now abandons it. Its timing and its demands are as they were.
+- **Cost.** Planning reads the reports once more, may take ten minutes, and takes its turn among exports. That was not measured with a large fleet. It fails if most homes' reports cannot be dated, until a clock is linked or that time is abandoned.
+  A dip that fewer homes dated cannot be told from false trips, and is exported. The API has a new parameter and a new field. A plan that the authority writes by hand is not checked for such dips.
+- **Attacked.** Not yet.

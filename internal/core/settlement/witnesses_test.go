@@ -1,0 +1,34 @@
+package settlement
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+func TestOnlyManyHomesTogetherTellOfAMissedDip(t *testing.T) {
+	minute := unit.FromTime(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	for name, c := range map[string]struct {
+		homes, trips, fleet int
+		apart               time.Duration
+		want                bool
+	}{
+		"three homes, across a minute's end": {3, 1, 9, time.Second, true},
+		"two homes that keep tripping":       {2, 50, 9, 0, false},
+		"homes that trip minutes apart":      {9, 1, 9, 2 * time.Minute, false},
+		"a street in a large fleet":          {239, 1, 240_000, 0, false},
+		"a town in a large fleet":            {240, 1, 240_000, 0, true},
+	} {
+		dips, began := MissedDips{}, minute.Add(-time.Second)
+		for home := range c.homes {
+			for trip := range c.trips {
+				dips.Note(checkin.DeviceID(home+1), began.Add(time.Duration(home)*c.apart+time.Duration(trip)*time.Second))
+			}
+		}
+		if dip, ok := dips.First(c.fleet); ok != c.want || ok && (dip.From != began || dip.Homes != c.homes) {
+			t.Errorf("%s: got %+v, %v", name, dip, ok)
+		}
+	}
+}
