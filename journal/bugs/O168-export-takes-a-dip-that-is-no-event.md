@@ -8,6 +8,7 @@
   The command exits with 1, and names the dip and both ways on: import its recording, or `--abandon-until`. Fewer homes are taken for false trips, and hold up nothing.
 - **Tests.** `apiserver.TestAnExportKeepsTheReportsOfADipThatIsNoEventYet` was expected to fail, and passes unchanged. `TestOneHomesFalseTripsHoldUpNoExport` and `settlement.TestOnlyManyHomesTogetherTellOfAMissedDip` guard the other side.
   `TestAStatementMadeJustAfterAnExportStaysReadable` needs such a dip to be exported, so it now abandons it. Its timing and its demands are as they were.
+- **Run again.** On five real nodes, the export exited with 1 and named the dip of 300 homes. The recording was then imported, and the event was settled with all 300 records.
 - **Cost.** Planning reads the reports once more, may take ten minutes, and takes its turn among exports. That was not measured with a large fleet. It fails if most homes' reports cannot be dated, until a clock is linked or that time is abandoned.
   A dip that fewer homes dated cannot be told from false trips, and is exported. The API has a new parameter and a new field. A plan that the authority writes by hand is not checked for such dips.
 - **Attacked.** Not yet.
