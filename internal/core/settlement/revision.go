@@ -141,3 +141,11 @@ func (r *Revision) Covers(earlier *Revision) bool {
 		return !ok || cut.Through < old.Through && r.Epoch <= earlier.Epoch
 	})
 }
+
+// Source says how the event's contract is known. It is only assumed if any part of it is.
+func (r *Revision) Source() Source {
+	if slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Source == Assumed }) {
+		return Assumed
+	}
+	return r.Sale.Source
+}

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"prearm/protocol/contract"
@@ -71,19 +72,34 @@ func (s *Series) Chart(trace Trace, sale Sale, changes ...Change) *Chart {
 }
 
 // follow applies a change of contract. For a lease the fleet may give either the old or the new. No change ends a
-// running response, so what an earlier contract asked is never too much.
+// running response, so what an earlier contract asked is never too much. A static share that is added is
+// owed only once frequency has been at the trigger since then.
 func (c *Chart) follow(change Change, lowest, highest []unit.Millihertz) {
-	exact, least, most := owed(c.Frequency, change.Sale), owed(highest, change.Sale), owed(lowest, change.Sale)
-	for i := range c.Owed {
-		if c.Time(i) < change.From {
-			continue
-		}
-		if c.Time(i) < change.From.Add(change.Lease) {
-			least[i] = min(least[i], c.leastOwed[i])
-		}
+	exact := c.owedSince(change.From, c.Frequency, change.Sale, c.Owed)
+	least := c.owedSince(change.From.Add(change.Lease), highest, change.Sale, c.leastOwed)
+	most := owed(lowest, change.Sale)
+	for i := c.tickAt(change.From); i < len(c.Owed); i++ {
 		c.Owed[i], c.leastOwed[i], c.mostOwed[i] = exact[i], least[i], max(most[i], c.mostOwed[i])
 		c.sold[i], c.largest[i] = change.Share, max(change.Share, c.largest[i])
 	}
+}
+
+// owedSince returns what is owed by a fleet that takes up a sale at t: as much of the earlier response as the sale
+// has room for, or what frequency asks of the sale from then on.
+func (c *Chart) owedSince(t unit.UTC, frequency []unit.Millihertz, sale Sale, earlier []unit.Watts) []unit.Watts {
+	watts, first := owed(frequency, sale), c.tickAt(t)
+	for i := range watts {
+		watts[i] = min(watts[i], earlier[i])
+	}
+	for i, fresh := range owed(frequency[first:], sale) {
+		watts[first+i] = max(watts[first+i], fresh)
+	}
+	return watts
+}
+
+// tickAt returns the first tick that is not before t, or the number of ticks.
+func (c *Chart) tickAt(t unit.UTC) int {
+	return sort.Search(len(c.Owed), func(i int) bool { return c.Time(i) >= t })
 }
 
 // coarse reports whether nothing says when frequency moved between sample i and the one before: it did so faster than a

@@ -397,3 +397,37 @@ func TestTheScoreFollowsAContractThatChangesInTheEvent(t *testing.T) {
 		}
 	}
 }
+
+// Frequency is back above the trigger at 23.9 s, and passes the release at 36.2 s. A plan that is taken between them waits.
+func TestAStaticShareThatIsAddedAboveTheTriggerIsNotOwed(t *testing.T) {
+	const mw = unit.Megawatt
+	plateau := corners(0, 50, 20, 50, 22, 49.6, 23, 49.6, 24, 49.83, 36, 49.83, 38, 50, 50, 50)
+	twice := corners(0, 50, 20, 50, 22, 49.6, 23, 49.6, 24, 49.83, 30, 49.83, 31, 49.6, 36, 49.6, 38, 50, 50, 50)
+	for name, c := range map[string]struct {
+		trace      Trace
+		from       float64
+		then, gave unit.Watts // sold from then, and given from 25 s; a megawatt before
+		owed       unit.Watts // at 35 s
+		k          float64
+	}{
+		"it grows":                        {plateau, 25, 2 * mw, mw, mw, 1},
+		"it grows, and the fleet stops":   {plateau, 25, 2 * mw, 0, mw, 0},
+		"it grows as frequency rises":     {plateau, 23, 2 * mw, mw, 2 * mw, 1},
+		"it grows, and frequency falls":   {twice, 25, 2 * mw, mw, 2 * mw, 0},
+		"it shrinks, and the fleet stops": {plateau, 25, mw / 2, 0, mw / 2, 0},
+	} {
+		event := metered(c.trace).Events[0]
+		chart := NewSeries(event).Chart(c.trace, Sale{Share: mw}, Change{Sale{From: at(c.from), Share: c.then}, 2 * time.Second})
+		for i := range chart.Response {
+			switch now := chart.Time(i); {
+			case now > at(25):
+				chart.Response[i] = c.gave
+			case now > at(21.5):
+				chart.Response[i] = mw
+			}
+		}
+		if k, owed := chart.LenientScore(event).K(), chart.Owed[at(35).Sub(chart.From)/Tick]; k != c.k || owed != c.owed {
+			t.Errorf("%s: K is %.2f and %d W are owed, want %.0f and %d", name, k, owed, c.k, c.owed)
+		}
+	}
+}

@@ -54,7 +54,7 @@ func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) api.Statement
 	statement := api.Statement{
 		Event: uint64(r.Event.ID), Revision: r.Number, Made: r.Made.Time(), Lacking: append([]shard.ID{}, r.Lacking...),
 		Closed: r.Closed, Withdrawn: c.Withdrawn, Clock: r.Basis.String(),
-		Product: r.Sale.Product, Share: r.Sale.Share, ShareSource: string(r.Sale.Source), Peak: r.Peak, Estimated: r.Estimated,
+		Product: r.Sale.Product, Share: r.Sale.Share, ShareSource: string(r.Source()), Peak: r.Peak, Estimated: r.Estimated,
 		Score: api.Score{Error: float64(r.Score), K: r.Score.K()}, Lenient: api.Score{Error: float64(r.Lenient), K: r.Lenient.K()},
 	}
 	for _, gap := range []settlement.Span{r.Unmeasured.Before, r.Unmeasured.After} {
