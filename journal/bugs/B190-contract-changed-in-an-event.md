@@ -11,3 +11,4 @@
 - **Cost.** The books' format changed: sales have their lease, and revisions their changes. Only the first 256 changes in an event are followed, and such a statement is closed only with `accept_gap`.
   The lease of grace is this contract's term, like the staggered return of load. A grid operator who grants none will score lower. A change from before the crossing has none, as before.
 - **What failed.** Nothing else was tried.
+- **Attacked.** On five real nodes, with a share that grew at 49.6, 49.8 and 49.83 Hz. The last got a pay factor of 0 wrongly: [B200](B200-static-share-owed-before-it-triggered.md). Reading, and then a test, found [B201](B201-contract-forgotten-in-mid-event.md). Both are mended. Changes to or from droop were only read.

@@ -26,3 +26,5 @@
   Every answer under droop also lags by up to a minute, and `TestDroopPlansCountForNothingWhileTheBooksHaveStaticAsSold` and `TestAProductThatChangesWithoutEndTakesFewSpansAndOverstatesNothing` failed. None was kept.
 - **What a cure needs.** Static may be sold from any moment at which an answer was given, so the record must be able to give each earlier answer again. The minutes could be merged once a shard knew that droop was still sold after them.
   It hears only of changes today, so that takes a new message from the fleet group. That was not tried.
+- **Attacked.** By a test of 3,000 drawn records, with static times, changes of product, steps of the clock and snapshots. No half hour was above the truth, and a record that went through snapshots stayed the same byte for byte.
+  Reading found a later fall, which is mended: [C210](C210-availability-fell-an-hour-after-a-missed-block.md). On five real nodes, with no quorum through a static block and three leaders killed afterwards, no answer fell.

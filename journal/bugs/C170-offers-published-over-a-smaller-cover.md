@@ -11,3 +11,4 @@
 - **Cost.** None: no plan changes, and no format.
 - **What is left,** by reading. A borrower whose last summary is of an earlier assignment may still take the old cover, so offers to it are published up to that.
 - **What failed.** Nothing else was tried.
+- **Attacked.** By reading, for a borrower that is unheard, stale or unknown, and by playing its schedule under order 1. Nothing was found. It was not run on real nodes.

@@ -10,4 +10,6 @@
 - **Run again.** The schedule is kept, and passes under orders 1 to 3, and in 40 plays of 40 with goroutines free. Seeds 1 to 20 of its family passed once, and so did `multiraft` at the long depth.
 - **Cost,** by reading. A given-up disk now counts among the empty ones, as was meant. With two more empty and no leader, a replica that has restarted waits for the loss to be accepted again.
 - **What failed.** The test at first gave the decision to the given-up node too, and passed without the fix, since that lets its seat be emptied.
-- **Attacked.** Not yet.
+- **Attacked.** On five real nodes, 108 runs: the given-up node started again or was resumed, up to 4 s after the decision; two came back together; all restarted; and two more disks were emptied.
+  Each cluster became whole, and every node gave the same roster. In 42 the loss had taken effect, and nothing that was given up came back. One of three runs with two more disks emptied needed the decision again, as `status` said.
+  No run was shown to hit the moment before the first election. By reading: if the kept disks are lost too in that moment, and only a given-up one is left, the group says that every disk is empty, and takes no further decision.

@@ -10,3 +10,4 @@
 - **Run again.** The tester's two cases, once each: no answer fell, and they ended at 16.65 of 16.92 and 14.12 of 14.37 MW s.
 - **Cost.** After some 30 changes of product in one half hour, its later droop time counts as zero, which is still a lower bound. A product that changed that often without end would leave the record room for 11 months.
 - **What failed.** Nothing else was tried.
+- **Attacked.** On five real nodes, once each: homes cut off through a static block, five droop blocks, and droop blocks in a static contract of nothing. No answer fell, or ended above the integral of `capacity`.

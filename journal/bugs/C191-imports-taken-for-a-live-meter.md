@@ -10,3 +10,5 @@
 - **Run again.** Both of the tester's scripts, once: the block began, and the fleet was back at 225 kW after the guide's steps.
 - **Cost.** The fleet config's format changed. A meter of your own that posts less often than every 15 s no longer vouches for the nodes' clocks. A refused post still tells the time, since the nodes' clocks may be the wrong ones.
 - **What failed.** Nothing else was tried.
+- **Attacked.** On five real nodes, once: posts dated tomorrow, a restart of one node, and `meter erase --forged` while another was paused. All five warned, and all were back at the true contract 18 s after the erasure.
+  A node that has restarted forgets the false time, so it gives the true contract and `contract_short`, without `meter_clock_differs`.
