@@ -156,6 +156,13 @@ func (h *home) start() { h.startOn(h, 200*time.Millisecond) }
 
 // startOn starts an agent on some battery. The sensor, the disk and the cluster are the home's.
 func (h *home) startOn(battery Equipment, actuation time.Duration) {
+	h.startAs(checkin.Battery, battery, actuation)
+}
+
+// startAs is startOn for equipment of any kind.
+func (h *home) startAs(kind checkin.Kind, equipment Equipment, actuation time.Duration) {
+	credential := enrolled
+	credential.Kind = kind
 	var state device.State
 	if f := h.now(); f.disk != nil {
 		if err := state.Decode(f.disk); err != nil {
@@ -165,7 +172,7 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 	h.set(func(*facts) { h.dead = false })
 	cluster.Enroll(enrolled.ID, enrolled.PublicKey)
 	a := newAgent(world{
-		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: battery,
+		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: equipment,
 		udp: h.carrier(false), https: h.carrier(true), save: h.save,
 		saveKept:   func(kept handshake.Kept) error { return h.act(func(f *facts) bool { f.kept = kept; return true }) },
 		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
@@ -182,7 +189,7 @@ func (h *home) startOn(battery Equipment, actuation time.Duration) {
 		},
 	}, setup{
 		key: ownKey, kept: h.now().kept, lastHeld: h.now().lastHeld, handedBack: h.now().handedBack, wasLate: h.now().wasLate,
-		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
+		credential: credential, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
 		stands: h.now().stands,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
