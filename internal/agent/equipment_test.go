@@ -833,6 +833,43 @@ func TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid(t *testing.T) {
 	})
 }
 
+// A cutAtCommand loses its link for 1.5 s as it accepts its first command, so not even the read that follows is answered.
+type cutAtCommand struct {
+	*home
+	once sync.Once
+}
+
+func (c *cutAtCommand) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
+	err := c.home.Hold(ctx, draw, revert)
+	c.once.Do(func() {
+		c.set(func(f *facts) { f.mute = true })
+		time.AfterFunc(1500*ms, func() { c.set(func(f *facts) { f.mute = false }) })
+	})
+	return err
+}
+
+// Promise 10. The dip comes at each tenth of the second between two readings.
+func TestAGapThatBeginsAsTheCommandIsAcceptedIsPaid(t *testing.T) {
+	if known.Bug(t, "H55", "was reported for") {
+		return
+	}
+	for phase := time.Duration(0); phase < idlePollInterval; phase += 100 * ms {
+		inBubble(t, phase.String(), func(t *testing.T) {
+			h := newHome(t)
+			h.startOn(&cutAtCommand{home: h}, 200*ms)
+			h.pass(10*time.Second + phase + 25*ms)
+			for h.grid(dip, 0); h.now().setpoint == 0; {
+				h.pass(10 * ms)
+			}
+			h.pass(10 * time.Second)
+			h.grid(calm, time.Minute)
+			if r, given := h.now().reports[0], share.For(11*time.Second); r.Energy < given*98/100 {
+				t.Errorf("%d was reported for %d", r.Energy, given)
+			}
+		})
+	}
+}
+
 // Promise 10. Equipment that obeyed at once gives the same readings.
 func TestEquipmentThatObeyedOnlyAsAGapEndedIsNotPaidForIt(t *testing.T) {
 	if known.Bug(t, "H55", "was reported for") {
