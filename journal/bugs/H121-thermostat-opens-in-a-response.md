@@ -13,4 +13,8 @@
   One delivered five times what the other did, so no figure is within 2% of both. `device.TestNoReadingShowsWhenAThermostatOpenedBehindAnOpenRelay` shows that the draws are the same.
   Closing the relay to look would break the response that was sold, and a thermometer, where there is one, does not say where the thermostat opens. A flag on the record would be a warning, and leave the figure wrong.
   `device.TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther` is expected to fail.
+- **Second reader, who did not write the proof: accepted, for less than the known issue.** It shows that no rule is right for every heater: the two give the same draws before, in and after the response, and its test passes.
+  But its thermostats open while the element is cold, as when a timer or the sun ends the demand. More often a thermostat *would have* opened, because the tank would have got hot.
+  Such a heater comes on after the hand-back, for about as long as it still needed, so later readings do tell 1 s from 5 s. An estimate from those has not been tried.
+  It would hold the report back for as long as the response lasted, and water that is drawn meanwhile would spoil it. For that case the bug is open without proof.
 - **Attacked.** The first form, by reading, which found H130.

@@ -18,3 +18,6 @@
 - **Open, with proof.** An inverter does not say whose command it holds, and may clip a setpoint. An agent that dies between its write and the next read cannot know what the inverter made of it.
   So our setpoint, clipped, and another's of that value and timer in the same second leave the same registers and the same disk, even if that had our setpoint. One must be ended, and the other must not.
   We end both, since an opt-out that is not obeyed is worse than up to 10 s of another's command. `sunspec.TestACommandWhoseTimerBeganWithOursIsNotReclaimed` is expected to fail.
+- **Second reader, who did not write the proof: accepted, for less than the known issue.** It holds for a command of our timer, in the same second, whose setpoint could be ours, clipped. The marked test is such a case: 1 kW after our 3 kW.
+  It does not cover a setpoint that is larger than ours, or of the other sign, or that differs from one which the agent had already read back. Those are ended too, because the disk does not have our setpoint and `Reclaim` never compares it.
+  Nor does it cover the second of the 2 s, which is slack for the command's time. Storing the setpoint has not been tried, nor an odd timer such as 9 s, like the relay's. Either would make the bug rarer, and neither would end it. This is by reading.

@@ -7,6 +7,7 @@
 - **Fix.** A port is a number from 1 to 65535, and a host an IP address or a name. `add` and `replace` refuse `operator` before they ask the cluster. They finish a folder that has no identity yet.
   A whole identity is still never overwritten, but the message says that the node was then added.
 - **Tests.** `topology.TestANodesAddressesMustBeOnesThatCanBeDialled` and `bootstrap.TestANewcomersFolderMayBeOneThatAnInterruptedTryBegan`.
+  A second reader put the old checks back, and both failed: bad ports and hosts were taken, and so was `operator`, and the empty folder was refused.
 - **Run again,** on real processes. Before, port 0 was taken, and an empty folder refused. Now each bad input is refused with its reason, and the empty folder is finished. No command was really killed.
 - **Cost.** A port can no longer be given by its service's name.
 - **Also.** The guide said to add `cover_percent` to what `contract show` prints, which has that key already. It now says to raise the numbers there.

@@ -6,5 +6,6 @@
 - **Cause.** The check for a forgotten zone took every node for a new one.
 - **Fix.** A node that had no zone may be succeeded by one that has none. Any other is refused as before.
 - **Test.** `topology.TestANodeWithNoZoneCanBeSucceededAmongOthersThatHaveOne`.
+  A second reader took the exception out, and it failed, for the replacement and for the restore.
 - **Run again,** on real processes: with a sixth node in a zone, an old one was replaced, and a backup was restored into new folders.
 - **Cost.** None.

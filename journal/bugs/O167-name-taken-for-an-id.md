@@ -6,4 +6,5 @@
 - **Cause.** Commands take a name or an id, and try the id first.
 - **Fix.** A name is refused at enrolment if it could be an id in this cluster. To look both up would have made a command by id need every region.
 - **Test.** `apiserver.TestNoDeviceIsNamedAsAnothersID`. It makes the tester's enrolment; the script was not run again.
+  A second reader took the check out, and it failed: the false device was enrolled, so the test's next enrolment found its key taken.
 - **Cost.** A name of 16 hex digits needs a prefix if its first four are a shard's number.

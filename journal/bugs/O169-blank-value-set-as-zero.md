@@ -6,4 +6,5 @@
 - **Cause.** YAML reads that as null, which the decoder makes 0.
 - **Fix.** A contract, cluster or agent file is refused for a number with no value.
 - **Test.** `yamlfile.TestANumberThatIsLeftBlankIsNotTakenForZero`. The tester's script was not run again.
+  A second reader took the check out, and it failed: each of its four blanks was read as 0.
 - **Cost.** An optional number must be left out, and not left blank.

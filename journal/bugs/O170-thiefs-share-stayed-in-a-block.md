@@ -7,4 +7,5 @@
 - **Fix.** `contract set` names each block that keeps a share which the file does not give. At first the guide had the operator cancel those, and set the file again.
   Since S62, `--overwrite` replaces the file's blocks whole, so the guide has no such step. The notice is still given without `--overwrite`.
 - **Test.** `cli.TestSettingAContractNamesTheSharesThatABlockKeeps`. The tester's script was not run again.
+  A second reader took the message out, and `TestSettingAContractNamesTheSharesThatABlockKeeps` failed.
 - **Cost.** None, since S62.

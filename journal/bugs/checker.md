@@ -312,3 +312,20 @@ By someone who wrote none of it. The change lets a region end short by all the r
   The system does use that room: with 600 homes and false responses of 4.7% it ended at 100.0%. The old demand there is 95.2%, and the new one 92.3%. A system that lost that room would now pass.
 - **The sum itself is sound.** Its histories catch five of six changes: any sensor, a true dip, ratings for responses, adding the device's rating, and no allowance. They miss counting a fallback's response, or one that has not begun.
 - **What would do.** Excuse the false responses and one device, less 8%, and never more than the false responses. That is the old demand up to 8%, and the change's own in 4100075, which passes with it under orders 1 to 3. This reader wrote that form, so another must read it.
+
+## Tests that changed since 4de064b
+
+By someone who wrote none of these changes. Every line that a test file lost up to bfd9b66 was read. No test was removed.
+
+| change | verdict |
+|---|---|
+| 0ef022d: `TestOnlyARelayThatIsOffByOurTimerIsReclaimed` gives a `Hold` in place of a press | Accepted. The old one demanded that a press with a round timer be ended, which is [H56](H56-opt-out-after-a-restart.md). The three timers and the demand are the same, and a new driver reclaims, as after a kill. It fails if `Reclaim` does nothing. Another's round timer is in `TestAnothersCommandWithATimerLikeOursIsNotReclaimed`, which lost its mark |
+| 7b78145: `TestAGapThatBeginsBeforeAReadingShowsTheResponseIsPaid` lost its mark, and gained a `synctest.Wait()` | **It was not as strict.** The wait picks one of two orders, and in the other the system fails: without it, 25 plays of 1,500 ended the response early and paid nothing. Accepted now that `TestAGapThatBeginsAsTheCommandIsAcceptedIsPaid` forces that order, with the same gap and the same 98%, and is marked as [H55](H55-blip-not-paid.md). The changed test has a new upper limit, passed 1,000 plays, and fails without the fix |
+| 0ef022d: `Reclaim` takes a time, in the rigs and in `TestOnlyASetpointWithOurTimerIsReclaimed` | Accepted. The demands are the same. The agent's rig now leaves a later timer alone, as the inverter's driver does, and its test gained a case |
+| 10df6e0: `newPage` takes a context. The scripted charger can delay its answers | Accepted. Nothing changes for the old tests |
+| Two tests of B124, two of B161 and one of C160 lost their marks | Stricter. Their cases and demands are the same. `TestEachDipInACutIsOneEventThoughTheSparesClockSteps` only moved |
+| 22ca11d: the meters' rig takes one post at a time | Accepted. The real log does so too. It ends a data race in the rig, and fixes no order |
+| 9e897fe: the fleet rig's revisions carry `Changes` | Accepted. The real settler's do |
+| 5ed9090: `TestAStarvedLeaderServesABatchWithTheReportsThatItHadTimeToCheck` shares its setting-up | Accepted. The 20 homes, the clock and all four demands are the same |
+| 8749fb7: `losingAnAnswer` can take another profile | Accepted. Its old callers get the same client |
+| afb0040, which came later: `TestAStatementMadeJustAfterAnExportStaysReadable` abandons its dip | Accepted, by reading. The old one demanded the silent export that is [O168](O168-export-takes-a-dip-that-is-no-event.md). Its timing and demands are the same, and it now also demands that the export is first held up |
