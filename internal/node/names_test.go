@@ -14,7 +14,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
 		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
-		_, err := old[0].ShardServer().Enroll(b.Context(), 1, []shard.Applicant{home})
+		_, err := old[0].ShardServer().Enroll(b.Context(), 1, []shard.Applicant{home}, fleet.Warrant{})
 		b.must(err)
 		var file bytes.Buffer
 		_, err = old[0].Backup(b.Context(), &file)

@@ -131,7 +131,7 @@ func (s *Server) enrollOnceCertain(ctx context.Context, id shard.ID, applicants 
 	stop := s.watchToken(ctx, 0, cancel) // one try goes on for as long as the shard has no leader
 	defer stop()
 	for {
-		members, err := s.cfg.Shards.Enroll(ctx, id, applicants)
+		members, err := s.cfg.Shards.Enroll(ctx, id, applicants, caller(ctx).warrant())
 		if !errors.Is(err, shard.ErrLimitInDoubt) {
 			return members, err
 		}

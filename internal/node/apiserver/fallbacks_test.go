@@ -26,7 +26,7 @@ func (d *doubtingShard) LimitFallbacks(_ context.Context, _ shard.ID, limit shar
 	return shard.Summary{}, nil
 }
 
-func (d *doubtingShard) Enroll(context.Context, shard.ID, []shard.Applicant) ([]shard.Member, error) {
+func (d *doubtingShard) Enroll(context.Context, shard.ID, []shard.Applicant, fleet.Warrant) ([]shard.Member, error) {
 	if d.limit.Load() >= d.version.Load() {
 		return nil, shard.ErrLimitInDoubt
 	}

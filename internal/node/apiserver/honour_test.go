@@ -12,7 +12,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/sys/known"
 )
 
 // hold sends the first node a request whose body, of the given length, is yet to come.
@@ -117,9 +116,6 @@ func TestAnEnrolmentThatWaitsEndsWithItsToken(t *testing.T) {
 
 // The fleet group's leader has checked the token, and its message to the shard's leader is then held up.
 func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
-	if known.Bug(t, "S63", "enrolled after the revocation") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		groups := must(w.Cluster(w.ctx)).Groups
 		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)

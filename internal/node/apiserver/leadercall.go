@@ -98,5 +98,5 @@ func (s *Server) asBearer(ctx context.Context, secret string, need fleet.Role) (
 	if refusal != nil {
 		return ctx, refusal
 	}
-	return context.WithValue(ctx, callerKey{}, principal{Token: token, secret: secret}), nil
+	return context.WithValue(ctx, callerKey{}, principal{Token: token, secret: secret, edition: config.Edition()}), nil
 }

@@ -8,6 +8,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -19,7 +20,7 @@ func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, ref
 
 var (
 	summaryCall      = newCall[struct{}, shard.Summary]("shard/summary")
-	enrollCall       = newCall[[]shard.Applicant, []shard.Member]("shard/enroll")
+	enrollCall       = newCall[enrolment, []shard.Member]("shard/enroll")
 	limitCall        = newCall[shard.FallbackLimit, shard.Summary]("shard/limit-fallbacks")
 	vetCall          = newCall[[]shard.Applicant, int]("shard/vet")
 	revokeCall       = newCall[checkin.DeviceID, struct{}]("shard/revoke")
@@ -32,6 +33,11 @@ var (
 	membersCall      = newCall[page, []shard.Device]("shard/members")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
+
+type enrolment struct {
+	Applicants []shard.Applicant
+	Warrant    fleet.Warrant
+}
 
 type page struct {
 	After uint64
@@ -70,8 +76,8 @@ func (s *Server) handleCalls() {
 	s.cfg.Host.HandleLeader(methodPublicKeys, onSeat(s, servePublicKeys))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
-	enrollCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, applicants []shard.Applicant) ([]shard.Member, error) {
-		return p.changeRoster(ctx, &job{enroll: applicants})
+	enrollCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, e enrolment) ([]shard.Member, error) {
+		return p.changeRoster(ctx, &job{enroll: e.Applicants, warrant: e.Warrant})
 	}))
 	limitCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, limit shard.FallbackLimit) (shard.Summary, error) {
 		j := &job{limit: limit}
@@ -144,6 +150,9 @@ func (p *proposer) changeRoster(ctx context.Context, j *job) ([]shard.Member, er
 	}
 	if err := p.do(ctx, j); err != nil {
 		return nil, err
+	}
+	if j.unwarranted {
+		return nil, refuse(errors.New("the token that asked for this has been revoked"))
 	}
 	return j.result.Enrolled, refuse(j.result.Err)
 }

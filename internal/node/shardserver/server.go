@@ -12,6 +12,7 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
@@ -28,6 +29,8 @@ type Config struct {
 	Topology      func() topology.Topology
 	Assignment    func(shard.ID) shard.Assignment
 	FallbackLimit func(shard.ID) shard.FallbackLimit
+	// Revoked is [fleet.Config.Revokes], by the newest config that the node knows.
+	Revoked func(fleet.Warrant) bool
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build

@@ -89,7 +89,7 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
 	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
 	err = errors.Join(err,
-		n.askLeader(ctx, group, "shard/enroll", cbor.Marshal, []shard.Applicant{junk}),
+		n.askLeader(ctx, group, "shard/enroll", cbor.Marshal, map[string]any{"Applicants": []shard.Applicant{junk}}),
 		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, suspension),
 		n.askLeader(ctx, group, "shard/revoke", cbor.Marshal, home.ID),
 		n.askLeader(ctx, group, "shard/disown", cbor.Marshal, home.ID),
