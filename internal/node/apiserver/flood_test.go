@@ -16,6 +16,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/node/door"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/seal"
 )
 
@@ -147,6 +148,32 @@ func TestACallerThatReadsNoAnswersIsCutOff(t *testing.T) {
 		answers, _ := io.ReadAll(conn)
 		if n := strings.Count(string(answers), "200 OK"); n == 0 || n == requests {
 			w.Errorf("after 90 s with nothing read, %d of %d requests were answered", n, requests)
+		}
+	})
+}
+
+func TestARevokedTokensConnectionsGiveUpTheirSeats(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		stolen := must(w.CreateToken(w.ctx, "stolen", "read")).Secret
+		for range door.Seats {
+			conn := must(w.greet("http/1.1"))
+			defer conn.NetConn().Close()
+			fmt.Fprintf(conn, "GET /v1/whoami HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", stolen)
+			must(conn.Read(make([]byte, 1024)))
+		}
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+
+		const body = `{"name":"new","role":"read"}`
+		operator := w.hold("POST /v1/tokens", w.profile.Token, len(body))
+		defer operator.Close()
+		for range door.Hall + 1 {
+			defer must(w.bench.Dial(w.ctx, "tcp", w.profile.Nodes[0])).Close()
+			time.Sleep(time.Microsecond) // for the node to accept it
+		}
+		fmt.Fprint(operator, body)
+		if answer, _ := io.ReadAll(operator); !strings.HasPrefix(string(answer), "HTTP/1.1 200") {
+			w.Errorf("the operator gets %.200q", answer)
 		}
 	})
 }

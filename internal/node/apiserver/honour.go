@@ -19,8 +19,9 @@ const (
 )
 
 // checkToken refuses a caller whose token has been revoked or has expired, by this node's fleet config.
-func (s *Server) checkToken(ctx context.Context) error {
-	who := caller(ctx)
+func (s *Server) checkToken(ctx context.Context) error { return s.checkPrincipal(caller(ctx)) }
+
+func (s *Server) checkPrincipal(who principal) error {
 	if who.Role == fleet.Authority {
 		return nil
 	}

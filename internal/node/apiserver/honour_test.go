@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/known"
 )
 
 // hold sends the first node a request whose body, of the given length, is yet to come.
@@ -127,6 +128,40 @@ func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 		before := w.onRoster(coast)
 		w.bench.Net.Heal()
 		w.Log("the enrolment ended with", <-answer)
+		time.Sleep(time.Second)
+		if !before && w.onRoster(coast) {
+			w.Error("the device was enrolled after the revocation was confirmed")
+		}
+	})
+}
+
+// The node that confirms the revocation cannot reach the shard's leader, which hears of it only over the slow link that the enrolment is on.
+func TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
+	if known.Bug(t, "S63", "enrolled after the revocation") {
+		return
+	}
+	inWorld(t, 9, func(w *world) {
+		const fleet, other, coast = 1, 2, 8 // two leaders and a follower. Nodes 7 to 9 are a majority of coast's shard.
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(fleet - 1)
+		for far := topology.NodeID(7); far <= 9; far++ {
+			w.bench.Net.Cut(other, far)
+		}
+		for near := topology.NodeID(1); near <= 6; near++ {
+			for far := topology.NodeID(7); far <= 9; far++ {
+				w.bench.Net.SetDistance(near, far, 250*time.Millisecond)
+			}
+		}
+		time.Sleep(3 * time.Second)
+		answer := make(chan error, 1)
+		go func() {
+			answer <- thief.Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 1)}, nil)
+		}()
+		for last := []api.AuditEntry{{}}; last[0].Actor != "stolen"; time.Sleep(20 * time.Millisecond) {
+			w.ok(w.At(other-1).Call(w.ctx, http.MethodGet, "/v1/audit?newest=1", nil, &last))
+		}
+		w.ok(w.At(other-1).RevokeToken(w.ctx, "stolen"))
+		before := w.onRoster(coast)
+		<-answer
 		time.Sleep(time.Second)
 		if !before && w.onRoster(coast) {
 			w.Error("the device was enrolled after the revocation was confirmed")

@@ -130,7 +130,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			s.refuse(h, refusal)
 			return
 		}
-		s.cfg.Authorized(request)
+		s.cfg.Authorized(request, string(who.Hash), func() bool { return s.checkPrincipal(who) != nil })
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx, err := noteDeadline(context.WithValue(h.Context(), callerKey{}, who), request)
 		if err == nil {

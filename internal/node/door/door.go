@@ -2,7 +2,7 @@
 // and with homes, all of which turn to it in an outage. That is just when an operator must get in (promise 6).
 //
 // So a new connection is always taken, and waits in the hall. When the hall is full, the connection that has gone
-// longest without a request is closed. One that shows a token gets a seat instead, and is never closed for room.
+// longest without a request is closed. One that shows a token gets a seat instead, and is not closed for room while that token lasts.
 package door
 
 import (
@@ -38,14 +38,20 @@ type Door struct {
 	mu     sync.Mutex
 	hall   list.List // of *tls.Conn, the longest unused first
 	inHall map[net.Conn]*list.Element
-	seated map[net.Conn]bool
+	seated map[net.Conn]ticket
+}
+
+// A ticket names the token that a seated connection last showed, and tells whether that has ended.
+type ticket struct {
+	token string
+	ended func() bool
 }
 
 type connKey struct{}
 
 // Guard sets up a server that has a TLSConfig, before it serves.
 func (d *Door) Guard(server *http.Server) {
-	d.inHall, d.seated = make(map[net.Conn]*list.Element), make(map[net.Conn]bool)
+	d.inHall, d.seated = make(map[net.Conn]*list.Element), make(map[net.Conn]ticket)
 	// With HTTP/2 a connection could hold hundreds of requests, and their number would bound nothing.
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
@@ -64,13 +70,32 @@ func (d *Door) Guard(server *http.Server) {
 	}
 }
 
-// Seat moves the connection of an authorized request out of the hall, if there is a seat free.
-func (d *Door) Seat(r *http.Request) {
+// Seat moves the connection of an authorized request out of the hall, if there is a seat free, or one whose token has ended.
+func (d *Door) Seat(r *http.Request, token string, ended func() bool) {
 	conn, _ := r.Context().Value(connKey{}).(net.Conn)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.seated) < Seats && d.leaveHall(conn) {
-		d.seated[conn] = true
+	_, seated := d.seated[conn]
+	if !seated && len(d.seated) == Seats {
+		d.closeEnded()
+	}
+	if seated || len(d.seated) < Seats && d.leaveHall(conn) {
+		d.seated[conn] = ticket{token, ended}
+	}
+}
+
+// closeEnded closes the seated connections whose tokens have ended. A thief could otherwise keep every seat for good.
+func (d *Door) closeEnded() {
+	ended := make(map[string]bool)
+	for conn, t := range d.seated {
+		if _, asked := ended[t.token]; !asked {
+			ended[t.token] = t.ended()
+		}
+		if ended[t.token] {
+			delete(d.seated, conn)
+			d.closed.Add(1)
+			_ = conn.(*tls.Conn).NetConn().Close()
+		}
 	}
 }
 
