@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestAResetOfTheTokensThatIsSentAgainTakesEffectOnce` fails without it.
 - **Run again.** With the tester's script and real nodes, the audit log has one reset.
 - **Cost.** The route now needs a body. The times in a repeat's answer are that try's, and so later than the token's by the time between the tries.
+- **Attacked.** On real nodes, `token reset` gave a working token with a node paused and with one dead. A lost answer was only read. Nothing was found.

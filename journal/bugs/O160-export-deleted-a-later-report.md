@@ -7,3 +7,4 @@
 - **Fix.** A shard that has had a restore or a loss also files each block under the minute in which it is saved. No earlier export reaches that minute.
 - **Test.** `apiserver.TestALateReportIsNotDeletedByAnExportFromBeforeARestore` fails without the fix. It is the first case. A loss takes the same path, and was not played. Nor were real processes.
 - **Cost.** In such a cluster a report is exported once its saving, too, is past the retention period. The archive's index has up to one more key for each block, so the same log gives another archive than before.
+- **Attacked.** Only by reading. Nothing was found.

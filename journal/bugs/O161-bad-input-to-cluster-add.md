@@ -11,3 +11,4 @@
 - **Run again,** on real processes. Before, port 0 was taken, and an empty folder refused. Now each bad input is refused with its reason, and the empty folder is finished. No command was really killed.
 - **Cost.** A port can no longer be given by its service's name.
 - **Also.** The guide said to add `cover_percent` to what `contract show` prints, which has that key already. It now says to raise the numbers there.
+- **Attacked.** On real nodes: ports 0, +80, 080 and 65536, unspecified and taken addresses, `operator` and `../x` were refused, and a folder with a torn draft was finished. A host's name is not looked up, so `..` is taken, as any misspelt name is.

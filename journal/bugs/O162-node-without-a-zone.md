@@ -9,3 +9,4 @@
   A second reader took the exception out, and it failed, for the replacement and for the restore.
 - **Run again,** on real processes: with a sixth node in a zone, an old one was replaced, and a backup was restored into new folders.
 - **Cost.** None.
+- **Attacked.** On real nodes, with a sixth node in a zone: a new node with none was refused, a dead one with none was replaced, and a backup was restored. Nothing was found.

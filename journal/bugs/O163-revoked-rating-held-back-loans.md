@@ -9,3 +9,4 @@
 - **Test.** `shard.TestARevokedDevicesRatingHoldsBackNoLoan` fails without the fix.
 - **Run again.** The tester's script, once, on real processes: 135 kW were lent, and at least 97% was armed. In the change to droop, once, that region had 104.9% at most, and every promise was kept.
 - **Cost.** A count of each rating, in memory. Snapshots are as they were. While such a device is enrolled, its rating counts as before.
+- **Attacked.** Only by reading, for a replica that is restored from a snapshot and so might count another rating. Nothing was found.

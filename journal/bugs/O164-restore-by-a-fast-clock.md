@@ -13,4 +13,4 @@
 - **Why the older file cannot be helped.** By reasoning only. The second restore runs off line, and its backup, file and clock are the same whether or not the first was made, and however fast that clock was. No serial that it picks is above them all.
   Nor can the first be refused: it has no second clock, and a backup of any age is valid. A theft is declared to a running cluster, whose clock could be asked. That was not built, since a thief could then put off his own removal by lying about the time.
 - **Way round.** Check the clock first, as the guide says. Otherwise restore again with the file that the fast restore wrote, or with the clock set as far ahead.
-- **Attacked.** Not yet.
+- **Attacked.** Only by reading. Nothing was found beyond what is left.

@@ -9,3 +9,4 @@
 - **Run again.** The tester's script, once, on real processes: the contract stayed at 200 kW.
 - **Cost.** A new field in the fleet group's snapshot, which may have up to 128 more outcomes of each kind.
 - **What is left.** The memory must have a bound, and a name does not say how old it is. So a repeat is taken as new after 2,048 changes, if 128 of them were of its kind. `fleet.TestARepeatUndoesNothingHoweverManyChangesOfItsKindCameBetween` is expected to fail.
+- **Attacked.** Only by reading. Nothing was found beyond what is left.

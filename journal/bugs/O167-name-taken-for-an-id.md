@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestNoDeviceIsNamedAsAnothersID`. It makes the tester's enrolment; the script was not run again.
   A second reader took the check out, and it failed: the false device was enrolled, so the test's next enrolment found its key taken.
 - **Cost.** A name of 16 hex digits needs a prefix if its first four are a shard's number.
+- **Attacked.** On real nodes: a home's id was refused as a name, also in capitals. With `0x`, without its zeros or with no shard's number it was taken, and `device revoke` by that name revoked only that device.

@@ -8,3 +8,4 @@
 - **Test.** `yamlfile.TestANumberThatIsLeftBlankIsNotTakenForZero`. The tester's script was not run again.
   A second reader took the check out, and it failed: each of its four blanks was read as 0.
 - **Cost.** An optional number must be left out, and not left blank.
+- **Attacked.** On real nodes: `~`, `""`, a bare key, a blank in a block and `null` in the API were all refused.

@@ -7,3 +7,4 @@
 - **Fix.** If it is the only line, it must begin as the log's first entry does.
 - **Test.** `cli.TestACopyOfTheAuditLogOverwritesNoOtherFile` fails without the fix. It is the first case.
 - **Cost.** None.
+- **Attacked.** On real nodes, a file that began with a zero byte was still overwritten: [O180](O180-audit-copy-overwrote-a-binary-file.md).

@@ -12,3 +12,5 @@
 - **Run again.** On five real nodes, all three commands succeeded 16 s after the reset, and the thief's read got 401.
 - **Cost.** Each request has one more goroutine, which checks the token four times a second. A download breaks off if its token expires. The gates may stay full for 3 s after a revocation.
 - **What failed.** Nothing.
+- **Attacked.** On five real nodes, the first case passed again. A token revoked itself and got its answer within 1.1 s, with all nodes up, one paused or one dead. So did `token reset`, which acts as the authority and is not watched.
+  Slow disks, and a download whose token expires, were not tried. A revoked token's idle connections kept their seats: [S70](S70-revoked-token-kept-the-seats.md).

@@ -10,3 +10,4 @@
 - **Run again.** On five real nodes, none of 8 plain tries enrolled the device, where 5 had. Nor did any of 10 with a second contract held open.
 - **Cost.** An enrolment that waits asks the fleet group's leader, which is its own node, at each try. One that is ended so gets 503, since other shards may have taken their devices.
 - **What failed.** See S63.
+- **Attacked.** The first case with a second contract, on five real nodes: none of 10 tries enrolled the device. Suspensions and revocations of devices were only read. Nothing new was found.

@@ -9,3 +9,5 @@
 - **Run again.** On five real nodes, the thief's share was gone, and 199 kW were armed of 195 kW sold.
 - **Cost.** The API has a new field. With `--overwrite`, a region that a block leaves out has its standing share.
 - **What failed.** Nothing.
+- **Attacked.** The first case passed again on five real nodes. A hand-written block that names one region and no product, set with `--overwrite`, dropped the booked block's other share and took the standing product.
+  That is what the flag's help says, but the command does not list what it dropped.

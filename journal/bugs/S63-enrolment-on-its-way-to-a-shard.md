@@ -1,11 +1,16 @@
 # S63: an enrolment that is on its way to a shard can land after its token's revocation
 
-- **Status.** Open.
+- **Status.** Mended where the shard's leader has heard of the revocation. **Open** where the enrolment reaches it first.
 - **Found by** a test of the fix of [S61](S61-enrolled-after-the-revocation.md), which a tester of the operator's tools had found.
 - **Symptom.** The fleet group's leader checks the token, and sends the enrolment to a shard. The link holds that message up, the token is revoked, and the roster shows no such device.
   Then the link heals, and the device is enrolled. The audit log has the enrolment, before the revocation.
 - **Cause.** A shard knows no tokens, and a message cannot be called back.
-- **What failed.** S61's fix checks before each try, and gives up a try within 250 ms of the token's end. Neither stops a message that has left.
-  Not tried: the call could carry the version of the fleet config that was checked, and a shard's leader with a later one could refuse it.
+- **Fix.** The call names the token, and a config that had it. As the shard's leader puts the enrolment in its log, it leaves it out if its own config is later and lacks that token.
+  The version alone would not do: any run of other changes could then keep enrolments out.
+- **Test.** `apiserver.TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation` was expected to fail, and passed 48 plays of 48 with nothing but its mark changed. It was not played on real processes.
+- **Cost.** The call `shard/enroll` has another form.
+- **What is left.** A node confirms a revocation once three nodes have it, and waits a second at most for the others that it can reach. So on nine nodes, with a cut and slow links, a shard's leader can get the enrolment first, after a list that lacked the device.
+  `apiserver.TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand` is expected to fail. A plain partition, and delays of 0.6 to 1.2 s, did not show it.
+  Not tried: a list of devices could wait until the shard's leader has the fleet group's last config. It would then need that group's quorum.
 - **Way round.** Once all nodes are in touch, list the devices that were enrolled since the theft again.
-- **Test.** `apiserver.TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation` is expected to fail.
+- **Attacked.** Only by its author.

@@ -329,3 +329,14 @@ By someone who wrote none of these changes. Every line that a test file lost up 
 | 5ed9090: `TestAStarvedLeaderServesABatchWithTheReportsThatItHadTimeToCheck` shares its setting-up | Accepted. The 20 homes, the clock and all four demands are the same |
 | 8749fb7: `losingAnAnswer` can take another profile | Accepted. Its old callers get the same client |
 | afb0040, which came later: `TestAStatementMadeJustAfterAnExportStaysReadable` abandons its dip | Accepted, by reading. The old one demanded the silent export that is [O168](O168-export-takes-a-dip-that-is-no-event.md). Its timing and demands are the same, and it now also demands that the export is first held up |
+
+## The tests changed with S61 and B181
+
+By someone who wrote neither change.
+
+| change | verdict |
+|---|---|
+| de09c17: `TestARunOfRefusedContractsDoesNotShutOutAnEnrolment` has the authority as its caller | Accepted, and as strict. The code now asks who the caller is, and the test had nobody. Its times, its load and its demand are the same. With the enrolments' turn taken out it failed 10 plays of 10, and as it is it passed 40. The authority skips only the check of a token, which `TestAnEnrolmentThatWaitsEndsWithItsToken` covers |
+| 22ca11d: the lock on two meters' posts moved from `dipsInACut` into `postTo` | Accepted, and as strict. `cutOffBesideASpare` is itself unchanged, and had no lock: two goroutines could write the books at once, which the log never allows. The lock is held over no sleep, so it moves no time and fixes no order. No scenario, limit or demand changed, and 58c253d only adds a test. The tests with a spare passed twice under `-race` |
+
+With S63, the drill's thief sends `shard/enroll` in that call's new form, so that it is still refused for who sends it. That has had no second reader.

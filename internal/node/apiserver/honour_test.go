@@ -161,7 +161,7 @@ func TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
 		}
 		w.ok(w.At(other-1).RevokeToken(w.ctx, "stolen"))
 		before := w.onRoster(coast)
-		<-answer
+		w.Log("the enrolment ended with", <-answer)
 		time.Sleep(time.Second)
 		if !before && w.onRoster(coast) {
 			w.Error("the device was enrolled after the revocation was confirmed")

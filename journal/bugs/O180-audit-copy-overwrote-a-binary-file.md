@@ -1,0 +1,10 @@
+# O180: `audit copy` overwrote a file that began with a zero byte
+
+- **Status.** Mended.
+- **Found by** a tester of the fix of [O171](O171-audit-copy-overwrote-a-file.md), on real processes.
+- **Symptom.** Given a short binary file with no newline, whose first byte was zero, `audit copy` replaced it.
+- **Cause.** A disk may show zeros for what it lost, so nothing after the first zero was looked at.
+- **Fix.** Zeros excuse a file only if they fill the rest of the first entry's opening, which is 12 bytes.
+- **Test.** `cli.TestACopyOfTheAuditLogOverwritesNoOtherFile` has that case.
+- **Run again.** On real nodes the file was refused, and left as it was.
+- **Cost.** None. A file with no newline that begins with 12 zeros is still taken for a torn copy.
