@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"prearm/protocol/checkin"
 )
@@ -183,7 +183,9 @@ var validHost = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
 
 func checkAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
-	if _, notIP := netip.ParseAddr(host); err != nil || port == "" || notIP != nil && !validHost.MatchString(host) {
+	ip, _, _ := strings.Cut(host, "%") // an IPv6 address may name its zone
+	isIPv6 := strings.Contains(ip, ":") && net.ParseIP(ip) != nil
+	if err != nil || port == "" || !isIPv6 && !validHost.MatchString(host) {
 		return errors.New("write it as host:port")
 	}
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil || port[0] == '0' {
