@@ -454,3 +454,51 @@ func TestAnInverterThatShowsWritesLateIsTakenOverOnlyByItsOwner(t *testing.T) {
 		})
 	}
 }
+
+// Promises 1 and 7.
+func TestASetpointThatIsClippedAndShownLateIsOurs(t *testing.T) {
+	for _, first := range []unit.Watts{-9000, -100} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}, lag: 200 * time.Millisecond}
+			inverter := &Inverter{link: link}
+			for _, draw := range []unit.Watts{first, -9000} {
+				err := inverter.Hold(t.Context(), draw, 10*time.Second)
+				for range 10 {
+					if s, unread := inverter.Read(t.Context()); err != nil || unread != nil || s.Replaced {
+						t.Fatalf("a command of %d W gets %v, and it reads %+v, %v", draw, err, s, unread)
+					}
+					time.Sleep(link.lag / 2)
+				}
+			}
+			err := inverter.Release(t.Context())
+			time.Sleep(link.lag)
+			if s, _ := inverter.Read(t.Context()); err != nil || s.Held {
+				t.Errorf("its release gets %v, and it reads %+v", err, s)
+			}
+		})
+	}
+}
+
+// Promise 7.
+func TestOnlyWhatCouldBeALateClipIsTakenForOurs(t *testing.T) {
+	for _, c := range []struct {
+		lag          time.Duration
+		watts, timer uint16
+	}{{0, 500, 10}, {time.Millisecond, 0, 10}, {time.Millisecond, 1500, 10}, {time.Millisecond, 500, 9}} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}, lag: c.lag}
+			inverter := &Inverter{link: link}
+			if err := inverter.Hold(t.Context(), -1000, 10*time.Second); err != nil {
+				t.Fatal(err)
+			}
+			for range 2 {
+				_, _ = inverter.Read(t.Context())
+				time.Sleep(c.lag)
+			}
+			link.control()[ctlWSet+1], link.control()[ctlWSetEnaRvrt+2] = c.watts, c.timer
+			if s, _ := inverter.Read(t.Context()); !s.Replaced {
+				t.Errorf("with %+v it reads %+v", c, s)
+			}
+		})
+	}
+}

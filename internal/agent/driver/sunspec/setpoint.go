@@ -3,6 +3,8 @@ package sunspec
 import (
 	"slices"
 	"time"
+
+	"prearm/internal/agent/driver/modbus"
 )
 
 // timerSlack allows a second for a command to arrive, and one for a timer that counts whole seconds.
@@ -15,6 +17,14 @@ const maxShowDelay = 1500 * time.Millisecond
 type setpoint [ctlWSet + 2 - ctlWSetEna]uint16
 
 func (s setpoint) enabled() bool { return s[0] == enabled }
+
+func (s setpoint) value() int32 { return int32(modbus.Uint32(s[ctlWSet-ctlWSetEna:])) }
+
+// clips reports whether s asks for a part of what another does.
+func (s setpoint) clips(whole setpoint) bool {
+	part, all := s.value(), whole.value()
+	return whole.enabled() && (0 < part && part < all || all < part && part < 0)
+}
 
 // A hold remembers our setpoints, so that another controller's is known by its value, whatever its timer.
 type hold struct {
@@ -30,6 +40,8 @@ type hold struct {
 	wanted bool
 	// unseen says that the inverter has not been read since the last command.
 	unseen bool
+	// late says that such a read has not shown the command, so the inverter may show it in a later one.
+	late bool
 	// timer is the seconds that we gave the last command.
 	timer uint32
 	// timed says that the inverter has shown that timer, and untimed that it now shows none.
@@ -44,11 +56,13 @@ func (h *hold) add(s setpoint) {
 }
 
 // see takes the first setpoint that is read after a command to be the result of that, unless it has another timer,
-// or one that began later.
+// or one that began later. If the inverter is late, so it takes any that could be ours, clipped.
 func (h *hold) see(control []uint16) {
 	ourTimer := timerSetting(control) == h.timer && revertIn(control) <= time.Until(h.ends)+timerSlack
 	s := setpoint(control)
-	if h.unseen && (revertIn(control) == 0 || ourTimer) {
+	h.late = h.late || h.unseen && !s.enabled()
+	lateClip := h.late && ourTimer && revertIn(control) > 0 && !h.mayBe(s) && slices.ContainsFunc(h.ours, s.clips)
+	if lateClip || h.unseen && (revertIn(control) == 0 || ourTimer) {
 		h.add(s)
 	}
 	stale := time.Now().Before(h.staleUntil) && slices.Contains(h.stale, s)
@@ -68,6 +82,7 @@ func (h *hold) noteRelease() {
 func (h *hold) follow(released hold) {
 	if time.Now().Before(released.staleUntil) {
 		h.ours, h.stale, h.staleUntil = slices.Clone(released.stale), released.stale, released.staleUntil
+		h.late = released.late
 	}
 }
 
