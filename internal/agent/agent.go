@@ -333,6 +333,7 @@ func (a *agent) observe(now unit.Instant, o observation) {
 	} else {
 		// Judge the owner's limits by the last known state. But count nothing as delivered, unless
 		// a later reading shows that the response went on.
+		a.intake.noteUnseen(now)
 		o.State = a.seen.State
 		o.refusal, o.took = a.seen.refusal, a.seen.took
 		o.Draw = a.device.Baseline()

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -108,13 +109,29 @@ type intake struct {
 	last   driver.State
 	read   unit.Instant
 	joules float64
+	// unseen is since when nothing has shown that the car is there, or zero. A charger may keep its session while it is away.
+	unseen unit.Instant
 }
+
+// A charger with no car draws under carAbove.
+const carAbove unit.Watts = 500
+
+// noteUnseen is for a read that failed, or showed no car.
+func (in *intake) noteUnseen(now unit.Instant) { in.unseen = cmp.Or(in.unseen, now) }
 
 // bound takes each reading, and returns the lesser of the two figures.
 func (in *intake) bound(now unit.Instant, s driver.State) unit.Joules {
 	in.joules += float64(max(min(in.last.Draw, s.Draw), 0)) * now.Sub(in.read).Seconds()
 	if s.Charged == 0 || s.Charged < in.last.Charged { // a new session
 		in.joules = 0
+	}
+	if s.Draw < carAbove && !s.Held {
+		in.noteUnseen(now)
+	} else if in.unseen != 0 {
+		if now.Sub(in.unseen) > resumeTimeout {
+			in.joules = 0
+		}
+		in.unseen = 0
 	}
 	in.last, in.read = s, now
 	return min(s.Charged, unit.Joules(in.joules))

@@ -74,3 +74,35 @@ func TestACarHasTakenNoMoreThanItsMeterOrItsPowerShows(t *testing.T) {
 		}
 	}
 }
+
+// Promise 7. A charger that keeps its session while the car is away may give any status meanwhile, or none.
+func TestACarThatHasNotBeenSeenToChargeIsCountedAfresh(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause  time.Duration
+		state  *driver.State // nil if it cannot be read
+		afresh bool
+	}{
+		"a moment's pause":    {3 * time.Second, &driver.State{}, false},
+		"a response":          {time.Minute, &driver.State{Held: true}, false},
+		"a pause of its own":  {time.Minute, &driver.State{Draw: 8}, true},
+		"a moment's silence":  {3 * time.Second, nil, false},
+		"a charger that left": {time.Minute, nil, true},
+	} {
+		var in intake
+		const taken = 7000 * driver.WattHour
+		now := unit.Instant(0).Add(time.Hour)
+		in.bound(0, driver.State{Draw: 7000})
+		in.bound(now, driver.State{Draw: 7000, Charged: taken})
+		for end := now.Add(c.pause); now < end; {
+			if now = now.Add(time.Second); c.state == nil {
+				in.noteUnseen(now)
+				continue
+			}
+			c.state.Charged = taken
+			in.bound(now, *c.state)
+		}
+		if got := in.bound(now, driver.State{Draw: 7000, Charged: taken}); (got == 0) != c.afresh {
+			t.Errorf("after %s it has taken %d J", name, got)
+		}
+	}
+}
