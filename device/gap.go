@@ -35,7 +35,8 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	case d.setpoint == 0 || e.Idle || e.Least == OffLimits || g != nil && g.abandoned:
 		d.dropGap()
 	case e.Unread && g == nil && d.obeysUnseen():
-		d.openGap(d.resumption.obeyedBy(), d.setpoint)
+		// The command may be an earlier dip's.
+		d.openGap(max(d.resumption.obeyedBy(), d.activation.crossed.Add(filterDelay)), d.setpoint)
 	case e.Unread && g == nil && delivered > 0:
 		d.openGap(now, delivered)
 	case !e.Unread && g != nil:

@@ -101,3 +101,31 @@ func TestAHeaterThatIsSlowToComeOnIsPaidUntilItDoes(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10. The command is the first dip's, and the read that fails began before the second.
+func TestAGapIsNotPaidFromBeforeItsOwnDip(t *testing.T) {
+	r := newRig(1)
+	r.config.Actuation = 600 * time.Millisecond
+	r.natural = Equipment{Draw: 3000}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000}, Lease: time.Minute, Sustain: time.Minute}})
+	unread := func(samples int, f unit.Millihertz) {
+		for range samples {
+			r.now = r.now.Add(SamplePeriod)
+			r.Sample(r.now, f)
+			r.serve()
+			r.Setpoint()
+		}
+	}
+	unread(4, 49_600)
+	unread(24, plan.Nominal)
+	unread(4, 49_600)
+	r.Observe(r.now, Equipment{Draw: 3000, Unread: true, MayStayHeld: true})
+	r.run(5*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	second := r.stored().Reports[1]
+	if most := unit.Watts(3000).For(second.Duration); second.Energy > most || second.Energy < most*97/100 {
+		t.Errorf("%v at 3 kW are reported as %v J", second.Duration, second.Energy.Joules())
+	}
+}
