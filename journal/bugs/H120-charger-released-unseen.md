@@ -17,3 +17,4 @@
   - *Run again.* With real agents, after 4.6 s of lost requests: a charger that ignores `GetConfiguration` was released 1.5 s after the link's return, and was 0.5% short. One that took 1.2 s over each answer, and sent no samples, was released after 3.7 s, and was 61% short, which is H55.
 - **Open.** A charger that misses the first release, and then obeys but answers nothing, is left to its revert timer. It looks just like one whose link is still away, and a release that is sent to that unseen is this bug: see what failed, above.
   `ocpp.TestARecallReleasesAChargerThatObeysButAnswersNothing` is expected to fail.
+- **Attacked.** The second fix, with real agents: eight chargers lost every request for 4.6 to 6.4 s, and four of them ignored `GetConfiguration`. All were within 0.7%, and released within 1.5 s of the link's return. Nothing was found.

@@ -18,3 +18,4 @@
   Such a heater comes on after the hand-back, for about as long as it still needed, so later readings do tell 1 s from 5 s. An estimate from those has not been tried.
   It would hold the report back for as long as the response lasted, and water that is drawn meanwhile would spoil it. For that case the bug is open without proof.
 - **Attacked.** The first form, by reading, which found H130.
+- **Attacked.** The present form, with real agents: a heater that opted out as its thermostat opened, 5 s into a dip, was 2.6% over, which is 0.13 s. Nothing else was found.

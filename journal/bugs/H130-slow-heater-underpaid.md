@@ -9,3 +9,4 @@
 - **Test.** `device.TestAHeaterThatIsSlowToComeOnIsPaidUntilItDoes` fails if the gap is not paid.
 - **Run again.** With real agents and nodes, three heaters came to take 3 s after their probes. One's agent was stopped, one opted out, and one opted out 2 s before the release. All were within 0.5%.
 - **Cost.** If the release comes first, the report waits for the heater, up to 5 s. An agent that dies in the gap, or is stopping when the release comes, reports it as nothing, like any gap that no reading ends ([H55](H55-blip-not-paid.md)).
+- **Attacked.** With real agents, heaters that opted out in a dip, and took 3 and 4.5 s to come on, were within 0.4%. Nothing was found.

@@ -11,3 +11,4 @@
 - **Open: a load that drops some of its power.** Its baseline is still the last reading. A heater that went from 5 to 3 kW, 0.2 s before a dip, reports 65 to 67% too much. With 2 s it is within 2%. By reading, one that rises is underpaid likewise.
   `agent.TestALoadThatDroppedSomePowerJustBeforeADipIsPaidForTheRest` is expected to fail, and did in 1,000 plays of 1,000.
   No fix was tried. A relay's first look has the newer power, but the device would have to change the baseline of a response that has begun. A charger has no status for it, and a sample before the command would delay the response (promise 1).
+- **Attacked.** With real agents, the first case passed again. A car and a heater that came back from a response, and stopped 2 s later just before another dip, were settled nothing for it: they are read every 50 ms then. Nothing was found.

@@ -8,3 +8,4 @@
 - **Test.** `agent.TestThePage/keeps_a_choice_whose_sender_has_hung_up` fails without it.
 - **Run again.** With the tester's script, all 90 opt-outs were on disk.
 - **Cost.** None.
+- **Attacked.** With a real agent, the first case passed again, 90 of 90. An opt-out while the agent stops was judged only by reading. Nothing was found.

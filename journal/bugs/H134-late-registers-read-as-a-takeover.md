@@ -8,3 +8,4 @@
 - **Test.** `sunspec.TestAnInverterThatShowsWritesLateIsTakenOverOnlyByItsOwner` fails without it.
 - **Run again.** With the tester's script, at 8 and at 9 mHz, all 22 batteries gave their 5 kW, and were settled within 0.3%.
 - **Cost.** In those 1.5 s, until the inverter has shown a new value, its owner's cancel reads just as our own release, and the next command can undo it.
+- **Attacked.** With real agents, the first case passed again at 9 mHz, and a late inverter obeyed an opt-out. One that also clipped did not: see [H160](H160-late-clip-read-as-anothers.md).

@@ -8,3 +8,4 @@
 - **Test.** `ocpp.TestACarThatMayHaveBeenAwayIsCountedAfresh` fails without it.
 - **Run again.** With the tester's script the car is not offered, and has 84 Wh at its departure.
 - **Cost.** A car that only paused by itself, or took over 5 s to wake, is offered less before its departure.
+- **Attacked.** With real agents, the first case passed again. With any other status while the car was away, the limit still failed: see [H161](H161-car-away-under-another-status.md).

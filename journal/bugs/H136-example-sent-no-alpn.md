@@ -8,3 +8,4 @@
 - **Test.** The example's "the TLS hello says that it is from a home" fails without it.
 - **Run again.** With the tester's script, 22 of 22 hellos had the name.
 - **Cost.** None.
+- **Attacked.** Only by reading. Nothing was found.

@@ -19,3 +19,5 @@
   - *Cost.* One more connection to the relay. The heater is off for that moment, and the boost's end can move by a second.
 - **Open, with proof.** With no socket, nothing tells of the boost. That is so for 5 s after one breaks, and on a relay with a password whose challenge has another form than a numeric nonce: a login that fails is not repeated.
   A script on the relay could see the boost, but would leave our code on the owner's equipment. It was not built. `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` is expected to fail.
+- **Attacked.** The third fix, with real agents and a third emulator. A boost that crossed a first command was set again, also if its notification was 0.6 s late, and so was one that crossed the release for an opt-out or a stop in a dip. No boost was made up.
+  One whose notification was 1.5 s late was lost, as with no socket. By reading, so is one that crosses the last release of an agent that stops after the dip.

@@ -21,3 +21,4 @@
 - **Second reader, who did not write the proof: accepted, for less than the known issue.** It holds for a command of our timer, in the same second, whose setpoint could be ours, clipped. The marked test is such a case: 1 kW after our 3 kW.
   It does not cover a setpoint that is larger than ours, or of the other sign, or that differs from one which the agent had already read back. Those are ended too, because the disk does not have our setpoint and `Reclaim` never compares it.
   Nor does it cover the second of the 2 s, which is slack for the command's time. Storing the setpoint has not been tried, nor an odd timer such as 9 s, like the relay's. Either would make the bug rarer, and neither would end it. This is by reading.
+- **Attacked.** The second fix, with real agents that were killed in a dip and started 1 s later: two heaters, a charger and an inverter that shows writes late were handed back within 0.4 s of the start. The rest was only read. Nothing was found.
