@@ -45,7 +45,7 @@ type NextExport struct {
 	Missed *MissedDip  `json:"missed_dip,omitempty" doc:"Holds up what follows until a recording makes it an event, or abandon_until is at least its last crossing."`
 }
 
-// A MissedDip is a time at which many homes reported a dip that is no event.
+// A MissedDip is a time at which many homes reported a dip that is no event, or several.
 type MissedDip struct {
 	First time.Time `json:"first_crossing"`
 	Last  time.Time `json:"last_crossing"`

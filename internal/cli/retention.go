@@ -136,7 +136,7 @@ func (s session) exportExpired(folder string, abandon time.Time) error {
 // heldUp says what keeps the rest from being exported, if anything does.
 func heldUp(next api.NextExport) error {
 	if dip := next.Missed; dip != nil {
-		return command.Broken(fmt.Errorf("%d homes reported a dip at %s that is no event: import its recording with prearm meter import and settle it, or give it up for good with --abandon-until %s",
+		return command.Broken(fmt.Errorf("%d homes reported one or more dips from %s to %s that are no event: import the recording of all that time with prearm meter import and settle them, or give them all up for good with --abandon-until %[3]s",
 			dip.Homes, dip.First.UTC().Format(time.RFC3339), dip.Last.Add(time.Second).UTC().Format(time.RFC3339)))
 	}
 	if next.Open == 0 {

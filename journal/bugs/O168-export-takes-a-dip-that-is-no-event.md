@@ -11,4 +11,5 @@
 - **Run again.** On five real nodes, the export exited with 1 and named the dip of 300 homes. The recording was then imported, and the event was settled with all 300 records.
 - **Cost.** Planning reads the reports once more, may take ten minutes, and takes its turn among exports. That was not measured with a large fleet. It fails if most homes' reports cannot be dated, until a clock is linked or that time is abandoned.
   A dip that fewer homes dated cannot be told from false trips, and is exported. The API has a new parameter and a new field. A plan that the authority writes by hand is not checked for such dips.
-- **Attacked.** Not yet.
+- **Attacked.** On five real nodes, with two missed dips around a closed event: the export stopped short of them, and each was settled with 300 records once its recording was imported.
+  `--abandon-until` was not run. The message named only one dip: [O181](O181-two-missed-dips-named-as-one.md).
