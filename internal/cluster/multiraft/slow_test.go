@@ -179,3 +179,17 @@ func TestALeaderThatMustWaitForASlowDiskGivesWayToOneThatNeedNot(t *testing.T) {
 		c.recover()
 	})
 }
+
+// A broken link also makes a leader give way, but later. So this one must first stand aside for the disk.
+func TestALeaderThatMustWaitForASlowDiskStandsAsideForThatReason(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, f[2])
+		c.net.hold(func(m message) bool {
+			return m.from == leader && among(m.to, f[0], f[1]) || m.to == leader && among(m.from, f[0], f[1])
+		})
+		go c.save(f[3], 2*time.Second)
+		c.await("the leader to stand aside", 5*time.Second, func() bool { return c.node(leader).Replica(group).writes.slow.Load() })
+		c.recover()
+	})
+}
