@@ -7,3 +7,4 @@
 - **Fix.** The client's error says that the trace is replaced (`client.ErrReplaced`), and the operator then goes on. Every event is settled again at the end of a run. No limit, fault or seed changed.
 - **Test.** `observe.TestAReplacementThatHasLandedIsNotSentAgainForWantOfARevision` fails without the fix.
 - **Cost.** None. A replacement whose own answer is lost is still sent again.
+- **Second reader.** [Accepted](checker.md#b191s-simulated-operator), by reading: it weakens no fault test. Only a failed revision is let pass, and the final settlement must still make it.

@@ -313,6 +313,24 @@ By someone who wrote none of it. The change lets a region end short by all the r
 - **The sum itself is sound.** Its histories catch five of six changes: any sensor, a true dip, ratings for responses, adding the device's rating, and no allowance. They miss counting a fallback's response, or one that has not begun.
 - **What would do.** Excuse the false responses and one device, less 8%, and never more than the false responses. That is the old demand up to 8%, and the change's own in 4100075, which passes with it under orders 1 to 3. This reader wrote that form, so another must read it.
 
+**That narrowed form, by a third reader who wrote neither: not taken.** It is still not as strict. The old demand stays, and [C171](C171-two-stuck-sensors-left-a-region-short.md) is open.
+
+- **It allows for one device twice.** The old demand already leaves one out, so 105% has room for it until false responses pass 8% *and* one device. The new one gives way from 8%.
+  In doctored histories with nine false responses of 1% and a rating of 2%, there is room for 96% and the old demand is 95%, yet 94.1% passes. With ten there is room for 95%, and 93.1% passes. With five or eight the two demands agreed.
+  The system needs no such slack: in 4100075 it fills the room to the watt.
+- **Promise 5 does not rule out the old demand in 4100075.** The north needs 41.1 kW armed, or 55.9 kW in force, and may have 59.9 kW with its one rating. The fleet's limit then leaves the south 91.1 kW, which is 101% of its share. This is by arithmetic: no system that does so was built.
+  The old demand does ask for more than promise 8, which allows each such home its rating. But it is surely wrong only where no system could meet it.
+- **What was run.** With the new form, the schedule passed under orders 1 to 3, and in 12 plays of 12 with goroutines free. So it is refused for its strictness alone.
+
+## B191's simulated operator
+
+By someone who wrote none of [this change](B191-simulated-operator-replaced-again.md). **Accepted: it weakens no fault test.** This is by reading.
+
+- The operator goes on only once every part of the replacement has been confirmed. Any failure before that is handled as it was.
+- What it lets pass is a failed revision. At the end it settles every event of the run again, a lasting failure there still fails the run, and the checker judges those statements. No limit, fault or seed changed.
+- A confirmed replacement that the cluster then lost could be hidden by a repeat, so here it is stricter.
+- Replacements are repeated less often, but no test demanded those repeats. One whose own answer is lost is still sent again.
+
 ## Tests that changed since 4de064b
 
 By someone who wrote none of these changes. Every line that a test file lost up to bfd9b66 was read. No test was removed.

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 // TestForgetfulSchedules sets the checker's idea of where a report can be placed
@@ -50,4 +53,24 @@ network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
 frequency: {points: [%s]}
 faults: [%s]
 `, seed, end+90, []string{"static", "droop"}[seed%2], pick(0, 0.05), strings.Join(points, ", "), strings.Join(faults, ", "))
+}
+
+// These are the homes of schedule 4100075, with no dip and no other fault. Two in the north respond falsely, with 7,360 W each.
+// A home does so only if it holds a share as its sensor fails, so there are up to three plays.
+func TestASmallRegionRecoversBesideTwoFalseResponses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C171", "not recovered: north is reported at") {
+		return
+	}
+	for try := 0; try < 3 && !t.Failed(); try++ {
+		play(t, parsed(t, `
+name: two-false-responses
+seed: 4100075
+duration: 90s
+cluster: {nodes: 5}
+contract: {product: droop, lease: 12s, sustain: 15m, cover_percent: 25}
+regions: [{name: north, devices: 80, mw: 0.05}, {name: south, devices: 160, mw: 0.09}]
+fleet: {stuck: {share: 0.05}}`), powerLoss).demandRecovery(t)
+	}
 }
