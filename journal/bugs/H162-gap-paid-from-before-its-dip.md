@@ -9,3 +9,4 @@
 - **Test.** `device.TestAGapIsNotPaidFromBeforeItsOwnDip` fails without it.
 - **Run again.** The five were settled 0.1 to 0.4 kJ less.
 - **Cost.** The first dip's part of the gap is in neither report, as H55 says of any gap in which another dip begins. The meter took these two dips for one event, so the five were 12% short in it, and 10 to 11% before.
+- **Attacked.** The first case was run again with real agents, and gave the same figures. The rest was only read. Nothing was found.

@@ -502,3 +502,75 @@ func TestOnlyWhatCouldBeALateClipIsTakenForOurs(t *testing.T) {
 		})
 	}
 }
+
+// Promise 7. An inverter that had come to clip our setpoint would show the same registers.
+func TestASmallerCommandAtALateInverterIsNotWrittenOver(t *testing.T) {
+	if known.Bug(t, "H56", "another's command was written over") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}, lag: 200 * time.Millisecond}
+		inverter := &Inverter{link: link}
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			_, _ = inverter.Read(t.Context())
+			time.Sleep(link.lag)
+		}
+		link.control()[ctlWSet+1] = 1000
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); !errors.Is(err, driver.ErrTakenOver) {
+			t.Errorf("another's command was written over: %v", err)
+		}
+	})
+}
+
+// Promise 7. This inverter shows at once every write that reaches it.
+func TestASmallerCommandIsNotWrittenOverAfterALostWrite(t *testing.T) {
+	if known.Bug(t, "H180", "another's command was written over") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const beforeSetpoint, unbroken = 2, 1000
+		link := &breaking{flaky{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}, unbroken}
+		inverter := &Inverter{link: link}
+		_, _ = inverter.Read(t.Context())
+		link.left = beforeSetpoint
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); err == nil || link.control()[ctlWSetEna] == enabled {
+			t.Fatal("the write was not lost")
+		}
+		link.left = unbroken
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = inverter.Read(t.Context())
+		link.control()[ctlWSet+1] = 1000
+		if err := inverter.Hold(t.Context(), -3000, 10*time.Second); !errors.Is(err, driver.ErrTakenOver) {
+			t.Errorf("another's command was written over: %v", err)
+		}
+	})
+}
+
+// Promise 7.
+func TestAClippedSetpointIsReleasedThoughTheInverterTurnedLate(t *testing.T) {
+	if known.Bug(t, "H181", "it is still held") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}
+		inverter := &Inverter{link: link}
+		for _, draw := range []unit.Watts{-3000, -5000} {
+			if err := inverter.Hold(t.Context(), draw, 10*time.Second); err != nil {
+				t.Fatal(err)
+			}
+			_, _ = inverter.Read(t.Context())
+			link.lag = 200 * time.Millisecond
+			time.Sleep(link.lag)
+		}
+		err := inverter.Release(t.Context())
+		time.Sleep(link.lag)
+		if s, _ := inverter.Read(t.Context()); s.Held {
+			t.Errorf("its release gets %v, and it is still held", err)
+		}
+	})
+}
