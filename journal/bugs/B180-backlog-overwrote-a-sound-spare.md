@@ -11,4 +11,5 @@
 - **Test.** `settlement.TestABacklogDoesNotOverwriteWhatASpareMeasuredOfTheSameMoments`. Each of its four cases fails without the fix.
 - **Run again.** On real nodes, once each: both backlogs get 409 and the events stay as they were, and a dip beside a spare that is 3 s slow is still fitted in. 1,200 of B161's mixes have the same verdicts as before.
 - **Cost.** If it is the spare's sensor that was faulty, the true dip must be imported by hand, as before B161's fix.
-- **Attacked.** Not yet.
+- **Attacked.** On five real nodes with 600 homes and meters played through the API, once each. The first case got 409 and kept its event, and so it did with the spare 3 s slow.
+  A false dip beside a spare that was 3 s fast got 409 and made no event. A sound backlog beside such a spare was taken. Nothing was found. Noisy sensors were not tried.

@@ -13,4 +13,5 @@
 - **Why the older file cannot be helped.** By reasoning only. The second restore runs off line, and its backup, file and clock are the same whether or not the first was made, and however fast that clock was. No serial that it picks is above them all.
   Nor can the first be refused: it has no second clock, and a backup of any age is valid. A theft is declared to a running cluster, whose clock could be asked. That was not built, since a thief could then put off his own removal by lying about the time.
 - **Way round.** Check the clock first, as the guide says. Otherwise restore again with the file that the fast restore wrote, or with the clock set as far ahead.
-- **Attacked.** Only by reading. Nothing was found beyond what is left.
+- **Attacked.** By reading, which found nothing. Then on five real nodes with 300 homes, once each, with the fast clock imitated by a `founded` a day ahead. The homes followed the fast restore, and then a second one from its file.
+  With a theft declared between the two they did not: that is [O200](O200-theft-after-a-fast-restore.md). The open part was not played.

@@ -358,3 +358,8 @@ By someone who wrote neither change.
 | 22ca11d: the lock on two meters' posts moved from `dipsInACut` into `postTo` | Accepted, and as strict. `cutOffBesideASpare` is itself unchanged, and had no lock: two goroutines could write the books at once, which the log never allows. The lock is held over no sleep, so it moves no time and fixes no order. No scenario, limit or demand changed, and 58c253d only adds a test. The tests with a spare passed twice under `-race` |
 
 With S63, the drill's thief sends `shard/enroll` in that call's new form, so that it is still refused for who sends it. That has had no second reader.
+
+## O168's change to `TestAStatementMadeJustAfterAnExportStaysReadable`
+
+By someone who wrote none of it, by reading. **Taken: it is as strict.** The test needs a missed dip's reports to be exported, and got that from the very bug that O168 mends.
+It now abandons the dip up to its last crossing, which gives the plan that it had before. Its sleeps, its count of exported reports and its comparison of the closed statement are unchanged. It also demands that the dip is named, with all its homes.

@@ -61,7 +61,13 @@ func overriding(before *directory.Directory) uint64 {
 // refounding returns the serial of a restored cluster's directory, or of the theft that it tells of. It also displaces those of
 // the cluster that the authority's file came with, which an older backup knows nothing of, and which a fast clock may have dated.
 func (a Authority) refounding(before *directory.Directory) uint64 {
-	return overriding(&directory.Directory{Serial: max(before.Serial, a.Founded)})
+	// Serials that are ahead of the time also rise with each theft that is declared, and the file knows of none.
+	const roomForThefts = 100 * (fleet.MaxSkip + 2)
+	last := a.Founded
+	if last > uint64(time.Now().UnixMilli())+roomForThefts {
+		last += roomForThefts
+	}
+	return overriding(&directory.Directory{Serial: max(before.Serial, last)})
 }
 
 func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }

@@ -127,7 +127,13 @@ func TestARestoreDisplacesTheOneThatWroteItsAuthority(t *testing.T) {
 		})
 		return serial
 	}
-	if first, second := restoreAfter(24*time.Hour), restoreAfter(time.Hour); second <= first {
+	first := restoreAfter(24 * time.Hour)
+	synctest.Test(t, func(*testing.T) {
+		for range 10 { // thefts are declared to the first, by a true clock
+			first = overriding(&directory.Directory{Serial: first})
+		}
+	})
+	if second := restoreAfter(time.Hour); second <= first {
 		t.Errorf("homes that hold directory %d refuse the second restore's %d", first, second)
 	}
 }
