@@ -8,3 +8,4 @@
 - **Test.** `agent.TestACarThatHasNotBeenSeenToChargeIsCountedAfresh` fails without it.
 - **Run again.** With real agents they are not offered, and have 84 to 86 Wh. A first run gave 78 to 79 Wh, by an emulated meter that lost time on a busy machine; it was mended for both runs above. A charger that is silent while the car is away was played only in the test.
 - **Cost.** A car whose charger pauses it, or cannot be read for 5 s, is offered less before its departure.
+- **Attacked.** With real agents, once: the three chargers of the first case, one that answered nothing and one that was offline while the car was away, and two whose agents were stopped for those 54 s. None was offered when its car was back, and they had 83 to 88 Wh of 80. Nothing was found.
