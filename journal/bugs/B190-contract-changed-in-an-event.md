@@ -12,3 +12,5 @@
   The lease of grace is this contract's term, like the staggered return of load. A grid operator who grants none will score lower. A change from before the crossing has none, as before.
 - **What failed.** Nothing else was tried.
 - **Attacked.** On five real nodes, with a share that grew at 49.6, 49.8 and 49.83 Hz. The last got a pay factor of 0 wrongly: [B200](B200-static-share-owed-before-it-triggered.md). Reading, and then a test, found [B201](B201-contract-forgotten-in-mid-event.md). Both are mended. Changes to or from droop were only read.
+- **Attacked again,** on five real nodes, once each, with a block that began in a dip at 49.7 Hz and a slow recovery. No score was wrong. Droop that grew got a factor of 0.67, and droop with no change 0.91: the fleet came back later than the line fell.
+  Static that turned to droop got 0.75, for the 104% that it gave from the start. Droop that turned to static got 0: running responses stay on the line, so the fleet gave at most 227 kW of 300, and `capacity` showed a shortfall.

@@ -9,3 +9,4 @@
 - **Run again.** That case, once: an error of 1.7%, and a factor of 1. B190's own case, once: 1.4%, and 1.
 - **Cost.** If frequency leaves the trigger within the lease, and does not return, a fleet that did not grow is not penalised.
 - **What failed.** Nothing else was tried.
+- **Attacked.** By reading, and by the changes of product on real nodes that B190's page lists. Nothing was found in this fix, and its own case was not run again. The score proved to ignore the sustain time: [B220](B220-scored-beyond-the-sustain-time.md).

@@ -8,3 +8,4 @@
 - **Test.** `fleet.TestAnEventWhoseLaterContractIsForgottenIsClosedOnlyOnceThatIsDeclared` fails without it.
 - **Cost.** Such a statement needs `prearm contract declare`, as its half hour does.
 - **What failed.** Nothing else was tried.
+- **Attacked.** By reading only, and its test was run again. Nothing was found.

@@ -9,3 +9,4 @@
 - **Cost.** Up to about 200 bytes for each such span.
 - **What is left,** by reading. A block that is missed within one lease, or static that is declared afterwards, can still be taken off at the highest floor once the parts are dropped. That is C160.
 - **What failed.** Nothing else was tried.
+- **Attacked.** By reading, and its test was run again. Nothing was found in this fix, but the README did not say what is left, and now does. A test showed another fall in the same code: [C220](C220-a-finished-half-hour-falls.md).

@@ -57,11 +57,12 @@ type Revision struct {
 	Epoch uint64
 	// Closed says that it was made final. It stays so if the event is reopened.
 	Closed bool
-	// Event, Trace, Sale and Changes are what it was made from, besides the reports.
+	// Event, Trace, Sale, Changes and Sustain are what it was made from, besides the reports.
 	Event   Event
 	Trace   uint32 // a Trace.Sum
 	Sale    Sale
-	Changes []Change `json:",omitempty"`
+	Changes []Change      `json:",omitempty"`
+	Sustain time.Duration `json:",omitempty"`
 	// Basis says which clock it trusted.
 	Basis Basis
 	// Unmeasured is what the trace did not show of the event.

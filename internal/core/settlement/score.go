@@ -71,6 +71,28 @@ func (s *Series) Chart(trace Trace, sale Sale, changes ...Change) *Chart {
 	return c
 }
 
+// Sustained asks for nothing from the end of each activation's sustain time until its release, and returns c.
+// The band's upper edge stays, since responses end one by one. A sustain time of zero is not known, and ends nothing.
+func (c *Chart) Sustained(sustain time.Duration) *Chart {
+	var active, calm time.Duration
+	for i, f := range c.Frequency {
+		calm += Tick
+		if f <= plan.Release {
+			calm = 0
+		}
+		if calm > plan.ReleaseDwell {
+			active = 0
+		} else if active > 0 || f <= plan.Trigger {
+			active += Tick
+		}
+		if sustain > 0 && active > sustain {
+			c.Owed[i], c.leastOwed[i] = 0, 0
+		}
+	}
+	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
+	return c
+}
+
 // follow applies a change of contract. For a lease the fleet may give either the old or the new. No change ends a
 // running response, so what an earlier contract asked is never too much. A static share that is added is
 // owed only once frequency has been at the trigger since then.

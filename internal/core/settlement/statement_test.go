@@ -431,3 +431,29 @@ func TestAStaticShareThatIsAddedAboveTheTriggerIsNotOwed(t *testing.T) {
 		}
 	}
 }
+
+func TestAResponseIsOwedForTheSustainTimeAndNoLonger(t *testing.T) {
+	const mw, sustain = unit.Megawatt, 10 * time.Second // frequency crosses the trigger at 21 s
+	long := corners(0, 50, 20, 50, 22, 49.6, 44, 49.6, 46, 50, 60, 50)
+	twice := corners(0, 50, 20, 50, 22, 49.6, 34, 49.6, 35, 49.9, 38, 49.9, 39, 49.6, 44, 49.6, 46, 50, 60, 50)
+	for name, c := range map[string]struct {
+		trace    Trace
+		stops, k float64
+	}{
+		"the fleet stops after it":          {long, 32, 1},
+		"the fleet goes on":                 {long, 60, 1},
+		"the fleet stops before it":         {long, 30, 0},
+		"a second activation is not served": {twice, 32, 0},
+	} {
+		event := metered(c.trace).Events[0]
+		chart := NewSeries(event).Chart(c.trace, Sale{Share: mw}).Sustained(sustain)
+		for i := range chart.Response {
+			if now := chart.Time(i); now > at(21.5) && now < at(c.stops) {
+				chart.Response[i] = mw
+			}
+		}
+		if k := chart.LenientScore(event).K(); k != c.k {
+			t.Errorf("%s: K is %.2f, want %.0f", name, k, c.k)
+		}
+	}
+}
