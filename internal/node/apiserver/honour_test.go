@@ -168,3 +168,35 @@ func TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
 		}
 	})
 }
+
+// The order is in the audit log, and its message to the shard's leader is then held up.
+func TestASuspensionOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
+	if known.Bug(t, "S80", "suspended after the revocation") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		groups := must(w.Cluster(w.ctx)).Groups
+		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
+		id := must(w.Enroll(w.ctx, applicants("coast", 1), nil))[0].ID
+		suspended := func() bool { return must(w.At(int(coast)-1).Device(w.ctx, id)).State == "suspended" }
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1)
+		w.bench.Net.SetDistance(fleet, coast, 100*time.Millisecond)
+		answer := make(chan error, 1)
+		go func() {
+			answer <- thief.Call(w.ctx, http.MethodPut, fmt.Sprintf("/v1/devices/%v/suspension", id), nil, nil)
+		}()
+		for last := []api.AuditEntry{{}}; last[0].Actor != "stolen"; time.Sleep(5 * time.Millisecond) {
+			w.ok(w.At(int(fleet)-1).Call(w.ctx, http.MethodGet, "/v1/audit?newest=1", nil, &last))
+		}
+		w.bench.Net.SetDistance(fleet, coast, 0)
+		w.bench.Net.Cut(fleet, coast)
+		w.ok(w.At(int(fleet)-1).RevokeToken(w.ctx, "stolen"))
+		before := suspended()
+		w.bench.Net.Heal()
+		w.Log("the suspension ended with", <-answer)
+		time.Sleep(time.Second)
+		if !before && suspended() {
+			w.Error("the device was suspended after the revocation was confirmed")
+		}
+	})
+}
