@@ -8,3 +8,5 @@
 - **Test.** `cli.TestACopyOfTheAuditLogOverwritesNoOtherFile` has that case.
 - **Run again.** On real nodes the file was refused, and left as it was.
 - **Cost.** None. A file with no newline that begins with 12 zeros is still taken for a torn copy.
+- **Attacked.** On real nodes, with seven files. Those with 1 or 11 zeros and then other bytes, with zeros inside the opening, or with 4,096 zeros and then two lines, were refused and left as they were.
+  A torn opening and a file of zeros were replaced. So was a file of 12 zeros and then other bytes, as said above.

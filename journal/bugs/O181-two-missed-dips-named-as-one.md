@@ -7,3 +7,4 @@
 - **Fix.** It gives the whole time, and says that there may be several dips in it.
 - **Test.** `cli.TestAnExportNamesAllTheTimeThatItOffersToGiveUp` fails without it. The script was not run again.
 - **Cost.** None.
+- **Attacked.** On five real nodes, with 300 homes and two missed dips 36 s apart. The message named the time of both. Giving up only the first held the export at the second, and the time that it offered let the export finish.

@@ -13,4 +13,6 @@
   `apiserver.TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand` is expected to fail. A plain partition, and delays of 0.6 to 1.2 s, did not show it.
   Not tried: a list of devices could wait until the shard's leader has the fleet group's last config. It would then need that group's quorum.
 - **Way round.** Once all nodes are in touch, list the devices that were enrolled since the theft again.
-- **Attacked.** Only by its author.
+- **Attacked.** By a tester, on five real nodes. An enrolment that was held on a cut link through the revocation did not land, in 3 tries of 3. A suspension did: that is [S80](S80-suspension-on-its-way-to-a-shard.md).
+  No sound enrolment was refused: 55, each with a token just made, all succeeded beside 146 other tokens made and revoked, and a slow link.
+  By reading, a caller cannot choose the hash or the edition. A stolen node that leads the fleet group can leave them out, and is no stronger than before. A token that expires on the way is not refused.

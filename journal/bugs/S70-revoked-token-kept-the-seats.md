@@ -10,4 +10,4 @@
 - **Run again.** On five real nodes, all 3 requests succeeded.
 - **Cost.** While all seats are taken, each request that has none looks through them. Until a token is revoked it can still take them all.
 - **What failed.** Nothing.
-- **Attacked.** Not yet.
+- **Attacked.** A tester ran the first case again on five real nodes, and all 3 requests succeeded. The rest was only read. While all seats are taken, a token that revokes itself may have its connection closed before the answer. That was not tried.

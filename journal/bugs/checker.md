@@ -357,7 +357,11 @@ By someone who wrote neither change.
 | de09c17: `TestARunOfRefusedContractsDoesNotShutOutAnEnrolment` has the authority as its caller | Accepted, and as strict. The code now asks who the caller is, and the test had nobody. Its times, its load and its demand are the same. With the enrolments' turn taken out it failed 10 plays of 10, and as it is it passed 40. The authority skips only the check of a token, which `TestAnEnrolmentThatWaitsEndsWithItsToken` covers |
 | 22ca11d: the lock on two meters' posts moved from `dipsInACut` into `postTo` | Accepted, and as strict. `cutOffBesideASpare` is itself unchanged, and had no lock: two goroutines could write the books at once, which the log never allows. The lock is held over no sleep, so it moves no time and fixes no order. No scenario, limit or demand changed, and 58c253d only adds a test. The tests with a spare passed twice under `-race` |
 
-With S63, the drill's thief sends `shard/enroll` in that call's new form, so that it is still refused for who sends it. That has had no second reader.
+With S63, the drill's thief sends `shard/enroll` in that call's new form, so that it is still refused for who sends it.
+
+**Accepted, and as strong as before,** by someone who did not write it. The thief sends the same applicant, and names no token, which is its best choice: the shard then checks none.
+`virtual.TestTheDrillForAStolenNode` passed, once. With the check of the sender taken out for enrolments alone, it failed with "201 devices are enrolled, and not 200".
+With that check out and the old form it passed, so the change was needed. The thief ignores the answers, so a later change of a call's form would blunt it unseen. The drill on real processes was not run.
 
 ## O168's change to `TestAStatementMadeJustAfterAnExportStaysReadable`
 
