@@ -11,4 +11,4 @@
 - **Cost.** A post can be twenty times as large. A dip of over 80 minutes, or one on a line too slow for it, is still posted in parts, as before.
 - **What is left.** On such a line, beside a spare that is 20 s fast, a dip of 300 s becomes events of 250 and 2 s. `refmeter.TestAKeptDipThatIsPostedInPartsHasItsLengthBesideASpare` shows that, and is expected to fail.
   The dip of over 80 minutes is cut by the same code, and was not played. No fix was tried, for lack of time: the cluster would have to hold a dip's parts until its end had come.
-- **Attacked.** Not yet.
+- **Attacked.** On real processes, once: the first case, with the spare at another point of the second dip, and the first meter restarted just before the cut ended. Both events were right to 0.01 s, with no stray. Slow lines were not tried.
