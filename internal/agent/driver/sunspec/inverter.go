@@ -150,8 +150,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			ctlWSet - ctlWSetEna:     uint16(set >> 16),
 			ctlWSet - ctlWSetEna + 1: uint16(set),
 		}
-		v.hold.add(block) // even if the answer is lost
-		v.hold.unseen, v.hold.wanted = true, true
+		v.hold.noteWrite(block)
 		if err := v.link.Write(l.control+ctlWSetEna, block[:]...); err != nil {
 			return err
 		}

@@ -527,9 +527,6 @@ func TestASmallerCommandAtALateInverterIsNotWrittenOver(t *testing.T) {
 
 // Promise 7. This inverter shows at once every write that reaches it.
 func TestASmallerCommandIsNotWrittenOverAfterALostWrite(t *testing.T) {
-	if known.Bug(t, "H180", "another's command was written over") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const beforeSetpoint, unbroken = 2, 1000
 		link := &breaking{flaky{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}, unbroken}
@@ -553,9 +550,6 @@ func TestASmallerCommandIsNotWrittenOverAfterALostWrite(t *testing.T) {
 
 // Promise 7.
 func TestAClippedSetpointIsReleasedThoughTheInverterTurnedLate(t *testing.T) {
-	if known.Bug(t, "H181", "it is still held") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}
 		inverter := &Inverter{link: link}
@@ -572,5 +566,104 @@ func TestAClippedSetpointIsReleasedThoughTheInverterTurnedLate(t *testing.T) {
 		if s, _ := inverter.Read(t.Context()); s.Held {
 			t.Errorf("its release gets %v, and it is still held", err)
 		}
+	})
+}
+
+// A derating inverter is a laggard that clips setpoints further, and whose timer counts down.
+type derating struct {
+	laggard
+	most    uint16
+	started time.Time
+}
+
+func newDerating() *derating {
+	return &derating{laggard: laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}}, most: 4000}
+}
+
+func (d *derating) Read(table modbus.Table, address, count uint16) ([]uint16, error) {
+	r := d.control()
+	for ; len(d.pending) > 0 && !time.Now().Before(d.pending[0].due); d.pending = d.pending[1:] {
+		w := d.pending[0]
+		if _ = d.clipper.Write(w.address, w.values...); w.address == 40002+ctlWSetEna {
+			d.started, r[ctlWSet+1] = w.due, min(r[ctlWSet+1], d.most)
+		}
+	}
+	timer := time.Duration(r[ctlWSetRvrtRem-1]) * time.Second
+	r[ctlWSetRvrtRem+1] = uint16(max(timer-time.Since(d.started).Truncate(time.Second), 0) / time.Second)
+	return d.clipper.Read(table, address, count)
+}
+
+// holdAndRead gives a command, and reads as the agent does for a while. It reports whether the setpoint stayed ours.
+func holdAndRead(t *testing.T, inverter *Inverter, draw unit.Watts, while time.Duration) bool {
+	ours := inverter.Hold(t.Context(), draw, 10*time.Second) == nil
+	for end := time.Now().Add(while); ours && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		s, err := inverter.Read(t.Context())
+		ours = err == nil && !s.Replaced
+	}
+	return ours
+}
+
+func wantReleased(t *testing.T, inverter *Inverter) {
+	t.Helper()
+	err := inverter.Release(t.Context())
+	time.Sleep(maxShowDelay)
+	if s, _ := inverter.Read(t.Context()); s.Held {
+		t.Errorf("its release gets %v, and it is still held", err)
+	}
+}
+
+// Promises 1 and 7. The inverter turns late, and begins to clip, at any command of a static response or of one on a noisy line.
+func TestAWriteThatIsShownLateIsOursHoweverItIsClipped(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for play := range 600 {
+		synctest.Test(t, func(t *testing.T) {
+			link := newDerating()
+			inverter, turns := &Inverter{link: link}, dice.IntN(6)
+			for command := range 12 {
+				if command == turns {
+					link.lag, link.most = time.Duration(1+dice.IntN(10))*100*time.Millisecond, uint16(dice.IntN(4)*1000)
+				}
+				draw, while := unit.Watts(-3500), 3*time.Second
+				if play%2 == 1 {
+					draw, while = unit.Watts(-2980-10*dice.IntN(5)), time.Duration(1+dice.IntN(6))*50*time.Millisecond
+				}
+				if !holdAndRead(t, inverter, draw, while) {
+					t.Fatalf("in play %d, with a lag of %v and at most %d W, command %d is taken for another's", play, link.lag, link.most, command)
+				}
+			}
+			wantReleased(t, inverter)
+		})
+	}
+}
+
+// Promise 7. This inverter shows every write at once, clipped or not.
+func TestASmallerCommandJustAfterARenewalIsNotWrittenOver(t *testing.T) {
+	for _, draw := range []unit.Watts{-3000, -5000} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newDerating()
+			inverter := &Inverter{link: link}
+			if !holdAndRead(t, inverter, draw, 3*time.Second) || !holdAndRead(t, inverter, draw, 0) {
+				t.Fatal("our own command is taken for another's")
+			}
+			if link.control()[ctlWSet+1] = 1000; holdAndRead(t, inverter, draw, 0) {
+				t.Errorf("after a renewal of %d W, another's command was written over", draw)
+			}
+		})
+	}
+}
+
+// Promise 7. The registers are those of TestASmallerCommandJustAfterARenewalIsNotWrittenOver.
+func TestASetpointThatTheInverterLowersAfterShowingItIsReleased(t *testing.T) {
+	if known.Bug(t, "H181", "it is still held") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		link := newDerating()
+		inverter := &Inverter{link: link}
+		if !holdAndRead(t, inverter, -3000, 3*time.Second) || !holdAndRead(t, inverter, -3000, 0) {
+			t.Fatal("our own command is taken for another's")
+		}
+		link.control()[ctlWSet+1] = 1000
+		wantReleased(t, inverter)
 	})
 }
