@@ -63,6 +63,9 @@ type actuator struct {
 	refusal  error
 	lastRead time.Time
 	lastTook time.Duration
+	// lastChance is when a read must begin, to be answered before a response is given up. failedReads have followed the last good one.
+	lastChance  time.Time
+	failedReads int
 	// timed says that the equipment has shown our revert timer since sent.hold last changed.
 	timed bool
 	// foreign is when a command that was not ours was last seen.
@@ -111,11 +114,28 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			}
 		case <-poll.C:
 			o := a.read(ctx)
-			a.lastRead = time.Now()
+			a.noteRead(o)
 			observe(o)
 			poll.Reset(a.pollInterval(o))
 		}
 	}
+}
+
+func (a *actuator) noteRead(o observation) {
+	a.lastRead = time.Now()
+	a.failedReads++
+	if o.failure == nil {
+		a.lastChance, a.failedReads = a.lastRead.Add(silenceTimeout-o.took-lastReadMargin), 0
+	}
+}
+
+// readTimeout cuts a response's second try short, if a third would otherwise come too late. That is so when the link
+// fails at the first command, since the last reading may then be a second old.
+func (a *actuator) readTimeout() time.Duration {
+	if left := time.Until(a.lastChance) - fastPollInterval; a.sent.hold && a.failedReads == 1 && left > commandTimeout/2 {
+		return min(left, commandTimeout)
+	}
+	return commandTimeout
 }
 
 // pollInterval returns the pause that follows a read.
@@ -214,7 +234,7 @@ func (a *actuator) reclaim(ctx context.Context) error {
 }
 
 func (a *actuator) read(ctx context.Context) observation {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	ctx, cancel := context.WithTimeout(ctx, a.readTimeout())
 	defer cancel()
 	if err := a.reclaim(ctx); err != nil {
 		return observation{failure: err}

@@ -850,9 +850,6 @@ func (c *cutAtCommand) Hold(ctx context.Context, draw unit.Watts, revert time.Du
 
 // Promise 10. The dip comes at each tenth of the second between two readings.
 func TestAGapThatBeginsAsTheCommandIsAcceptedIsPaid(t *testing.T) {
-	if known.Bug(t, "H55", "was reported for") {
-		return
-	}
 	for phase := time.Duration(0); phase < idlePollInterval; phase += 100 * ms {
 		inBubble(t, phase.String(), func(t *testing.T) {
 			h := newHome(t)

@@ -51,6 +51,8 @@ const (
 	// silenceTimeout is how long a response goes on after the equipment's last good
 	// reading. The offer is withdrawn sooner, at the first read that fails.
 	silenceTimeout = 3 * time.Second
+	// lastReadMargin is how much slower than usual the last read before silenceTimeout may be, and yet be in time.
+	lastReadMargin = 100 * time.Millisecond
 	// maxOverrunDelay, 12 s, is the longest that equipment can stay held after the reading
 	// that should have ended the response: the agent dies, and the revert timer runs out.
 	maxOverrunDelay = revertTimeout + 2*idlePollInterval
