@@ -137,7 +137,7 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			return driver.ErrTakenOver
 		}
 		seconds := timerSeconds(revert)
-		v.hold.timer, v.hold.ends = seconds, time.Now().Add(revert) // even if this fails, so that the next try looks first
+		v.hold.timer, v.hold.ends = seconds, time.Now().Add(timerLength(revert)) // even if this fails, so that the next try looks first
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
 		// no timer.
 		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
@@ -191,9 +191,9 @@ func (v *Inverter) release(stillHeld func(l *layout, control []uint16)) error {
 	return err
 }
 
-// Reclaim ends a setpoint whose timer was set to revert, unless that was started too late to run out by the given time.
+// Reclaim ends a setpoint whose timer is as Hold sets it, unless that was started too late for revert to pass by the given time.
 func (v *Inverter) Reclaim(_ context.Context, revert time.Duration, by time.Time) error {
-	left := time.Until(by)
+	left := time.Until(by) - revert + timerLength(revert)
 	return v.disableIf(func(_ *layout, control []uint16) bool {
 		return revertIn(control) > 0 && revertIn(control) <= left && timerSetting(control) == timerSeconds(revert)
 	})
@@ -210,8 +210,19 @@ func (v *Inverter) disableIf(ours func(l *layout, control []uint16) bool) error 
 	})
 }
 
-// timerSeconds is at least 1, since zero would mean for ever.
-func timerSeconds(revert time.Duration) uint32 { return uint32(max(1, math.Ceil(revert.Seconds()))) }
+// timerSeconds is at least 1, since zero would mean for ever. Other controllers are likeliest to choose a round
+// number, so ours is a second short of one: nothing else in the registers says whose command they hold.
+func timerSeconds(revert time.Duration) uint32 {
+	seconds := uint32(max(1, math.Ceil(revert.Seconds())))
+	if seconds%10 == 0 {
+		seconds--
+	}
+	return seconds
+}
+
+func timerLength(revert time.Duration) time.Duration {
+	return time.Duration(timerSeconds(revert)) * time.Second
+}
 
 // Close hangs up.
 func (v *Inverter) Close() error { return v.link.Close() }

@@ -185,7 +185,7 @@ func TestAFirstCommandWritesOverNoSetpointButOurs(t *testing.T) {
 		"another's":               {1000, 600, true},
 		"another's with no timer": {1000, 0, true},
 		"another's, of our power": {3000, 600, true},
-		"ours, still shown":       {3000, 10, false},
+		"ours, still shown":       {3000, 9, false},
 	} {
 		link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
 		inverter := &Inverter{link: link}
@@ -259,7 +259,7 @@ func TestARecallTellsOnlyOfOurSetpoint(t *testing.T) {
 		meddle(link.control())
 		var want driver.State
 		if name == "nothing" {
-			want = driver.State{Draw: -2900, Held: true, RevertIn: time.Hour}
+			want = driver.State{Draw: -2900, Held: true, RevertIn: time.Hour - time.Second}
 		}
 		if found, err := inverter.Recall(t.Context()); err != nil || found != want || (link.control()[ctlWSetEna] == enabled) != (name == "another's command") {
 			t.Errorf("after %s it finds %+v, %v, and leaves %v", name, found, err, link.control()[ctlWSetEna:ctlWSet+2])
@@ -313,6 +313,31 @@ func TestACommandThatCameWhileTheInverterWasSilentIsNotTakenForOurs(t *testing.T
 			t.Errorf("another's command was ended: %v", err)
 		}
 	})
+}
+
+// Promise 7. The other controller sets a timer of 10 s, at the very moment of our command.
+func TestAnothersCommandWithARoundTimerIsNeverTakenForOurs(t *testing.T) {
+	for name, act := range map[string]func(ours, next *Inverter) error{
+		"a renewal": func(ours, _ *Inverter) error { return ours.Hold(t.Context(), -3000, 10*time.Second) },
+		"a release": func(ours, _ *Inverter) error { return ours.Release(t.Context()) },
+		"a restart": func(_, next *Inverter) error {
+			return next.Reclaim(t.Context(), 10*time.Second, time.Now().Add(12*time.Second))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+			inverter := &Inverter{link: link}
+			if err := inverter.Hold(t.Context(), -3000, 10*time.Second); err != nil {
+				t.Fatal(err)
+			}
+			r := link.control()
+			r[ctlWSet+1], r[ctlWSetRvrtRem-1], r[ctlWSetRvrtRem+1] = 1000, 10, 10
+			before := slices.Clone(link.registers)
+			if err := act(inverter, &Inverter{link: link}); !slices.Equal(before, link.registers) {
+				t.Errorf("%s gets %v, and leaves %v", name, err, r[ctlWSetEna:ctlWSet+2])
+			}
+		})
+	}
 }
 
 // An inverter that clipped the dead agent's setpoint to 1 kW would show the same registers.
@@ -484,7 +509,7 @@ func TestOnlyWhatCouldBeALateClipIsTakenForOurs(t *testing.T) {
 	for _, c := range []struct {
 		lag          time.Duration
 		watts, timer uint16
-	}{{0, 500, 10}, {time.Millisecond, 0, 10}, {time.Millisecond, 1500, 10}, {time.Millisecond, 500, 9}} {
+	}{{0, 500, 9}, {time.Millisecond, 0, 9}, {time.Millisecond, 1500, 9}, {time.Millisecond, 500, 8}} {
 		synctest.Test(t, func(t *testing.T) {
 			link := &laggard{clipper: clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}, lag: c.lag}
 			inverter := &Inverter{link: link}
