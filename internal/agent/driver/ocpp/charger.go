@@ -170,6 +170,11 @@ func (c *Charger) Read(ctx context.Context) (_ driver.State, err error) {
 	if err != nil {
 		return driver.State{}, err
 	}
+	return c.interpret(m)
+}
+
+// interpret takes a fresh sample.
+func (c *Charger) interpret(m sample) (driver.State, error) {
 	if skew := time.Since(m.at).Abs(); skew > maxSkew {
 		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
 	}
@@ -210,13 +215,21 @@ func (c *Charger) sample(ctx context.Context) (sample, error) {
 		}
 		s.configured = true
 	}
+	if err := c.askForSample(ctx, s); err != nil {
+		return sample{}, err
+	}
+	return c.awaitSample(ctx)
+}
+
+func (c *Charger) askForSample(ctx context.Context, s *session) error {
 	select {
 	case <-c.samples: // taken before we asked
 	default:
 	}
-	if err := s.demand(ctx, "TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": c.config.Connector}); err != nil {
-		return sample{}, err
-	}
+	return s.demand(ctx, "TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": c.config.Connector})
+}
+
+func (c *Charger) awaitSample(ctx context.Context) (sample, error) {
 	select {
 	case m := <-c.samples:
 		return m, nil
@@ -290,20 +303,32 @@ func (c *Charger) Release(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID}); err != nil {
+	if err := clearProfile(ctx, s); err != nil {
 		return err
 	}
-	c.heldUntil, c.paused, c.suspended, c.lingers = time.Time{}, false, false, false
-	c.letGo = time.Now()
+	c.noteReleased()
 	return nil
 }
 
+func clearProfile(ctx context.Context, s *session) error {
+	_, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID})
+	return err
+}
+
+func (c *Charger) noteReleased() {
+	c.heldUntil, c.paused, c.suspended, c.lingers = time.Time{}, false, false, false
+	c.letGo = time.Now()
+}
+
 // Recall is Release, and returns what a brief look found first. It releases whatever comes of that look,
-// but waits until the charger answers at all: a link that came back after the look would carry the release alone.
+// but its first try waits until the charger answers at all: a link that came back after the look would carry the release alone.
 func (c *Charger) Recall(ctx context.Context) (driver.State, error) {
 	s, err := c.session()
 	if err != nil {
 		return driver.State{}, err
+	}
+	if s.ignoresHail() {
+		return c.recallUnanswered(ctx, s)
 	}
 	if err := s.awaitAnswer(ctx); err != nil {
 		return driver.State{}, err
@@ -312,6 +337,24 @@ func (c *Charger) Recall(ctx context.Context) (driver.State, error) {
 	defer cancel()
 	found, _ := c.Read(look)
 	return found, c.Release(ctx)
+}
+
+// recallUnanswered is for a charger that has answered nothing since the last try, and yet may obey (promise 7). The
+// release follows the request for a sample at once, so that a link which has come back carries both (promise 10).
+func (c *Charger) recallUnanswered(ctx context.Context, s *session) (found driver.State, err error) {
+	atOnce, cancel := context.WithTimeout(ctx, 0)
+	defer cancel()
+	_ = c.askForSample(atOnce, s)
+	if err := clearProfile(ctx, s); err != nil {
+		return driver.State{}, err
+	}
+	look, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	if m, err := c.awaitSample(look); err == nil {
+		found, _ = c.interpret(m)
+	}
+	c.noteReleased()
+	return found, nil
 }
 
 // Reclaim clears an earlier agent's profile, which has the same id as ours.

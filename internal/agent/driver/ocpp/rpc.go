@@ -125,6 +125,9 @@ func (s *session) call(ctx context.Context, action string, payload any) (string,
 	}
 }
 
+// ignoresHail reports whether awaitAnswer has asked, and nothing has been answered since.
+func (s *session) ignoresHail() bool { return s.hailed && !s.answered.Load() }
+
 // awaitAnswer fails if nothing shows that the charger is listening.
 func (s *session) awaitAnswer(ctx context.Context) error {
 	if s.hailed && s.answered.Load() {

@@ -15,7 +15,6 @@ import (
 	"github.com/coder/websocket"
 
 	"prearm/internal/agent/driver"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -558,11 +557,8 @@ func TestARecallReleasesAChargerThatAnswersAnythingAtAll(t *testing.T) {
 	}
 }
 
-// Promise 7. It cannot be told from the charger of TestARecallThatIsNotAnsweredLeavesTheReleaseToTheNext.
+// Promise 7.
 func TestARecallReleasesAChargerThatObeysButAnswersNothing(t *testing.T) {
-	if known.Bug(t, "H120", "is left to its timer") {
-		return
-	}
 	if !recallsRelease(t, 3, func(string, func()) {}) {
 		t.Error("the charger is left to its timer")
 	}
@@ -616,5 +612,31 @@ func TestACarThatMayHaveBeenAwayIsCountedAfresh(t *testing.T) {
 				t.Errorf("suspended for %v, it has taken %d J", away, got)
 			}
 		})
+	}
+}
+
+// Promises 7 and 10. The link comes back between two tries.
+func TestARecallThatDoesNotWaitStillAsksForASampleFirst(t *testing.T) {
+	central, c := plugIn(t, true)
+	secondTry := func() driver.State {
+		holdFor(t, central, time.Hour)
+		c.with(func() { c.losesOne = true })
+		ctx, cancel := context.WithTimeout(t.Context(), lookTimeout)
+		defer cancel()
+		_, _ = central.Recall(ctx)
+		found, err := central.Recall(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.await("the car charges", func() bool { return c.watts() > 0 })
+		return found
+	}
+	// On a busy machine a look can run out of time.
+	for deadline := time.Now().Add(time.Minute); ; {
+		if found := secondTry(); found.Held && found.Draw == 0 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("it never finds the car paused, but %+v", found)
+		}
 	}
 }
