@@ -20,7 +20,7 @@ A renewal is sent only when the device's goroutine asks again. Had the driver re
 
 ## What each protocol needed
 
-- **SunSpec.** The timer and the setpoint are not adjacent, so they are two writes. The timer goes first.
+- **SunSpec.** The timer and the setpoint are not adjacent, so they are two writes. The timer goes first. It is 9 s, as a mark of whose command the inverter holds ([H56](bugs/H56-opt-out-after-a-restart.md)).
 - **Shelly.** `toggle_after` toggles, and does not restore. On a heater that its owner had turned off, our timer would turn it *on*, so the driver cancels
   it when `was_on` is false. A power cut wipes the timer, so a relay set to `restore_last` is refused.
 - **OCPP.** A relative profile counts from the start of the transaction, not from the command, so ours is absolute and runs on the charger's wall clock. It is backdated

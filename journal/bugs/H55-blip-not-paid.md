@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, the start of one that begins before a reading shows the response, one that begins as the command is accepted, and an override just as the link hangs.
+- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, the start of one that begins before a reading shows the response, and an override just as the link hangs.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.
@@ -33,10 +33,13 @@
   - *Run again.* With real agents, in a dip of 14 s, three heaters were 1.6 to 1.7% short, and two batteries 2.8%.
   - *Cost.* In virtual time, sound equipment went from 19% short to 1.3%. Equipment that had come to take 0.6 s went from 15% short to 4% over, and at 1.4 s from 8% short to 12% over. The first is much the likeliest, so the fix stays.
 - **Open, with proof: when it obeyed in that gap.** Equipment that obeyed at once, and equipment that obeyed only as the gap ended, give the same readings, so any figure is wrong for one. `agent.TestEquipmentThatObeyedOnlyAsAGapEndedIsNotPaidForIt` is expected to fail.
-- **Open: a gap that begins as the command is accepted.** Found by the second reader of that test's change. Not even the read that follows the command is answered, so the 3 s of silence run from the last idle reading, up to a second earlier.
-  If that was over about 0.9 s before, two lost reads end the response, though the link was away for only 1.5 s. The first hand-back gets through with no look, so nothing is paid, and the home gives no more in that dip.
-  `agent.TestAGapThatBeginsAsTheCommandIsAcceptedIsPaid` is expected to fail. It did in 300 plays of 300, at one of its ten times.
-  No fix was tried. To count the silence from the command would lengthen the time with no look at the owner's limits, which is what failed below.
+- **Sixth fix: a gap that begins as the command is accepted.** Found by the second reader of that test's change. Not even the read that follows the command is answered, so the 3 s of silence run from the last idle reading, up to a second earlier.
+  If that was over about 0.9 s before, two lost reads ended the response, though the link was away for only 1.5 s. The first hand-back got through with no look, so nothing was paid, and the home gave no more in that dip.
+  A response's second try is now cut short, by at most half, so that a third begins 0.1 s and a read's time before the 3 s are over. Those 3 s are unchanged: to count them from the command would lengthen the time with no look at the owner's limits.
+  - *Test.* `agent.TestAGapThatBeginsAsTheCommandIsAcceptedIsPaid`, which was expected to fail, and is otherwise unchanged.
+  - *Run again.* Six real agents' relays lost every request for 1.5 s from their command. Before, the two whose last reading was about 0.9 s old were paid nothing. Now all six were paid 14.7 s, for a dip of 14 s and its release.
+  - *Cost.* A second try that would have been answered in its last moments is lost. If the third is lost too, the hand-back waits behind it, until up to 3.9 s after the last reading, as it already could.
+    A link that is away for over 1.9 s from the command can still end the response, and that gap is among those that no reading ends.
 - **Open: a gap that no reading ends.** It is not paid if the equipment is let go first: by its revert timer, or by a hand-back that gets through though reads fail. `agent.TestAGapThatOutlastsTheRevertTimerIsPaid` is expected to fail.
   - *What failed.* Giving up only after 9 s passed that test. But equipment that took commands and could not be read was then kept responding, with no look at the owner's limits, for longer than those allow for (promise 7). `TestAGapInTheReadingsIsPaidOnlyIfTheResponseWentOn` failed.
   - If the link stays away until the revert timer has run out, held equipment and equipment that was taken back give the same readings, so any figure is wrong for one. The agent takes the lower.

@@ -1,6 +1,6 @@
 # An opt-out just after a restart left the equipment held
 
-- **Status.** Mended, but at an inverter the fix can end another controller's command that came within about 2 s of ours.
+- **Status.** Mended, but at an inverter the fix can end another controller's command that came within about 2 s of ours, and has our timer of 9 s.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The agent was killed in a response, and started at once. After an opt-out the equipment stayed held for 7 s, until the old timer ran out.
 - **Cause.** The new agent took the old one's command for another controller's, or did not see it.
@@ -20,5 +20,13 @@
   We end both, since an opt-out that is not obeyed is worse than up to 10 s of another's command. `sunspec.TestACommandWhoseTimerBeganWithOursIsNotReclaimed` is expected to fail.
 - **Second reader, who did not write the proof: accepted, for less than the known issue.** It holds for a command of our timer, in the same second, whose setpoint could be ours, clipped. The marked test is such a case: 1 kW after our 3 kW.
   It does not cover a setpoint that is larger than ours, or of the other sign, or that differs from one which the agent had already read back. Those are ended too, because the disk does not have our setpoint and `Reclaim` never compares it.
-  Nor does it cover the second of the 2 s, which is slack for the command's time. Storing the setpoint has not been tried, nor an odd timer such as 9 s, like the relay's. Either would make the bug rarer, and neither would end it. This is by reading.
+  Nor does it cover the second of the 2 s, which is slack for the command's time. Storing the setpoint, or an odd timer like the relay's, would make the bug rarer, and neither would end it. This is by reading.
 - **Attacked.** The second fix, with real agents that were killed in a dip and started 1 s later: two heaters, a charger and an inverter that shows writes late were handed back within 0.4 s of the start. The rest was only read. Nothing was found.
+- **Third fix.** An inverter's timer is now 9 s, so a command with a round timer is never taken for ours.
+  - *Tests.* `sunspec.TestAnothersCommandWithARoundTimerIsNeverTakenForOurs` fails without it, at a renewal, a release and a restart.
+    `TestAFirstCommandWritesOverNoSetpointButOurs`, `TestOnlyWhatCouldBeALateClipIsTakenForOurs` and `TestARecallTellsOnlyOfOurSetpoint` spell out our timer, and now have a second less.
+  - *Run again.* At a real agent's late inverter, another controller asked for 1 kW with a timer of 10 s, 0.5 s after a renewal. Before, the agent wrote over that. Now it left it alone. The restart was not played with real agents.
+  - *Cost.* An inverter whose link is away lets go a second sooner: 6 to 9 s into the gap.
+  - *Still open.* A controller that sets 9 s, or sets no timer and so keeps ours. Both marked tests are such cases.
+  - *Why the setpoint is not stored.* This was not built. To be trusted, it must be on disk before each write, and under droop those come 20 times a second. A response would then wait for a disk that may hang (promise 1).
+    If it is stored behind the write, a kill can leave an older one, and our own command is not handed back (promise 7). Nor would it tell a clip from another's smaller setpoint.

@@ -15,6 +15,7 @@
   - *Cost.* One late response takes a battery or a heater off offer until someone probes it.
   - *Attacked.* With real agents on heaters. One whose link was away for 1.2 s as it responded, and one whose agent was stopped for as long, stayed on offer. Sound ones with a slow or stalled power meter were withdrawn: see [H90](H90-slow-meter-took-a-sound-home-off-offer.md). A change of the home's own load was judged only by reading, and showed nothing.
 - **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
+  Such probes were not built, and cannot end the bug: equipment that slows after the last of them gives the same readings as sound equipment until the dip, so both are offered or neither is.
   Power that rises over 1.5 s after the command is read only once a second, so up to a second of it is not paid: 8% of a dip of 14 s, with a real agent.
   The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
   Nor is it judged if the reading stays just the same until the equipment obeys, and that is within 3 s. Judging that withdrew sound homes (H90). `agent.TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` is expected to fail.
