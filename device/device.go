@@ -7,7 +7,7 @@
 // one goroutine:
 //
 //	a frequency reading      Sample
-//	news of the equipment    Observe
+//	news of the equipment    Observe, NoteDrawBeforeCommand
 //	a setpoint's progress    NoteCommandSent, NoteCommandAccepted
 //	a reply, once opened     Receive
 //	a reply that came late   NoteLateReply

@@ -40,6 +40,8 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	d.bridgeGap(now, e, delivered)
 	d.resumption.exports = d.resumption.exports || e.Least < 0
 	switch {
+	case !d.affectsDraw(now) && d.MayShedSoon():
+		// It is read so often that a slow meter repeats itself, which would hide its jitter.
 	case !d.affectsDraw(now):
 		d.resumption.noteRest(e.Draw-d.equipment.Draw, d.config.Rating.Percent(2))
 	case d.resumption.noisy() && d.isBattery():
@@ -246,6 +248,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 		d.activation.addPoint(now, delivered)
 	}
 	d.resumption.command(now, w, !d.affectsDraw(now) || d.resumption.done)
+	d.resumption.fromRest = !d.affectsDraw(now)
 	d.resumption.level = d.equipment.Draw
 	d.resumption.ramp = batteryRamp{watching: w == 0 && !d.isLoad(), baseline: d.baseline}
 	d.setpoint = w

@@ -30,6 +30,8 @@ type resumption struct {
 	started unit.Instant
 	timing  bool
 	done    bool
+	// fromRest says that the newest was given while the draw showed no earlier command.
+	fromRest bool
 	// read is when the equipment was last read. shown says that done was set by a change in the draw,
 	// and not by a timeout.
 	read  unit.Instant

@@ -43,6 +43,9 @@ type observation struct {
 type actuator struct {
 	equipment Equipment
 	commands  chan command // the newest only
+	// watch says whether a load may be about to be shed, and so must be read often. It has the newest only.
+	watch    chan bool
+	watching bool
 	// onAccepted is told of each command once the equipment has accepted it.
 	onAccepted func(command)
 	// onStillHeld is told the draw of equipment that is found under our command, after a hand-back has failed.
@@ -112,6 +115,10 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 			if a.failure == nil {
 				a.onAccepted(c)
 			}
+		case a.watching = <-a.watch:
+			if a.watching {
+				poll.Reset(0)
+			}
 		case <-poll.C:
 			o := a.read(ctx)
 			a.noteRead(o)
@@ -147,6 +154,8 @@ func (a *actuator) pollInterval(last observation) time.Duration {
 		return fastPollInterval // a second try must fit into silenceTimeout
 	case a.sent.hold:
 		return heldPollInterval
+	case a.watching:
+		return fastPollInterval
 	}
 	return idlePollInterval
 }

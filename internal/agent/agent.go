@@ -80,6 +80,7 @@ type agent struct {
 	writes   chan write // the newest only
 	lateness chan bool  // the newest only
 	commands chan command
+	watch    chan bool // the newest only
 	sender   *sender
 	// lines queues writes to the log, which may block. When it is full a line is dropped, and unlogged
 	// counts it for the next line to report.
@@ -91,6 +92,7 @@ type agent struct {
 	mark    device.Mark
 	wanted  command
 	repeat  bool // send the command to the actuator again, so that it renews it
+	watched bool // the last that was put in watch
 
 	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
@@ -116,7 +118,7 @@ func newAgent(w world, s setup) *agent {
 	a := &agent{
 		world: w, setup: s,
 		events: make(chan func(unit.Instant)), writes: make(chan write, 1), commands: make(chan command, 1),
-		lines: make(chan func(), 16), lateness: make(chan bool, 1),
+		lines: make(chan func(), 16), lateness: make(chan bool, 1), watch: make(chan bool, 1),
 		seen: observation{failure: errors.New("the equipment has not been read yet")},
 	}
 	a.sender = newSender(w, s, func(ctx context.Context, d delivery) {
@@ -142,7 +144,7 @@ func (a *agent) boot() {
 func (a *agent) run(stop context.Context) {
 	ctx, end := context.WithCancel(context.WithoutCancel(stop))
 	defer context.AfterFunc(stop, func() { clock.Sleep(ctx, resumeTimeout); end() })()
-	actuator := &actuator{equipment: a.equipment, commands: a.commands, holding: make(chan bool, 1), noise: a.credential.Rating.Percent(2)}
+	actuator := &actuator{equipment: a.equipment, commands: a.commands, watch: a.watch, holding: make(chan bool, 1), noise: a.credential.Rating.Percent(2)}
 	actuator.inherit(a.clock.Wall().Sub(a.lastHeld).Abs(), a.clock.Wall().Sub(a.handedBack).Abs())
 	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
 	actuator.onStillHeld = func(draw unit.Watts) { a.post(ctx, func(now unit.Instant) { a.device.NoteStillHeld(now, draw) }) }
@@ -269,6 +271,10 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 		a.repeat = false
 		replace(a.commands, wanted)
 	}
+	if soon := a.device.MayShedSoon(); soon != a.watched {
+		a.watched = soon
+		replace(a.watch, soon)
+	}
 	if send == device.SendNew {
 		a.sender.open(ctx, &a.request)
 	}
@@ -330,6 +336,9 @@ func (a *agent) observe(now unit.Instant, o observation) {
 		a.answered = now
 		o.Charged = a.intake.bound(now, o.State)
 		a.judgeRise(now, o)
+		if !o.sent.hold && !o.Held && o.refusal == nil {
+			a.device.NoteDrawBeforeCommand(o.Draw)
+		}
 	} else {
 		// Judge the owner's limits by the last known state. But count nothing as delivered, unless
 		// a later reading shows that the response went on.
