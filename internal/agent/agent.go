@@ -109,6 +109,8 @@ type agent struct {
 	diskFault   error
 	limited     string // which of the owner's limits leaves nothing to offer
 	logged      summary
+	// measuresSeldom says that the sensor has come to measure too seldom for a response within a second.
+	measuresSeldom bool
 	// Once it is stopping, a draw of resumedAt shows that the equipment is back.
 	stopping  bool
 	resumedAt unit.Watts
@@ -253,7 +255,7 @@ func (a *agent) noteSilence(now unit.Instant) {
 func (a *agent) step(ctx context.Context, now unit.Instant) {
 	spare := maxResponseDelay - a.actuation - a.filterTime(now)
 	// A slower link delays a command twice: it may wait behind a read, and must then cross the link itself.
-	late, slow := spare < 0, 2*(a.seen.took-a.probedRead) > max(spare, 0)
+	late, slow := spare < 0 || a.measuresSeldom, 2*(a.seen.took-a.probedRead) > max(spare, 0)
 	if late != a.sensorLate || slow != a.linkSlow {
 		a.sensorLate, a.linkSlow = late, slow
 		a.updateEquipment(now)
@@ -308,27 +310,12 @@ func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
 	if err == nil {
 		copy(a.readings[:], a.readings[1:])
 		a.readings[filterReadings] = now
-		if a.repeated.admits(now, f, a.stands) {
+		a.repeated.note(now, f)
+		var stands time.Duration
+		if stands, a.measuresSeldom = a.repeated.stands(a.stands, maxResponseDelay-a.actuation); a.repeated.admits(stands) {
 			a.device.Sample(now, f)
 		}
 	}
-}
-
-// A repetition is the latest readings that have had one value.
-type repetition struct {
-	f        unit.Millihertz
-	since    unit.Instant
-	readings int
-}
-
-// admits reports whether the device may have a reading. A sensor can be polled faster than it measures, and one wild
-// measurement must not fill most of the median. So a value's third reading waits until it must have been measured again.
-func (r *repetition) admits(now unit.Instant, f unit.Millihertz, stands time.Duration) bool {
-	if f != r.f {
-		*r = repetition{f: f, since: now}
-	}
-	r.readings = min(r.readings+1, filterReadings)
-	return r.readings < filterReadings || now.Sub(r.since) >= stands
 }
 
 func (a *agent) observe(now unit.Instant, o observation) {

@@ -1116,9 +1116,6 @@ func TestOneWildMeasurementTripsNothingHoweverOftenItIsPolled(t *testing.T) {
 
 // The sensor measured every 50 ms in its probe, and has since come to do so every 150 ms.
 func TestOneWildMeasurementTripsNothingThoughTheSensorHasSlowedSinceItsProbe(t *testing.T) {
-	if known.Bug(t, "B112", "wild ones led to") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		h := newHome(t)
 		h.refresh = 50 * ms

@@ -14,6 +14,9 @@ const (
 	maxResponseDelay = time.Second
 	// filterReadings is how many readings the device's median of five needs to follow a step in frequency.
 	filterReadings = 3
+	// longestRepeatWait is the longest that the repeats of one measurement are held back. It spans a sensor that
+	// measures once a second.
+	longestRepeatWait = 1400 * time.Millisecond
 	// maxSleepInterval is the longest that the device's goroutine sleeps, and so
 	// how late it can notice that the sensor has stopped.
 	maxSleepInterval = 100 * time.Millisecond

@@ -1,10 +1,8 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	"prearm/internal/sys/clock"
@@ -19,8 +17,8 @@ const (
 	watchEvery = 10 * time.Millisecond
 	// slowestRefresh is the longest that a sensor is taken to keep a measurement, until it has shown that it is slower.
 	slowestRefresh = 1400 * time.Millisecond
-	// A sensor's refresh is judged by its last changesKept changes. It takes leastChanges to show that it is slow.
-	changesKept, leastChanges = 32, 8
+	// It takes leastChanges to show that a sensor is slow.
+	leastChanges = 8
 )
 
 // A Polled sensor gives its latest measurement whenever it is asked, however old that is.
@@ -37,14 +35,7 @@ type Measurements struct {
 	passed time.Time // when last was passed on
 	// asked is when the last good poll began. The value last was measured after the time since.
 	asked, since time.Time
-	changes      []change
-}
-
-// A change is one of the value that a sensor gives.
-type change struct {
-	step unit.Millihertz
-	// period is the time in which it and the one before came. So it is longer than the sensor's refresh, however late a poll was.
-	period time.Duration
+	changes      Changes
 }
 
 // NewMeasurements polls nothing yet.
@@ -60,7 +51,7 @@ func (m *Measurements) Frequency(ctx context.Context) (unit.Millihertz, error) {
 		}
 		changed := f != m.last
 		if changed {
-			m.noteChange(max(f-m.last, m.last-f))
+			m.noteChange(f)
 		}
 		m.asked, next = asked, asked.Add(watchEvery)
 		if changed || asked.Sub(m.passed) >= m.stands() {
@@ -71,9 +62,9 @@ func (m *Measurements) Frequency(ctx context.Context) (unit.Millihertz, error) {
 	return 0, ctx.Err()
 }
 
-func (m *Measurements) noteChange(step unit.Millihertz) {
+func (m *Measurements) noteChange(f unit.Millihertz) {
 	if !m.since.IsZero() {
-		m.changes = append(m.changes[max(len(m.changes)+1-changesKept, 0):], change{step, time.Since(m.since)})
+		m.changes.Add(m.last, f, time.Since(m.since))
 	}
 	m.since = m.asked
 }
@@ -83,21 +74,9 @@ func (m *Measurements) stands() time.Duration {
 	if len(m.changes) == 0 {
 		return slowestRefresh
 	}
-	refresh := slices.MinFunc(m.changes, func(a, b change) int { return cmp.Compare(a.period, b.period) }).period
-	if refresh > slowestRefresh && len(m.changes) >= leastChanges && m.skipsValues() {
+	refresh := m.changes.Quickest()
+	if refresh > slowestRefresh && len(m.changes) >= leastChanges && m.changes.SkipValues() {
 		return refresh + refresh/4
 	}
 	return min(refresh+refresh/4, slowestRefresh)
-}
-
-// skipsValues reports whether a quarter of the changes passed over a value that the sensor can give. On a steady
-// grid a fast sensor changes as seldom as a slow one, but it goes through every value in turn.
-func (m *Measurements) skipsValues() bool {
-	least, skips := slices.MinFunc(m.changes, func(a, b change) int { return cmp.Compare(a.step, b.step) }).step, 0
-	for _, c := range m.changes {
-		if c.step >= 2*least {
-			skips++
-		}
-	}
-	return 4*skips >= len(m.changes)
 }
