@@ -40,6 +40,7 @@ type activation struct {
 	energy float64 // joules
 	power  polyline
 	gap    *gap // while what is delivered is in doubt
+	doubt  doubt
 }
 
 func (a *activation) use(version plan.Version, curve plan.Curve) {

@@ -70,6 +70,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	if d.activated {
 		d.activation.measure(now, d.delivered(now), d.setpoint)
 	}
+	d.resolveDoubt(now)
 	d.act(now)
 	d.due = now
 }
@@ -243,6 +244,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 		return
 	}
 	d.trustHeater(now)
+	d.noteDoubt(now)
 	delivered := d.delivered(now)
 	if d.activated {
 		d.activation.addPoint(now, delivered)

@@ -136,6 +136,37 @@ func TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline(t *testing.T) {
 	shedAsItResumes(t, 1500, 1500, 1200*time.Millisecond, SamplePeriod)
 }
 
+// Promise 10. Frequency is back above the car's step well before the release, so the car shows what it wants.
+func TestACarThatWasShedOnItsWayBackIsPaidForWhatItComesBackTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		ramp, readEvery             time.Duration
+		resumesAt, wants, comesBack unit.Watts
+	}{
+		"in a pause":                {SamplePeriod, SamplePeriod, 200, 3000, 3000},
+		"at half, measured once":    {SamplePeriod, time.Second, 1500, 1500, 1500},
+		"on a ramp to half":         {2 * time.Second, SamplePeriod, 1500, 1500, 1500},
+		"on a ramp to its old draw": {2 * time.Second, SamplePeriod, 3000, 3000, 3000},
+		"and is then full":          {2 * time.Second, SamplePeriod, 3000, 3000, 0},
+	} {
+		car := car{rig: armedLoad(10), ramp: c.ramp, readEvery: c.readEvery, wants: 3000, free: time.Hour}
+		car.drive(3*time.Second, 49_450)
+		car.wants = c.resumesAt
+		car.drive(1200*time.Millisecond, 49_810)
+		car.drive(filterDelay+SamplePeriod, 49_450)
+		car.wants = c.wants
+		car.drive(10*time.Minute, 49_450)
+		car.wants = c.comesBack
+		car.drive(15*time.Second, 49_810)
+		car.drive(2*time.Second, plan.Nominal)
+		r := car.stored().Reports[0]
+		for _, got := range []float64{r.Energy.Joules(), (&polyline{points: r.Power}).area()} {
+			if math.Abs(got/car.joules-1) > 0.02 {
+				t.Errorf("shed %s: it delivered %.0f J, and reports %.0f J", name, car.joules, got)
+			}
+		}
+	}
+}
+
 // Promise 10. Every reading is that of a car which wants 200 W.
 func TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline(t *testing.T) {
 	if known.Bug(t, "H14", "its response is measured against") {
