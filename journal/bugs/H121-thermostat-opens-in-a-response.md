@@ -15,7 +15,17 @@
   `device.TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther` is expected to fail.
 - **Second reader, who did not write the proof: accepted, for less than the known issue.** It shows that no rule is right for every heater: the two give the same draws before, in and after the response, and its test passes.
   But its thermostats open while the element is cold, as when a timer or the sun ends the demand. More often a thermostat *would have* opened, because the tank would have got hot.
-  Such a heater comes on after the hand-back, for about as long as it still needed, so later readings do tell 1 s from 5 s. An estimate from those has not been tried.
-  It would hold the report back for as long as the response lasted, and water that is drawn meanwhile would spoil it. For that case the bug is open without proof.
+  Such a heater comes on after the hand-back, for about as long as it still needed, so later readings do tell 1 s from 5 s.
+- **What failed: bounding the pay by the run-on.** A heater can have gone without no more than it takes between its hand-back and its thermostat's opening. That bound was built into the device, with the report held back for it, and played with 200 heaters that each still needed up to an hour.
+
+  | dip of 10 minutes | no bound, or no wait | the report waits until the bound is known |
+  |---|---|---|
+  | plain | 8.1% over; 27 homes over | 0.0%; none wrong |
+  | three in ten draw water | 8.1% over; 27 over | 1.9% over; 6 over |
+  | timers end the heating too | 18.3% over; 55 over | 0.4% over; 31 over, and 31 under |
+
+  So the figure is good, but it comes too late. Every heater kept its report back, for 10 to 17 minutes on average, and was not re-armed meanwhile: it checked in 560 to 990 times. Promise 4 lets no report be kept back through four check-ins.
+  A wait that ended 4 s after the release, or at the hand-back if that was later, mended no home. In a dip of 30 s the fleet is within 0.1% without the bound, and was 1.1% short with it where timers ran. It was not kept.
+  For this case the bug is open without proof. What is left is to send the report at once and a correction later. That has not been tried: the protocol, the shards and the books all take a saved report's energy as final.
 - **Attacked.** The first form, by reading, which found H130.
 - **Attacked.** The present form, with real agents: a heater that opted out as its thermostat opened, 5 s into a dip, was 2.6% over, which is 0.13 s. Nothing else was found.

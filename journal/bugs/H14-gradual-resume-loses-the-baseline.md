@@ -1,6 +1,6 @@
 # A car that resumed gradually lost its baseline
 
-- **Status.** Mended, but for two cases that no reading can tell from another car.
+- **Status.** Mended, but for two cases that no reading can tell from another car, unless it is handed back again well before the release.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** Under droop, cars that ramp up over 2 s and 4 s were shed again while they resumed. They were settled 93 kJ and 57 kJ, for about 240 kJ each.
 - **Cause.** After a hand-back, the first change in the draw was taken for what the home wants, though it was a point on the ramp, or noise. The next shed froze it as the baseline.
@@ -27,3 +27,17 @@
   The proof holds for the pause, and for a slow meter. It is too wide for a fast one: promise 1 leaves room to wait 0.15 s for a second measurement, as a battery's response already waits for one.
 - **What failed: that wait.** It was built, for up to 0.15 s and only where the probe left room, and tried in a test with cars that were shed again at 20 moments. A car that resumed at half power had the wrong baseline once, and not 4 times.
   But one that paused at 200 W had it 19 times, and not 16: the second measurement is the same for both, so the wait only moves the error. It also doubled the time to the command, to 0.3 s, which a car that is slower than the probed one cannot spare (promise 1). It was not kept.
+- **Third fix: hindsight.** The proof leaves out a load that is handed back again before the release, as under droop. If it was shed on its way back, its draw 10 s after that next hand-back is now taken as what it wanted, provided that lies between its draw at the shed and its old baseline. The activation's points and energy are put right from the shed on. No report waits.
+  - *Test.* `device.TestACarThatWasShedOnItsWayBackIsPaidForWhatItComesBackTo`. Without the fix its cars are 93% short and 99% over.
+  - *Measured,* in the device's test rig and not on real processes, with 1,000 cars of each kind, shed again at a random moment for a minute. Half had a meter that measures once a second, and half a noisy one. The sum of the errors, against what was delivered:
+
+    | the car | before | after |
+    |---|---|---|
+    | ramps to its old power | 5.1% | 1.8% |
+    | resumes at a lower power | 43% | 13% |
+    | pauses at 200 W | 65% | 35% |
+    | ramps, and its wants change while it is shed | 23% | 20% |
+    | resumes lower, and they change again | 41% | 26% |
+
+  - *Cost.* A load whose wants change in the second shed is paid for the new ones throughout: in the fourth row 174 were over 5% short, and not 67, while 620 were over 5% too high, and not 747.
+  - *Still open.* Nothing is put right if the release comes first, as it always does under the static product, if the load is shed once more in those 10 s, or if a noisy meter has filled a stretch of points, which may have been sent. Holding the report back would break promise 4, as [H121](H121-thermostat-opens-in-a-response.md) found.

@@ -15,4 +15,6 @@
   `TestABatteryThatIsCalledOnItsRampToAnotherDemandHasThatAsItsBaseline` is expected to fail.
 - **What failed: remembering a ramp.** A battery whose last hand-back was a ramp had its first rise taken for one too. That was built, and played 6,400 times: four rates, four meters, five demands, and 80 moments for the next dip.
   It mended 48 underpaid responses, and overpaid 103 more, where the home's demand had fallen or noise looked like a rise. It was not kept.
+- **What failed: hindsight.** [H14](H14-gradual-resume-loses-the-baseline.md)'s third fix was built for batteries too: the draw 5 s or more after the next hand-back, if that came before the release, replaced the baseline. It was played with 1,000 batteries, at four rates and with two meters.
+  With a demand that never changed, 189 were over 5% wrong, and not 217. But a home's demand does change: with changes of about 100 W, 274 were wrong and not 255, and with 400 W, 601 and not 436. The sum of the errors fell by only 1 to 3 points, from 12 to 16%. It was not kept.
 - **Attacked,** only by reading, which found nothing beyond the costs above. The first tester's script could not be run again as it is: the probe now refuses its slow battery, for a revert timer that seems late.
