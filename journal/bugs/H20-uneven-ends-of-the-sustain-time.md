@@ -1,6 +1,6 @@
 # H20: load comes back a little too fast after the sustain time
 
-- **Status.** Open. Two fixes were tried, and neither helped enough.
+- **Status.** Open. Three fixes were tried, and none helped enough.
 - **Found by** the author of the checker's tightening, in virtual time.
 - **Symptom.** Held to the promised 2.5% of the contract a second, `TestScenarios/just-outlasted` passed at 2.46% and failed at 2.51%, with 12,000 homes. It had always allowed 3%.
 - **Cause.** A response that outlasts the sustain time ends at a moment that the home's id fixes. A perfect ramp from 105% is 2.33% a second, and chance adds to that. A shard evens out restore slots, but not these moments.
@@ -16,5 +16,16 @@
   | the cap, always | 2.6 to 2.7% | **91%** |
 
   The margin between an even ramp and the limit is 2% of the contract, which in this fleet is one charger. The cap cost the reserve, and still missed. It was dropped.
-- **What is left to try.** Let the shard choose between two moments, and even those out apart from the slots. That needs a new field in each plan. [That gives a thief more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time).
-- **Attacked.** By reading only, and no run was repeated. The arithmetic holds: 105% over 45 s is 2.33% a second, which leaves 1.7% of the contract in 10 s. The page shows two attempts that failed. It does not show that no fix is possible, and does not claim to.
+- **A third attempt.** The shard chose between two moments. A home took its moment from its slot, as in the first attempt, and the shard evened the slots round the circle of 45 s, so that any shift of them is as even. That needs no new field.
+
+  | load came back at, a second | as it is | with the attempt |
+  |---|---|---|
+  | after the sustain time, 400 homes, 12 plays | 2.66 to 3.47% | 2.69 to 3.04% |
+  | after the sustain time, 12,000 homes, 3 plays | 2.42 to 2.56% | 2.39 to 2.43% |
+  | after an ordinary release, 400 homes, 6 plays | 2.54 to 2.83% | **2.60 to 3.10%** |
+  | a thief's greatest fall as the sustain time ends, 12,000 homes, 1 play | 5.8% | **7.8%** |
+
+  It helps a large fleet, but no play of the small one kept to 2.5%, and the ordinary release, which is far more common, came out worse.
+  [A thief also gets more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time): by arithmetic, one that puts homes on both ramps could reach 16%, where it now could 13%. It was dropped.
+- **What is left.** The third row shows that 400 homes miss 2.5% even in slots that the shard has evened out. So a choice of two moments with a field of its own is unlikely to pass the test either, and would give a thief the same aim.
+- **Attacked.** By reading only, and no run was repeated. The arithmetic holds: 105% over 45 s is 2.33% a second, which leaves 1.7% of the contract in 10 s. The page then showed two attempts that failed. It does not show that no fix is possible, and does not claim to.
