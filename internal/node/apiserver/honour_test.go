@@ -171,9 +171,6 @@ func TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
 
 // The order is in the audit log, and its message to the shard's leader is then held up.
 func TestASuspensionOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
-	if known.Bug(t, "S80", "suspended after the revocation") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		groups := must(w.Cluster(w.ctx)).Groups
 		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
@@ -193,6 +190,40 @@ func TestASuspensionOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 		w.ok(w.At(int(fleet)-1).RevokeToken(w.ctx, "stolen"))
 		before := suspended()
 		w.bench.Net.Heal()
+		w.Log("the suspension ended with", <-answer)
+		time.Sleep(time.Second)
+		if !before && suspended() {
+			w.Error("the device was suspended after the revocation was confirmed")
+		}
+	})
+}
+
+// As with the enrolment above, the shard's leader hears of the revocation only over the slow link that the order is on.
+func TestASuspensionAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
+	if known.Bug(t, "S80", "suspended after the revocation") {
+		return
+	}
+	inWorld(t, 9, func(w *world) {
+		const fleet, other, coast = 1, 2, 8
+		id := must(w.Enroll(w.ctx, applicants("coast", 1), nil))[0].ID
+		suspended := func() bool { return must(w.At(coast-1).Device(w.ctx, id)).State == "suspended" }
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(fleet - 1)
+		for far := topology.NodeID(7); far <= 9; far++ {
+			w.bench.Net.Cut(other, far)
+			for near := topology.NodeID(1); near <= 6; near++ {
+				w.bench.Net.SetDistance(near, far, 250*time.Millisecond)
+			}
+		}
+		time.Sleep(3 * time.Second)
+		answer := make(chan error, 1)
+		go func() {
+			answer <- thief.Call(w.ctx, http.MethodPut, fmt.Sprintf("/v1/devices/%v/suspension", id), nil, nil)
+		}()
+		for last := []api.AuditEntry{{}}; last[0].Actor != "stolen"; time.Sleep(20 * time.Millisecond) {
+			w.ok(w.At(other-1).Call(w.ctx, http.MethodGet, "/v1/audit?newest=1", nil, &last))
+		}
+		w.ok(w.At(other-1).RevokeToken(w.ctx, "stolen"))
+		before := suspended()
 		w.Log("the suspension ended with", <-answer)
 		time.Sleep(time.Second)
 		if !before && suspended() {

@@ -106,7 +106,7 @@ func (s *Server) carryOut(ctx context.Context, order shard.Suspension, c fleet.C
 		return errors.New("this order may have been carried out before a theft or a loss, and cannot be repeated: if it is still wanted, give it as a new change")
 	}
 	for _, id := range shards {
-		err := s.cfg.Shards.Suspend(ctx, id, order)
+		err := s.cfg.Shards.Suspend(ctx, id, order, caller(ctx).warrant())
 		if errors.Is(err, shard.ErrOvertaken) && s.superseded(ctx, c) {
 			continue
 		}

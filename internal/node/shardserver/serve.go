@@ -25,7 +25,7 @@ var (
 	vetCall          = newCall[[]shard.Applicant, int]("shard/vet")
 	revokeCall       = newCall[checkin.DeviceID, struct{}]("shard/revoke")
 	disownCall       = newCall[checkin.DeviceID, struct{}]("shard/disown")
-	suspendCall      = newCall[shard.Suspension, struct{}]("shard/suspend")
+	suspendCall      = newCall[suspension, struct{}]("shard/suspend")
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
@@ -37,6 +37,11 @@ var (
 type enrolment struct {
 	Applicants []shard.Applicant
 	Warrant    fleet.Warrant
+}
+
+type suspension struct {
+	Order   shard.Suspension
+	Warrant fleet.Warrant
 }
 
 type page struct {
@@ -88,7 +93,7 @@ func (s *Server) handleCalls() {
 	}))
 	handleOrder(s, revokeCall, func(id checkin.DeviceID) *job { return &job{revoke: id} })
 	handleOrder(s, disownCall, func(id checkin.DeviceID) *job { return &job{revoke: id, disown: true} })
-	handleOrder(s, suspendCall, func(order shard.Suspension) *job { return &job{suspension: order} })
+	handleOrder(s, suspendCall, func(s suspension) *job { return &job{suspension: s.Order, warrant: s.Warrant} })
 
 	handleQuery(s, deviceCall, (*shard.Shard).Device)
 	handleQuery(s, enrolmentsCall, (*shard.Shard).Enrolments)

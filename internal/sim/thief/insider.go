@@ -90,7 +90,7 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
 	err = errors.Join(err,
 		n.askLeader(ctx, group, "shard/enroll", cbor.Marshal, map[string]any{"Applicants": []shard.Applicant{junk}}),
-		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, suspension),
+		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, map[string]any{"Order": suspension}),
 		n.askLeader(ctx, group, "shard/revoke", cbor.Marshal, home.ID),
 		n.askLeader(ctx, group, "shard/disown", cbor.Marshal, home.ID),
 		n.askLeader(ctx, topology.Fleet, "api.suspend", json.Marshal, map[string]any{"Input": suspension}),
