@@ -1,8 +1,10 @@
 package settlement
 
 import (
+	"slices"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -14,6 +16,8 @@ const (
 	// Homes are counted in two steps at a time, so that crossings which are within one of each other always count together.
 	witnessStep = time.Minute
 )
+
+func witnessesIn(fleet int) int { return max(leastWitnesses, fleet/homesPerWitness) }
 
 // A MissedDip is a time at which many homes reported a dip that is no event.
 type MissedDip struct {
@@ -45,7 +49,7 @@ func (m MissedDips) Note(home checkin.DeviceID, crossing unit.UTC) {
 // First returns the earliest, in a fleet of so many homes.
 func (m MissedDips) First(fleet int) (first MissedDip, ok bool) {
 	for _, dip := range m {
-		if dip.Homes < max(leastWitnesses, fleet/homesPerWitness) {
+		if dip.Homes < witnessesIn(fleet) {
 			continue
 		}
 		if !ok || dip.From < first.From || dip.From == first.From && dip.To > first.To {
@@ -53,4 +57,61 @@ func (m MissedDips) First(fleet int) (first MissedDip, ok bool) {
 		}
 	}
 	return first, ok
+}
+
+// UndatedDips finds missed dips among the reports that are in no event and have no date. Their homes may have come
+// back at any time, so they tell of a dip wherever enough of them can have been together. For each home it holds the times of all such reports.
+type UndatedDips map[checkin.DeviceID]Span
+
+// Note counts those of an extract's reports that can have been in a span, from the span's start on.
+func (u UndatedDips) Note(around Surroundings, x *shard.Extract, span Span) {
+	placer := NewPlacer(around, x)
+	for home, reports := range ByDevice(x) {
+		if !slices.ContainsFunc(reports, func(f *shard.Filed) bool { return shard.Vague(&f.Report) }) {
+			continue
+		}
+		for _, p := range placer.Place(reports) {
+			if p.Event != 0 || p.Report.Merged > 0 || p.date.best != 0 || !p.date.meets(span) {
+				continue
+			}
+			when := Span{max(p.date.From, span.From), p.date.To}
+			if earlier, seen := u[home]; seen {
+				when = when.Hull(earlier)
+			}
+			u[home] = when
+		}
+	}
+}
+
+// First returns the earliest, in a fleet of so many homes. It lasts until the latest that any of its reports can have been.
+func (u UndatedDips) First(fleet int) (first MissedDip, ok bool) {
+	var starts, ends []unit.UTC
+	for _, when := range u {
+		starts, ends = append(starts, when.From), append(ends, when.To)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	for i, at := range starts {
+		if ended, _ := slices.BinarySearch(ends, at); i+1-ended >= witnessesIn(fleet) {
+			return u.beginningAt(at), true
+		}
+	}
+	return first, false
+}
+
+// beginningAt returns the dip of the homes whose reports can be of a time, and of all whose reports can be of the same time as one of those.
+func (u UndatedDips) beginningAt(at unit.UTC) MissedDip {
+	witnessed := Span{at, at}
+	for _, when := range u {
+		if when.Holds(at) {
+			witnessed.To = max(witnessed.To, when.To)
+		}
+	}
+	dip := MissedDip{Span: witnessed}
+	for _, when := range u {
+		if when.meets(witnessed) {
+			dip.To, dip.Homes = max(dip.To, when.To), dip.Homes+1
+		}
+	}
+	return dip
 }

@@ -32,3 +32,21 @@ func TestOnlyManyHomesTogetherTellOfAMissedDip(t *testing.T) {
 		}
 	}
 }
+
+func TestUndatedReportsTellOfADipFromWhenEnoughCanHaveBeenTogether(t *testing.T) {
+	for name, c := range map[string]struct {
+		homes UndatedDips
+		want  MissedDip
+	}{
+		"homes that came back one by one": {
+			UndatedDips{1: {10, 500}, 2: {20, 9000}, 3: {30, 70}, 4: {40, 80}, 5: {1, 5}},
+			MissedDip{Span: Span{30, 9000}, Homes: 4},
+		},
+		"two homes":                {homes: UndatedDips{1: {10, 500}, 2: {20, 9000}}},
+		"never three of them away": {homes: UndatedDips{1: {10, 900}, 2: {20, 29}, 3: {30, 70}, 4: {71, 80}}},
+	} {
+		if dip, ok := c.homes.First(9); dip != c.want || ok != (c.want.Homes > 0) {
+			t.Errorf("%s: got %+v, %v", name, dip, ok)
+		}
+	}
+}
