@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"prearm/internal/core/settlement"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -131,14 +130,5 @@ func TestBulkWorkDoesNotLetARepeatedContractUndoALaterOne(t *testing.T) {
 		if repeatUndoes(t, more) {
 			t.Errorf("after many %s, the repeat undid a later contract", name)
 		}
-	}
-}
-
-func TestARepeatUndoesNothingHoweverManyChangesOfItsKindCameBetween(t *testing.T) {
-	if known.Bug(t, "O165", "undid a later contract") {
-		return
-	}
-	if repeatUndoes(t, func(g *group, id uint64) { g.amendTo(id, 200) }) {
-		t.Error("the repeat undid a later contract")
 	}
 }

@@ -15,7 +15,9 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -134,6 +136,60 @@ func TestARevocationThatIsSentAgainIsAuditedOnce(t *testing.T) {
 		copies.Wait()
 		if n := w.audited("revoked device"); n != 1 {
 			w.Errorf("the audit log has the revocation %d times", n)
+		}
+	})
+}
+
+// outlastingOutcomes is more changes than the fleet group's state remembers.
+const outlastingOutcomes = 2100
+
+// The leader is lost too, so the repeat is judged by another seat.
+func TestARepeatUndoesNothingHoweverManyChangesOfItsKindCameBetween(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.BasedOn, sold.Shares["coast"] = "", 3*share
+		first := w.naming(http.MethodPut, "/v1/contract", sold)
+		first()
+		sold.Shares["coast"] = 2 * share
+		for range outlastingOutcomes {
+			must(w.SetContract(w.ctx, sold))
+		}
+		leader := topology.NodeID(*must(w.Cluster(w.ctx)).Groups[0].Leader)
+		w.stop(leader)
+		time.Sleep(5 * time.Second)
+		w.start(leader)
+		time.Sleep(10 * time.Second)
+		first()
+		if now := must(w.Contract(w.ctx)).Contract.Shares["coast"]; now != 2*share {
+			w.Errorf("the repeat undid a later contract, and the share is %d W", now)
+		}
+	})
+}
+
+// The first try changed nothing, so it is not in the audit log.
+func TestAResumptionThatIsSentAgainAfterBulkWorkLiftsNoLaterSuspension(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := must(w.Enroll(w.ctx, applicants("coast", 2), nil))
+		resume := func() (status int) {
+			r := must(http.NewRequestWithContext(w.ctx, http.MethodDelete, fmt.Sprintf("https://%s/v1/devices/%v/suspension", w.profile.Nodes[0], homes[0].ID), nil))
+			r.Header.Set("Authorization", "Bearer "+w.profile.Token)
+			r.Header.Set(api.ChangeHeader, "first")
+			answer := must(w.web.Do(r))
+			defer answer.Body.Close()
+			return answer.StatusCode
+		}
+		if status := resume(); status != http.StatusNoContent || w.audited("resumed") != 0 {
+			w.Fatalf("the first try got %d, and was audited %d times", status, w.audited("resumed"))
+		}
+		w.ok(w.Suspend(w.ctx, homes[0].ID))
+		for range outlastingOutcomes {
+			w.ok(w.Suspend(w.ctx, homes[1].ID))
+		}
+		status := resume()
+		if state := must(w.Device(w.ctx, homes[0].ID)).State; status != http.StatusServiceUnavailable || state != "suspended" {
+			w.Errorf("the repeat got %d, and the device is %s", status, state)
 		}
 	})
 }

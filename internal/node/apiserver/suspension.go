@@ -103,7 +103,7 @@ func (s *Server) carryOut(ctx context.Context, order shard.Suspension, c fleet.C
 		return err
 	}
 	if order.Turn = standing.Order; order.Turn == 0 {
-		return errors.New("this order may have been carried out before a theft or a loss, and cannot be repeated: if it is still wanted, give it as a new change")
+		return errors.New("this order may have been carried out before a theft, a loss or thousands of later orders, and cannot be repeated: if it is still wanted, give it as a new change")
 	}
 	for _, id := range shards {
 		err := s.cfg.Shards.Suspend(ctx, id, order, caller(ctx).warrant())

@@ -13,7 +13,7 @@ import (
 
 // The audit log is kept in the fleet group's archive, one block for each entry. So it is copied to new
 // seats and into backups just as a shard's reports are. A shard indexes its blocks by minute, but
-// these are indexed by the entry's number.
+// these are indexed by the entry's number, and by [keyOf] its command.
 
 var auditCall = newCall[AuditQuery, []fleet.AuditEntry]("fleet.audit")
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"prearm/api/topology"
@@ -39,6 +40,7 @@ type outcome struct {
 func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, err error) {
 	before := m.state.Config
 	auditedBefore := m.state.LastAudit.Number
+	newestBefore := m.state.NewestOutcome()
 	out := outcome{Refusal: m.state.Apply(entry)}
 	if out.Refusal != nil && out.Refusal.Ground == fleet.Unreadable {
 		// Halt this seat. Its peers may have applied the command, and skipping it would make the states differ.
@@ -52,6 +54,12 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 	if audited := m.state.LastAudit; audited.Number != auditedBefore {
 		applied.Block, err = json.Marshal(audited)
 		applied.Minutes = []int64{int64(audited.Number)}
+	}
+	if newest := m.state.NewestOutcome(); newest.ID != newestBefore.ID && newest.Refusal == nil {
+		if applied.Minutes == nil {
+			applied.Block = []byte(unaudited)
+		}
+		applied.Minutes = slices.Insert(applied.Minutes, 0, keyOf(newest.ID))
 	}
 	applied.Result = out
 	applied.Publish = func() {
