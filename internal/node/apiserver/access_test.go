@@ -109,7 +109,7 @@ func TestChangesAreAuditedAndReachANodeWithNoFleetSeat(t *testing.T) {
 		for _, entry := range must(last.Audit(w.ctx, 1)) {
 			log = append(log, entry.Actor+" "+strings.Join(strings.Fields(entry.Action)[:2], " "))
 		}
-		if want := []string{"admin made token", "ops enrolled 1", "authority revoked device", "admin asked for", "prearm made the", "ops enrolled 1"}; !slices.Equal(log, want) {
+		if want := []string{"admin made token", "ops began to", "ops enrolled 1", "authority revoked device", "admin asked for", "prearm made the", "ops began to", "ops enrolled 1"}; !slices.Equal(log, want) {
 			w.Errorf("the audit log is %q, want %q", log, want)
 		}
 		w.ok(w.PostMeter(w.ctx, []api.Sample{{Time: time.Now(), Hz: 50.01}}))

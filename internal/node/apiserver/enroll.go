@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
@@ -120,7 +121,7 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		return nil, err
 	}
 	result := make([]admitted, len(applicants))
-	return result, inParallel(batches, func(id shard.ID, own *shardBatch) error {
+	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
 		members, err := s.enrollOnceCertain(ctx, id, own.applicants)
 		for i, m := range members {
 			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
@@ -130,6 +131,22 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		}
 		return err
 	})
+	if n := newcomers.Load(); err == nil && n > 0 {
+		s.noteDone(ctx, fmt.Sprintf("enrolled %d devices, %s", n, firstAndLast(applicants)))
+	}
+	return result, err
+}
+
+// noteDoneTimeout is the longest that a change which is done waits for the audit log to say so.
+const noteDoneTimeout = 2 * time.Second
+
+// noteDone audits the end of a change whose beginning is audited already, and has been counted against the rate limit.
+// The change stands even if this fails.
+func (s *Server) noteDone(ctx context.Context, note string) {
+	who := caller(ctx)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteDoneTimeout)
+	defer cancel()
+	_ = s.cfg.Fleet.Do(ctx, who.Name, fleet.Command{Note: note, Secret: who.secret})
 }
 
 // checkApplicants adds to [api.CheckApplicants] that no name may be a possible id. A command that was given
@@ -148,17 +165,22 @@ func checkApplicants(applicants []api.Applicant, config *fleet.Config) []api.Fau
 	return faults
 }
 
-// enrolmentNote returns the audit log's words for an enrolment that may repeat an earlier one.
+// enrolmentNote returns the audit log's words for an enrolment that may repeat an earlier one. They are written first,
+// so that no device is enrolled without them, and so cannot say that it is done.
 func enrolmentNote(applicants []api.Applicant, newcomers int) string {
-	names := fmt.Sprintf("from %q to %q", applicants[0].Name, applicants[len(applicants)-1].Name)
+	names := firstAndLast(applicants)
 	switch repeated := len(applicants) - newcomers; {
 	case repeated == 0:
-		return fmt.Sprintf("enrolled %d devices, %s", newcomers, names)
+		return fmt.Sprintf("began to enrol %d devices, %s", newcomers, names)
 	case newcomers == 0:
 		return fmt.Sprintf("fetched again the credentials of %d devices, %s", repeated, names)
 	default:
-		return fmt.Sprintf("enrolled %d devices and fetched again the credentials of %d, %s", newcomers, repeated, names)
+		return fmt.Sprintf("began to enrol %d devices and to fetch again the credentials of %d, %s", newcomers, repeated, names)
 	}
+}
+
+func firstAndLast(applicants []api.Applicant) string {
+	return fmt.Sprintf("from %q to %q", applicants[0].Name, applicants[len(applicants)-1].Name)
 }
 
 func sortIntoShards(in api.Applications, t topology.Topology) map[shard.ID]*shardBatch {

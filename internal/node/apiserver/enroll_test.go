@@ -16,7 +16,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake/handshaketest"
@@ -230,11 +229,8 @@ func (w *world) refusedContract() api.Contract {
 	return sold
 }
 
-// The line is written first, so that no device is enrolled without one.
+// One line is written first, so that no device is enrolled without one.
 func TestAnEnrolmentThatIsGivenUpIsNotAuditedAsDone(t *testing.T) {
-	if known.Bug(t, "O130", "and the audit log says") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		w.refusedContract()
 		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)

@@ -278,7 +278,7 @@ func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
 			}
 			last = entry
 		}
-		if last.Number != api.AuditPage+11 {
+		if last.Number != api.AuditPage+12 { // the first enrolment has two entries
 			w.Fatalf("the log ends at %+v", last)
 		}
 		for id := range topology.NodeID(5) {
@@ -360,7 +360,10 @@ func TestTheAuditLogTellsARepeatedEnrolmentFromANewOne(t *testing.T) {
 			action, _, _ := strings.Cut(entry.Action, ",")
 			log = append(log, action)
 		}
-		want := []string{"enrolled 2 devices", "fetched again the credentials of 2 devices", "enrolled 1 devices and fetched again the credentials of 2"}
+		want := []string{
+			"began to enrol 2 devices", "enrolled 2 devices", "fetched again the credentials of 2 devices",
+			"began to enrol 1 devices and to fetch again the credentials of 2", "enrolled 1 devices",
+		}
 		if !slices.Equal(log, want) {
 			w.Errorf("the audit log is %q, want %q", log, want)
 		}

@@ -164,7 +164,7 @@ func (t *trial) registrar() clerk {
 			return false
 		}
 		t.guests.Store(uint64(c.ID), nil)
-		enrolled, logged = append(enrolled, c), append(logged, fmt.Sprintf("admin enrolled 1 devices, from %q", c.Name))
+		enrolled, logged = append(enrolled, c), append(logged, fmt.Sprintf("admin began to enrol 1 devices, from %q", c.Name))
 		if d.dice.IntN(2) == 0 && d.insist("revoke "+c.Name, func(ctx context.Context, node *client.Client) error { return node.Revoke(ctx, c.ID) }) {
 			revoked[c.ID], logged = true, append(logged, fmt.Sprintf("authority revoked device %q", c.Name))
 		}
