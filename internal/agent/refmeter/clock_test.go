@@ -18,6 +18,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
@@ -840,9 +841,6 @@ func TestLongKeptDipsHaveTheirLengthsBesideASpare(t *testing.T) {
 
 // Promise 10. As above, but the line takes no post of over batchSize samples in time, so the dip of 300 s goes in parts.
 func TestAKeptDipThatIsPostedInPartsHasItsLengthBesideASpare(t *testing.T) {
-	if known.Bug(t, "B181", "the events last") {
-		return
-	}
 	const s = time.Second
 	synctest.Test(t, func(t *testing.T) {
 		var books settlement.Meter
@@ -873,6 +871,49 @@ func TestAKeptDipThatIsPostedInPartsHasItsLengthBesideASpare(t *testing.T) {
 			t.Errorf("the events last %v", lengths)
 		}
 	})
+}
+
+// Promise 10. The dip begins at 22 s. The meter is cut off until 20 s after its end, and its line then takes posts of up to so many samples.
+func TestAKeptDipInPartsHasItsLengthWhereverASpareRan(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	const s = time.Second
+	for name, c := range map[string]struct {
+		length, starts, ends, ahead time.Duration
+		line                        int
+	}{
+		"a slow spare has the times of the first part's end": {300 * s, 200 * s, 334 * s, -20 * s, batchSize},
+		"a spare stopped late in the first part":             {400 * s, 172 * s, 224 * s, s, batchSize},
+		"a fast spare began in the second of three parts":    {600 * s, 500 * s, 720 * s, 20 * s, batchSize},
+		"no post can hold it":                                {5200 * s, 5215 * s, 5234 * s, 20 * s, api.MaxSamples},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var books settlement.Meter
+				time.Sleep(48 * time.Hour)
+				zero, dips, back := time.Now(), tenSecondsEach(22*s, 22*s+c.length), 42*s+c.length
+				m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), dips...)
+				post := m.Post
+				m.Post = func(ctx context.Context, trace api.Trace) error {
+					if at := time.Since(zero); at > 15*s && at < back {
+						return errUnreachable
+					}
+					if len(trace.Samples) > c.line {
+						time.Sleep(40 * s)
+						return context.DeadlineExceeded
+					}
+					return post(ctx, trace)
+				}
+				var first sync.WaitGroup
+				first.Go(func() { runUntil(t, m, zero.Add(back+200*s)) })
+				time.Sleep(c.starts)
+				measure(t, &books, t.TempDir(), zero, c.ends, stepAt(0, 0, c.ahead), dips...)
+				first.Wait()
+				if e := books.Events; len(e) != 1 || e[0].End.Sub(e[0].Crossing).Round(s) != c.length || books.Unfinished.Samples != nil {
+					t.Errorf("the events are %+v, and %d samples are kept aside", e, len(books.Unfinished.Samples))
+				}
+			})
+		})
+	}
 }
 
 func TestALongKeptDipIsPostedInPartsOnALineThatIsTooSlowForIt(t *testing.T) {

@@ -350,7 +350,13 @@ func (m *Meter) roomFor(b backlog, dip Event, ahead unit.UTC, seen []trueEvent) 
 
 // overwrite puts samples that one clock dated in the place of all that the trace has of their time.
 func (m *Meter) overwrite(clock timeline.RunID, samples Trace) {
-	over := samples.span()
+	m.vacate(samples.span())
+	m.fill(clock, samples)
+	m.dropSpareRun()
+}
+
+// vacate takes a span out of the trace and the runs. The caller must review the events there.
+func (m *Meter) vacate(over Span) {
 	from, to := m.Trace.within(over)
 	m.Trace = slices.Delete(m.Trace, from, to)
 	var runs []Run
@@ -364,8 +370,11 @@ func (m *Meter) overwrite(clock timeline.RunID, samples Trace) {
 		}
 	}
 	m.Runs = runs
-	m.fill(clock, samples)
-	if len(m.Runs) > maxRuns { // one was cut in two
+}
+
+// dropSpareRun keeps to maxRuns, after one was cut in two.
+func (m *Meter) dropSpareRun() {
+	if len(m.Runs) > maxRuns {
 		i := m.leastNeededRun()
 		m.Runs = slices.Delete(m.Runs, i, i+1)
 	}

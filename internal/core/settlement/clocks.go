@@ -86,8 +86,23 @@ var ErrRepeats = errors.New("the meter's clock has gone back")
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
-// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed] and [backlog].
+// For a dip that another meter has posted too, see [Meter.withoutSharedDip], and for one that it missed, [Meter.missed], [backlog] and [Unfinished].
 func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
+	parts := m.Unfinished.before(run, samples)
+	err := m.addPost(run, samples, trips, now)
+	if len(parts) == 0 && len(samples) < maxHeldBack {
+		return err
+	}
+	whole := slices.Concat(parts, samples)
+	if restated := len(parts) > 0 && m.restate(run, whole, trips, now); err != nil && !restated {
+		return err
+	}
+	m.noteUnfinished(run, whole)
+	return nil
+}
+
+// addPost is [Meter.AddLive] with no look at earlier posts' samples.
+func (m *Meter) addPost(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
 	if b, kept := m.backlogOf(run, samples, trips, now); kept {
 		return m.addBacklog(b)
 	}
@@ -96,9 +111,11 @@ func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie,
 
 // addAsPosted is [Meter.AddLive] with no look at the events that result.
 func (m *Meter) addAsPosted(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) error {
+	full := len(samples) >= fullPost
 	into, lead, samples := m.leadIn(run, m.notReplaced(samples), trips)
 	missed, samples := m.missed(run, samples, trips)
-	samples, err := m.withoutSharedDip(run, m.withoutWhatWasShared(run, samples, trips), trips, now)
+	samples = m.withoutWhatWasShared(run, samples, trips)
+	samples, err := m.withoutSharedDip(run, samples, trips, now, !full && len(samples) < maxHeldBack)
 	if err != nil {
 		return err
 	}

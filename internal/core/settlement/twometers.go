@@ -25,8 +25,9 @@ const alike = 500 * time.Millisecond
 // the last run, of another meter, has made an event. The nodes' clocks say which those are, since either wall clock may be wrong.
 //
 // If the other meter stopped in the dip, it takes in the rest by that meter's clock. That is done in one post, since
-// nothing would connect a later one to the dip. So until the samples show the end, it returns ErrRepeats and changes nothing.
-func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC) (Trace, error) {
+// nothing would connect a later one to the dip. So until the samples show the end, it returns ErrRepeats and changes nothing,
+// if the meter may wait. One whose post is full cannot: see [Unfinished].
+func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []timeline.Tie, now unit.UTC, mayWait bool) (Trace, error) {
 	other := m.runBefore(run)
 	if other.ID.Boot == 0 || other.ID.Boot == run.Boot || other != m.Runs[len(m.Runs)-1] || !slices.ContainsFunc(samples, Sample.low) {
 		return samples, nil
@@ -45,7 +46,7 @@ func (m *Meter) withoutSharedDip(run timeline.RunID, samples Trace, trips []time
 	end := rest.span().To
 	over := !slices.ContainsFunc(rest.during(Span{end.Add(-mergeGap), end}), Sample.low)
 	// Forged trips must not put samples further into the future than any post could.
-	if early := ahead < 0 && end-ahead > now.Add(maxAhead); early || !over && len(samples) < maxHeldBack {
+	if early := ahead < 0 && end-ahead > now.Add(maxAhead); early || !over && mayWait {
 		return nil, fmt.Errorf("%w, or another meter is posting this dip", ErrRepeats)
 	}
 	m.addToRun(other.ID, m.notReplaced(rest.shifted(-ahead)))
