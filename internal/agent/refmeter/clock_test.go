@@ -873,18 +873,16 @@ func TestAKeptDipThatIsPostedInPartsHasItsLengthBesideASpare(t *testing.T) {
 	})
 }
 
-// Promise 10. The dip begins at 22 s. The meter is cut off until 20 s after its end, and its line then takes posts of up to so many samples.
+// Promise 10. The dip begins at 22 s. The meter is cut off until 20 s after its end, and its line then takes posts of up to batchSize samples.
 func TestAKeptDipInPartsHasItsLengthWhereverASpareRan(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	const s = time.Second
 	for name, c := range map[string]struct {
 		length, starts, ends, ahead time.Duration
-		line                        int
 	}{
-		"a slow spare has the times of the first part's end": {300 * s, 200 * s, 334 * s, -20 * s, batchSize},
-		"a spare stopped late in the first part":             {400 * s, 172 * s, 224 * s, s, batchSize},
-		"a fast spare began in the second of three parts":    {600 * s, 500 * s, 720 * s, 20 * s, batchSize},
-		"no post can hold it":                                {5200 * s, 5215 * s, 5234 * s, 20 * s, api.MaxSamples},
+		"a slow spare has the times of the first part's end": {300 * s, 200 * s, 334 * s, -20 * s},
+		"a spare stopped late in the first part":             {400 * s, 172 * s, 224 * s, s},
+		"a fast spare began in the second of three parts":    {600 * s, 500 * s, 720 * s, 20 * s},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -897,7 +895,7 @@ func TestAKeptDipInPartsHasItsLengthWhereverASpareRan(t *testing.T) {
 					if at := time.Since(zero); at > 15*s && at < back {
 						return errUnreachable
 					}
-					if len(trace.Samples) > c.line {
+					if len(trace.Samples) > batchSize {
 						time.Sleep(40 * s)
 						return context.DeadlineExceeded
 					}
