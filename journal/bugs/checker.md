@@ -367,3 +367,19 @@ With that check out and the old form it passed, so the change was needed. The th
 
 By someone who wrote none of it, by reading. **Taken: it is as strict.** The test needs a missed dip's reports to be exported, and got that from the very bug that O168 mends.
 It now abandons the dip up to its last crossing, which gives the plan that it had before. Its sleeps, its count of exported reports and its comparison of the closed statement are unchanged. It also demands that the dip is named, with all its homes.
+
+## The tests changed with H56, O130, O165, S80 and C220
+
+By someone who wrote none of them. Every verdict is by reading: nothing was run.
+
+| change | verdict |
+|---|---|
+| c704961b: `TestAFirstCommandWritesOverNoSetpointButOurs` | Accepted, and as strict. Our timer is now 9 s, so the case of our own setpoint has that. The demands are the same |
+| c704961b: `TestARecallTellsOnlyOfOurSetpoint` | Accepted, and as strict. It still demands an exact state, now with the timer that is written |
+| c704961b: `TestOnlyWhatCouldBeALateClipIsTakenForOurs` | Accepted, and as strict. Three cases still have our timer, and the fourth is a second short of it. Left at 10 s, the three would pass by their timer alone |
+| d760869f: the audit's registrar looks for "began to enrol" | Accepted, and as strict. It is the same entry, written before the enrolment, in new words. It does not demand the new entry "enrolled", which a fault may lose |
+| d760869f: the three tests of the audit log's entries in `apiserver` | Accepted, and as strict. Each still demands the exact entries or their exact count, now with the second entry |
+| 1ae7c5ee: `TestARepeatUndoesNothingHoweverManyChangesOfItsKindCameBetween` moves from `fleet` to `apiserver` | Accepted. The fix is outside the core, so the old test could not see it. The new one has 2,100 changes for 2,098, the same demand, and a lost leader too. It is only in the long run, where the old one was expected to fail. The bound on the outcomes that are kept is now checked only with suspensions and revocations |
+| f55aa93c: the drill's thief sends `shard/suspend` in its new form | Accepted, and as strong. The order is the same, and names no token, so the shard checks none. The old form would have carried no order |
+| 1c8f70c8: `TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSecondsAheadOfTheMeter` | Accepted, and stricter. It keeps 5 s, adds 30 s and a minute, and must now pass. C220's mark moves to a new test of two minutes |
+| The marks of B112, B181, H55, H120, H131, H180, H181, O130, O201 and S80 are taken off | Accepted. Those tests are otherwise unchanged, and must now pass |
