@@ -405,3 +405,24 @@ func TestAHeaterWhoseThermostatOpensInAResponseIsPaidNoFurther(t *testing.T) {
 		t.Errorf("3000 W for 4 s are reported as %v J", got)
 	}
 }
+
+func TestABatteryThatFillsInAResponseIsPaidNoFurther(t *testing.T) {
+	if known.Bug(t, "H210", "are reported as") {
+		return
+	}
+	r := newRig(1)
+	r.natural.Draw = 3000
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 2500}, Lease: time.Minute, Sustain: time.Minute}})
+	r.run(4*time.Second, 49_600)
+	r.natural.Draw = 0 // it is full, and no longer takes the 500 W that it is allowed
+	for range 6 {
+		r.Observe(r.now, r.natural)
+		r.run(time.Second, 49_600)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	if got := r.stored().Reports[0].Energy.Joules(); got > 10_200 {
+		t.Errorf("2500 W for 4 s are reported as %v J", got)
+	}
+}

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 )
 
@@ -32,5 +34,33 @@ func TestASlotCountsForAsLongAsItsResponseMayRun(t *testing.T) {
 	}
 	if got := checkIn(3, plan.Curve{}, 5); got != 5 {
 		t.Errorf("only plans of slot 5 are left, and it is counted until slot %d", got)
+	}
+}
+
+// overdueAfterALease reports whether a home with a lease of a minute is overdue after three check-in periods of
+// silence, in a ledger that began with the given lease.
+func overdueAfterALease(first time.Duration) bool {
+	var l Ledger
+	l.Now.Fast, l.Now.Slow = 1, 1
+	for _, lease := range []time.Duration{first, time.Minute} {
+		l.Allow(contract.Terms{Lease: lease, CheckIn: lease / 6, Sustain: 15 * time.Minute})
+	}
+	l.CheckIn(l.Open(checkin.Battery, 0), &checkin.Request{Offer: 1000}, 3000, func(*Account, *Totals) (plan.Plan, bool) {
+		return plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1000}, Lease: time.Minute}, false
+	})
+	l.Now.Fast, l.Now.Slow = l.Now.Fast.Add(30*time.Second), l.Now.Slow.Add(30*time.Second)
+	l.Sweep()
+	return l.Overdue > 0
+}
+
+func TestASilentHomeIsOverdueByItsShortenedLease(t *testing.T) {
+	if known.Bug(t, "C231", "by the old check-in period") {
+		return
+	}
+	if !overdueAfterALease(time.Minute) {
+		t.Fatal("the home is not overdue even under terms that never changed")
+	}
+	if !overdueAfterALease(4 * time.Minute) {
+		t.Error("the home is not overdue, since it is judged by the old check-in period")
 	}
 }

@@ -58,3 +58,20 @@ func TestTwoHomesThatKeepStaticResponsesKeepNoMoreThanTheirRatingsAtTheFoot(t *t
 		t.Error("48 kW stay at the foot, for responses of 6 kW")
 	}
 }
+
+// A switched load can only shed all that it draws, so a plan for a part of that cannot be obeyed.
+func TestASwitchedLoadThatHasComeToDrawMoreIsCountedForAllOfIt(t *testing.T) {
+	if known.Bug(t, "C230", "but would shed") {
+		return
+	}
+	var others ledger.Totals
+	others.Planned.Steps[0], others.Planned.Total = 34_300, 34_300
+	others.Floor, others.Ceiling = others.Planned, others.Planned
+	car := ledger.Account{Switched: true, Offer: 7_000}
+	car.Held.Curve = plan.Curve{Watts: 1_400}
+	car.Sent = car.Held
+	got, _ := Decide(&car, &others, Budget{Product: contract.Static, Target: 35_000, Limit: 35_000}, 0, 0)
+	if got.Watts > 0 && got.Watts < car.Offer {
+		t.Errorf("the charger is planned for %d W, but would shed %d W", got.Watts, car.Offer)
+	}
+}
