@@ -16,6 +16,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -454,6 +455,135 @@ func TestAResponseIsOwedForTheSustainTimeAndNoLonger(t *testing.T) {
 		}
 		if k := chart.LenientScore(event).K(); k != c.k {
 			t.Errorf("%s: K is %.2f, want %.0f", name, k, c.k)
+		}
+	}
+}
+
+// payFactor scores a fleet against the only event of a meter.
+func payFactor(t *testing.T, m *Meter, product contract.Product, sustain time.Duration, gives func(unit.UTC) unit.Watts) float64 {
+	t.Helper()
+	if len(m.Events) != 1 {
+		t.Fatalf("the meter has %d events, want one", len(m.Events))
+	}
+	e := m.Events[0]
+	chart := NewSeries(e).Chart(m.Trace.Around(e.Shown()), Sale{Product: product, Share: unit.Megawatt}).Sustained(sustain)
+	for i := range chart.Response {
+		chart.Response[i] = gives(chart.Time(i))
+	}
+	return chart.LenientScore(e).K()
+}
+
+// aMegawatt is a fleet that gives its whole share between two times.
+func aMegawatt(from, to float64) func(unit.UTC) unit.Watts {
+	return func(now unit.UTC) unit.Watts {
+		if now < at(from) || now > at(to) {
+			return 0
+		}
+		return unit.Megawatt
+	}
+}
+
+func (tr Trace) silenced(from, to float64) Trace {
+	return slices.DeleteFunc(slices.Clone(tr), func(s Sample) bool { return at(from) < s.At && s.At < at(to) })
+}
+
+// lateDip rests between the release and the trigger, and crosses the trigger at 27.07 s.
+var lateDip = corners(0, 50, 10, 50, 11, 49.83, 27, 49.83, 27.5, 49.6, 40, 49.6, 41, 50, 60, 50).sampled(Tick)
+
+func TestASilenceInsideAnEventIsNotScored(t *testing.T) {
+	if known.Bug(t, "B230", "the silence costs a sound fleet its pay") {
+		return
+	}
+	fleet := aMegawatt(27.4, 42)
+	if k := payFactor(t, metered(lateDip), contract.Static, 0, fleet); k != 1 {
+		t.Fatalf("with the whole trace, K is %.2f", k)
+	}
+	if k := payFactor(t, metered(lateDip.silenced(20, 28)), contract.Static, 0, fleet); k != 1 {
+		t.Errorf("the silence costs a sound fleet its pay: K is %.2f", k)
+	}
+}
+
+func TestASpikeInARecordingMakesNothingOwed(t *testing.T) {
+	if known.Bug(t, "B234", "the spike costs a sound fleet its pay") {
+		return
+	}
+	fleet := aMegawatt(27.4, 42)
+	if k := payFactor(t, metered(lateDip), contract.Static, 0, fleet); k != 1 {
+		t.Fatalf("without the spike, K is %.2f", k)
+	}
+	m := metered(lateDip.spiked(18, 1, 49.7))
+	k := payFactor(t, m, contract.Static, 0, fleet)
+	if crossing := m.Events[0].Crossing; crossing < at(27) {
+		t.Fatalf("the sample was not taken for a wild one: the crossing is at %v", crossing.Sub(zero))
+	}
+	if k != 1 {
+		t.Errorf("the spike costs a sound fleet its pay: K is %.2f", k)
+	}
+}
+
+// Frequency crosses the trigger at 20.25 s, and the fleet stops just after its sustain time.
+func TestTheSustainTimeRunsFromACrossingThatTheMeterMissed(t *testing.T) {
+	if known.Bug(t, "B233", "power is owed after the sustain time") {
+		return
+	}
+	const sustain = 30 * time.Second
+	trace, fleet := corners(0, 50, 20, 50, 20.5, 49.6, 80, 49.6, 81, 50, 100, 50).sampled(Tick), aMegawatt(20.6, 51)
+	if k := payFactor(t, metered(trace), contract.Static, sustain, fleet); k != 1 {
+		t.Fatalf("with the whole trace, K is %.2f", k)
+	}
+	if k := payFactor(t, metered(trace.silenced(19, 39)), contract.Static, sustain, fleet); k != 1 {
+		t.Errorf("power is owed after the sustain time: K is %.2f", k)
+	}
+}
+
+func TestADipLateInALongStayKeepsItsScore(t *testing.T) {
+	if known.Bug(t, "B232", "once the trace is old") {
+		return
+	}
+	trace := corners(0, 50, 10, 50, 11, 49.83, 1903, 49.83, 1905, 49.55, 1913, 49.75, 1917, 49.55, 1928, 49.83, 1930, 50, 2000, 50).sampled(Tick)
+	droop := plan.Curve{Watts: unit.Megawatt, Shape: plan.Line}
+	fleet := func(now unit.UTC) unit.Watts { return droop.At(trace.At(now.Add(-350 * time.Millisecond))) }
+	m := metered(trace)
+	if k := payFactor(t, m, contract.Droop, 0, fleet); k != 1 {
+		t.Fatalf("at once, K is %.2f", k)
+	}
+	m.Add(corners(2000, 50, 2800, 50).sampled(Tick))
+	if k := payFactor(t, m, contract.Droop, 0, fleet); k != 1 {
+		t.Errorf("K falls from 1 to %.2f once the trace is old", k)
+	}
+}
+
+func TestADipHoursIntoAStayIsScored(t *testing.T) {
+	if known.Bug(t, "B236", "7 hours into a stay, a fleet that gives nothing") {
+		return
+	}
+	for _, hours := range []float64{5, 7} {
+		s := hours * 3600
+		m := metered(corners(0, 50, 10, 50, 12, 49.84, s, 49.84, s+2, 49.6, s+27, 49.6, s+30, 50, s+60, 50).sampled(time.Second))
+		if k := payFactor(t, m, contract.Static, 0, func(unit.UTC) unit.Watts { return 0 }); k != 0 {
+			t.Fatalf("%v hours into a stay, a fleet that gives nothing has a K of %.2f", hours, k)
+		}
+	}
+}
+
+// The home's sensor is silent for the 7 s between two dips, so it never releases.
+func TestAResponseThatRanThroughTwoEventsIsInBoth(t *testing.T) {
+	if known.Bug(t, "B231", "missing from event 2") {
+		return
+	}
+	m := metered(corners(0, 50, 20, 50, 20.1, 49.6, 30, 49.6, 30.1, 50, 37, 50, 37.1, 49.6, 77, 49.6, 77.1, 50, 200, 50).sampled(Tick))
+	if len(m.Events) != 2 {
+		t.Fatalf("the meter has %d events, want two", len(m.Events))
+	}
+	report := step(1, 7, 3000, 20.05, 200*time.Millisecond)
+	report.Duration, report.Depth = 58*time.Second, 200
+	for i, e := range m.Events {
+		var x extract
+		x.device("paused", report)
+		r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime})}
+		r.Since = m.Spell(e).Since
+		if r.Fold(&x.Extract).Records[0].Status() == Missing {
+			t.Fatalf("a response that ran through both is missing from event %d", i+1)
 		}
 	}
 }
