@@ -9,6 +9,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -126,5 +127,28 @@ func TestTheShardThatHoldsARestoredFleetIsNamed(t *testing.T) {
 		return w.Code == "restored" && strings.Contains(w.Message, "shards 2 (hill).") && strings.Contains(w.Remedy, "revoke")
 	}) {
 		t.Errorf("the warnings are %+v", c.Warnings)
+	}
+}
+
+// Promise 14. The loan ended and the cover was lowered while this node was cut off. It has since heard the lender and
+// the new fleet config, but not the borrower.
+func TestAnUnheardBorrowersOldLoanIsNotPublishedOverItsCover(t *testing.T) {
+	if known.Bug(t, "C234", "over its limit of") {
+		return
+	}
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}},
+	}}}
+	config.Rollout = fleet.Rollout{Revision: 2, Limit: map[string]unit.Watts{"south": 800}, CoverLimit: map[string]int{"south": 5}}
+	south := capacityOf(config, []reading{
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{
+			{Lender: 1, Borrower: 2, Lent: 200, Returned: 200},
+		}}},
+		{region: "south", known: true, Summary: shard.Summary{Shard: 2, Assignment: shard.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
+			{Lender: 1, Borrower: 2, Lent: 200},
+		}}},
+	}, 1).Regions[1]
+	if south.Borrowed > south.BorrowLimit {
+		t.Errorf("the south is published as covering %d W, over its limit of %d W", south.Borrowed, south.BorrowLimit)
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/known"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // A doubtingShard enrols nobody while it has a limit of the fleet config's present version.
@@ -72,4 +75,32 @@ func TestARunOfRefusedContractsDoesNotShutOutAnEnrolment(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// Promise 14. A shard keeps the fallbacks that it has handed out, and a lighter one may go on enrolling up to its limit.
+func TestUnevenShardsKeepTheFallbacksWithinAFifthOfABookedShare(t *testing.T) {
+	if known.Bug(t, "C233", "enrolment may take the fallbacks to") {
+		return
+	}
+	const booked unit.Watts = 1000
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Devices: 200, Shards: []shard.ID{1, 2}}}}}
+	config.Schedule = contract.Schedule{
+		Standing: contract.Contract{Shares: map[string]unit.Watts{"north": 2 * booked}},
+		Blocks:   []contract.Block{{From: 1, To: 2, Shares: map[string]unit.Watts{"north": booked}}},
+	}
+	readings := []reading{
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Enrolled: 90, Fallbacks: 90}},
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 2, Enrolled: 110, Fallbacks: 110}},
+	}
+	if fallbacksFit(config, config.Schedule, readings) != nil {
+		return // to refuse the block is safe
+	}
+	var most unit.Watts
+	for i := range readings {
+		r := &readings[i]
+		most += max(r.Fallbacks, config.FallbackLimit(r.Shard).LeastShare.Percent(contract.FallbackPercent))
+	}
+	if most > booked.Percent(contract.FallbackPercent) {
+		t.Errorf("a block of %d W is accepted, though enrolment may take the fallbacks to %d W", booked, most)
+	}
 }
