@@ -5,7 +5,17 @@
 ## Open
 
 The bugs that are open are in the README's [known issues](../README.md#known-issues), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-`scripts/audit` has not been run whole since the bugs of that review were mended. At 213ae15, 629 of the 1,800 schedules with seeds 4100001 to 4100200 were played, under order 1, and all passed.
+[The last audit](#the-audit-at-5a52152) failed in four schedules, which are B237, B238 and C235. Fourteen bugs were mended or narrowed after it, and it has not been run since.
+Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
+With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
+
+Testers left these leads, which are not confirmed as bugs:
+
+- A restart of the meter that left a gap of under 2 s at a steep crossing dated it 0.47 s early.
+- Rapid trains of short dips were settled 3 to 5% short, perhaps because an activation's first 100 ms do not count a load that is already off.
+- A car that was unplugged and plugged in again in a response was paid for up to 1 s too much.
+- A second dip within about 45 s of the first had a pay factor of 0, seemingly for load that was still off.
+- By reading: an import of over 100,000 samples that is refused in a later part keeps the earlier ones, and closing a revision does not compare its sustain time.
 
 Of what was listed here at 4872d94, hand-over 9700050 is C1, harsh 9700021 is C3, slow 9700035 is C7, reboot 9601914 is B11, the large cover is C9, and the small region is C12.
 A meter's boot that never had the right time is [settled](ties.md#what-no-system-can-know): its reports may be `unplaced`.
@@ -30,6 +40,18 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit at 5a52152
+
+`scripts/audit` ran whole, once, with seed 1685600, on a machine that other work shared. It took 101 minutes, and **exited 1**. Nothing that failed was played again.
+
+| run | result |
+|---|---|
+| the 24 trials on real processes | all passed. No host lagged by more than 137 ms |
+| seeds 1685600 to 1685699 of every family | all passed |
+| every test at its full depth | four schedules failed: clock 135 and reboot 135 ([B237](bugs/B237-a-statement-longer-than-its-event.md)), slow 123 ([B238](bugs/B238-two-activations-settled-in-one-event.md)), and small regions 115 ([C235](bugs/C235-a-small-region-fell-to-72-percent.md)). The rest passed |
+
+What needs separate machines was not repeated.
 
 ## The audit before the ties
 

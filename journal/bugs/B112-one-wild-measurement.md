@@ -19,3 +19,5 @@
   `agent.TestOneWildMeasurementTripsNothingThoughACoarseSensorHasSlowedALot` is expected to fail.
 - **What failed.** The first form spaced repeats by the probe's `refresh_s`. On a busy machine a real probe gave 80 ms for a sensor of 150 ms, which could have let three through.
 - **Attacked,** the first fix, by reading only. Nothing was found: a value that truly repeats is held back once, for no longer than the probe allowed for.
+
+The newest change here, made after 5a52152, has not been attacked.

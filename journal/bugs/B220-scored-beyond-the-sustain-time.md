@@ -1,6 +1,6 @@
 # A fleet that stopped after the sustain time was scored as if it had failed
 
-- **Status.** Mended. The fix has not been attacked.
+- **Status.** Mended. An attack on real nodes showed two cases that it does not cover: [B233](B233-sustain-time-from-an-unseen-crossing.md) and [B235](B235-a-declaration-names-no-sustain-time.md).
 - **Found by** a tester of the fix of [B200](B200-static-share-owed-before-it-triggered.md), on five real nodes, with no fault.
 - **Symptom.** 250 homes had sold 300 kW for 20 s, and a dip lasted 50 s. They gave it for that time, and then handed load back as they must. In two runs the error was 51% and 48%, and the pay factor 0. With a sustain time of 15 minutes it was 1.
 - **Cause.** The books did not keep the sustain time, so the share was owed until the release.

@@ -12,3 +12,5 @@
   Also by reading, the mean can fall later, by at most the part of it that those seconds make up. Every answer is still a lower bound.
 - **Cost.** The snapshot changed, by 7 to 35 bytes for each span.
 - **What failed.** Neither change cures it for every offset. That needs each new low of a span with its time, which has no small bound: a shard does not know the offset, so any moment of a span may prove to be the end of a half hour.
+
+The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

@@ -22,3 +22,5 @@
   - *Run again.* With real agents, such a charger was released 7.2 s after it fell silent, against 9.6 s by its timer. Six that lost every request for 5 to 7.3 s were paid as before, to within 0.1 s.
   - *Cost.* Those tries have two calls open at once, which OCPP advises against. A charger that refuses the second has answered, and so gets the usual try next.
     One whose sample shows the release already is not paid for the gap ([H55](H55-blip-not-paid.md)).
+
+The newest change here, made after 5a52152, has not been attacked.

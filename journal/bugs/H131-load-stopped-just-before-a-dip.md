@@ -14,3 +14,5 @@
   - *Run again.* With real agents and nodes, three cars went from 7 to 5 kW, 0.2 s before a dip of 10 s. Before, two were settled 40% over. Now all three are within 0.5% of one that had been read in time, and a car and a heater that did not change are within 0.5% of what they had.
   - *Cost.* A load's command now often waits behind a read, which the probe has always allowed for. In that one run, on a busy machine, cars stopped after 0.20 s and not 0.17 s, and the heater after 0.12 s and not 0.14 s. A load whose slow read shows no draw at all is handed back at once, and is not shed if it starts later in that dip.
 - **Attacked,** the first fix. With real agents, the first case passed again. A car and a heater that came back from a response, and stopped 2 s later just before another dip, were settled nothing for it: they are read every 50 ms then. Nothing was found.
+
+The newest change here, made after 5a52152, has not been attacked.

@@ -41,3 +41,5 @@
 
   - *Cost.* A load whose wants change in the second shed is paid for the new ones throughout: in the fourth row 174 were over 5% short, and not 67, while 620 were over 5% too high, and not 747.
   - *Still open.* Nothing is put right if the release comes first, as it always does under the static product, if the load is shed once more in those 10 s, or if a noisy meter has filled a stretch of points, which may have been sent. Holding the report back would break promise 4, as [H121](H121-thermostat-opens-in-a-response.md) found.
+
+The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

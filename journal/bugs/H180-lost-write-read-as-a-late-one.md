@@ -9,3 +9,5 @@
 - **Run again.** A real agent's first write was refused, and another controller asked for 1 kW, 0.5 s after a renewal, keeping our timer. Before, the agent wrote over that. Now it left it alone.
 - **Cost.** None beyond H181's.
 - **What failed.** Only a write that was answered was allowed to mark the inverter. That passed the test. But in another, a late inverter clipped a write whose answer was lost, and was no longer handed back, which is worse.
+
+The newest change here, made after 5a52152, has not been attacked.

@@ -13,3 +13,5 @@
 - **Open, with proof.** An inverter that has shown our command, if only by restarting its timer, and then lowers the setpoint, leaves the same registers as another controller that writes that setpoint and keeps our timer.
   One must be released, and the other must not be touched. The agent leaves both to the timer, unless the inverter is known to be late and the setpoint is not 0 W.
   `sunspec.TestASetpointThatTheInverterLowersAfterShowingItIsReleased` is expected to fail, and the guard above plays the same registers.
+
+The newest change here, made after 5a52152, has not been attacked.

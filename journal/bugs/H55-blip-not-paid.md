@@ -46,3 +46,5 @@
 - **Open: an override as the link hangs.** The last reading counts until the next read has timed out, up to 1.2 s. It was 2 s before [H113](H113-limit-ended-a-response-late.md), and `agent.TestAnOverrideAsTheLinkHangsIsNotPaidUntilTheReadTimesOut` now passes. The stricter `TestAnOverrideAsTheLinkHangsIsPaidNoLongerThanOnASoundLink` is expected to fail.
   - *What failed.* Opening the gap once a read was 0.2 s overdue passed that test. With real agents, an overridden heater went from 7.3% over to 2.1%. But two that stayed held, and gave the same readings, went from 0.4% short to 5%. That is the likelier case, so it was undone.
 - **Attacked.** The fifth fix, by a test and with real agents, with a second dip in the gap: see [H162](H162-gap-paid-from-before-its-dip.md).
+
+The newest change here, made after 5a52152, has not been attacked.

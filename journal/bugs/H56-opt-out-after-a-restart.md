@@ -30,3 +30,5 @@
   - *Still open.* A controller that sets 9 s, or sets no timer and so keeps ours. Both marked tests are such cases.
   - *Why the setpoint is not stored.* This was not built. To be trusted, it must be on disk before each write, and under droop those come 20 times a second. A response would then wait for a disk that may hang (promise 1).
     If it is stored behind the write, a kill can leave an older one, and our own command is not handed back (promise 7). Nor would it tell a clip from another's smaller setpoint.
+
+The newest change here, made after 5a52152, has not been attacked.

@@ -28,3 +28,5 @@
 - **Test.** `apiserver.TestAnEnrolmentThatIsGivenUpIsNotAuditedAsDone` was expected to fail, and passes with nothing but its mark changed. Three tests that list or count the log's lines now demand both.
   The audit's registrar demands the first line for each confirmed enrolment, as it did, by its new words.
 - **Cost.** One more commit and one more line for each enrolment of new devices. If a fault or a revocation loses the second line, the enrolment is confirmed all the same, up to 2 s later, and has only the first.
+
+The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

@@ -18,3 +18,5 @@
   The first replaces the test of that name in `fleet`, which had the state alone, and so could never pass. It makes as many changes, through the API of five nodes, and restarts the leader too. This step was not played on real processes.
 - **Cost.** One more key in the history for each change, and a look there before each. A suspension that changes nothing now takes a small block.
   A suspension or resumption that is repeated so late has lost its turn, and gets a 503 that asks for a new name. A refusal is not filed, so a change that was refused that long ago is judged afresh.
+
+The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

@@ -19,6 +19,7 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | 4924da9 | 294179172 | 8 trials: 155,267 calls, 126 faults, 165,991 saved reports | 1: in `blocks`, in one of 10,400 activations, by the second checker alone; see below | the rest |
 | b830895 | 624933914 | 8 trials: 154,022 calls, 125 faults, 168,094 saved reports | 36: in `heal`, availability fell by 10 W of 239,910 W as a droop block ended; see below | the rest |
 | 4e8a253 | 332119 | 8 trials: 153,616 calls, 125 faults, 162,391 saved reports | none | all that it checks |
+| 40a94b0 | 5830417 | 8 trials: 152,865 calls, 131 faults, 165,732 saved reports | none | all that it checks |
 
 At ce16698 the second checker counted 105.7% in force, and `prearm sim check` 105.0%. The difference is 28 homes that were still handing back one response when the next dip began.
 Their setpoints had since fallen, for all but one towards their fallbacks, and it went on counting their old plans in full. A copy of it that ends such a response once the home asks for no more than its fallback finds no breach in that history.
@@ -36,4 +37,5 @@ The cut had brought that far lower, so power that had been counted was taken bac
 At 4e8a253 neither the operators' record nor either checker of the homes showed a breach, and no node crashed. That is one seed, run once, and does not show that the open bugs are gone.
 C20, C22 and C74 can still break promise 15, and C160 and C220 promise 36. O5, which the check does not play, [broke 64](other-checks.md#the-scripts-again-at-4e8a253) with the same program.
 
-No run has lost a saved report. The check has exited 0 once, in its last run, at 4e8a253.
+No run has lost a saved report. The check has exited 0 in its last two runs, and no product code has changed since the second. The review's scripts were not run again with it.
+Testers have broken promises that held in both, by cases that the check does not play: among them 12 and 13 (C230), 14 (C233, C234), 17 (C231), 25 (B231), 26 (H210) and 51 (B230).
