@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -129,11 +128,6 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
 	}
 	return f, nil
-}
-
-func (h Hardware) fingerprint(rating unit.Watts) string {
-	text, _ := json.Marshal([]any{h, rating}) // a value that JSON cannot hold never passes a probe
-	return fmt.Sprintf("%.8x", sha256.Sum256(text))
 }
 
 func (f folder) passedProbe(hardware string) (*Findings, error) {
