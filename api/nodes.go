@@ -34,7 +34,7 @@ type Admission struct {
 type Decision struct {
 	Stopped    []string  `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
 	AcceptLoss bool      `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
-	Members    []int     `json:"members,omitzero" doc:"The ids of the cluster's nodes. With accept_loss, a node whose disk is empty takes its fleet config from any two of them. If this is left out, it believes any two peers, even retired ones."`
+	Members    []int     `json:"members,omitzero" doc:"The ids of the cluster's nodes. With accept_loss, a node whose disk is empty takes its fleet config from any two of them. Such a node refuses a decision that names none."`
 	Time       time.Time `json:"time" doc:"The cluster's time, which names the decision: send each node the same."`
 }
 

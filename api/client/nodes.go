@@ -67,7 +67,6 @@ func (c *Client) undisputedMembers(ctx context.Context, listed api.Cluster) (mem
 		calls.Go(func() { views[i], _ = c.At(i).Cluster(ctx) }) // one that is down or empty disputes nothing
 	}
 	calls.Wait()
-	members = []int{} // to name none would be to allow any
 	for _, n := range listed.Nodes {
 		disputes := func(view api.Cluster) bool {
 			return len(view.Nodes) > 0 && !slices.ContainsFunc(view.Nodes, func(m api.Node) bool { return m.ID == n.ID })

@@ -75,7 +75,7 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 	}
 	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), fleetConfigQuorum
 	if members := n.vouchedFor.Load(); held.Version == 0 && members != nil {
-		maps.DeleteFunc(signers, func(id mesh.NodeID, _ mesh.Signature) bool { return *members != nil && !slices.Contains(*members, id) })
+		maps.DeleteFunc(signers, func(id mesh.NodeID, _ mesh.Signature) bool { return !slices.Contains(*members, id) })
 		quorum = survivorsQuorum
 	}
 	// A proof does not show that a config is recent. A node with none to compare would take an old one from a lone thief.
@@ -101,7 +101,7 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 }
 
 // TakeSurvivorsConfig has a node with an empty disk take the fleet config that any two of the members
-// offer. Only the authority may name them; nil stands for any. It returns once the node has opened its seats.
+// offer. Only the authority may name them. It returns once the node has opened its seats.
 func (n *Node) TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error {
 	n.vouchedFor.Store(&members)
 	defer n.vouchedFor.CompareAndSwap(&members, nil)

@@ -30,7 +30,6 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
@@ -219,9 +218,6 @@ func TestAfterALossAnEmptyNodeBelievesOnlyTwoThatTheAuthorityNames(t *testing.T)
 }
 
 func TestTwoRetiredIdentitiesGiveNoFleetConfigAfterADecisionThatNamesNoMembers(t *testing.T) {
-	if known.Bug(t, "S13", "has the fleet config") {
-		return
-	}
 	onBench(t, func(b bench) {
 		empty, _, forge := b.forgeForEmptyNode("")
 		ctx, cancel := context.WithCancel(b.Context())
@@ -233,18 +229,20 @@ func TestTwoRetiredIdentitiesGiveNoFleetConfigAfterADecisionThatNamesNoMembers(t
 	})
 }
 
-func TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode(t *testing.T) {
+func TestADecisionThatNamesNoMembersFillsNoEmptyNode(t *testing.T) {
 	onBench(t, func(b bench) {
 		empty, genuine, _ := b.forgeForEmptyNode("")
 		b.start("/first", "c d")
-		none, cancel := context.WithTimeout(b.Context(), 10*time.Second)
-		defer cancel()
-		if empty.TakeSurvivorsConfig(none, []topology.NodeID{}) == nil {
-			b.Fatal("it took a fleet config from an empty list of members")
+		for _, none := range [][]topology.NodeID{nil, {}} {
+			ctx, cancel := context.WithTimeout(b.Context(), 10*time.Second)
+			defer cancel()
+			if empty.TakeSurvivorsConfig(ctx, none) == nil {
+				b.Fatalf("it took a fleet config from the members %#v", none)
+			}
 		}
 		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
 		defer cancel()
-		b.must(empty.TakeSurvivorsConfig(ctx, nil))
+		b.must(empty.TakeSurvivorsConfig(ctx, []topology.NodeID{3, 4}))
 		b.demandFleetConfig(genuine, empty)
 	})
 }

@@ -177,13 +177,10 @@ func (s *Server) fillEmptyDisk(ctx context.Context, d api.Decision) error {
 	if !d.AcceptLoss {
 		return errors.New("this node's disk is empty, and fewer than three others offer it a fleet config: start another, or accept the loss")
 	}
-	var members []topology.NodeID
-	if d.Members != nil {
-		members = []topology.NodeID{}
+	if len(d.Members) == 0 {
+		return invalid("this node's disk is empty, so it cannot tell a member from a retired node: give the ids of the cluster's nodes as members")
 	}
-	for _, id := range d.Members {
-		members = append(members, topology.NodeID(id))
-	}
+	members := each(d.Members, func(id int) topology.NodeID { return topology.NodeID(id) })
 	ctx, cancel := context.WithTimeout(ctx, survivorsTimeout)
 	defer cancel()
 	return s.cfg.Admin.TakeSurvivorsConfig(ctx, members)
