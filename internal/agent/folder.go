@@ -24,6 +24,7 @@ const (
 	heldFile   = "holding"
 	backFile   = "handed-back"
 	lateFile   = "responded-late"
+	cardFile   = "first-card"
 	keysFile   = "keys.json"
 )
 

@@ -106,3 +106,28 @@ func TestACarThatHasNotBeenSeenToChargeIsCountedAfresh(t *testing.T) {
 		}
 	}
 }
+
+// Promise 7.
+func TestABatteryHasAReserveUnlessItsOwnerWantsNone(t *testing.T) {
+	for owner, want := range map[string]int{"": 20, "owner: {}": 20, "owner: {reserve_percent: 35}": 35, "owner: {reserve_percent: 0}": 0} {
+		if c, err := parseConfig([]byte(batteryFile + owner)); err != nil || c.Owner.ReservePercent != want {
+			t.Errorf("with %q it is %d%%, %v", owner, c.Owner.ReservePercent, err)
+		}
+	}
+	for _, blank := range []string{"owner:", "owner:\n  reserve_percent:"} {
+		if c, err := parseConfig([]byte(batteryFile + blank)); err == nil && c.Owner.ReservePercent != 20 {
+			t.Errorf("with %q it is %d%%", blank, c.Owner.ReservePercent)
+		}
+	}
+}
+
+// Promise 2.
+func TestABatteryOffersNoMoreThanItsInverterIsSetToGive(t *testing.T) {
+	for limit, want := range map[unit.Watts]unit.Watts{0: 0, 3680: -3680, 9000: -rating} {
+		s := driver.State{Stored: 9000 * driver.WattHour, Capacity: 10_000 * driver.WattHour, MaxExport: &limit}
+		e, why := Limits{}.apply(s, limitInputs{kind: checkin.Battery, rating: rating, lease: lease, sustain: 15 * time.Minute})
+		if e.Least != want || e.Lasting != want || (why != "") != (limit < rating) {
+			t.Errorf("limited to %d W: %+v, %q", limit, e, why)
+		}
+	}
+}

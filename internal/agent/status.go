@@ -113,6 +113,9 @@ func (a *agent) notes() []string {
 	if a.limited != "" && a.seen.failure == nil {
 		notes = append(notes, a.limited)
 	}
+	if a.seen.Note != "" {
+		notes = append(notes, a.seen.Note)
+	}
 	return notes
 }
 

@@ -33,6 +33,8 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 		return fmt.Errorf("%w: stop it, and probe again", errForeign)
 	case room.Least == device.OffLimits:
 		return fmt.Errorf("%s: probe again later", why)
+	case t.Asked < enrolled.Rating/4 && state.Note != "":
+		return errors.New(state.Note)
 	case t.Asked < enrolled.Rating/4:
 		return fmt.Errorf("the equipment draws %d W, which leaves too little to measure: probe again while it is charging or heating", state.Draw)
 	}

@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ type connector struct {
 	mu     sync.Mutex
 	status string
 	since  time.Time // of that status
+	news   time.Time // when a status last changed, or a session began or ended
 	// chargerDown says that the charger as a whole is out of order, and the connector has not been seen to work since.
 	chargerDown bool
 	downSince   time.Time
@@ -38,6 +40,7 @@ func (c *connector) start(id int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.issued, c.named, c.stopped, c.firstEnergy = id, 0, false, nil
+	c.news = time.Now()
 	if slices.Contains(vacant, c.status) {
 		c.status = ""
 	}
@@ -48,7 +51,7 @@ func (c *connector) stop(id int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if id != 0 && (id == c.issued || id == c.named) {
-		c.stopped, c.firstEnergy = true, nil
+		c.stopped, c.firstEnergy, c.news = true, nil, time.Now()
 	}
 }
 
@@ -60,7 +63,7 @@ func (c *connector) notify(status string) {
 		if c.status == "SuspendedEV" && time.Since(c.since) > driver.ResumeTimeout {
 			c.firstEnergy = nil
 		}
-		c.status, c.since = status, time.Now()
+		c.status, c.since, c.news = status, time.Now(), time.Now()
 	}
 	if status == "Charging" && c.stopped { // a session that we have not been told of
 		c.issued, c.named, c.stopped, c.firstEnergy = 0, 0, false, nil
@@ -85,13 +88,25 @@ func (c *connector) notifyCharger(status string) {
 	if !c.chargerDown {
 		c.downSince = time.Now()
 	}
-	c.chargerDown = status == "Faulted"
+	c.chargerDown, c.news = status == "Faulted", time.Now()
 }
 
-// complete adds to a sample what the earlier messages say.
-func (c *connector) complete(s *sample) {
+func (c *connector) lastNews() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.news
+}
+
+// complete adds to a sample what the earlier messages say, and reports whether it tells the car's power.
+func (c *connector) complete(s *sample) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.power == nil && !s.at.IsZero() && c.status == "SuspendedEVSE" {
+		s.power = new(unit.Watts) // a charger that has paused the car need not send its power
+	}
+	if s.power == nil {
+		return false
+	}
 	if s.transaction != 0 && s.transaction != c.named {
 		if c.named != 0 || c.stopped && s.transaction != c.issued {
 			c.issued, c.stopped, c.firstEnergy = 0, false, nil
@@ -99,7 +114,7 @@ func (c *connector) complete(s *sample) {
 		c.named = s.transaction
 	}
 	if !c.stopped {
-		s.transaction = c.named
+		s.transaction = cmp.Or(c.named, c.issued)
 	}
 	// A meter that is not ready may say 0. Counted from that, the car would have taken all that the charger ever gave.
 	if s.energy != nil && *s.energy > 0 {
@@ -115,4 +130,5 @@ func (c *connector) complete(s *sample) {
 	c.chargerDown = c.chargerDown && (*s.power <= chargingAbove || time.Since(c.downSince) < windDown)
 	s.vacant = c.stopped || slices.Contains(vacant, c.status)
 	s.unused = s.vacant || c.chargerDown || slices.Contains(outOfOrder, c.status)
+	return true
 }

@@ -1,0 +1,140 @@
+package ocpp
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
+)
+
+// The measurands that the driver needs.
+const (
+	measurePower  = "Power.Active.Import"
+	measureEnergy = "Energy.Active.Import.Register"
+)
+
+// carLocations are where a car's power can be measured, best first. A value with no location is the outlet's, and
+// some chargers call their only meter Body. The Inlet is the whole house.
+var carLocations = []string{"Outlet", "", "Cable", "EV", "Body"}
+
+// A sample is the part of one MeterValues message that the driver uses.
+type sample struct {
+	// at is when the power was measured or, with none, the newest time in the message.
+	at          time.Time
+	transaction int
+	power       *unit.Watts
+	energy      *unit.Joules
+
+	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
+	status  string
+	unused  bool
+	vacant  bool
+	charged unit.Joules
+}
+
+type meterValue struct {
+	Timestamp    timestamp
+	SampledValue []sampledValue
+}
+
+type sampledValue struct {
+	Value                                             json.RawMessage // text, or from some chargers a number
+	Measurand, Phase, Unit, Context, Location, Format string
+}
+
+// A timestamp may leave out its zone, and is then UTC. A charger that means local time is refused for its skew.
+type timestamp time.Time
+
+func (t *timestamp) UnmarshalText(text []byte) (err error) {
+	for _, zone := range []string{"", "Z07", "Z0700", "Z07:00"} {
+		var at time.Time
+		if at, err = time.Parse("2006-01-02T15:04:05"+zone, string(text)); err == nil {
+			*t = timestamp(at)
+			break
+		}
+	}
+	return err
+}
+
+func parseSample(payload []byte, connector int) (sample, error) {
+	var m struct {
+		ConnectorID, TransactionID int
+		MeterValue                 []meterValue
+	}
+	if err := json.Unmarshal(payload, &m); err != nil || m.ConnectorID != connector {
+		return sample{}, err
+	}
+	s := sample{transaction: m.TransactionID}
+	for _, entry := range m.MeterValue {
+		if at := time.Time(entry.Timestamp); at.After(s.at) {
+			s.at = at
+		}
+	}
+	if w, ok := ofCar(m.MeterValue, measurePower); ok && w.value <= float64(unit.Megawatt) {
+		s.at, s.power = w.at, new(unit.Watts(math.Round(w.value)))
+	}
+	if wh, ok := ofCar(m.MeterValue, measureEnergy); ok && wh.value < 1e12 {
+		s.energy = new(unit.Joules(wh.value) * driver.WattHour)
+	}
+	return s, nil
+}
+
+// A measurement is in W or Wh.
+type measurement struct {
+	value float64
+	at    time.Time
+}
+
+// ofCar returns the newest value of a measurand, at the best location that has it.
+func ofCar(entries []meterValue, measurand string) (measurement, bool) {
+	for _, location := range carLocations {
+		byPhase := map[string]measurement{}
+		for _, entry := range entries {
+			for _, v := range entry.SampledValue {
+				phase, at := strings.TrimSuffix(v.Phase, "-N"), time.Time(entry.Timestamp)
+				if x, ok := v.of(measurand); ok && v.Location == location && !at.Before(byPhase[phase].at) {
+					byPhase[phase] = measurement{x, at}
+				}
+			}
+		}
+		if m, ok := total(byPhase); ok {
+			return m, true
+		}
+	}
+	return measurement{}, false
+}
+
+// total returns the whole, or the sum of the phases if that is newer. A sum is as old as its oldest part.
+func total(byPhase map[string]measurement) (sum measurement, found bool) {
+	for _, phase := range []string{"L1", "L2", "L3"} {
+		if m, ok := byPhase[phase]; ok {
+			if !found || m.at.Before(sum.at) {
+				sum.at = m.at
+			}
+			sum.value, found = sum.value+m.value, true
+		}
+	}
+	if whole, ok := byPhase[""]; ok && !whole.at.Before(sum.at) {
+		return whole, true
+	}
+	return sum, found
+}
+
+// of returns the value in W or Wh, if it is a live one of the measurand.
+func (v sampledValue) of(measurand string) (float64, bool) {
+	x, err := strconv.ParseFloat(strings.Trim(string(v.Value), `"`), 64)
+	switch {
+	case cmp.Or(v.Measurand, measureEnergy) != measurand, v.Format == "SignedData", err != nil, math.IsNaN(x):
+		return 0, false
+	case measurand == measurePower && strings.HasPrefix(v.Context, "Transaction."):
+		return 0, false // it is from the session's start or end
+	case strings.HasPrefix(v.Unit, "k"):
+		x *= 1000
+	}
+	return max(x, 0), true
+}
