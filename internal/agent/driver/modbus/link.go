@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,12 +16,15 @@ import (
 // timeout is short because a response must reach full power within 1 s, so a later answer is of no use.
 const timeout = 400 * time.Millisecond
 
+// wakeTimeout is how long some servers ignore the requests on a new connection.
+const wakeTimeout = 3 * time.Second
+
 // An Address says where a Modbus server is.
 type Address struct {
 	// URL is tcp://host:502, rtu:///dev/ttyUSB0 or rtuovertcp://host:port.
 	URL string `yaml:"url"`
 	// Unit is the server's unit id; 1 if left out.
-	Unit uint8 `yaml:"unit"`
+	Unit *uint8 `yaml:"unit"`
 	// Baud and Parity (none, even or odd) are a serial line's; 19200 and none if left out.
 	Baud   uint   `yaml:"baud"`
 	Parity string `yaml:"parity"`
@@ -39,9 +43,13 @@ const (
 // for concurrent use.
 type Link struct {
 	url    string
+	tcp    bool // so an answer names its request
 	mu     sync.Mutex
 	client *modbus.ModbusClient
 	open   bool
+	// waking is until when the server may yet begin to answer on this connection. prompt says that it has needed no such time.
+	waking time.Time
+	prompt bool
 }
 
 // NewLink checks the address, but does not connect: absent equipment must not stop an agent from starting.
@@ -56,7 +64,14 @@ func NewLink(a Address) (*Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("url %q: use tcp://host:502 or rtu:///dev/ttyUSB0", a.URL)
 	}
-	return &Link{url: a.URL, client: client}, client.SetUnitId(max(a.Unit, 1))
+	link, id := &Link{url: a.URL, client: client, tcp: strings.HasPrefix(a.URL, "tcp")}, uint8(1)
+	if a.Unit != nil {
+		id = *a.Unit
+	}
+	if id == 0 && strings.HasPrefix(a.URL, "rtu") {
+		return nil, errors.New("unit 0 means every device on a serial line, and none answers it: give the device's own id")
+	}
+	return link, client.SetUnitId(id)
 }
 
 // Read returns count registers from the given address, counted from 0.
@@ -96,14 +111,19 @@ func (l *Link) Close() error {
 func (l *Link) use(request func() error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.open {
+	first := !l.open
+	if first {
 		if err := l.client.Open(); err != nil {
 			return err
 		}
-		l.open = true
+		l.open, l.waking = true, time.Now().Add(wakeTimeout)
 	}
 	err := request()
-	if err != nil && !NoSuchRegister(err) {
+	switch {
+	case err == nil, NoSuchRegister(err):
+		l.waking, l.prompt = time.Time{}, l.prompt || first
+	case l.tcp && !l.prompt && errors.Is(err, modbus.ErrRequestTimedOut) && time.Now().Before(l.waking):
+	default:
 		// A late answer must not be taken for the next request's.
 		l.open = false
 		return errors.Join(err, l.client.Close())

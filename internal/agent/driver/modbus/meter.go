@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/bits"
 
 	"prearm/internal/agent/driver"
 	"prearm/protocol/unit"
@@ -16,7 +17,7 @@ type MeterConfig struct {
 	// Register counts from 0, and Table is input or holding.
 	Register uint16 `yaml:"register"`
 	Table    string `yaml:"table"`
-	// Format is float32, uint32 or uint16. The high word comes first.
+	// Format is float32, uint32 or uint16. The high word comes first, but not in float32_swapped and uint32_swapped.
 	Format string `yaml:"format"`
 	// Scale turns the value into hertz; 1 if left out.
 	Scale float64 `yaml:"scale"`
@@ -31,7 +32,12 @@ var formats = map[string]format{
 	"uint16":  {1, func(r []uint16) float64 { return float64(r[0]) }},
 	"uint32":  {2, func(r []uint16) float64 { return float64(Uint32(r)) }},
 	"float32": {2, func(r []uint16) float64 { return float64(math.Float32frombits(Uint32(r))) }},
+
+	"uint32_swapped":  {2, func(r []uint16) float64 { return float64(swapped(r)) }},
+	"float32_swapped": {2, func(r []uint16) float64 { return float64(math.Float32frombits(swapped(r))) }},
 }
+
+func swapped(r []uint16) uint32 { return bits.RotateLeft32(Uint32(r), 16) }
 
 // Uint32 joins two registers, the high word first.
 func Uint32(r []uint16) uint32 { return uint32(r[0])<<16 | uint32(r[1]) }
@@ -54,7 +60,7 @@ func NewMeter(c MeterConfig) (*Meter, error) {
 	}
 	format, ok := formats[c.Format]
 	if !ok {
-		return nil, fmt.Errorf("format %q: use float32, uint32 or uint16", c.Format)
+		return nil, fmt.Errorf("format %q: use float32, uint32 or uint16, or with the low word first float32_swapped or uint32_swapped", c.Format)
 	}
 	link, err := NewLink(c.Address)
 	if err != nil {
