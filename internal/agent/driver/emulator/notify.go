@@ -13,6 +13,19 @@ import (
 // SetSocketPassword makes the relay's socket, and only that, ask for a password.
 func (r *Relay) SetSocketPassword(s string) { r.change(func() { r.password = s }) }
 
+// ExpireNonce makes the socket call the next right login stale.
+func (r *Relay) ExpireNonce() { r.change(func() { r.staleNonce = true }) }
+
+// RefuseSockets hangs up on the relay's sockets and on any new one, or stops doing so.
+func (r *Relay) RefuseSockets(refuse bool) {
+	r.change(func() {
+		r.noSockets = refuse
+		for socket := range r.listeners {
+			_ = socket.CloseNow()
+		}
+	})
+}
+
 // Listeners returns how many sockets are notified of changes.
 func (r *Relay) Listeners() (n int) {
 	r.change(func() { n = len(r.listeners) })
@@ -53,9 +66,16 @@ func (r *Relay) serveSocket(w http.ResponseWriter, request *http.Request) {
 			return
 		}
 		r.change(func() {
+			if r.noSockets {
+				_ = socket.CloseNow()
+				return
+			}
 			answer := map[string]any{"error": map[string]any{"code": 401, "message": `{"auth_type": "digest", "nonce": 77, "nc": 1, "realm": "relay"}`}}
 			right := hash(fmt.Sprintf("%s:77:1:%d:auth:%s", hash("admin:relay:"+r.password), call.Auth.Cnonce, hash("dummy_method:dummy_uri")))
-			if r.password == "" || call.Auth.Response == right {
+			if r.staleNonce && call.Auth.Response == right {
+				r.staleNonce = false
+				answer["error"] = map[string]any{"code": 401, "message": `{"auth_type": "digest", "nonce": "77", "realm": "relay", "stale": true}`}
+			} else if r.password == "" || call.Auth.Response == right {
 				answer, r.listeners[socket] = map[string]any{"result": map[string]any{"output": r.on}}, true
 			}
 			_ = wsjson.Write(ctx, socket, answer)

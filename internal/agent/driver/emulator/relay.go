@@ -21,14 +21,15 @@ type Relay struct {
 	*Load
 	URL string
 
-	mu        sync.Mutex
-	on        bool
-	warm      bool
-	timer     *time.Timer
-	timed     time.Duration
-	atPowerOn string
-	password  string
-	listeners map[*websocket.Conn]bool
+	mu                    sync.Mutex
+	on                    bool
+	warm                  bool
+	timer                 *time.Timer
+	timed                 time.Duration
+	atPowerOn             string
+	password              string
+	noSockets, staleNonce bool
+	listeners             map[*websocket.Conn]bool
 }
 
 // NewRelay starts a relay that is on, with water at 60 °C.

@@ -26,7 +26,7 @@ func listening(t *testing.T, password string) (relay *Relay, peer *emulator.Rela
 	must(t, err)
 	relay.noticeDelay = time.Minute
 	t.Cleanup(func() { must(t, relay.Close()) })
-	await(t, "it listens", func() bool { return peer.Listeners() == 1 })
+	await(t, "it listens", func() bool { return peer.Listeners() == 1 && relay.checkHeard() == nil })
 	boostNext = new(atomic.Bool)
 	behind(t, relay, func(r *http.Request) {
 		if r.Method == http.MethodPost && boostNext.Swap(false) {
