@@ -1,155 +1,156 @@
 package sunspec
 
 import (
-	"slices"
+	"context"
+	"errors"
+	"math"
 	"time"
 
+	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/modbus"
+	"prearm/protocol/unit"
 )
 
-// timerSlack allows a second for a command to arrive, and one for a timer that counts whole seconds.
-const timerSlack = 2 * time.Second
+// The registers do not say whose setpoint they hold, and an inverter may clip ours. So nothing else may write an
+// enrolled inverter's setpoint, and one that has our timer is ours, whatever its value. See journal/seen-to-work.md.
 
 // maxShowDelay is how long after a write the inverter's registers may still show what came before it.
 const maxShowDelay = 1500 * time.Millisecond
 
-// A setpoint is the registers from WSetEna to WSet.
-type setpoint [ctlWSet + 2 - ctlWSetEna]uint16
-
-func (s setpoint) enabled() bool { return s[0] == enabled }
-
-func (s setpoint) value() int32 { return int32(modbus.Uint32(s[ctlWSet-ctlWSetEna:])) }
-
-// clips reports whether s asks for a part of what another does.
-func (s setpoint) clips(whole setpoint) bool {
-	part, all := s.value(), whole.value()
-	return whole.enabled() && (0 < part && part < all || all < part && part < 0)
-}
-
-// mayResultFrom reports whether s is what was written, or that clipped, even to nothing.
-func (s setpoint) mayResultFrom(w write) bool {
-	return s == w.setpoint || s.clips(w.setpoint) || s.value() == 0
-}
-
-// A write is a setpoint that we have sent, and when.
-type write struct {
-	setpoint
-	at time.Time
-}
-
-// remembered bounds each list of setpoints.
-const remembered = 64
-
-// A hold remembers our setpoints, so that another controller's is known by its value, whatever its timer.
+// A hold is what the driver remembers of its commands.
 type hold struct {
-	// ours are the last that were written, and what the inverter showed just after: it may clip a
-	// setpoint, or be a few behind.
-	ours []setpoint
-	// shown says that the inverter has shown one of them enabled, with no release of ours still to come.
-	shown bool
-	// Until staleUntil it may show the stale ones, which are from before our last release, and then that release.
-	stale      []setpoint
-	staleUntil time.Time
-	// wanted says that a command has followed that release.
-	wanted bool
-	// unseen says that the inverter has not been read since the last command.
-	unseen bool
-	// awaited are the writes that the inverter may yet show, oldest first, and landed is the last that it has shown.
-	awaited []write
-	landed  setpoint
-	// last and lastRevertIn are what it showed when it was last read.
-	last         setpoint
-	lastRevertIn time.Duration
-	// late says that it has shown a write, but not in the read that followed.
-	late bool
-	// timer is the seconds that we gave the last command.
+	// timer is the seconds that we gave the last command, and ends is when that may have run out.
 	timer uint32
-	// timed says that the inverter has shown that timer, and untimed that it now shows none.
-	timed, untimed bool
-	// ends is when the revert timer may have run out.
-	ends time.Time
-}
-
-func (h *hold) add(s setpoint) {
-	h.ours = append(h.ours[max(len(h.ours)-remembered+1, 0):], s)
-}
-
-// noteWrite is for each try, since one whose answer is lost may have been obeyed.
-func (h *hold) noteWrite(s setpoint) {
-	h.add(s)
-	h.unseen, h.wanted = true, true
-	if n := len(h.awaited); n > 0 && h.awaited[n-1].setpoint == s {
-		h.awaited = h.awaited[:n-1] // the two could not be told apart
-	}
-	h.awaited = append(h.awaited[max(len(h.awaited)-remembered+1, 0):], write{s, time.Now()})
-}
-
-// see takes the first setpoint that is read after a command to be the result of that, unless it has another timer,
-// or one that began later. So it takes any that could be the result of a write that has not been shown yet, and if the
-// inverter is late, any that could be ours, clipped.
-func (h *hold) see(control []uint16) {
-	ourTimer := timerSetting(control) == h.timer && revertIn(control) <= time.Until(h.ends)+timerSlack
-	s := setpoint(control)
-	clip := slices.ContainsFunc(h.awaited, s.mayResultFrom) || h.late && slices.ContainsFunc(h.ours, s.clips)
-	if clip && ourTimer && revertIn(control) > 0 && !h.mayBe(s) || h.unseen && (revertIn(control) == 0 || ourTimer) {
-		h.add(s)
-	}
-	h.strikeOff(s, revertIn(control))
-	stale := time.Now().Before(h.staleUntil) && slices.Contains(h.stale, s)
-	h.shown = h.shown || h.wanted && s.enabled() && h.mayBe(s) && !stale
-	h.unseen = false
-	h.untimed = h.timed && timerSetting(control) == 0
-	h.timed = h.timed || h.shown && timerSetting(control) == h.timer
-}
-
-// strikeOff stops awaiting the writes that a read has shown. They land in order, and a renewal shows only by its timer.
-func (h *hold) strikeOff(s setpoint, revertIn time.Duration) {
-	shown := -1
-	switch {
-	case len(h.awaited) == 0 || !s.enabled() || !h.mayBe(s):
-	case s != h.last:
-		if shown = slices.IndexFunc(h.awaited, func(w write) bool { return w.setpoint == s }); shown < 0 {
-			shown = slices.IndexFunc(h.awaited, s.mayResultFrom)
-		}
-		h.late = h.late || shown >= 0 && (!h.unseen || shown < len(h.awaited)-1)
-	case revertIn > h.lastRevertIn && h.awaited[0].setpoint == h.landed:
-		shown = 0
-	}
-	if shown >= 0 {
-		h.landed, h.awaited = h.awaited[shown].setpoint, h.awaited[shown+1:]
-	}
-	h.awaited = slices.DeleteFunc(h.awaited, func(w write) bool { return time.Since(w.at) > timerSlack })
-	h.last, h.lastRevertIn = s, revertIn
-}
-
-// noteRelease is for each try, since one whose answer is lost may have been obeyed. That is not the owner's cancel.
-func (h *hold) noteRelease() {
-	h.shown, h.wanted = false, false
-	h.stale, h.staleUntil = slices.Clone(h.ours), time.Now().Add(maxShowDelay)
-}
-
-// follow takes over the setpoints of a hold that has only just been released.
-func (h *hold) follow(released hold) {
-	if time.Now().Before(released.staleUntil) {
-		h.ours, h.stale, h.staleUntil = slices.Clone(released.stale), released.stale, released.staleUntil
-		h.awaited, h.late = slices.Clone(released.awaited), released.late
-	}
+	ends  time.Time
+	// shown says that the inverter has shown our setpoint, so one that is then disabled was cancelled by the owner.
+	shown bool
+	// released is when we last tried to disable it ourselves.
+	released time.Time
 }
 
 func (h *hold) running() bool { return time.Now().Before(h.ends) }
 
-// mayBe reports whether a setpoint that the inverter shows could be ours.
-func (h *hold) mayBe(s setpoint) bool { return slices.Contains(h.ours, s) }
+func (h *hold) owns(c control) bool { return c.enabled() && c.timer() == h.timer && h.timer != 0 }
 
-// replacedBy reports whether the inverter shows another controller's setpoint in place of ours.
-func (h *hold) replacedBy(s setpoint) bool {
-	return h.running() && s.enabled() && !h.mayBe(s)
+// control is model 704, from its limit to its scale factors.
+type control struct{ points }
+
+func (c control) enabled() bool { return c.points[ctlWSetEna] == enabled }
+
+// timer returns the seconds that the revert timer was set to.
+func (c control) timer() uint32 { return modbus.Uint32(c.points[ctlWSetRvrtTms:]) }
+
+// revertIn returns how long until a timer ends the setpoint in force, or zero if none will.
+func (c control) revertIn() time.Duration {
+	remaining := modbus.Uint32(c.points[ctlWSetRvrtRem:])
+	if !c.enabled() || remaining == noUint32 || c.points[ctlWSetEnaRvrt] != disabled {
+		return 0
+	}
+	return time.Duration(remaining) * time.Second
 }
 
-// lostTo reports whether our setpoint has been replaced, or cancelled at the inverter.
-func (h *hold) lostTo(s setpoint) bool { return h.replacedBy(s) || h.shown && !s.enabled() }
+func (v *Inverter) readControl(l *layout) (control, error) {
+	p, err := readPoints(v.link, l.control, ctlWMaxLimPctEna, ctlWSetSF)
+	if err == nil && v.hold.owns(control{p}) && time.Since(v.hold.released) > maxShowDelay {
+		v.hold.shown = true
+	}
+	return control{p}, err
+}
 
-// left reports whether the inverter still shows a command of a hold that is over, as it may for a moment.
-func (h *hold) left(control []uint16) bool {
-	return h.mayBe(setpoint(control)) && timerSetting(control) == h.timer
+// Hold makes the inverter draw the given power, until revert has passed. It looks first, and writes over neither
+// the owner's cancel nor a setpoint with another timer.
+func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
+	return v.with(func(l *layout) error {
+		c, err := v.readControl(l)
+		switch {
+		case err != nil:
+			return err
+		case v.hold.running() && c.enabled() && c.timer() == 0:
+			// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
+			if err := v.Release(ctx); err != nil {
+				return err
+			}
+			return driver.ErrTakenOver
+		case c.enabled() && !v.hold.owns(c), v.hold.running() && v.hold.shown && !c.enabled():
+			v.hold.ends = time.Time{}
+			return driver.ErrTakenOver
+		case c.scale(ctlWSetSF) == 0:
+			return errors.New("the inverter does not implement WSet_SF")
+		case !v.hold.running():
+			v.hold.shown = false
+		}
+		seconds := timerSeconds(revert)
+		v.hold.timer, v.hold.ends = seconds, time.Now().Add(timerLength(revert)) // a write whose answer is lost may be obeyed
+		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
+		// no timer.
+		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
+			return err
+		}
+		set := int32(min(max(math.Round(float64(-draw)/c.scale(ctlWSetSF)), -math.MaxInt32), math.MaxInt32))
+		return v.link.Write(l.control+ctlWSetEna, enabled, modeWatts, uint16(set>>16), uint16(set))
+	})
+}
+
+// Release hands the inverter back to its own controller, unless another has commanded it with a timer of its own.
+func (v *Inverter) Release(context.Context) error { return v.release(func(*layout, control) {}) }
+
+// Recall is Release, and returns the draw and the timer if it found our setpoint in force. That takes a read more.
+func (v *Inverter) Recall(context.Context) (found driver.State, err error) {
+	err = v.release(func(l *layout, c control) {
+		if ac, err := readPoints(v.link, l.ac, acW, acWSF); err == nil {
+			if w, known := draw(ac); known {
+				found = driver.State{Draw: w, Held: true, RevertIn: c.revertIn()}
+			}
+		}
+	})
+	return found, err
+}
+
+// release calls stillHeld first, if our setpoint is in force.
+func (v *Inverter) release(stillHeld func(*layout, control)) error {
+	err := v.disableIf(func(l *layout, c control) bool {
+		timed, ours := c.revertIn() > 0, v.hold.owns(c)
+		if timed && ours {
+			stillHeld(l, c)
+		}
+		return !timed || ours
+	})
+	v.hold.shown, v.hold.released = false, time.Now()
+	if err == nil {
+		v.hold.ends = time.Time{}
+	}
+	return err
+}
+
+// Reclaim ends a setpoint whose timer is as Hold sets it, unless that was started too late for revert to pass by the given time.
+func (v *Inverter) Reclaim(_ context.Context, revert time.Duration, by time.Time) error {
+	left := time.Until(by) - revert + timerLength(revert)
+	return v.disableIf(func(_ *layout, c control) bool {
+		return c.revertIn() > 0 && c.revertIn() <= left && c.timer() == timerSeconds(revert)
+	})
+}
+
+// disableIf looks at the control registers, and ends their setpoint if it is ours.
+func (v *Inverter) disableIf(ours func(*layout, control) bool) error {
+	return v.with(func(l *layout) error {
+		c, err := v.readControl(l)
+		if err != nil || !ours(l, c) {
+			return err
+		}
+		return v.link.Write(l.control+ctlWSetEna, disabled)
+	})
+}
+
+// timerSeconds is at least 1, since zero would mean for ever. Other controllers are likeliest to choose a round
+// number, so ours is a second short of one: nothing else in the registers says whose command they hold.
+func timerSeconds(revert time.Duration) uint32 {
+	seconds := uint32(max(1, math.Ceil(revert.Seconds())))
+	if seconds%10 == 0 {
+		seconds--
+	}
+	return seconds
+}
+
+func timerLength(revert time.Duration) time.Duration {
+	return time.Duration(timerSeconds(revert)) * time.Second
 }

@@ -1,0 +1,48 @@
+package sunspec
+
+import (
+	"math"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// capacityLife is how long a reading of model 702 stands. It costs a request, and its settings seldom change.
+const capacityLife = 2500 * time.Millisecond
+
+// maxExport returns the least of the inverter's limits on its power and on the battery's discharge, or nil if it shows none.
+func (v *Inverter) maxExport(l *layout, c control) (most *unit.Watts, err error) {
+	lower := func(limit float64) {
+		if w := unit.Watts(math.Round(min(limit, float64(unit.Megawatt)))); most == nil || w < *most {
+			most = &w
+		}
+	}
+	var whole float64 // what a limit in percent is a part of; while that is not known, such a limit leaves nothing
+	if l.capacity != 0 {
+		if err := v.readCapacity(l); err != nil {
+			return nil, err
+		}
+		for _, point := range []int{capWMaxRtg, capWMax, capWDisChaRteMaxRtg, capWDisChaRteMax} {
+			if w, known := v.capacity.unsigned(point, capWSF); known {
+				if lower(w); point == capWMaxRtg || point == capWMax {
+					whole = w
+				}
+			}
+		}
+	}
+	if percent, known := c.unsigned(ctlWMaxLimPct, ctlWMaxLimPctSF); c.points[ctlWMaxLimPctEna] == enabled && known && percent < 100 {
+		lower(whole * percent / 100)
+	}
+	return most, nil
+}
+
+func (v *Inverter) readCapacity(l *layout) error {
+	if time.Since(v.capacityRead) < capacityLife {
+		return nil
+	}
+	capacity, err := readPoints(v.link, l.capacity, capWMaxRtg, capWSF)
+	if err == nil {
+		v.capacity, v.capacityRead = capacity, time.Now()
+	}
+	return err
+}
