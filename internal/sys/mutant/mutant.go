@@ -57,7 +57,10 @@ func writeOverlay(dir string, edits []Edit) (Overlay, error) {
 			return "", fmt.Errorf("%s: %w", edit.In, err)
 		}
 	}
-	replace := map[string]string{}
+	replace, err := inherited()
+	if err != nil {
+		return "", err
+	}
 	for path, source := range changed {
 		replace[path] = filepath.Join(dir, strconv.Itoa(len(replace))+".go")
 		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
@@ -70,6 +73,20 @@ func writeOverlay(dir string, edits []Edit) (Overlay, error) {
 	}
 	path := filepath.Join(dir, "overlay.json")
 	return Overlay(path), os.WriteFile(path, text, 0o600)
+}
+
+// inherited returns the files that scripts/ordered replaces, since the go command takes only one overlay.
+func inherited() (map[string]string, error) {
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	path := os.Getenv("PREARM_OVERLAY")
+	if path == "" {
+		return overlay.Replace, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return overlay.Replace, json.Unmarshal(text, &overlay)
 }
 
 // moduleRoot returns the nearest folder, from the working one upwards, that has a go.mod.
