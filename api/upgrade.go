@@ -2,7 +2,8 @@ package api
 
 // An Upgrade commits a cluster to a format. There is no way back but a backup.
 type Upgrade struct {
-	Format int `json:"format" minimum:"1" maximum:"254" doc:"Every node must be running, with a program that has it."`
+	Format int    `json:"format" minimum:"1" maximum:"254" doc:"Every node must be running, with a program that has it."`
+	GiveUp string `json:"give_up,omitempty" doc:"The revision that holds up a committed upgrade, as EVENT/REVISION. It keeps its totals, and will have no files."`
 }
 
 // CommonFormat returns the newest format that every node could run, or zero if some node does not answer.

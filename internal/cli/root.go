@@ -16,6 +16,7 @@ func rootCommand() *cobra.Command {
 		retentionCommand(), tokenCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
+	root.AddCommand(inheritCommand())
 	return root
 }
 

@@ -16,6 +16,9 @@ func (s *Server) upgradeRoutes() {
 // commitUpgrade asks every node first. One that gets an older program between its
 // answer and the commit stops by itself, as it would at any later time.
 func (s *Server) commitUpgrade(ctx context.Context, in *body[api.Upgrade]) (*struct{}, error) {
+	if in.Body.GiveUp != "" { // only the bridge can be held up
+		return nil, conflict("no upgrade is held up, so there is no revision to give up")
+	}
 	to := in.Body.Format
 	cluster := s.cluster(ctx)
 	if to > cluster.Format {
