@@ -31,11 +31,36 @@ func TestASmallerResponseLeavesTheLastOnesLoadOffUntilItsSlot(t *testing.T) {
 			if r.now < dipEnds {
 				r.run(SamplePeriod, 49_600)
 			} else {
-				r.run(SamplePeriod, plan.Nominal)
+				activated := r.Activated()
+				if r.run(SamplePeriod, plan.Nominal); activated && !r.Activated() && r.now < restored {
+					restored = r.now.Add(r.config.ID.RestoreDelay(grant.Restore)) // its slot counts from the last release
+				}
 			}
 		}
 		if r.Setpoint() > second.Watts || r.Activated() && (r.Setpoint() == 0 || r.holding() != second) {
 			t.Fatalf("after its slot it delivers %d W, and holds %v", r.Setpoint(), r.holding())
+		}
+	})
+}
+
+// Otherwise a thief could leave some homes on the first release's ramp, and put the rest on the second's.
+func TestALoadThatIsStillOffAtTheNextReleaseJoinsItsRamp(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := armedRig(rapid.Uint64().Draw(t, "seed"), plan.Curve{Watts: 2000})
+		grant := usualPlan(2)
+		grant.Curve = plan.Curve{}
+		if r.config.ID.RestoreDelay(grant.Restore) < 3*time.Second {
+			t.Skip("it is restored before the next release")
+		}
+		for range 2 {
+			r.run(time.Second, 49_600)
+			for r.Activated() {
+				r.run(SamplePeriod, plan.Nominal)
+			}
+			if want := r.now.Add(r.config.ID.RestoreDelay(grant.Restore)); r.Setpoint() != 2000 || r.HandBack() != want {
+				t.Fatalf("it delivers %d W until %v, want 2,000 W until %v", r.Setpoint(), r.HandBack(), want)
+			}
+			r.answer(checkin.Reply{Plan: grant, Saved: 1})
 		}
 	})
 }

@@ -37,12 +37,12 @@ type boot struct {
 	answered  bool
 	following plan.Curve
 	// earlier is the curve of the last dip's response, which may outlast a smaller one's start until earlierEnds.
-	earlier     plan.Curve
-	earlierEnds unit.Instant
-	mustEnd     unit.Instant
-	delivering  unit.Watts
-	awaitsFresh bool
-	slowestTrip time.Duration
+	earlier          plan.Curve
+	earlierEnds      unit.Instant
+	mustEnd, longest unit.Instant
+	delivering       unit.Watts
+	awaitsFresh      bool
+	slowestTrip      time.Duration
 }
 
 func TestPromisesHoldWhateverHappens(t *testing.T) {
@@ -180,7 +180,14 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 func (w *onlooker) checkResponse() {
 	b := &w.boot
 	if b.activated && !w.Activated() {
-		b.answered, b.awaitsFresh, b.mustEnd = false, true, min(b.mustEnd, w.now.Add(plan.RestoreWindow))
+		restored := w.now.Add(plan.RestoreWindow)
+		b.answered, b.awaitsFresh = false, true
+		if w.now <= b.mustEnd {
+			b.mustEnd = min(b.longest, restored)
+		}
+		if w.now <= b.earlierEnds {
+			b.earlierEnds = min(w.response.earlier.ends, restored)
+		}
 	}
 	b.activated = w.Activated()
 	if version, curve, ok := w.Response(); ok && b.activated && !b.answered && !w.response.released {
@@ -194,6 +201,7 @@ func (w *onlooker) checkResponse() {
 		}
 		p, _ := w.Plan()
 		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.RestoreWindow)
+		b.longest = b.mustEnd
 	}
 	switch setpoint := w.Setpoint(); {
 	case setpoint > b.following.Watts && (setpoint > b.delivering || w.now > b.earlierEnds), setpoint > b.delivering && !b.activated:

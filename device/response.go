@@ -27,13 +27,8 @@ const (
 type response struct {
 	version plan.Version // zero for the fallback
 	curve   plan.Curve
-	// sustained is when the sustain time is over.
-	sustained unit.Instant
-	// ends is when the equipment is handed back: at the device's own moment after sustained, or
-	// restoreDelay after a release that comes by then.
-	ends         unit.Instant
-	restoreDelay time.Duration
-	released     bool
+	ending
+	released bool
 	// watts is what the curve asks for now, or asked for at the release.
 	watts   unit.Watts
 	earlier remainder
@@ -44,12 +39,30 @@ type response struct {
 	shedUntil unit.Instant // a load on the staircase stays off until then
 }
 
+// An ending says when a response hands the equipment back.
+type ending struct {
+	// sustained is when the sustain time is over.
+	sustained unit.Instant
+	// ends is the device's own moment after sustained, or restoreDelay after the last release that came by then.
+	ends         unit.Instant
+	restoreDelay time.Duration
+}
+
+// release puts the ending on the ramp that begins now, even if it was on an earlier release's. Ramps must not overlap: a
+// server could choose homes for each, so that they add up (promise 9). After the sustain time the fleet is already
+// letting go at its own moments, and for the same reason carries on.
+func (e *ending) release(now unit.Instant) {
+	if now <= e.sustained && now < e.ends {
+		e.ends = now.Add(e.restoreDelay)
+	}
+}
+
 // A remainder is the last dip's response, whose load was still off when a smaller response began. That load
 // stays off until its own slot. Otherwise a server could cut every home's power at the second crossing (promise 9).
 type remainder struct {
 	watts unit.Watts // zero if there is none
-	ends  unit.Instant
 	curve plan.Curve // zero if it is the fallback's
+	ending
 }
 
 // follow returns the power to deliver at frequency f: what the curve asks for, or the remainder if that is more.
@@ -108,14 +121,14 @@ func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 	return 0
 }
 
-// endAfterRelease returns when the equipment is handed back after a release. Within the sustain time that is
-// in the restore slot. After it, the fleet is already letting go at its own moments, and carries on.
-// If each device took the earlier of the two, the fleet's two ramps would add up.
-func (r *response) endAfterRelease(released unit.Instant) unit.Instant {
-	if released > r.sustained {
-		return r.ends
+// release holds the response at its power until its restore slot.
+func (r *response) release(now unit.Instant) {
+	r.released = true
+	r.ending.release(now)
+	r.earlier.release(now)
+	if now <= r.sustained {
+		r.ends = max(r.ends, r.earlier.ends)
 	}
-	return max(released.Add(r.restoreDelay), r.earlier.ends)
 }
 
 // cutShort makes a release at this moment hand the equipment back at once.

@@ -276,12 +276,14 @@ class Responder {
 
   #end({ earlyEnd }) { // rule 15
     const { activation } = this;
-    if (this.state === 'running') {
-      const response = this.#response;
-      const releasedAt = this.sensor.readAt;
+    const releasedAt = this.sensor.readAt;
+    for (const response of [this.#remainder, this.#response].filter(Boolean)) {
       const delay = response.watts > 0 ? this.#restoreDelay(response.terms) : 0;
       const keepsOwnMoment = response.watts > 0 && releasedAt > response.sustainedAt;
-      if (!keepsOwnMoment) response.endsAt = Math.max(releasedAt + delay, this.#remainder?.endsAt ?? 0);
+      if (!keepsOwnMoment) response.endsAt = releasedAt + delay;
+    }
+    if (this.#remainder && releasedAt <= this.#response.sustainedAt) {
+      this.#response.endsAt = Math.max(this.#response.endsAt, this.#remainder.endsAt);
     }
     this.activation = undefined;
     this.tick();

@@ -99,6 +99,11 @@ var attempts = map[string]attempt{
 			p.Curve = plan.Curve{Watts: 1}
 		}
 	})},
+	"plans-of-no-watts" + secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
+		if len(q.Reports) > 0 || q.Holding.Watts > 0 && !q.Frozen {
+			p.Curve = plan.Curve{}
+		}
+	})},
 	"fallbacks-that-take-over" + secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
 		if q.Unanswered {
 			p.Curve, p.Lease = plan.Curve{}, time.Millisecond
