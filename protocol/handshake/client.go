@@ -43,6 +43,9 @@ type Config struct {
 type Kept struct {
 	Directory *directory.Directory // nil until the first is fetched
 	Key       TrafficKey           // zero until the first welcome
+	// Revocation, unless nil, says that the device has left the fleet. The shell must hand the equipment back, and
+	// neither command it nor send anything again.
+	Revocation *Revocation
 }
 
 // LastTheft returns the directory's LastTheft, or zero if there is no directory yet.
@@ -86,7 +89,7 @@ type Client struct {
 
 // NewClient returns a client that starts with the directory and the key in kept, if there are any.
 func NewClient(config *Config, kept Kept) *Client {
-	c := &Client{config: config, protocol: checkin.FirstProtocol}
+	c := &Client{config: config, kept: Kept{Revocation: kept.Revocation}, protocol: checkin.FirstProtocol}
 	for i := range c.gateways {
 		c.gateways[i] = config.Gateways[i%len(config.Gateways)]
 	}
@@ -212,6 +215,8 @@ func (c *Client) Receive(message []byte, gateway int, reply *checkin.Reply) Resu
 		return c.receivePiece(message[1+len(c.nonce):], gateway)
 	case kind == kindWelcome && bears(c.nonce):
 		return c.receiveWelcome(message, gateway)
+	case kind == kindRevocation && len(message) == 1+len(Revocation{}):
+		return c.receiveRevocation(Revocation(message[1:]))
 	default:
 		return c.receiveReply(message, gateway, reply)
 	}
@@ -355,6 +360,14 @@ func (c *Client) receiveWelcome(message []byte, gateway int) Result {
 		result.Send = c.appendAttempt(nil, gateway)
 	}
 	return result
+}
+
+func (c *Client) receiveRevocation(r Revocation) Result {
+	if c.kept.Revocation != nil || !r.Valid(c.config.Authority, c.config.Device, c.config.Key.Public()) {
+		return Result{}
+	}
+	c.kept.Revocation = &r
+	return Result{Changed: true}
 }
 
 func (c *Client) useKey(key TrafficKey) {

@@ -4,6 +4,7 @@
 //	request that the gateway cannot open  ▶  ◀ notice
 //	hello, with an old directory       ▶  ◀ piece of the new one
 //	hello                              ▶  ◀ welcome: the key, sealed to the device and signed by the node
+//	hello, from a revoked device       ▶  ◀ revocation, signed by the authority
 //
 // A gateway keeps no state between these messages. No answer is longer than the message that it
 // answers, so a gateway cannot amplify a flood. docs/protocol.md gives the bytes, and journal/keys.md
@@ -25,10 +26,11 @@ import (
 
 // The first byte of each message. No sealed check-in starts with one of these.
 const (
-	kindHello   = 1
-	kindNotice  = 2
-	kindPiece   = 3
-	kindWelcome = 4
+	kindHello      = 1
+	kindNotice     = 2
+	kindPiece      = 3
+	kindWelcome    = 4
+	kindRevocation = 5
 )
 
 // HelloSize is what a hello is padded to. A piece of that size holds the whole
@@ -84,8 +86,8 @@ func ParseHello(message []byte) (h Hello, err error) {
 	return h, nil
 }
 
-// AppendNotice appends the answer to a request that the gateway could not decrypt. Anyone who saw the
-// request could forge a notice, but that only makes the device send a hello.
+// AppendNotice appends the answer to a request that the gateway could not decrypt, or whose device has a
+// [Revocation] to fetch. Anyone who saw the request could forge a notice, but that only makes the device send a hello.
 func AppendNotice(b []byte, to seal.RequestID) []byte {
 	return append(append(b, kindNotice), to[:]...)
 }

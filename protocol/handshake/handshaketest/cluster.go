@@ -21,6 +21,7 @@ type Cluster struct {
 	Secret    seal.Secret
 
 	enrolled sync.Map // checkin.DeviceID to checkin.PublicKey
+	revoked  sync.Map // checkin.DeviceID to handshake.Revocation
 	keyrings sync.Pool
 }
 
@@ -44,6 +45,12 @@ func New(gateways ...string) *Cluster {
 // Enroll lets a device be welcomed.
 func (c *Cluster) Enroll(id checkin.DeviceID, key checkin.PublicKey) { c.enrolled.Store(id, key) }
 
+// Revoke turns a device away, and gives it r, until undo is called.
+func (c *Cluster) Revoke(id checkin.DeviceID, r handshake.Revocation) (undo func()) {
+	c.revoked.Store(id, r)
+	return func() { c.revoked.Delete(id) }
+}
+
 // Key returns a device's traffic key.
 func (c *Cluster) Key(id checkin.DeviceID) handshake.TrafficKey {
 	keyring := c.keyrings.Get().(*seal.Keyring)
@@ -64,7 +71,7 @@ func (c *Cluster) Answer(message []byte, serve func(checkin.DeviceID, []byte) []
 	}
 	key := seal.Expand(c.Key(parsed.Sender.Device).Value)
 	body, err := parsed.Open(nil, key)
-	if err != nil {
+	if _, revoked := c.revoked.Load(parsed.Sender.Device); err != nil || revoked {
 		return handshake.AppendNotice(nil, parsed.IV.Request()), nil
 	}
 	reply := serve(parsed.Sender.Device, body)
@@ -81,6 +88,9 @@ func (c *Cluster) greet(message []byte) ([]byte, error) {
 	}
 	if hello.Serial < c.Directory.Serial {
 		return hello.AppendPiece(nil, c.Directory), nil
+	}
+	if r, revoked := c.revoked.Load(hello.Device); revoked {
+		return r.(handshake.Revocation).Append(nil), nil
 	}
 	public, ok := c.enrolled.Load(hello.Device)
 	if !ok {
