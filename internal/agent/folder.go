@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -103,18 +104,28 @@ func (f folder) touched(name string) time.Time {
 	return info.ModTime()
 }
 
-// markLate makes or removes an empty file. If that fails, only a restart forgets.
-func (f folder) markLate(late bool) {
-	if late {
-		_ = f.write(lateFile, nil)
-	} else {
+// markLate writes a file, or for nil removes it. If that fails, only a restart forgets.
+func (f folder) markLate(short *shortfall) {
+	if short == nil {
 		_ = os.Remove(f.path(lateFile))
+		return
+	}
+	text, _ := json.Marshal(short) // it is two numbers
+	if f.write(lateFile, text) != nil {
+		_ = f.write(lateFile, nil) // this needs no free block
 	}
 }
 
-func (f folder) wasLate() bool {
-	_, err := os.Stat(f.path(lateFile))
-	return err == nil
+// shortfall returns what markLate wrote. A file that is empty or cannot be read stands for nothing given.
+func (f folder) shortfall() *shortfall {
+	if f.touched(lateFile).IsZero() {
+		return nil
+	}
+	var short shortfall
+	if text, err := os.ReadFile(f.path(lateFile)); err != nil || json.Unmarshal(text, &short) != nil {
+		return &shortfall{}
+	}
+	return &short
 }
 
 func (f folder) write(name string, content []byte) error {

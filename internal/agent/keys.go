@@ -59,6 +59,8 @@ type keysRecord struct {
 	Credential []byte // its digest
 	Directory  []byte
 	Key        handshake.TrafficKey
+	// Revocation holds under any credential that has the same id and key.
+	Revocation *handshake.Revocation `json:",omitempty"`
 }
 
 func digest(credential api.Credential) []byte {
@@ -74,18 +76,25 @@ func digest(credential api.Credential) []byte {
 func (f folder) loadKept(credential api.Credential) handshake.Kept {
 	var record keysRecord
 	text, err := os.ReadFile(f.path(keysFile))
-	if err != nil || json.Unmarshal(text, &record) != nil || !bytes.Equal(record.Credential, digest(credential)) {
+	if err != nil || json.Unmarshal(text, &record) != nil {
 		return handshake.Kept{}
 	}
+	if record.Revocation != nil && record.Revocation.Valid(credential.Authority, credential.ID, credential.PublicKey) {
+		return handshake.Kept{Revocation: record.Revocation}
+	}
 	listed, err := directory.Open(credential.Authority, record.Directory)
-	if err != nil {
+	if err != nil || !bytes.Equal(record.Credential, digest(credential)) {
 		return handshake.Kept{}
 	}
 	return handshake.Kept{Directory: listed, Key: record.Key}
 }
 
 func (f folder) saveKept(credential api.Credential, kept handshake.Kept) error {
-	text, err := json.Marshal(keysRecord{Credential: digest(credential), Directory: kept.Directory.Signed, Key: kept.Key})
+	record := keysRecord{Credential: digest(credential), Key: kept.Key, Revocation: kept.Revocation}
+	if kept.Directory != nil {
+		record.Directory = kept.Directory.Signed
+	}
+	text, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}

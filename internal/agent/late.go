@@ -1,50 +1,90 @@
 package agent
 
 import (
-	"errors"
+	"fmt"
 	"time"
 
+	"prearm/device"
 	"prearm/protocol/unit"
 )
 
-var errLate = errors.New("the equipment took over a second to respond, so it is not offered: run prearm-agent probe")
+// A shortfall is how far equipment had come by the end of its second, when that was not full power. The zero value is nothing.
+type shortfall struct {
+	Gave unit.Watts `json:"gave_w"`
+	Draw unit.Watts `json:"draw_w"`
+}
 
-// A riseWatch finds a response whose power rose too slowly (promise 1). It goes only by how long the equipment had
-// held a command when a read began, so a slow link or a stalled agent is not blamed on the equipment. Nor is a
-// slow or stalled power meter: a reading may be older than its read, unless it differs from the one before.
-// But no reading counts for longer than silenceTimeout, so a meter that may be staler than that is no excuse.
+// least returns the lowest draw that may be offered. One reading does not tell whether the equipment is slow or
+// has a limit, so it is held to both the step and the draw that it reached.
+func (s *shortfall) least(baseline unit.Watts) unit.Watts {
+	if s.Gave == 0 {
+		return device.OffLimits
+	}
+	return max(baseline-s.Gave, s.Draw)
+}
+
+func (s *shortfall) String() string {
+	if s.Gave == 0 {
+		return "the equipment took over a second to respond, so it is not offered: run prearm-agent probe"
+	}
+	return fmt.Sprintf("the equipment gave only %d W within a second, so no more is offered: run prearm-agent probe", s.Gave)
+}
+
+// A riseWatch judges whether a response was metered in time (promise 1). It goes by how long the equipment had held a
+// command when a read began, so a slow link or a stalled agent is not blamed on the equipment.
 type riseWatch struct {
-	// overdue is a command that did not yet seem obeyed when it should have been, and draw the last such reading.
-	overdue command
-	draw    unit.Watts
-	// measured says that the meter has measured again since then, or should have, and still found it not obeyed.
-	measured bool
-	// judged says that this response has been at full power.
+	// From since on, every command has been for a draw of target or less.
+	since  time.Time
+	target unit.Watts
+	// short is the first reading after the time was up.
+	short  *shortfall
 	judged bool
 }
 
-// late takes each good reading, and reports whether it is the first to show full power, and came too late. As in
-// the probe, a command for under a quarter of the rating is too small to measure.
-func (w *riseWatch) late(o observation, baseline, rating unit.Watts, allowed time.Duration) bool {
-	switch asked := baseline - o.sent.draw; {
-	case !o.sent.hold:
+// judge takes each good reading, and reports whether it settles the response. short is then nil if that was in time.
+// A command for under smallest is too small to measure.
+func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, allowed time.Duration) bool {
+	switch {
+	case !o.sent.hold, !w.judged && baseline-o.sent.draw < smallest:
 		*w = riseWatch{}
-	case w.judged, o.refusal != nil, asked < rating/4:
-	case baseline-o.Draw >= asked.Percent(90):
-		w.judged = true
-		return w.overdue == o.sent && w.measured
-	case o.sentFor > allowed:
-		w.measured = w.overdue == o.sent && (w.measured || o.Draw != w.draw) || o.sentFor > silenceTimeout
-		w.overdue, w.draw = o.sent, o.Draw
+		return false
+	case w.judged, o.refusal != nil:
+		return false
+	case w.since.IsZero():
+		w.since, w.target = o.arrived, o.sent.draw
 	}
-	return false
+	w.target = max(w.target, o.sent.draw)
+	switch gave := baseline - o.Draw; {
+	case w.short != nil:
+	case gave >= (baseline - w.target).Percent(90):
+		w.judged = true
+	case o.began.Sub(w.since) > allowed:
+		w.short = &shortfall{Gave: gave, Draw: o.Draw}
+	}
+	// Until the equipment shows our command, the owner may have cancelled it.
+	w.judged = w.judged || w.short != nil && o.Held
+	return w.judged
 }
 
-// judgeRise withdraws the offer after a late response, until the next probe, or the next car.
+// judgeRise keeps the offer to what was metered within the second, until the next probe or the next car.
 func (a *agent) judgeRise(now unit.Instant, o observation) {
-	late := a.rise.late(o, a.device.Baseline(), a.credential.Rating, maxResponseDelay-min(a.filterTime(now), maxResponseDelay-a.actuation))
-	if late = (late || a.wasLate) && !o.Vacant; late != a.wasLate {
-		a.wasLate = late
-		replace(a.lateness, late)
+	baseline, smallest, short := a.device.Baseline(), a.credential.Rating/4, a.short
+	if a.car.paused {
+		baseline, smallest = a.car.baseline, 0
+	}
+	if a.rise.judge(o, baseline, smallest, maxResponseDelay-min(a.filterTime(now), maxResponseDelay-a.actuation)) {
+		a.car.untried = false
+		if a.rise.short != nil {
+			if short = a.rise.short; a.credential.Kind.Switched() || short.Gave < smallest {
+				short = &shortfall{} // a load would shed the rest too, only later
+			}
+		}
+	}
+	if a.car.hasLeft(o.State) {
+		short, a.car.untried = nil, a.triesCars
+	}
+	if short != a.short {
+		a.short = short
+		replace(a.shortfalls, short)
 	}
 }

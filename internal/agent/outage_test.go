@@ -104,7 +104,7 @@ func playOutage(t *testing.T, bench *virtual.Bench, homes, left int, https bool)
 	var dialled atomic.Int64
 	for i, credential := range credentials {
 		w := world{
-			markHolding: func(bool) {}, markLate: func(bool) {},
+			markHolding: func(bool) {}, markLate: func(*shortfall) {},
 			clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: idleHome{}, equipment: idleHome{}, udp: wire.send,
 			save: func([]byte) error { return nil }, saveKept: func(handshake.Kept) error { return nil },
 		}

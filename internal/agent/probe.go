@@ -88,6 +88,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return Findings{}, err
 	}
 	defer lock.Close()
+	if dir.loadKept(credential).Revocation != nil {
+		return Findings{}, errors.New("this device has been revoked: enrol it under a new name, with a new key")
+	}
 	if dir.optedOut() {
 		return Findings{}, fmt.Errorf("the owner has opted out, and a probe moves the equipment: ask them to opt in, or to remove %s", dir.path(optOutFile))
 	}
@@ -104,7 +107,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if err := errors.Join(err, dir.write(probeFile, text)); err != nil {
 		return f, err
 	}
-	dir.markLate(false)
+	dir.markLate(nil)
 	dir.markHolding(false)
 	return f, nil
 }
@@ -124,7 +127,7 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 	}
 	f.judgeSensor(readings)
 	if len(f.Refusals) == 0 && f.Response() > maxResponseDelay {
-		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment and the margin; the limit is %v",
+		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment, its power meter and the margin; the limit is %v",
 			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
 	}
 	return f, nil

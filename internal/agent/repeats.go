@@ -38,18 +38,18 @@ func (r *repetition) admits(stands time.Duration) bool {
 }
 
 // stands returns how long one measurement is taken to stand, given the probe's figure and the time that the equipment
-// leaves for the readings. It also reports whether the sensor has shown that it needs more than that time.
+// leaves for the readings. A dip takes one measurement, and then that wait.
 //
-// A sensor that changes seldom may be a fast one on a steady grid. Unless it is surely slow, a repeat is therefore held
-// back only if a dip would still be answered in time (promise 1): that takes one measurement, and then the wait.
+// It also reports whether the sensor has not lately been seen to be fast enough. It may still be, on a very steady grid,
+// but its wild measurement could then not be told from a dip (promise 1).
 func (r *repetition) stands(probed, allowed time.Duration) (_ time.Duration, tooSlow bool) {
 	if len(r.changes) == 0 {
 		return probed, false
 	}
 	switch seen := r.changes.Quickest(); {
-	case 2*seen <= allowed:
+	case 2*seen <= allowed, seen <= probed+probed/4:
 		return max(probed, seen), false
-	case seen > 2*probed && len(r.changes) == driver.ChangesKept && r.changes.SkipValues():
+	case len(r.changes) == driver.ChangesKept:
 		return min(seen, longestRepeatWait), true
 	}
 	return probed, false

@@ -62,7 +62,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		key: key, kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
 		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.SlowestRead.Duration(),
-		lastHeld: dir.lastHeld(), handedBack: dir.handedBack(), wasLate: dir.wasLate(),
+		lastHeld: dir.lastHeld(), handedBack: dir.handedBack(), short: dir.shortfall(),
+		triesCars: c.Charger != nil, justProbed: time.Since(dir.touched(probeFile)).Abs() < probedCarLife,
 	})
 	running, stopped := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopped()

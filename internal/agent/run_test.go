@@ -182,3 +182,16 @@ func TestAReferenceMeterIsGivenOnlyAPolledSensorsMeasurements(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortfallIsKept(t *testing.T) {
+	dir, short := folder(t.TempDir()), shortfall{Gave: 2000, Draw: -1500}
+	if dir.markLate(&short); *dir.shortfall() != short {
+		t.Errorf("got %#v", dir.shortfall())
+	}
+	if put(t, dir.path(lateFile), ""); *dir.shortfall() != (shortfall{}) {
+		t.Errorf("the first release's empty file gives %#v", dir.shortfall())
+	}
+	if dir.markLate(nil); dir.shortfall() != nil {
+		t.Error("it outlasts a probe")
+	}
+}

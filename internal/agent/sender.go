@@ -35,6 +35,8 @@ type delivery struct {
 	preferred  int
 	// lastTheft is the LastTheft of the directory that the device now holds.
 	lastTheft uint64
+	// revoked says that the authority has ended the device's service.
+	revoked bool
 }
 
 // A sender sends the device's one open request. Each send has a goroutine,
@@ -124,6 +126,7 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 		replace(c.unsaved, struct{}{})
 	}
 	d.lastTheft = c.client.Kept().LastTheft()
+	d.revoked = c.client.Kept().Revocation != nil
 	c.mu.Unlock()
 	d.replied = result.Replied
 	d.redirected, d.preferred = result.Redirected, result.Preferred

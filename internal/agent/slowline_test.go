@@ -65,7 +65,7 @@ func timeToArm(t *testing.T, kept handshake.Kept, trip time.Duration, clusters .
 			}
 		}
 		h.agent = newAgent(world{
-			markHolding: func(bool) {}, markLate: func(bool) {},
+			markHolding: func(bool) {}, markLate: func(*shortfall) {},
 			clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h, udp: line, save: h.save,
 			saveKept: func(handshake.Kept) error { return nil },
 		}, setup{key: ownKey, kept: kept, credential: credential, seed: rand.Uint64(), actuation: 200 * time.Millisecond})

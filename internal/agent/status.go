@@ -18,6 +18,7 @@ const (
 	Standby    Mode = "standby"    // it holds a plan with none
 	Fallback   Mode = "fallback"   // it holds no valid plan
 	OptedOut   Mode = "opted_out"
+	Revoked    Mode = "revoked" // it has left the fleet for good
 )
 
 // Status is what the owner is shown.
@@ -52,6 +53,8 @@ func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.I
 	held, expires := a.device.Plan()
 	_, followed, _ := a.device.Response()
 	switch {
+	case a.revoked:
+		return Revoked, plan.Curve{}, 0
 	case a.optedOut:
 		return OptedOut, plan.Curve{}, 0
 	case a.device.Setpoint() > 0:
@@ -104,8 +107,11 @@ func (a *agent) notes() []string {
 	if a.linkSlow {
 		note("", errSlowLink)
 	}
-	if a.wasLate {
-		note("", errLate)
+	if a.short != nil {
+		notes = append(notes, a.short.String())
+	}
+	if a.car.due != 0 {
+		notes = append(notes, untriedNote)
 	}
 	note("equipment: ", a.seen.failure)
 	note("", a.seen.refusal)
@@ -129,7 +135,7 @@ type summary struct {
 
 func (a *agent) logChange(now unit.Instant) {
 	mode, curve, _ := a.mode(now)
-	s := summary{mode, a.sensorLate, a.linkSlow || a.wasLate, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
+	s := summary{mode, a.sensorLate, a.linkSlow || a.short != nil, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
 	if s != a.logged {
 		a.logged = s
 		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}

@@ -61,6 +61,16 @@ const (
 	maxOverrunDelay = revertTimeout + 2*idlePollInterval
 )
 
+// Trying each car.
+const (
+	// A car is paused once it has charged for carTrialDelay and a random part of carTrialSpread, since a
+	// tariff starts many at once.
+	carTrialDelay  = 10 * time.Second
+	carTrialSpread = 100 * time.Second
+	// probedCarLife is how soon after its probe an agent must start, to take the car for the one that was probed.
+	probedCarLife = 2 * time.Minute
+)
+
 // The network and the disk.
 const (
 	// sendsBeforeHTTPS is how many sends go unanswered before HTTPS is tried as well as UDP.

@@ -46,7 +46,10 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	if err := t.rise(ctx); err != nil || len(t.Refusals) > 0 {
 		return err
 	}
-	return t.abandon(ctx)
+	if err := t.abandon(ctx); err != nil || len(t.Refusals) > 0 {
+		return err
+	}
+	return t.riseAgain(ctx)
 }
 
 // firstState waits for the equipment to answer, and for a load to draw power:
@@ -116,6 +119,27 @@ func (t *trial) abandon(ctx context.Context) error {
 	}
 	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back in time",
 		trialRevertTimeout, time.Since(renewed).Round(time.Second))
+	return nil
+}
+
+// riseAgain follows the reading that showed the draw coming back. The power meter has only just measured, so one that
+// measures seldom cannot now seem quick by luck.
+func (t *trial) riseAgain(ctx context.Context) error {
+	start := time.Now()
+	if err := t.hold(ctx); err != nil {
+		return err
+	}
+	for time.Since(start) < trialRenewDelay {
+		state, err := t.read(ctx)
+		if err != nil {
+			return err
+		}
+		if t.baseline-state.Draw >= t.Asked.Percent(90) {
+			t.ToFull = max(t.ToFull, api.InSeconds(time.Since(start).Round(time.Millisecond)))
+			return nil
+		}
+	}
+	t.refuse("too slow: its power meter had not shown a second command after %v", trialRenewDelay)
 	return nil
 }
 
