@@ -65,6 +65,7 @@ func TestAFastSensorOnASteadyGridAnswersADipInTimeOrHasNoShare(t *testing.T) {
 			h.wander(coarseValues, each)
 			if s := h.status(); each >= 400*ms && s.Mode == Standby && h.now().last.Offer == 0 {
 				h.wander(coarseValues, 50*ms) // which puts it back on offer
+				h.pass(lease / 4)
 			}
 			h.grid(dip, 550*ms)
 			h.wantDelivering(share, "550 ms into a dip, after a change every "+each.String()+",")
