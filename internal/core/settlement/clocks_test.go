@@ -338,15 +338,15 @@ func TestWhatNoOtherRunMeasuredIsTakenLate(t *testing.T) {
 		run     timeline.RunID
 		samples Trace
 		trips   []timeline.Tie
-		taken   bool
+		stated  float64 // zero if it is refused
 	}{
-		"the run that fell silent":       {boot(1), dip(170), nil, true},
-		"it goes on beside the others":   {boot(1), dip(350), nil, true},
-		"it goes on after them":          {boot(1), dip(450), nil, true},
-		"a boot that reached no node":    {boot(4), dip(170).shifted(at(120) - at(0)).during(Span{at(260), at(290)}), nil, true},
-		"such a boot, in an older hole":  {boot(4), dip(170), nil, false},
-		"a later boot that is 5 min out": {boot(4), dip(170), []timeline.Tie{trip(7, -300, 160)}, false},
-		"the last boot, set back":        {timeline.RunID{Boot: 3, Stepped: -300_000}, dip(170), nil, false},
+		"the run that fell silent":       {boot(1), dip(170), nil, 150},
+		"it goes on beside the others":   {boot(1), dip(350), nil, 150},
+		"it goes on after them":          {boot(1), dip(450), nil, 150},
+		"a boot that reached no node":    {boot(4), dip(170).shifted(at(120) - at(0)).during(Span{at(260), at(290)}), nil, 270},
+		"such a boot, in an older hole":  {boot(4), dip(170), nil, 0},
+		"a later boot that is 5 min out": {boot(4), dip(170), []timeline.Tie{trip(7, -300, 160)}, 450},
+		"the last boot, set back":        {timeline.RunID{Boot: 3, Stepped: -300_000}, dip(170), nil, 450},
 	} {
 		var m Meter
 		_ = m.AddLive(boot(1), calmFrom(0, 100), tripsFrom(0, 100, 0), LastTime)
@@ -354,7 +354,8 @@ func TestWhatNoOtherRunMeasuredIsTakenLate(t *testing.T) {
 		_ = m.AddLive(boot(3), calmFrom(300, 400), tripsFrom(300, 400, 0), LastTime)
 		for try := range 2 { // the first answer is lost
 			err := m.AddLive(c.run, c.samples, c.trips, LastTime)
-			if (err == nil) != c.taken || (len(m.Events) == 1) != c.taken || c.taken && m.Basis(m.Events[0]) != Measured {
+			taken := c.stated != 0
+			if (err == nil) != taken || (len(m.Events) == 1) != taken || taken && (m.Basis(m.Events[0]) != Measured || m.Events[0].Start.Sub(at(c.stated)).Abs() > grain) {
 				t.Errorf("%s, try %d: got %v, and the events %+v", name, try, err, m.Events)
 			}
 			for i, r := range m.Runs[1:] {
@@ -379,5 +380,73 @@ func TestAnEventIsMeasuredThoughTheMeterRestartedInIt(t *testing.T) {
 		if basis := m.Basis(m.Events[0]); basis != Recording {
 			t.Errorf("%v is imported, and the clock is %v", down, basis)
 		}
+	}
+}
+
+// Promise 10. The fast clock posted nothing from 150 to 154 s, and the operator erases just what it did post.
+func TestAFastRunIsForgottenThoughItHadASilence(t *testing.T) {
+	for _, resumes := range []float64{151, 154} {
+		var m Meter
+		fast := timeline.RunID{Boot: 1, Stepped: 40_000}
+		err := errors.Join(m.AddLive(boot(1), calmFrom(0, 100), tripsFrom(0, 120, 0), LastTime),
+			m.AddLive(fast, calmFrom(141, 150), nil, LastTime), m.AddLive(fast, calmFrom(resumes, 160), nil, LastTime))
+		m.Replace(Span{at(141), at(150)}, nil)
+		m.Replace(Span{at(resumes), at(160)}, nil)
+		if holes := m.Holes(); len(holes) != 1 {
+			t.Errorf("the holes are %v", holes)
+		}
+		if err = errors.Join(err, m.AddLive(boot(1), calmFrom(121, 130), nil, LastTime)); err != nil || len(m.Evidence().Breaks) > 0 {
+			t.Errorf("the true clock's samples got %v, and the runs are %+v", err, m.Runs)
+		}
+	}
+}
+
+// Promise 10. The meter's clock goes 40 s fast at 100 s, and is put right at 115 s, in a dip from 110 to 120 s.
+func TestErasingAWrongClocksSamplesMovesBackWhatElseItDated(t *testing.T) {
+	var m Meter
+	truth := corners(0, 50, 110, 50, 110.05, 49.6, 120, 49.6, 120.05, 50, 128, 50).sampled(Tick)
+	wrong := truth.during(Span{at(100) + 1, at(115)})
+	fast := wrong.shifted(40_000)
+	err := errors.Join(m.AddLive(boot(1), truth.during(Span{0, at(100)}), nil, LastTime),
+		m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, fast[:20], nil, LastTime),
+		m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, fast[20:], nil, LastTime),
+		m.AddLive(boot(1), truth.during(Span{at(115) + 1, LastTime}), nil, LastTime))
+	statedAt := func(seconds float64) bool {
+		return len(m.Events) == 1 && lastsTenSeconds(m.Events[0]) && m.Events[0].Start.Sub(at(seconds)).Abs() < grain
+	}
+	if err != nil || !statedAt(150) {
+		t.Fatalf("got %v, and the events %+v", err, m.Events)
+	}
+	if reach := m.Reach(fast.span()); !reach.covers(Span{at(116), at(168)}) {
+		t.Errorf("erasing is said to reach only %v", reach)
+	}
+	m.Replace(wrong.span(), wrong)
+	m.Replace(fast.span(), nil)
+	if !statedAt(110) || !slices.Equal(m.Known, []Span{truth.span()}) || len(m.Silences)+len(m.Evidence().Breaks) > 0 {
+		t.Errorf("the events are %+v, and the runs %+v", m.Events, m.Runs)
+	}
+}
+
+// Promise 10. The meter's clock goes 40 s fast at 100 s. The operator imports a true recording of the next seconds, but leaves the fast run.
+func TestARecordingInTheGapOfAStepMayHaveTheOldClock(t *testing.T) {
+	var m Meter
+	_ = m.AddLive(boot(1), calmFrom(0, 100), tripsFrom(0, 130, 0), LastTime)
+	_ = m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, calmFrom(141, 170), nil, LastTime)
+	m.Replace(Span{at(101), at(115)}, calmFrom(101, 115))
+	var line timeline.Timeline
+	line.Advance(timeline.Reading{Clock: 7, Time: at(0)})
+	if date := line.Map(m.Evidence()).Locate(checkin.Moment{Era: line.Era(), Time: at(105)}); !Span(date.Range).covers(Span{at(105), at(145)}) {
+		t.Errorf("105 s has the date %v, by %+v", date, m.Evidence())
+	}
+}
+
+// Promise 10. The meter is 40 s slow. The operator replaces the end of its trace up to the present, and sets its clock just before a dip.
+func TestADipJustAfterARecordingIsNotMovedUnderIt(t *testing.T) {
+	var m Meter
+	_ = m.AddLive(boot(1), calmFrom(0, 100), nil, LastTime)
+	m.Replace(Span{at(50), at(140)}, calmFrom(90, 140))
+	dip := corners(141, 50, 150, 50, 150.05, 49.6, 160, 49.6, 160.05, 50, 170, 50).sampled(Tick)
+	if err := m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, dip, nil, LastTime); err != nil || len(m.Events) != 1 || m.Events[0].Start.Sub(at(150)).Abs() > grain {
+		t.Errorf("got %v, and the events %+v", err, m.Events)
 	}
 }

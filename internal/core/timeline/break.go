@@ -137,6 +137,10 @@ func (e *Evidence) Redate(stretch Range) {
 		}
 		if set := max(b.Slow-b.Fast, b.Fast-b.Slow); set > Millis(Sharp.Milliseconds()) {
 			e.Redated = append(e.Redated, Break{Range: stretch, Slow: b.Slow, Fast: b.Fast})
+			if b.Fast > b.Slow && stretch.To > b.From {
+				// It lies in the gap that the step left, so it may show by the old clock what the ties put after that.
+				e.Redated = append(e.Redated, Break{Range: stretch.and(b.Range), Slow: b.Fast, Fast: b.Slow})
+			}
 			return
 		}
 	}
