@@ -47,6 +47,21 @@ func olderFormSaved(s *story, h *home, recorded history.Outcome) {
 	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: recorded, Activations: 1}
 }
 
+// bothFormsSaved has a home with no share turn to its fallback in mid-dip, and give nothing. Two old disks then each send a
+// checkpoint, one from before the turn and one from after it. The versions say which comes first. The record follows the second.
+func bothFormsSaved(s *story, h *home, first, second plan.Version, recorded history.Outcome) {
+	olderFormSaved(s, h, recorded)
+	h.forget(12.2, 20.1)
+	copied := map[plan.Version]float64{10: 11.6, 0: 12.6}
+	h.facts["off"] = fact{12.9, (*history.Lane).Off}
+	h.facts["old disk"] = fact{30.1, func(l *history.Lane, now history.Time, i int) { l.RolledBack(now, i, at(copied[first]), 10, 1) }}
+	h.facts["report"] = sent(31.5, 4, 10, checkin.Report{Number: 1, Version: first})
+	h.facts["off 2"], h.facts["on 2"] = fact{40, (*history.Lane).Off}, fact{40.2, (*history.Lane).On}
+	h.facts["old disk 2"] = fact{40.1, func(l *history.Lane, now history.Time, i int) { l.RolledBack(now, i, at(copied[second]), 10, 1) }}
+	h.facts["report 2"] = sent(41.5, 5, 10, checkin.Report{Number: 1, Version: second})
+	h.facts["saved 2"] = got(41.6, checkin.Reply{Number: 5, Saved: 1})
+}
+
 // sensorFailsBetween has a home answer two dips in one boot, without hearing the
 // time. Only the first fits its first report. Its sensor fails before the second.
 func sensorFailsBetween(s *story, h *home) {
@@ -133,6 +148,8 @@ var lookalikes = []doctoring{
 
 	{"an old checkpoint is saved in place of its report", "", "", func(s *story, h *home) { olderFormSaved(s, h, history.NoShare) }},
 	{"and is recorded with the report's outcome", "settlement", "is recorded as fallback", func(s *story, h *home) { olderFormSaved(s, h, history.Fallback) }},
+	{"a later checkpoint with no more energy shows the turn to the fallback", "", "", func(s *story, h *home) { bothFormsSaved(s, h, 10, 0, history.Fallback) }},
+	{"or an earlier one hides it again", "settlement", "is recorded as no_share", func(s *story, h *home) { bothFormsSaved(s, h, 0, 10, history.NoShare) }},
 
 	{"a faulty sensor casts doubt on the report before", "", "", sensorFailsBetween},
 	{"but does not make it missing", "settlement", "record says missing", func(s *story, h *home) {
