@@ -129,7 +129,42 @@ func undatedInSecond(s *story, h *home, off, on float64) {
 	unplace(s, 0, 1)
 }
 
+// hasPowerBriefly has a home with power for 2 s from a time, all of which it spends in an activation that gives nothing.
+// It last heard the time at heard, and next hears it at back. Its record says unplaced.
+func hasPowerBriefly(s *story, h *home, heard, on, back float64) {
+	h.forget(11, 80)
+	h.facts["asks"], h.facts["hears"] = sent(heard-0.1, 3, 10), got(heard, checkin.Reply{Number: 3, Recorded: 10})
+	h.facts["off"], h.facts["on"] = fact{heard + 0.3, (*history.Lane).Off}, fact{on, (*history.Lane).On}
+	h.facts["empty"] = able(on+0.01, 0)
+	h.facts["began"], h.facts["filed"] = began(on+0.2, 0, fallback), filed(on+0.3, 1)
+	h.facts["off again"], h.facts["on again"] = fact{on + 2, (*history.Lane).Off}, fact{back - 0.2, (*history.Lane).On}
+	h.facts["report"] = sent(back-0.1, 4, 10, checkin.Report{Number: 1})
+	h.facts["saved"] = got(back, checkin.Reply{Number: 4, Recorded: 10, Saved: 1})
+	h.facts["off for good"] = fact{back + 0.3, (*history.Lane).Off}
+	unplace(s, 0)
+	s.books.Unmatched = []history.ReportID{{Device: 1, Number: 1}}
+}
+
+// tripsFalsely is such a story after the dip, with a sensor that has stuck.
+func tripsFalsely(s *story, h *home) {
+	hasPowerBriefly(s, h, 5, 40, 75)
+	h.facts["fails"] = fact{30, func(l *history.Lane, at history.Time, i int) {
+		l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
+	}}
+}
+
 var lookalikes = []doctoring{
+	{"a report saw neither end of its dip, and is unplaced", "", "", func(s *story, h *home) { hasPowerBriefly(s, h, 5, 13, 75) }},
+	{"a time heard in the dip before it is not enough", "", "", func(s *story, h *home) { hasPowerBriefly(s, h, 10.9, 13, 75) }},
+	{"nor is one after it", "", "", func(s *story, h *home) { hasPowerBriefly(s, h, 5, 13, 17) }},
+	{"but both date it within the dip", "settlement", couldBePlaced, func(s *story, h *home) { hasPowerBriefly(s, h, 10.9, 13, 17) }},
+	{"a false trip that saw neither end is unplaced", "", "", tripsFalsely},
+	{"or is paid", "settlement", "but reported 0 in this event", func(s *story, h *home) {
+		tripsFalsely(s, h)
+		s.books.Unmatched = nil
+		s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1}
+	}},
+
 	{"a home saw under a second of calm, so its report may be of the end of a longer dip", "", "", func(s *story, h *home) { bootsJustBefore(s, h, 59.9) }},
 	{"or it saw enough", "settlement energy", couldBePlaced, func(s *story, h *home) { bootsJustBefore(s, h, 59.4) }},
 

@@ -14,6 +14,9 @@ import (
 // noEvent stands for the event of an activation that only noise or a faulty sensor caused.
 const noEvent = -1
 
+// sharpDate is the uncertainty up to which a date puts a report in its event, even at the very edge.
+const sharpDate = 500 * time.Millisecond
+
 // A placement says where a report belongs, and where it was found.
 type placement struct {
 	event int // the statement of the event in which it began, or noEvent
@@ -73,7 +76,9 @@ type clues struct {
 	began  span // it began within this
 	length time.Duration
 	whole  bool // neither a boot nor a loss of power made it shorter
-	level  int  // that the frequency must have reached, to ask for the power that it gave
+	// shapeless says that it may have seen neither end of its dip, so that a stuck sensor could have sent the same.
+	shapeless bool
+	level     int // that the frequency must have reached, to ask for the power that it gave
 }
 
 func (c *clues) fit(d *dip, margin float64) bool {
@@ -116,6 +121,33 @@ func (d *device) locate() {
 		}
 		c.knowable = (own || c.timed) && !others && len(d.misleaders(c.report)) == 0
 	}
+	for i := range d.clues {
+		if c := &d.clues[i]; c.knowable && c.shapeless && c.event != noEvent {
+			c.knowable = d.datedWithin(i)
+		}
+	}
+}
+
+// datedWithin reports whether clues put a report inside its event. On each side that takes a time which
+// the device heard, or else another report of that event, which has a shape.
+func (d *device) datedWithin(i int) bool {
+	c := &d.clues[i]
+	event, date := d.stated(d.books.Events[c.event]), c.began
+	if c.timed {
+		uncertainty := (date.to - date.from) / 2
+		if uncertainty <= sharpDate {
+			return true
+		}
+		date = date.widened(uncertainty) // a date is both that far out, and that wide
+	}
+	vouches := func(step int) bool {
+		j := i
+		for 0 <= j && j < len(d.clues) && d.clues[j].shapeless {
+			j += step
+		}
+		return 0 <= j && j < len(d.clues) && d.clues[j].knowable && d.clues[j].event == c.event
+	}
+	return (event.from <= date.from || vouches(-1)) && (date.to <= event.to || vouches(+1))
 }
 
 // misleaders returns the later activations, in the same boot as an undated report, that a faulty
@@ -176,6 +208,7 @@ func (d *device) keepOrder(step int) []int {
 
 func (d *device) gatherClues(r *report, a *activation) clues {
 	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && d.sawCalmBefore(a)}
+	c.shapeless = (a.cutShort || a.recorded < a.to) && !d.sawCalmBefore(a)
 	if between, uncertainty := d.timesHeard(r, a, func(heardReply) bool { return true }); uncertainty == forever {
 		r.undatedIn = &between
 	}
