@@ -82,8 +82,6 @@ func (d *device) checkMergedFound(r *report) {
 	case r.event != noEvent && d.outcomes[r.event] == history.Missing:
 		d.breaks(promise, from, "its merged report %d is saved, but its event's record says missing", r.number)
 	case r.absorbed || d.listings(r) > 0:
-	case d.books.MoreUnmatched:
-		promise.cannotJudge("a report is of no event, and the API's list of those was too long to give whole")
 	default:
 		d.breaks(promise, from, "its merged report %d is not listed as being in no record", r.number)
 	}

@@ -61,6 +61,9 @@ func (s *Summary) Print(w io.Writer) {
 	line := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
 	line("%s: %d devices, %d events, %d records (%d missing, %d unplaced), %d devices lapsed",
 		s.Name, s.Devices, s.Events, s.Records, s.MissingRecords, s.UnplacedRecords, s.LapsedDevices)
+	if s.StrayReports > 0 {
+		line("%d saved reports are in no record, and are listed as strays.", s.StrayReports)
+	}
 	line("\npromise\tchecked\tbroken")
 	for _, p := range s.Promises.named() {
 		line("%s\t%d\t%d", p.name, p.Checked, p.Broken)

@@ -30,11 +30,13 @@ type Summary struct {
 	// not been told is saved.
 	UnsavedAtEnd int `json:"unsaved_at_end"`
 
-	Events          int         `json:"events"`
-	Records         int         `json:"records"`
-	MissingRecords  int         `json:"missing_records"`
-	UnplacedRecords int         `json:"unplaced_records"`
-	Statements      []Statement `json:"statements"`
+	Events          int `json:"events"`
+	Records         int `json:"records"`
+	MissingRecords  int `json:"missing_records"`
+	UnplacedRecords int `json:"unplaced_records"`
+	// StrayReports counts the reports that the API lists as being in no record.
+	StrayReports int         `json:"stray_reports"`
+	Statements   []Statement `json:"statements"`
 
 	// RestoreRateMax is the fastest that load came back on a 10 s mean, as a
 	// part of the contract a second, once frequency was back above 49.8 Hz.

@@ -17,8 +17,6 @@ type Settlement struct {
 	Events []Event `json:"events"`
 	// Unmatched are the activations that were listed as fitting no event.
 	Unmatched []ReportID `json:"unmatched"`
-	// MoreUnmatched says that the API had more than it would list.
-	MoreUnmatched bool `json:"more_unmatched,omitempty"`
 }
 
 // An Event is one event's final statement.

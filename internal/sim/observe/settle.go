@@ -59,7 +59,6 @@ func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
 	if err != nil {
 		return s, fmt.Errorf("list the activations that fit no event: %w", err)
 	}
-	s.MoreUnmatched = strays.Total > len(strays.Activations)
 	for _, a := range strays.Activations {
 		s.Unmatched = append(s.Unmatched, history.ReportID{Device: uint64(a.Device), Number: uint64(a.Number)})
 	}
