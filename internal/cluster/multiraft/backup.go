@@ -116,6 +116,16 @@ func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, ame
 	})
 }
 
+// SnapshotIn returns the snapshot with which a group's backup begins.
+func SnapshotIn(backup io.Reader) ([]byte, error) {
+	head, err := readFrame(backup)
+	if err != nil {
+		return nil, err
+	}
+	_, _, state, err := decodeHead(head)
+	return state, err
+}
+
 func restoreHistory(s *raftstore.Store, backup io.Reader, through uint64) error {
 	if s.Shelf != nil {
 		if err := s.Shelf.Cut(0); err != nil { // what a failed attempt left
