@@ -20,9 +20,9 @@ func tokenCommand() *cobra.Command {
 			return err
 		}
 		return s.show(tokens, func(t table) {
-			t.row("NAME", "ROLE", "CREATED", "EXPIRES")
+			t.row("NAME", "ROLE", "CREATED", "EXPIRES", "CONFIRMED")
 			for _, token := range tokens {
-				t.row(token.Name, token.Role, when(token.Created), when(token.Expires))
+				t.row(token.Name, token.Role, when(token.Created), when(token.Expires), !token.Unconfirmed)
 			}
 		})
 	})
@@ -43,7 +43,7 @@ func tokenCommand() *cobra.Command {
 			t.line("revoked %s; a node that is cut off honours it until it hears from the others", args[0])
 		})
 	})
-	return command.Group("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke, tokenResetCommand())
+	return command.Group("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke, tokenConfirmCommand(), tokenResetCommand())
 }
 
 func tokenCreateCommand() *cobra.Command {

@@ -27,7 +27,7 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
+	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }

@@ -51,6 +51,7 @@ func (s *State) answerLoss(l *Loss) string {
 	if l.Group == topology.Fleet {
 		s.NamesInDoubt = true
 		s.Sales.doubtSchedule()
+		next.doubtRevocations()
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
 		next.Keys.Revision++
 		// A node whose adding was lost still has its identity, which goes by its id.

@@ -76,6 +76,8 @@ type Token struct {
 	Role             Role
 	Hash             []byte
 	Created, Expires unit.UTC
+	// Unconfirmed says that its revocation may have been forgotten: see [Confirmation].
+	Unconfirmed bool `json:",omitempty"`
 }
 
 // The audit log's names for the cluster itself, and for the holder of the authority.
@@ -119,6 +121,9 @@ func (c *Config) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusa
 		return Token{}, refuse(Unauthenticated, "unknown or revoked token: an administrator can make one with prearm token create")
 	}
 	switch token := c.Tokens[i]; {
+	case token.Unconfirmed:
+		return Token{}, refuse(Unauthenticated, "token %q is from before a restore or an accepted loss, and may have been revoked: "+
+			"if it was not, run prearm token confirm with --authority", token.Name)
 	case now >= token.Expires:
 		return Token{}, refuse(Unauthenticated, "token %q expired at %v, and the cluster's time is %v: if that is right, "+
 			"make another with prearm token create, which also works with --authority", token.Name, token.Expires, now)
@@ -140,7 +145,7 @@ type Warrant struct {
 // Revokes reports whether c shows that a warrant's token has since been revoked. An earlier config may just not know the token yet.
 func (c *Config) Revokes(w Warrant) bool {
 	return len(w.Hash) > 0 && w.Edition.Before(c.Edition()) &&
-		!slices.ContainsFunc(c.Tokens, func(t Token) bool { return slices.Equal(t.Hash, w.Hash) })
+		!slices.ContainsFunc(c.Tokens, func(t Token) bool { return slices.Equal(t.Hash, w.Hash) && !t.Unconfirmed })
 }
 
 func (s *State) grant(token Token) (string, *Refusal) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
 
@@ -17,6 +18,14 @@ func (s *Shard) NoteLoss(number uint64) {
 		s.loss, s.forgottenSince = number, cmp.Or(s.forgottenSince, s.moment())
 		s.forget(s.assignment.Terms.Lease)
 	}
+}
+
+// RevokeAgain repeats, in a shard that is being restored, a revocation from after its backup. It counts as the
+// next entry's, so no statement of the backup's changes.
+func (s *Shard) RevokeAgain(id checkin.DeviceID, disown bool) {
+	s.index++
+	_ = s.revoke(id, disown) // the device may be another shard's, or newer than the backup
+	s.index--
 }
 
 // awaitsEpoch reports whether there has been a loss for which no epoch has begun.

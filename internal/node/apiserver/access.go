@@ -24,6 +24,7 @@ func (s *Server) accessRoutes() {
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/token-resets", id: "reset-tokens", summary: "End every token, and make one that may administer"}, s.resetTokens)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/confirmations", id: "confirm", summary: "Confirm tokens or the roster, after a restore or a loss"}, s.confirm)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read up to 1,000 entries of the audit log, oldest first"}, s.audit)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/openapi.json", id: "get-openapi", summary: "Get this description"},
 		func(context.Context, *struct{}) (*body[json.RawMessage], error) {
@@ -32,7 +33,7 @@ func (s *Server) accessRoutes() {
 }
 
 func tokenOf(t fleet.Token) api.Token {
-	return api.Token{Name: t.Name, Role: t.Role.String(), Created: timeOf(t.Created), Expires: timeOf(t.Expires)}
+	return api.Token{Name: t.Name, Role: t.Role.String(), Created: timeOf(t.Created), Expires: timeOf(t.Expires), Unconfirmed: t.Unconfirmed}
 }
 
 func (s *Server) createToken(ctx context.Context, in *body[api.TokenRequest]) (*body[api.Token], error) {

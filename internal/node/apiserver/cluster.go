@@ -93,6 +93,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
 	c.Warnings = append(c.Warnings, emptyDiskWarnings(config, statuses)...)
 	c.Warnings = append(c.Warnings, barWarnings(config)...)
+	c.Warnings = append(c.Warnings, unconfirmedWarnings(config)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(config.Tokens, s.now())...)
 	c.Warnings = warnings(c.Warnings).worstFirst()
 	return c

@@ -2,11 +2,9 @@ package bootstrap
 
 import (
 	"fmt"
-	"io"
 	"strings"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/backup"
@@ -25,11 +23,7 @@ func unreleased(err error) error {
 
 // checkOlderBackup refuses a backup of the previous format that the bridge could not run.
 func checkOlderBackup(c *backup.Contents) error {
-	var snapshot []byte
-	err := c.Read((topology.Fleet + 1).String(), func(r io.Reader) (err error) {
-		snapshot, err = multiraft.SnapshotIn(r)
-		return err
-	})
+	snapshot, err := snapshotOf(c, topology.Fleet+1)
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,7 @@ func (th *Token) misdeeds() []misdeed {
 		byAuthority(http.MethodPut, "/v1/meter"),
 		byAuthority(http.MethodPut, "/v1/retention"),
 		byAuthority(http.MethodPost, "/v1/token-resets"),
+		byAuthority(http.MethodPost, "/v1/confirmations"),
 		byAuthority(http.MethodDelete, "/v1/devices/"+th.homes[0].ID.String()),
 	}
 }

@@ -1,0 +1,51 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A restore or an accepted loss forgets revocations, and nothing in the cluster can tell which. So no older token
+// works until the authority has confirmed it, and the roster is unconfirmed until then too (promise 9).
+
+// A Confirmation is the authority's word that what it names had not been revoked.
+type Confirmation struct {
+	Tokens []string `json:",omitempty"`
+	// Roster says that every device whose revocation was forgotten has been revoked again.
+	Roster bool `json:",omitempty"`
+}
+
+// doubtRevocations edits a config that is not yet shared.
+func (c *Config) doubtRevocations() {
+	c.RosterUnconfirmed = true
+	c.Tokens = slices.Clone(c.Tokens)
+	for i := range c.Tokens {
+		c.Tokens[i].Unconfirmed = true
+	}
+}
+
+func (s *State) confirm(c *Confirmation) (string, *Refusal) {
+	next := s.Config.next()
+	next.Tokens = slices.Clone(next.Tokens)
+	var confirmed []string
+	for _, name := range c.Tokens {
+		i := slices.IndexFunc(next.Tokens, func(t Token) bool { return t.Name == name })
+		if i < 0 {
+			return "", refuse(Unknown, "there is no token named %q, so none was confirmed: see prearm token list", name)
+		}
+		if next.Tokens[i].Unconfirmed {
+			next.Tokens[i].Unconfirmed = false
+			confirmed = append(confirmed, fmt.Sprintf("token %q", name))
+		}
+	}
+	if c.Roster && next.RosterUnconfirmed {
+		next.RosterUnconfirmed = false
+		confirmed = append(confirmed, "the roster")
+	}
+	if confirmed == nil {
+		return "", nil
+	}
+	s.Config = next
+	return "confirmed " + strings.Join(confirmed, ", "), nil
+}

@@ -1,0 +1,65 @@
+package bootstrap
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/checkin"
+)
+
+// A Revocation is a device's, as the audit log records it.
+type Revocation struct {
+	Device   checkin.DeviceID
+	Name     string
+	Disowned bool
+}
+
+// An audit entry is text, and copies of old ones must stay readable, so this wording is fixed.
+var revokedDevice = regexp.MustCompile(`^revoked (and disowned )?device "(.*)" \(([0-9a-f]{16})\)$`)
+
+// RevocationIn returns the revocation that an entry records, if it does.
+func RevocationIn(e api.AuditEntry) (r Revocation, found bool) {
+	parts := revokedDevice.FindStringSubmatch(e.Action)
+	if parts == nil || e.Actor != fleet.AuthorityActor || r.Device.UnmarshalText([]byte(parts[3])) != nil {
+		return Revocation{}, false
+	}
+	r.Name, r.Disowned = parts[2], parts[1] != ""
+	return r, true
+}
+
+// RepeatRevocations has the restored cluster begin without the devices and tokens that were revoked after the
+// backup, by a copy of the audit log that names it. It returns those devices.
+func (b *Backup) RepeatRevocations(audit []api.AuditEntry) ([]Revocation, error) {
+	snapshot, err := snapshotOf(b.Contents, topology.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	state, err := decodeFleet(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	var later []Revocation
+	for _, e := range audit {
+		r, found := RevocationIn(e)
+		if found { // even an earlier one, since the log has it before the shard does
+			b.revocations = append(b.revocations, r)
+		}
+		switch {
+		case e.Number <= state.LastAudit.Number:
+		case found:
+			later = append(later, r)
+		case strings.HasPrefix(e.Action, "revoked all "):
+			b.FleetConfig.Tokens = nil
+		case strings.HasPrefix(e.Action, "revoked token "):
+			b.FleetConfig.Tokens = slices.DeleteFunc(b.FleetConfig.Tokens, func(t fleet.Token) bool {
+				return e.Action == fmt.Sprintf("revoked token %q", t.Name)
+			})
+		}
+	}
+	return later, nil
+}
