@@ -193,8 +193,9 @@ func TestAfterALossNoReportIsSaidToBeSurelyLate(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
-		w.awaitHealth()
 		time.Sleep(5 * time.Second)
+		w.confirm()
+		w.awaitHealth()
 		w.checkIn(h, h.report(1, crossing))
 		if strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations; len(strays) != 1 || strays[0].Stray != "late_or_paid" {
 			w.Errorf("the strays are %+v", strays)

@@ -271,6 +271,7 @@ func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
 		time.Sleep(10 * time.Second)
+		w.confirm()
 
 		if s := must(w.Exclude(w.ctx, 1, homes[0].ID, "it lied")); s.Revision != 1 {
 			w.Fatalf("revision 1 was not lost: %+v", s)
