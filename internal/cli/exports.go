@@ -2,6 +2,7 @@ package cli
 
 import (
 	"archive/zip"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,8 @@ func (s session) copyFromExports(folder string, statement api.Statement, file cl
 	if err != nil {
 		return err
 	}
-	member := fmt.Sprintf("event-%d-revision-%d-%s", statement.Event, statement.Revision, file)
+	// A cluster that has yet to commit its upgrade gives no name.
+	member := cmp.Or(statement.Name, fmt.Sprintf("event-%d-revision-%d", statement.Event, statement.Revision)) + "-" + string(file)
 	for _, x := range slices.Backward(retention.Exports) {
 		err := copyFromExport(filepath.Join(folder, exportName(x.Before, x.SHA256)), x.SHA256, member, w)
 		if !errors.Is(err, fs.ErrNotExist) {

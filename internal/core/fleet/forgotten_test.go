@@ -6,7 +6,6 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/settlement"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -39,19 +38,22 @@ func TestNoEventGetsTheNumberOfOneThatWasForgotten(t *testing.T) {
 	}
 }
 
-func TestNoRevisionGetsTheNumberOfOneThatWasForgotten(t *testing.T) {
-	if known.Bug(t, "B74", "two revisions are number") {
-		return
-	}
+// The same backup is gone back to three times, and each time the same reports are settled.
+func TestNoRevisionGetsTheNameOfOneThatWasForgotten(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
 	backup := g.Snapshot()
-	g.must(Command{Revise: g.cut(1, 5)})
-	downloaded := g.Statements[1][0]
-	g.goBack(backup, false)
-	g.must(Command{Revise: g.cut(1, 4)})
-	if g.Statements[1][0].Number == downloaded.Number {
-		t.Errorf("two revisions are number %d", downloaded.Number)
+	names := map[string]bool{}
+	for _, lost := range []bool{false, false, true, false} {
+		r := g.cut(1, 5)
+		r.Made, r.Epoch = g.now, g.Config.Epoch
+		g.must(Command{Revise: r})
+		made := g.Statements[1][0]
+		if names[made.Name()] || made.Number != 1 {
+			t.Errorf("revision %d is named %s, after %v", made.Number, made.Name(), names)
+		}
+		names[made.Name()] = true
+		g.goBack(backup, lost)
 	}
 }
 

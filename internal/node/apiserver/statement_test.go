@@ -259,7 +259,7 @@ func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
 
 		w.stop(seats[:2]...)
 		time.Sleep(3 * time.Second)
-		must(reader.Settle(w.ctx, 1))
+		lostName := must(reader.Settle(w.ctx, 1)).Name
 		lost := w.export(reader, 1, client.SeriesCSV)
 		w.stop(seats[2:]...)
 		for i, id := range seats {
@@ -279,6 +279,9 @@ func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
 		if series := w.export(reader, 1, client.SeriesCSV); series == lost {
 			w.Error("the series is that of the revision that was lost")
 		}
+		const byName = "/v1/events/1/statements/"
+		w.refused(w.Call(w.ctx, http.MethodGet, byName+lostName, nil, nil), http.StatusNotFound, "forgotten")
+		w.ok(w.Call(w.ctx, http.MethodGet, byName+must(w.Statements(w.ctx, 1))[0].Name, nil, nil))
 	})
 }
 
