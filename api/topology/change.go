@@ -22,7 +22,7 @@ func (t Topology) add(s Site) (Topology, error) {
 	if len(t.Nodes) == math.MaxUint16 {
 		return t, errors.New("every node id has been used: restore a backup as a new cluster")
 	}
-	t.Nodes = append(slices.Clip(t.Nodes), Node{ID: NodeID(len(t.Nodes) + 1), Site: s, State: Active})
+	t.Nodes = append(slices.Clip(t.Nodes), Node{ID: NodeID(len(t.Nodes) + 1), Site: s, State: Active, Loss: t.Loss})
 	return t, nil
 }
 

@@ -72,6 +72,9 @@ type Node struct {
 	ID NodeID `json:"id"`
 	Site
 	State State `json:"state"`
+	// Loss is the topology's when the node was added. An accepted loss can forget a node, whose id may then be given
+	// again. So its certificate and its key go by both numbers.
+	Loss uint64 `json:"loss,omitempty"`
 }
 
 // A Region is a part of the grid with its own share of the contract.
@@ -90,6 +93,8 @@ type Topology struct {
 	// Taken counts the steps taken so far. It makes each topology differ from all earlier ones, so
 	// that a step worked out from an old one is detected.
 	Taken int `json:"taken"`
+	// Loss, unless zero, is the number of the fleet group's last accepted loss. It comes from the time of the decision.
+	Loss uint64 `json:"loss,omitempty"`
 }
 
 // New lays out a cluster. It ignores the regions' Shards, and numbers its own.

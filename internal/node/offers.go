@@ -88,7 +88,7 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 	}
 	var proof []mesh.Signature
 	for _, id := range slices.Sorted(maps.Keys(signers)) {
-		if peer, _ := held.Topology.Node(id); peer.State != topology.Removed && len(proof) < quorum {
+		if peer, _ := held.Topology.Node(id); peer.State != topology.Removed && !signers[id].Predates(peer.Loss) && len(proof) < quorum {
 			proof = append(proof, signers[id])
 		}
 	}

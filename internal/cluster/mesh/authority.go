@@ -45,13 +45,18 @@ func NewAuthority() (Authority, error) {
 // Issue makes credentials for one node of one cluster. They also serve HTTPS
 // at the given host names and IP addresses.
 func (a Authority) Issue(cluster string, id NodeID, hosts ...string) (Credentials, error) {
+	return a.IssueAfter(0, cluster, id, hosts...)
+}
+
+// IssueAfter is Issue for a node that is added after an accepted loss, and so may have the id of a forgotten one.
+func (a Authority) IssueAfter(loss uint64, cluster string, id NodeID, hosts ...string) (Credentials, error) {
 	root, err := a.keyPair()
 	if err != nil {
 		return Credentials{}, err
 	}
 	name := serverName(cluster, id)
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name},
+		Subject:     pkix.Name{CommonName: name, SerialNumber: strconv.FormatUint(loss, 10)},
 		DNSNames:    []string{name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -132,4 +137,10 @@ func (c Credentials) tlsConfig() (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+// issuedAfter returns the number of the accepted loss after which a certificate's node was added.
+func issuedAfter(c *x509.Certificate) uint64 {
+	loss, _ := strconv.ParseUint(c.Subject.SerialNumber, 10, 64) // the first format gave none
+	return loss
 }

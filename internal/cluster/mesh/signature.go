@@ -48,3 +48,9 @@ func (s Signature) Verify(authority string, message []byte) (NodeID, error) {
 	_, id, err := holder(signer)
 	return id, err
 }
+
+// Predates reports whether the signer was added before the accepted loss with the given number.
+func (s Signature) Predates(loss uint64) bool {
+	signer, err := x509.ParseCertificate(s.Certificate)
+	return err != nil || issuedAfter(signer) < loss
+}

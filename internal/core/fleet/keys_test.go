@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"prearm/api/topology"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/directory"
@@ -100,22 +98,5 @@ func TestWordOfATheftDestroysTheSecretsAndReachesTheShards(t *testing.T) {
 	g.must(Command{Publish: directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed})
 	if after := g.Config.Assignment(1); len(g.Config.Keys.Secrets) > 0 || !after.Supersedes(before) || after.LastTheft != 2 {
 		t.Errorf("the keys are %+v, and a shard is told %+v", g.Config.Keys, after)
-	}
-}
-
-// The cluster goes on from one node, and adds another. It then goes on from a second, which was away all that time.
-func TestASecondLossSkipsWhatWasSignedAfterAFirstThatItNeverHeardOf(t *testing.T) {
-	if known.Bug(t, "O50", "are given again") {
-		return
-	}
-	next := func(loss uint64) (skip uint64, id int) {
-		g := founded(t)
-		g.NoteLoss(loss)
-		g.must(Command{Loss: &Loss{Group: topology.Fleet, Number: loss}})
-		return g.Config.Keys.Skip, len(g.Config.Topology.Nodes) + 1
-	}
-	firstSkip, firstID := next(uint64(zero))
-	if skip, id := next(uint64(zero.Add(time.Hour))); skip <= firstSkip || id == firstID {
-		t.Errorf("the serial after a skip of %d, and the id %d, are given again", skip, id)
 	}
 }

@@ -53,9 +53,11 @@ func (s *State) answerLoss(l *Loss) string {
 		s.Sales.doubtSchedule()
 		next.doubtRevocations()
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
+		next.Keys.Wanted = true // each home then makes a handshake, in which it names its directory
 		next.Keys.Revision++
 		// A node whose adding was lost still has its identity, which goes by its id.
 		next.Topology = next.Topology.SkipIDs(serialsPerLoss)
+		next.Topology.Loss = l.Number
 	}
 	next.Epoch++
 	next.Rollout = next.Rollout.relearn(s.Time)

@@ -49,6 +49,10 @@ func (s *Server) keys() (api.Keys, error) {
 	if err != nil {
 		return api.Keys{}, err
 	}
+	// The survivors of a loss may not know of an earlier one, nor of what was signed after it. The homes do.
+	if heard := s.cfg.ForgottenSerial(); keys.Skip > 0 && heard > listed.Serial {
+		keys.Skip = max(keys.Skip, heard-listed.Serial)
+	}
 	return api.Keys{
 		Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Skip: keys.Skip, Nodes: listed.Nodes,
 		Secrets: each(keys.Secrets, func(name fleet.SecretName) api.Secret { return api.Secret{Epoch: name.Epoch, Made: timeOf(name.Made)} }),

@@ -111,7 +111,7 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err != nil {
 		return err
 	}
-	credentials, err := a.Root.Issue(a.Cluster, n.ID, host)
+	credentials, err := a.Root.IssueAfter(n.Loss, a.Cluster, n.ID, host)
 	if err != nil {
 		return err
 	}
@@ -123,5 +123,5 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err := durable.MakeDir(vfsdisk.Of(disk), disk.PathDir(path)); err != nil {
 		return err
 	}
-	return nodedir.WriteSecret(disk, path, nodedir.Identity{Credentials: credentials, SigningKey: a.nodeKey(n.ID), BackupRecipient: backupKey.Recipient().String(), Topology: t})
+	return nodedir.WriteSecret(disk, path, nodedir.Identity{Credentials: credentials, SigningKey: a.nodeKey(n), BackupRecipient: backupKey.Recipient().String(), Topology: t})
 }

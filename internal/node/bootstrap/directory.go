@@ -14,9 +14,13 @@ import (
 )
 
 // nodeKey derives the key with which a node signs its handshakes with homes. No two nodes get the same
-// key: a node's id is never used again in one cluster, and a restore makes a new cluster id.
-func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
-	key, err := hkdf.Key(sha256.New, a.SigningKey[:], nil, fmt.Sprintf("prearm node %d of %s", id, a.Cluster), len(a.SigningKey))
+// key: a node's id is used again only after a restore, which makes a new cluster id, or after an accepted loss.
+func (a Authority) nodeKey(n topology.Node) handshake.SigningKey {
+	holder := fmt.Sprintf("prearm node %d of %s", n.ID, a.Cluster)
+	if n.Loss != 0 {
+		holder += fmt.Sprint(" after loss ", n.Loss)
+	}
+	key, err := hkdf.Key(sha256.New, a.SigningKey[:], nil, holder, len(a.SigningKey))
 	if err != nil {
 		panic(err) // the length is valid
 	}
@@ -24,7 +28,7 @@ func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
 }
 
 func (a Authority) listing(n topology.Node) directory.Node {
-	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API, Name: n.Name}
+	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n).Public(), UDP: n.Gateway, HTTPS: n.API, Name: n.Name}
 }
 
 // successor returns the directory that follows another, not yet signed. Its serial is only one higher. So

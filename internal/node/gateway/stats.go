@@ -50,6 +50,9 @@ func (g *Gateway) Stats() (s Stats) {
 	return s
 }
 
+// ForgottenSerial returns the highest serial that a hello has named, of those that an accepted loss may have taken back.
+func (g *Gateway) ForgottenSerial() uint64 { return g.forgottenSerial.Load() }
+
 // Homes is what a gateway has noticed about the homes that use it.
 type Homes struct {
 	// Active homes were heard in the last few minutes. OldKeys are those of them that last used a
