@@ -203,6 +203,9 @@ const MaxFaults = 20
 // run one that starts with "=" as a formula.
 var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
 
+// MinRating is the least rating that is enrolled. No home's equipment has so few watts, or so many kilowatts.
+const MinRating unit.Watts = 100
+
 // CheckApplicants returns the first faults of a list, for a fleet with the given regions.
 func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 	var faults []Fault
@@ -219,7 +222,7 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 		case !slices.Contains(regions, a.Region):
 			fault("unknown region %q: use one of %v", a.Region, regions)
 		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
-			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
+			fault("a rating of %d W: use %d to %d", a.Rating, MinRating, checkin.MaxWatts)
 		case a.PublicKey == checkin.PublicKey{}:
 			fault("%q has no public key: prearm device keygen makes one, on the device", a.Name)
 		case key.HasLowOrder():
@@ -228,6 +231,8 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 			fault("%q is listed twice: give each device its own name", a.Name)
 		case keyOwners[key] != "":
 			fault("%q has the same public key as %q: each device makes its own, with prearm device keygen", a.Name, keyOwners[key])
+		case a.Rating < MinRating:
+			fault("%q has a rating of %d W, which could never be changed: if %[2]d kW was meant, write %[2]d000", a.Name, a.Rating)
 		default:
 			seen[a.Name] = true
 			keyOwners[key] = a.Name

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 	"text/tabwriter"
 	"time"
 
 	"prearm/api"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
@@ -29,5 +31,15 @@ func TestSettingAContractNamesTheSharesThatABlockKeeps(t *testing.T) {
 	}
 	if got := printed(own); got != "" {
 		t.Errorf("of a block that is as given, it says %q", got)
+	}
+}
+
+func TestWhatAContractFileLeavesOutStaysAsItIs(t *testing.T) {
+	standing := api.Contract{Product: contract.Droop, Lease: 60, Sustain: 600, Shares: map[string]unit.Watts{"north": 7, "coast": 3}, BasedOn: "read"}
+	// Even --overwrite must not put back a part that was only read, if another operator has changed it since.
+	got, err := parseContract([]byte("shares_mw: {north: 2}"), standing, true)
+	want := api.Contract{Product: contract.Droop, Lease: 60, Sustain: 600, Shares: map[string]unit.Watts{"north": 2e6, "coast": 3}, BasedOn: "read", ReplaceBlocks: true}
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+
+	"prearm/internal/sys/yamlfile"
 )
 
 // DataEnv names a folder in which to look for a recording that is not where
@@ -51,6 +53,9 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 		s.Fleet.Mix = Mix{}
 	}
 	s.Frequency = Frequency{}
+	if err := yamlfile.Check(tree.Docs[0].Body, &s); err != nil {
+		return nil, explain(err)
+	}
 	if err := yaml.NodeToValue(tree.Docs[0].Body, &s, yaml.Strict(), durations); err != nil {
 		return nil, explain(err)
 	}

@@ -105,6 +105,8 @@ func TestEveryFaultIsRead(t *testing.T) {
 
 func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 	for tail, want := range map[string]string{
+		"network: {loss: 0,05}":                                      "line 4: a comma splits",
+		"cluster: {nodes: 5.5}":                                      "line 4: this should be a whole number",
 		"colour: red":                                                `line 4: unknown key "colour"`,
 		"fleet:\n  clock: {skw: 1s}":                                 `line 5: unknown key "skw"`,
 		"faults:\n- {at: 1s, do: kill, nod: 1}":                      `line 5: unknown key "nod"`,

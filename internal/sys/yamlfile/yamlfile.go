@@ -11,23 +11,48 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/parser"
+
+	"prearm/internal/sys/timetext"
 )
 
-// Decode fills v from text, and refuses a key that v lacks, or a number that would be misread. An error gives the
+// Decode fills v from text, and refuses a key that v lacks, or a value that would be misread. An error gives the
 // line and column, and none of the lines round them, which may hold a password.
 func Decode(text []byte, v any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
-	err := decoder.Decode(v)
-	var more any
-	switch {
-	case errors.Is(err, io.EOF):
+	file, err := parser.ParseBytes(text, 0)
+	if err != nil {
+		return explain(err)
+	}
+	for _, document := range file.Docs {
+		if err := Check(document.Body, v); err != nil {
+			return explain(err)
+		}
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict(), times)
+	err = decoder.Decode(v)
+	for err == nil {
+		var more any
+		if err = decoder.Decode(&more); more != nil {
+			return errors.New("what follows --- would be ignored: make the file one document")
+		}
+	}
+	if errors.Is(err, io.EOF) {
 		return nil
-	case err == nil && decoder.Decode(&more) == nil && more != nil:
-		return errors.New("what follows --- would be ignored: make the file one document")
 	}
+	return explain(err)
+}
+
+// times replaces the library's reader, which takes a time with no zone for UTC, and one that it cannot read for the year 1.
+var times = yaml.CustomUnmarshaler(func(t *time.Time, text []byte) error {
+	var written string
+	err := yaml.Unmarshal(text, &written)
 	if err == nil {
-		return checkNumbers(text, reflect.TypeOf(v))
+		*t, err = timetext.Parse(written)
 	}
+	return err
+})
+
+func explain(err error) error {
 	bad, ok := errors.AsType[yaml.Error](err)
 	if !ok || bad.GetToken() == nil {
 		return err

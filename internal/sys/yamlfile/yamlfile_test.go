@@ -55,3 +55,56 @@ func TestANumberThatIsLeftBlankIsNotTakenForZero(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSectionOrValueIsChangedInSilence(t *testing.T) {
+	for text, want := range map[string]string{
+		"name: a\nowner: {name: b, kwh: 20,5}": "[2:26] a comma splits",
+		"owner: {kwh: 20, 5, name: b}":         "a comma splits",
+		"owner: {lease: 1,5m}":                 "a comma splits",
+		"owner: {name: pass,123}":              "a comma splits",
+		"owner: {<<: {kwh: 0,5}}":              "a comma splits",
+		"owners: [{devices: 96,000}]":          "a comma splits",
+		"shares: {north: 1,5}":                 "a comma splits",
+		"kwh: 20,5":                            "[1:6] a comma splits",
+		"owner:\n  kwh: 1\n  5: 3":             `[3:3] unknown field "5"`,
+		"owner: {kwh: 1, true}":                `unknown field "true"`,
+		"kwh: 1\nnull: 2":                      `unknown field "null"`,
+		"devices: 240.000":                     "[1:10] this point would be read as a decimal point",
+		"devices: 1.000.000":                   "decimal point",
+		"shares: {01: 2}":                      "put it in quotes",
+		"name: True":                           "put it in quotes",
+		"out:":                                 "has no value",
+		"from:":                                "has no value",
+		"from: 2030-01-09 10:00:00":            "with its zone",
+		"from: 2030-01-09":                     "with its zone",
+		"from: 2030-02-30T10:00:00Z":           "[1:7] this should be a time",
+		"kwh: 1\n---\n~\n---\nkwh: 2":          "would be ignored",
+	} {
+		var file section
+		if err := Decode([]byte(text), &file); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+type section struct {
+	Name    string
+	KWh     float64
+	Devices int
+	Out     bool
+	Lease   time.Duration
+	From    time.Time
+	Shares  map[string]float64
+	Owner   *section
+	Owners  []section
+}
+
+func TestATimeWithAZoneIsReadInAnyUsualForm(t *testing.T) {
+	for _, text := range []string{"2030-01-09T09:00Z", "2030-01-09 10:00:00+01:00", "'2030-01-09T09:00:00.000Z'", "2030-01-09t04:00-05:00"} {
+		var file section
+		err := Decode([]byte("owner: {from: "+text+", shares: {1: 2,3: 4}} # sold"), &file)
+		if err != nil || !file.Owner.From.Equal(time.Date(2030, 1, 9, 9, 0, 0, 0, time.UTC)) || file.Owner.Shares["3"] != 4 {
+			t.Errorf("%s: got %+v, %v", text, file.Owner, err)
+		}
+	}
+}
