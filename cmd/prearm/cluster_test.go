@@ -46,7 +46,7 @@ func (t *terminal) must(err error) {
 
 func (t *terminal) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(line)...)
-	cmd.Env = append(os.Environ(), "PREARM_PROFILE="+bootstrap.ProfilePath(t.dir))
+	cmd.Env = append(os.Environ(), "PREARM_PROFILE="+bootstrap.ProfilePath(t.dir), "PREARM_AUTHORITY="+bootstrap.AuthorityPath(t.dir))
 	return cmd
 }
 

@@ -63,7 +63,7 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		if err != nil {
 			return err
 		}
-		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, held, input, w) }); err != nil {
+		if err := s.writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, held, input, w) }); err != nil {
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {

@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -20,7 +18,7 @@ import (
 
 	"prearm/api/client"
 	"prearm/internal/node/bootstrap"
-	"prearm/internal/sys/durable"
+	"prearm/internal/sys/timetext"
 )
 
 // A session is one command's connection to a cluster, and its output.
@@ -38,7 +36,7 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	flags.String("via", "", "ask only the node whose API is at `HOST:PORT`")
 	flags.String("authority", "", "act as the holder of the cluster's authority `FILE`, which needs no token")
 	if _, needed := cmd.Annotations[needsAuthority]; needed {
-		cmd.Flag("authority").Usage = "the cluster's authority `FILE` (default $PREARM_AUTHORITY, or authority.json beside the profile)"
+		cmd.Flag("authority").Usage = "the cluster's authority `FILE` (default $PREARM_AUTHORITY)"
 	}
 	// --json is for programs, and is off because people read tables more easily. Its gain was not measured, and the
 	// journal has no entry on it.
@@ -69,14 +67,14 @@ func byAuthority(cmd *cobra.Command, run func(s session, args []string) error) *
 	return remote(cmd, run)
 }
 
+// loadAuthority reads only a file that the user has named. One that was merely found would lend
+// all its powers to somebody who meant to act with a token.
 func loadAuthority(cmd *cobra.Command) (bootstrap.Authority, error) {
-	beside := filepath.Join(filepath.Dir(profilePath(cmd)), filepath.Base(bootstrap.AuthorityPath("")))
-	path := cmp.Or(cmd.Flag("authority").Value.String(), os.Getenv("PREARM_AUTHORITY"), beside)
-	authority, err := bootstrap.LoadAuthority(vfs.Default, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("this needs the cluster's authority, and there is no %s: give the file with --authority", path)
+	path := cmp.Or(cmd.Flag("authority").Value.String(), os.Getenv("PREARM_AUTHORITY"))
+	if path == "" {
+		return bootstrap.Authority{}, errors.New("this needs the cluster's authority, and no token is enough: give the file with --authority, or set PREARM_AUTHORITY")
 	}
-	return authority, err
+	return bootstrap.LoadAuthority(vfs.Default, path)
 }
 
 func profilePath(cmd *cobra.Command) string {
@@ -170,34 +168,12 @@ func (s session) progress(format string) func(args ...any) {
 	}
 }
 
-// writeWhole writes a file atomically: it appears only once all of it is synced. Only its owner can read it.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file, and would be replaced by one: give another name", path)
-	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err)) // without the draft's name
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return durable.SyncDir(durable.OS, filepath.Dir(path))
-}
-
-// timeFlag reads a time in RFC 3339, or a date.
+// timeFlag reads a time with its zone, or a date in UTC.
 type timeFlag struct{ time.Time }
 
 func (f *timeFlag) Set(text string) (err error) {
 	if f.Time, err = time.Parse(time.DateOnly, text); err != nil {
-		f.Time, err = time.Parse(time.RFC3339Nano, text)
+		f.Time, err = timetext.Parse(text)
 	}
 	if err != nil {
 		return errors.New("write it as 2027-01-04 or 2027-01-04T12:00:00Z")

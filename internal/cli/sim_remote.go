@@ -111,7 +111,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags := cmd.Flags()
 	f.add(flags)
 	flags.StringVar(&profile, "profile", "", "the operator's profile `FILE`")
-	flags.String("authority", "", "for meter faults, the cluster's authority `FILE` (default $PREARM_AUTHORITY, or authority.json beside the profile)")
+	flags.String("authority", "", "for meter faults, the cluster's authority `FILE` (default $PREARM_AUTHORITY)")
 	flags.StringVar(&listen, "listen", ":7390", "the `HOST:PORT` at which the hosts join")
 	flags.StringVar((*string)(&r.Out), "out", "", "the `DIR` for the results")
 	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")

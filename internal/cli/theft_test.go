@@ -36,6 +36,7 @@ func TestAnOperatorShutsOutAThief(t *testing.T) {
 	o.types("status", command.ExitFailed, "revoked")
 
 	o.ok(os.Rename(bootstrap.AuthorityPath("."), "safe.json"))
+	o.Setenv("PREARM_AUTHORITY", "")
 	o.types("token reset", command.ExitFailed, "needs the cluster's authority")
 	o.types("token reset --authority safe.json", command.ExitOK, "now holds the token admin")
 	o.awaits("the first node knows the new token", func() bool {

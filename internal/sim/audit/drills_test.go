@@ -365,6 +365,7 @@ func (d *drill) run(script string) func() error {
 		cmd.Env = append(os.Environ(),
 			"PATH="+filepath.Dir(d.program)+":"+os.Getenv("PATH"),
 			"PREARM_PROFILE="+d.cluster.ProfilePath,
+			"PREARM_AUTHORITY="+filepath.Join(filepath.Dir(d.cluster.ProfilePath), "authority.json"),
 			"STOLEN="+filepath.Dir(d.cluster.Nodes[stolenNode].Data()),
 			"since="+stamp(d.since),
 		)

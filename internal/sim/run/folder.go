@@ -18,15 +18,17 @@ import (
 type Folder string
 
 const (
-	historyDir   = "history"
-	clusterDir   = "cluster"
-	logsDir      = "logs"
-	profilesDir  = "profiles"
-	scenarioFile = "history/scenario.yaml"
-	summaryFile  = "summary.json"
-	reportFile   = "report.html"
-	usageFile    = "usage.csv"
-	costFile     = "cost.json"
+	historyDir = "history"
+	clusterDir = "cluster"
+	// simulatedFile marks a cluster that a run made. A real one in its place holds the only copy of its authority.
+	simulatedFile = clusterDir + "/simulated"
+	logsDir       = "logs"
+	profilesDir   = "profiles"
+	scenarioFile  = "history/scenario.yaml"
+	summaryFile   = "summary.json"
+	reportFile    = "report.html"
+	usageFile     = "usage.csv"
+	costFile      = "cost.json"
 )
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -43,6 +45,9 @@ func (f Folder) Report() string { return f.path(reportFile) }
 // Begin deletes an earlier run's files, and no others, and saves the scenario.
 func (f Folder) Begin(s *scenario.Scenario) error {
 	_, notOurs := os.Stat(f.Scenario())
+	if _, err := os.Lstat(f.path(clusterDir)); err == nil && notOurs == nil {
+		_, notOurs = os.Stat(f.path(simulatedFile))
+	}
 	for _, name := range []string{clusterDir, logsDir, profilesDir, summaryFile, reportFile, usageFile, costFile, historyDir} {
 		if _, err := os.Lstat(f.path(name)); err == nil && notOurs != nil {
 			return fmt.Errorf("%s is in the way, and is not from an earlier run: move it, or choose another --out", f.path(name))
@@ -55,6 +60,11 @@ func (f Folder) Begin(s *scenario.Scenario) error {
 		return err
 	}
 	return s.Save(f.Scenario())
+}
+
+// markCluster makes the folder for the nodes' folders, as one that a later run may delete.
+func (f Folder) markCluster() error {
+	return errors.Join(os.Mkdir(f.path(clusterDir), 0o700), os.WriteFile(f.path(simulatedFile), nil, 0o600))
 }
 
 // DropCluster removes the nodes' folders, which are large.

@@ -94,6 +94,9 @@ func (c *runner) build() error {
 	if err := c.Out.Begin(c.scenario); err != nil {
 		return err
 	}
+	if err := c.Out.markCluster(); err != nil {
+		return err
+	}
 	c.hostCores = hostCores
 	c.cluster, err = rig.New(rig.Config{
 		Scenario: c.scenario, Program: c.Program, Dir: c.Out.path(clusterDir), Logs: c.Out.path(logsDir),

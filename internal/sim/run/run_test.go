@@ -1,6 +1,7 @@
 package run
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -82,5 +83,16 @@ func TestCalmAndStormAreCostedApart(t *testing.T) {
 func TestMoreCoresThanTheMachineHasAreRefused(t *testing.T) {
 	if _, _, err := shareCores(5, 1000); err == nil {
 		t.Error("gave five nodes a thousand cores each")
+	}
+}
+
+func TestARunDeletesOnlyAClusterThatARunMade(t *testing.T) {
+	out := Folder(t.TempDir())
+	if err := errors.Join(out.Begin(storm(t)), out.markCluster(), out.Begin(storm(t)), os.Mkdir(out.path(clusterDir), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	refusal := out.Begin(storm(t))
+	if _, err := os.Stat(out.path(clusterDir)); err != nil || refusal == nil {
+		t.Errorf("with a real cluster beside an earlier run: %v, %v", refusal, err)
 	}
 }
