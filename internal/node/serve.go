@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"prearm/internal/node/apiserver"
@@ -36,7 +38,14 @@ func (n *Node) serveAPI(listener net.Listener) error {
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
-	n.door.Guard(server)
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return fmt.Errorf("reading the limit on open files: %w", err)
+	}
+	// Go has raised the soft limit to one under the hard one.
+	if err := n.door.Guard(server, min(openFiles.Cur, openFiles.Max-1)+1); err != nil {
+		return err
+	}
 	n.tasks.Go(func() {
 		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			n.fail(err)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -22,18 +23,23 @@ import (
 )
 
 const (
-	// Hall and Seats together bound the port's memory, and keep descriptors for the disk.
+	// Hall and Seats together bound the port's memory. Both are less if the process may open few files.
 	Hall, Seats = 4096, 4096
 	// HomesPerSecond bounds the handshakes of homes, which would otherwise take every core in an outage.
 	// It also gives an operator's connection four seconds in the hall.
 	HomesPerSecond = 1000
 )
 
+// MinOpenFiles is the least limit on open files under which a node runs. The port takes up to half of the limit.
+// The rest is for the disk and for the other nodes, whose own port holds up to 256 strangers.
+const MinOpenFiles = 1024
+
 var errTooManyHomes = errors.New("too many homes are connecting at once")
 
 // A Door guards one server. The zero value is ready for Guard.
 type Door struct {
 	closed, refused atomic.Uint64
+	hallSize, seats int
 
 	mu     sync.Mutex
 	hall   list.List // of *tls.Conn, the longest unused first
@@ -49,8 +55,12 @@ type ticket struct {
 
 type connKey struct{}
 
-// Guard sets up a server that has a TLSConfig, before it serves.
-func (d *Door) Guard(server *http.Server) {
+// Guard sets up a server that has a TLSConfig, before it serves. openFiles is the process's limit on them.
+func (d *Door) Guard(server *http.Server, openFiles uint64) error {
+	if openFiles < MinOpenFiles {
+		return fmt.Errorf("the limit on open files is %d, and a node needs %d or more: raise it, with ulimit -n or LimitNOFILE", openFiles, MinOpenFiles)
+	}
+	d.hallSize, d.seats = int(min(Hall, openFiles/4)), int(min(Seats, openFiles/4))
 	d.inHall, d.seated = make(map[net.Conn]*list.Element), make(map[net.Conn]ticket)
 	// With HTTP/2 a connection could hold hundreds of requests, and their number would bound nothing.
 	server.Protocols = new(http.Protocols)
@@ -68,6 +78,7 @@ func (d *Door) Guard(server *http.Server) {
 		}
 		return nil, nil
 	}
+	return nil
 }
 
 // Seat moves the connection of an authorized request out of the hall, if there is a seat free, or one whose token has ended.
@@ -76,10 +87,10 @@ func (d *Door) Seat(r *http.Request, token string, ended func() bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, seated := d.seated[conn]
-	if !seated && len(d.seated) == Seats {
+	if !seated && len(d.seated) == d.seats {
 		d.closeEnded()
 	}
-	if seated || len(d.seated) < Seats && d.leaveHall(conn) {
+	if seated || len(d.seated) < d.seats && d.leaveHall(conn) {
 		d.seated[conn] = ticket{token, ended}
 	}
 }
@@ -118,7 +129,7 @@ func (d *Door) move(conn net.Conn, state http.ConnState) (oldest *tls.Conn) {
 	defer d.mu.Unlock()
 	switch state {
 	case http.StateNew:
-		if d.hall.Len() == Hall {
+		if d.hall.Len() == d.hallSize {
 			oldest = d.hall.Front().Value.(*tls.Conn)
 			d.leaveHall(oldest)
 		}
