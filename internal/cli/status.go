@@ -72,7 +72,9 @@ func (s clusterStatus) print(t table) {
 	for _, n := range c.Nodes {
 		s.printNode(t, n)
 	}
-	t.line("A storm is expected to keep the nodes busy for %.1f s.", c.ExpectedStorm)
+	if c.ExpectedStorm > 0 {
+		t.line("A storm is expected to keep the nodes busy for %.1f s.", c.ExpectedStorm)
+	}
 	s.printZones(t)
 	if waits := s.waits(); len(waits) > 0 {
 		t.line("\n%s", strings.Join(waits, "\n"))

@@ -29,12 +29,20 @@ func (n *Node) metrics() []prometheus.Collector {
 	}
 }
 
-func (n *Node) diskFree() float64 {
+// diskRoom returns the bytes left for the data folder, or nil if the file system does not say.
+func (n *Node) diskRoom() *uint64 {
 	usage, err := n.folder.Disk.GetDiskUsage(n.folder.Dir)
 	if err != nil {
-		return math.NaN()
+		return nil
 	}
-	return float64(usage.AvailBytes)
+	return &usage.AvailBytes
+}
+
+func (n *Node) diskFree() float64 {
+	if room := n.diskRoom(); room != nil {
+		return float64(*room)
+	}
+	return math.NaN()
 }
 
 func (n *Node) clockOffset() float64 {

@@ -73,6 +73,7 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
 	own.Machine = n.machine()
 	own.Empty = n.FleetConfig() == nil
+	own.DiskFree = n.diskRoom()
 	own.Homes = n.gateway.Homes()
 	return status{own, seated}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
@@ -130,6 +131,8 @@ func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id 
 			return []byte{replyNotLeader}, nil
 		}
 		switch reply, err := handler(context.WithValue(ctx, askerKey{}, from), id, body); {
+		case err == nil && len(reply) >= mesh.MaxBody: // the mesh would drop it, and the asker try for ever
+			return fmt.Appendf([]byte{replyRefused}, "the answer to %s has %d bytes, and one message holds under %d", method, len(reply), mesh.MaxBody), nil
 		case err == nil:
 			return slices.Concat([]byte{replyDone}, reply), nil
 		case errors.Is(err, ErrNotLeader), ctx.Err() != nil:

@@ -1,6 +1,13 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"prearm/internal/cluster/mesh"
+)
+
+// MaxSnapshot is the largest snapshot that can be backed up or refill a seat, since each travels as one message.
+const MaxSnapshot = mesh.MaxBody - 1<<10
 
 // Bounds.
 const (

@@ -14,6 +14,7 @@ func (rep *Replica) Status() Status {
 		Group: rep.id, Seat: rep.seat, Phase: rep.phase(),
 		Term: rep.store.Votes.HardState().Term, Last: rep.store.Last().Index, Snapshot: rep.store.SnapshotPosition().Index,
 	}
+	s.SnapshotBytes = rep.store.SnapshotBytes()
 	s.Leader, _ = rep.host.Leader(rep.id)
 	s.Halt = rep.halted.Load()
 	s.Divergence = rep.host.divergence(rep.id)

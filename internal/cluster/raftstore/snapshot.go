@@ -26,6 +26,7 @@ func (s *Store) ReadSnapshot() (at Position, state []byte, err error) {
 	r := wire.NewReader(b)
 	at = ReadPosition(&r)
 	state = r.Bytes()
+	s.snapshotBytes.Store(int64(len(state)))
 	return at, state, r.End()
 }
 
@@ -50,6 +51,7 @@ func (s *Store) SaveSnapshot(at Position, state []byte) error {
 	if err != nil {
 		return err
 	}
+	s.snapshotBytes.Store(int64(len(state)))
 	s.mu.Lock()
 	s.snapshot = at
 	s.mu.Unlock()
@@ -61,6 +63,9 @@ func (s *Store) SaveSnapshot(at Position, state []byte) error {
 	// the log ends, and would refuse every append if that entry were gone.
 	return s.Log.DeleteRange(0, at.Index)
 }
+
+// SnapshotBytes returns the size of the snapshot that was last saved or read.
+func (s *Store) SnapshotBytes() int64 { return s.snapshotBytes.Load() }
 
 func snapshotMeta(at Position, size int) *raft.SnapshotMeta {
 	return &raft.SnapshotMeta{

@@ -171,6 +171,21 @@ func (p *Plan) Part(n topology.NodeID) float64 {
 	return p.Homes[n] / max(p.Mean*float64(len(p.Homes)), 1)
 }
 
+// With returns the nodes' loads under this plan if the shards have so many homes, and not those that were expected.
+func (p *Plan) With(homes map[checkin.ShardID]int) *Plan {
+	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards}
+	for _, id := range slices.Sorted(maps.Keys(p.shards)) {
+		d := p.shards[id]
+		for i, node := range d.gateways {
+			if node != topology.Nobody {
+				actual.Homes[node] += float64(homes[id]) * d.homes[i] / d.total
+			}
+		}
+		actual.Mean += float64(homes[id]) / float64(len(p.Homes))
+	}
+	return actual
+}
+
 // Storm returns how long a storm would keep the slowest node busy, if the nodes had the given costs.
 func (p *Plan) Storm(costs Costs) (longest time.Duration) {
 	for n, homes := range p.Homes {

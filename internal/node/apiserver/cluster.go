@@ -22,7 +22,11 @@ const (
 
 func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
-		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) { return reply(s.cluster(ctx), nil) })
+		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) {
+			c := s.cluster(ctx)
+			c.Warnings = append(warnings(c.Warnings), s.meterWarnings(ctx, &c)...).worstFirst()
+			return reply(c, nil)
+		})
 
 	// These two need no token, since load balancers and init systems have none. They reveal only
 	// whether the node is up and ready, its monotonic clock, and how many changes have been made.
@@ -78,7 +82,9 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 			HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
 		})
 	}
-	c.ExpectedStorm = api.InSeconds(homes.Storm(costs))
+	if enrolled, known := s.enrolled(config.Topology); known {
+		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs))
+	}
 	for id := range config.Topology.Groups {
 		g := describeGroup(config.Topology, topology.GroupID(id), statuses)
 		c.Groups = append(c.Groups, g)
@@ -92,11 +98,25 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	c.Warnings = append(c.Warnings, homeWarnings(config, statuses, s.now())...)
 	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
 	c.Warnings = append(c.Warnings, emptyDiskWarnings(config, statuses)...)
+	c.Warnings = append(c.Warnings, roomWarnings(config, statuses)...)
 	c.Warnings = append(c.Warnings, barWarnings(config)...)
 	c.Warnings = append(c.Warnings, unconfirmedWarnings(config)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(config.Tokens, s.now())...)
 	c.Warnings = warnings(c.Warnings).worstFirst()
 	return c
+}
+
+// enrolled returns how many devices each shard last said that it has. known is false if one has never been heard.
+func (s *Server) enrolled(t topology.Topology) (devices map[shard.ID]int, known bool) {
+	devices = make(map[shard.ID]int)
+	for _, id := range t.Shards() {
+		summary, heard := s.cfg.Shards.LastKnown(id)
+		if !heard {
+			return nil, false
+		}
+		devices[id] = summary.Enrolled
+	}
+	return devices, true
 }
 
 func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topology.NodeID]NodeStatus) api.Group {

@@ -114,6 +114,9 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	}); err != nil {
 		return nil, err
 	}
+	if err := s.checkDiskRoom(ctx, int(newcomers.Load())); err != nil {
+		return nil, err
+	}
 	if in.DryRun {
 		return nil, s.vetNames(ctx, applicants)
 	}

@@ -226,7 +226,7 @@ func TestAReportMadeAfterAThiefWasReplacedIsSaved(t *testing.T) {
 func TestAStolenNodeCannotEnrolOtherEquipmentThanWasAsked(t *testing.T) {
 	for name, edit := range map[string]func(*api.Applicant){
 		"nothing":    func(*api.Applicant) {},
-		"rating":     func(a *api.Applicant) { a.Rating = 1 },
+		"rating":     func(a *api.Applicant) { a.Rating = api.MinRating },
 		"kind":       func(a *api.Applicant) { a.Kind = checkin.WaterHeater },
 		"public key": func(a *api.Applicant) { a.PublicKey = applicants("north", 1)[0].PublicKey },
 	} {

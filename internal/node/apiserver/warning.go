@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	fallbackPercent = 5
 	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
 	overduePercent = 20
+	// meterSilence is how old the meter's newest reading may be before there is a warning.
+	meterSilence = 30 * time.Second
 )
 
 type warnings []api.Warning
@@ -161,4 +164,25 @@ func clusterWarnings(c *api.Cluster) []api.Warning {
 		w.add("mixed_versions", api.Notice, "", "Finish the upgrade, one node at a time.", "The nodes run %d different versions.", len(versions))
 	}
 	return w.worstFirst()
+}
+
+// meterWarnings warns if a dip now would not become an event.
+func (s *Server) meterWarnings(ctx context.Context, c *api.Cluster) (w warnings) {
+	if c.Groups[topology.Fleet].Leader == nil {
+		return nil // no meter can post, and no_leader gives the remedy
+	}
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	switch meter, err := s.cfg.Fleet.MeterState(ctx); {
+	case err != nil:
+		w.add("meter_unknown", api.Degraded, "", "Ask again, or ask another node.", "This node could not learn whether the reference meter posts: %v.", err)
+	case s.now().Sub(meter.Newest) <= meterSilence:
+	case meter.ImportsOnly:
+		w.add("meter_silent", api.Notice, "", "Import a recording of every dip. If there is a live meter, start it, and run prearm clock trust meter.",
+			"The cluster has been told that there is no live meter, so it records no event by itself.")
+	default:
+		w.add("meter_silent", api.Degraded, "", "Start prearm-agent meter, and fill the gap with prearm meter import. If you only import recordings, say so with prearm clock trust wall.",
+			"The reference meter has no reading from the last %v, so no event is being recorded.", meterSilence)
+	}
+	return w
 }

@@ -27,6 +27,7 @@ var (
 	expiringCall     = newCall[unit.UTC, fleet.Expiring]("fleet.expiring")
 	exportsCall      = newCall[struct{}, []fleet.Export]("fleet.exports")
 	frequencyCall    = newCall[unit.UTC, settlement.Trace]("fleet.frequency")
+	meterStateCall   = newCall[struct{}, fleet.MeterState]("fleet.meterstate")
 )
 
 func (s *Server) handleQueries() {
@@ -41,6 +42,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, expiringCall, neverRefused((*fleet.Books).Expiring))
 	handleQuery(s, exportsCall, neverRefused(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports }))
 	handleQuery(s, frequencyCall, neverRefused((*fleet.Books).Frequency))
+	handleQuery(s, meterStateCall, neverRefused(func(b *fleet.Books, _ struct{}) fleet.MeterState { return b.MeterState() }))
 	auditCall.Handle(s.cfg.Host, s.readAudit)
 }
 
@@ -132,6 +134,15 @@ func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Per
 // StaticTimes returns when the static product was sold, in the half hours that meet a span.
 func (s *Server) StaticTimes(ctx context.Context, span settlement.Span) (shard.StaticTimes, error) {
 	return staticTimesCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
+}
+
+// MeterState returns the state of the meter's feed. Like Frequency, it needs no quorum on a node with a seat.
+func (s *Server) MeterState(ctx context.Context) (fleet.MeterState, error) {
+	var meter fleet.MeterState
+	if s.read(ctx, func(state *fleet.State) { meter = state.MeterState() }) == nil {
+		return meter, nil
+	}
+	return meterStateCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,

@@ -25,6 +25,8 @@ type Bench struct {
 	Disk  *vfs.MemFS
 	Net   *meshtest.Network
 	Clock *Clock
+	// View is the disk as nodes see it. It is Disk, unless a test puts something round that.
+	View vfs.FS
 
 	t *testing.T
 }
@@ -33,14 +35,15 @@ type Bench struct {
 func OnBench(t *testing.T, test func(*testing.T, *Bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the timers of closed connections
-		test(t, &Bench{Disk: vfs.NewMem(), Net: meshtest.NewNetwork(), Clock: &Clock{Clock: meshtest.NewClock()}, t: t})
+		disk := vfs.NewMem()
+		test(t, &Bench{Disk: disk, View: disk, Net: meshtest.NewNetwork(), Clock: &Clock{Clock: meshtest.NewClock()}, t: t})
 	})
 }
 
 // Start starts the node whose identity and data folder are at the given paths on the
 // bench's disk. adjust, unless nil, may first change its configuration.
 func (b *Bench) Start(identityPath, dataPath string, adjust func(*node.Config)) (*node.Node, error) {
-	identity, err := nodedir.LoadIdentity(b.Disk, identityPath)
+	identity, err := nodedir.LoadIdentity(b.View, identityPath)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +51,7 @@ func (b *Bench) Start(identityPath, dataPath string, adjust func(*node.Config)) 
 	host := b.Net.Host(self.ID)
 	config := node.Config{
 		Identity: identity, Data: dataPath, Log: slog.New(slog.DiscardHandler),
-		World: node.World{Clock: b.Clock, FS: b.Disk, Listen: host.Listen, Dial: host.Dial, ListenUDP: udptest.ListenSilent},
+		World: node.World{Clock: b.Clock, FS: b.View, Listen: host.Listen, Dial: host.Dial, ListenUDP: udptest.ListenSilent},
 	}
 	if adjust != nil {
 		adjust(&config)

@@ -49,12 +49,12 @@ export function clusterPanel({ cluster }) {
 const SEVERITIES = { critical: "alarm", warning: "warning", notice: "quiet" };
 const rank = (warning) => Object.keys(SEVERITIES).indexOf(warning.severity);
 
-export function warningsPanel({ capacity, cluster }, own) {
+export function warningsPanel({ capacity, cluster }) {
   const body = el("div.scroll", { id: "warnings", tabindex: 0 });
   const node = panel(".warnings", "Needs attention", "", body);
 
   function update() {
-    const all = [cluster, capacity].flatMap((feed) => feed.value?.warnings ?? []).concat(own());
+    const all = [cluster, capacity].flatMap((feed) => feed.value?.warnings ?? []);
     all.sort((a, b) => rank(a) - rank(b));
     date(node, capacity, all.length ? plural(all.length, "item") : "");
     // Many regions with one trouble have one remedy, which is said once.

@@ -15,7 +15,7 @@ const METER_LIFE = 5;
 export function overviewPage({ watch }) {
   const panels = [
     verdictPanel(watch), frequencyPanel(watch), clusterPanel(watch),
-    regionsPanel(watch), warningsPanel(watch, () => meterWarnings(watch)),
+    regionsPanel(watch), warningsPanel(watch),
     trendPanel(watch), curvePanel(watch), recentEventsPanel(watch),
   ];
   return {
@@ -27,16 +27,6 @@ export function overviewPage({ watch }) {
 // A plot of the last minutes starts at one minute wide, and widens as it fills.
 const recently = (watch) => clock((first) => [Math.max(watch.now - WINDOW, Math.min(watch.now - 60, first ?? Infinity)), watch.now]);
 const meterAge = ({ meter, now }) => now - (meter.value?.at(-1)?.at ?? -Infinity);
-
-function meterWarnings(watch) {
-  if (watch.meter.old || meterAge(watch) < METER_LIFE) return [];
-  return [{
-    code: "meter_silent",
-    severity: "warning",
-    message: "The reference meter is silent, so no event is being recorded.",
-    remedy: "Devices still respond on their own readings. Restore the feed, and fill the gap with prearm meter import.",
-  }];
-}
 
 function frequencyPanel(watch) {
   const reading = el("div.headline");

@@ -1,0 +1,63 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+)
+
+// Every seat of a group writes the same bytes, so equal disks fill at the same moment, and the quorum goes with them.
+const (
+	// diskReserve is kept for what cannot be refused: homes' reports, and the second copy of a snapshot that is being replaced.
+	diskReserve = 2 * multiraft.MaxSnapshot
+	// diskPerDevice is about ten times what enrolling a device writes.
+	diskPerDevice = 4 << 10
+	// lowDisk gives the warning before anything is refused.
+	lowDisk = 2 * diskReserve
+)
+
+// checkDiskRoom refuses to enrol so many new devices if that could take a node's disk into its reserve.
+func (s *Server) checkDiskRoom(ctx context.Context, newcomers int) error {
+	if newcomers == 0 {
+		return nil
+	}
+	statuses, needed := s.cfg.Survey(ctx), diskReserve+diskPerDevice*uint64(newcomers)
+	for _, n := range s.cfg.FleetConfig().Topology.Members() {
+		if free := statuses[n.ID].DiskFree; free != nil && *free < needed {
+			return conflict("node %s has %d MB of disk left, and needs %d MB to enrol these devices and still save reports: "+
+				"grow its volume, or use prearm retention export, and enrol again", n.Name, *free/1e6, needed/1e6)
+		}
+	}
+	return nil
+}
+
+// oversizedSnapshot describes a group that can be neither backed up nor refilled, or returns "".
+func oversizedSnapshot(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) string {
+	for _, n := range c.Topology.Members() {
+		for _, seat := range statuses[n.ID].Seats {
+			if seat.Phase == multiraft.Leader && seat.SnapshotBytes > multiraft.MaxSnapshot {
+				return fmt.Sprintf("%v has a snapshot of %d MB, and nodes can send each other only %d MB", seat.Group, seat.SnapshotBytes/1e6, multiraft.MaxSnapshot/1_000_000)
+			}
+		}
+	}
+	return ""
+}
+
+// roomWarnings warns of disks that are nearly full, and of a group that has outgrown a message.
+func roomWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) (w warnings) {
+	for _, n := range c.Topology.Members() {
+		if free := statuses[n.ID].DiskFree; free != nil && *free < lowDisk {
+			w.add("disk_low", api.Degraded, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
+				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
+		}
+	}
+	if group := oversizedSnapshot(c, statuses); group != "" {
+		w.add("snapshot_too_large", api.Critical, "", "Empty, drain and replace no node. In place of a backup, stop one node at a time and copy its data folder, for prearm recover.",
+			"No backup can be taken, and an empty seat cannot be refilled: %s.", group)
+	}
+	return w
+}
