@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,9 +106,12 @@ func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
 
 var applicantColumns = []string{"name", "region", "kind", "rating_w", "public_key"}
 
+// zeroFraction is what spreadsheets add to a whole number. Three zeros could be thousands.
+var zeroFraction = regexp.MustCompile(`[.,]00?$`)
+
 func parseApplicant(cells []string) (api.Applicant, error) {
 	a := api.Applicant{Name: cells[0], Region: cells[1]}
-	rating, err := strconv.ParseInt(cells[3], 10, 64)
+	rating, err := strconv.ParseInt(zeroFraction.ReplaceAllString(cells[3], ""), 10, 64)
 	if err != nil {
 		return a, fmt.Errorf("rating_w %q: give whole watts", cells[3])
 	}
@@ -115,7 +119,7 @@ func parseApplicant(cells []string) (api.Applicant, error) {
 	if err := a.PublicKey.UnmarshalText([]byte(cells[4])); err != nil {
 		return a, fmt.Errorf("public_key: %w, from prearm device keygen", err)
 	}
-	return a, a.Kind.UnmarshalText([]byte(cells[2]))
+	return a, a.Kind.UnmarshalText([]byte(strings.ToLower(cells[2])))
 }
 
 func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error) {
@@ -130,6 +134,7 @@ func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error)
 	if err != nil {
 		return nil, nil, err
 	}
+	input.noteIgnored(s.err)
 	regions, err := regionNames(s.ctx, s.Client)
 	if err != nil {
 		return nil, nil, err

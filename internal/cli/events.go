@@ -13,6 +13,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/command"
+	"prearm/internal/sys/timetext"
 )
 
 func meterCommand() *cobra.Command {
@@ -41,7 +42,7 @@ revisions. Earlier revisions stay as they are. This needs the cluster's authorit
 		if !replace && (recording.Reopen || recording.Forged || recording.Reason != "") {
 			return errors.New("--forged, --reason and --reopen go with --replace: add it, or leave them out")
 		}
-		if recording.Samples, err = readSamples(args[0], start.Time); err != nil {
+		if recording.Samples, err = s.readSamples(args[0], start.Time); err != nil {
 			return err
 		}
 		if replace {
@@ -125,12 +126,12 @@ func (s session) replaceMeter(recording api.Recording) error {
 }
 
 func parseSample(cells []string, start time.Time) (sample api.Sample, err error) {
-	if sample.Hz, err = strconv.ParseFloat(cells[1], 64); err != nil {
+	if sample.Hz, err = strconv.ParseFloat(strings.Replace(cells[1], ",", ".", 1), 64); err != nil {
 		return sample, fmt.Errorf("hz %q: give a number", cells[1])
 	}
 	if start.IsZero() {
-		if sample.Time, err = time.Parse(time.RFC3339Nano, cells[0]); err != nil {
-			return sample, fmt.Errorf("t %q: write it as 2027-01-04T12:00:00.050Z", cells[0])
+		if sample.Time, err = timetext.Parse(cells[0]); err != nil {
+			return sample, fmt.Errorf("t %q: %w", cells[0], err)
 		}
 		return sample, nil
 	}
@@ -142,7 +143,7 @@ func parseSample(cells []string, start time.Time) (sample api.Sample, err error)
 	return sample, nil
 }
 
-func readSamples(path string, start time.Time) ([]api.Sample, error) {
+func (s session) readSamples(path string, start time.Time) ([]api.Sample, error) {
 	columns, hint := []string{"t", "hz"}, "; or for a column of seconds, give --start"
 	if !start.IsZero() {
 		columns[0] = "seconds"
@@ -161,6 +162,7 @@ func readSamples(path string, start time.Time) ([]api.Sample, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w%s", err, hint)
 	}
+	input.noteIgnored(s.err)
 	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
 		input.addBadLine(input.lines[i], err.Error())
 	}
