@@ -35,8 +35,8 @@ func TestAHomeThatPlaysDeafHoldsUpNoChangeOfContract(t *testing.T) {
 			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
 			w.run(30*time.Minute, w.every(c.interval, keepPlan(l, l.held, l.Rating, c.left)))
 			if s := r.Summary(); !s.Shrunk {
-				t.Errorf("half an hour after the change, %d W are in the ceiling at 49.799 Hz. Shrunk: %v; plans fit: %v; suspects: %d",
-					s.Ceiling[0], s.Shrunk, s.PlansFit, s.Suspects)
+				t.Errorf("half an hour after the change, %d W are in the ceiling at 49.799 Hz. Shrunk: %v; suspects: %d",
+					s.Ceiling[0], s.Shrunk, s.Suspects)
 			}
 		})
 	}
@@ -95,8 +95,9 @@ func TestOneStuckResponseDoesNotHoldUpASmallerDroopShare(t *testing.T) {
 		w.run(time.Minute)
 		w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(60) })
 		w.run(3 * time.Minute)
-		if s := r.Summary(); !s.PlansFit {
-			t.Errorf("seed %d: three minutes after the change, an excess of %d W keeps every region from growing", seed, s.Excess)
+		stuck := r.homes[i].stuck
+		if s := r.Summary(); s.Learning || s.Excess > stuck.Watts*unit.Watts(plan.Deepest)/unit.Watts(stuck.Level) {
+			t.Errorf("seed %d: three minutes after the change, other regions give up %d W for one home", seed, s.Excess)
 		}
 	}
 }

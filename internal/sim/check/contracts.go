@@ -73,6 +73,16 @@ func (w *world) contractsAt(t time.Duration) (due, old *contract) {
 	return &w.contracts[i], &w.contracts[i]
 }
 
+// leasedAt returns the contracts whose plans may be valid at t. The last is the one that is due.
+func (w *world) leasedAt(t time.Duration) []contract {
+	due, _ := w.contractsAt(t)
+	first := due.index
+	for first > 0 && t < w.contracts[first].binds {
+		first--
+	}
+	return w.contracts[first : due.index+1]
+}
+
 // share returns what a region owes. During a change that is the lesser share.
 func (w *world) share(region int, t time.Duration) float64 {
 	due, old := w.contractsAt(t)

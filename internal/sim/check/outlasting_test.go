@@ -13,11 +13,19 @@ import (
 // halvedInADip halves the share at 12 s, in mid-dip, and a change has a lease of 5 s. Loads are restored one
 // by one from 20 s to 59.6 s. The fifty homes that are restored first get no share at the release.
 func halvedInADip(s *story, _ *home) {
+	endPlansInMidDip(s)
 	s.run.Lease = 5 * time.Second
 	s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{50_000}}}
 	raise(s, 50, plan.Curve{})
 	for _, call := range s.calls {
 		call.Regions[0].Armed = 0
+	}
+}
+
+// endPlansInMidDip gives every home a first plan whose lease ends at 16 s.
+func endPlansInMidDip(s *story) {
+	for _, h := range s.homes {
+		h.arm(kilowatt, 21)
 	}
 }
 
@@ -69,34 +77,50 @@ func armSouth(s *story, homes int, when float64) {
 	}
 }
 
-// waitAtTheFoot turns the product to droop in the dip, with a lease of 5 s and one liar. At the release the batteries
-// go on the line, but for thirty that wait at its foot. The last static load is restored at 59.6 s, and the last answer is at 54 s.
-func waitAtTheFoot(s *story, h *home) {
+// turnedInADip turns the product to droop in the dip, with a lease of 5 s and one liar. At the release the batteries
+// go on the line. The last static load is restored at 59.6 s.
+func turnedInADip(s *story, h *home) {
+	endPlansInMidDip(s)
 	s.run.Lease = 5 * time.Second
 	s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{100_000}, Droop: true}}
 	raise(s, 100, plan.Curve{Watts: 1000, Shape: plan.Line})
-	raise(s, 31, plan.Curve{Watts: 1000, Level: plan.Deepest})
 	lie(s, h)
-	s.calls = s.calls[:55]
-	for _, call := range s.calls[20:] {
-		call.Regions[0].Armed = 69_000
+	for _, call := range s.calls[15:20] {
+		call.Regions[0].Armed = 0
 	}
 }
 
-// besideALowerPeak is waitAtTheFoot with one more answer, and a loss of power that leaves the peak in doubt until 40 s.
-func besideALowerPeak(s *story, h *home, answered float64) {
-	waitAtTheFoot(s, h)
-	s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(31), Until: at(32)}}
-	s.answer(answered, answered+0.1, 69_000)
+// changedInCalm has no dip. The first change comes at 12 s, and each other one a second later. So many homes then take a curve at 19.45 s.
+func changedInCalm(s *story, homes int, c plan.Curve, changes ...history.Change) {
+	s.run.Frequency, s.books.Events, s.disks = s.run.Frequency[:1], nil, [5][]history.ReportID{}
+	for i, change := range changes {
+		change.At = after(float64(12 + i))
+		s.run.Changes = append(s.run.Changes, change)
+	}
+	for i, h := range s.homes {
+		h.forget(0, 80)
+		if i < homes {
+			h.Rating = 10_000
+			h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(19.3, 3, 10), got(19.45, granting(3, 20, c, 120)), holds(19.451, 20, c)
+		}
+	}
+	for _, call := range s.calls {
+		call.Regions[0].Armed = 0
+	}
+}
+
+func toStatic(share unit.Watts) history.Change { return history.Change{Shares: []unit.Watts{share}} }
+func toDroop(share unit.Watts) history.Change {
+	return history.Change{Shares: []unit.Watts{share}, Droop: true}
 }
 
 var changesInADip = []doctoring{
 	{"responses outlast a smaller contract", "", "", halvedInADip},
-	{"or the old plans outlast the last of them", "overshoot", "at 59.600 s the plans in force in north", func(s *story, h *home) {
+	{"or the old plans outlast the last of them", "overshoot", "at 19.460 s the valid plans in north", func(s *story, h *home) {
 		halvedInADip(s, h)
 		raise(s, 50, kilowatt)
 	}},
-	{"even if a response lingers in another region", "overshoot", "at 59.600 s the plans in force in north", func(s *story, _ *home) {
+	{"even if a response lingers in another region", "overshoot", "at 19.460 s the valid plans in north", func(s *story, _ *home) {
 		movedSouth(s, 50_000, 0)
 		raise(s, 50, kilowatt)
 		h := s.homes[100]
@@ -106,7 +130,7 @@ var changesInADip = []doctoring{
 			l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
 		}}
 	}},
-	{"or one response lingers, and the old plans with it", "overshoot", "the plans in force in north came to 100000 W", func(s *story, h *home) {
+	{"or one response lingers, and the old plans with it", "overshoot", "the valid plans in north came to 99000 W", func(s *story, h *home) {
 		halvedInADip(s, h)
 		raise(s, 50, kilowatt)
 		h.forget(19, 80)
@@ -115,9 +139,10 @@ var changesInADip = []doctoring{
 		}}
 		s.books.Events[0].Rows[0] = history.Row{Device: 1}
 	}},
-	{"or homes that do not respond keep their shares beside them", "overshoot", "at 17.000 s the plans in force in north", func(s *story, h *home) {
+	{"or homes that do not respond keep more than the new share beside them", "overshoot", "at 17.000 s the valid plans in the fleet came to 53000 W", func(s *story, h *home) {
 		halvedInADip(s, h)
-		for _, idle := range s.homes[:3] {
+		for _, idle := range s.homes[:53] {
+			idle.arm(kilowatt, 120)
 			idle.forget(11, 80)
 			idle.facts["sticks"] = fact{1, func(l *history.Lane, at history.Time, i int) {
 				l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 50_000})
@@ -156,35 +181,41 @@ var changesInADip = []doctoring{
 	}},
 	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
 	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
-	{"a liar is not blamed for batteries that wait beside static loads", "", "", waitAtTheFoot},
-	{"but is for more than those loads take the room of", "contained", "at 57.000 s 69000 W were reported", func(s *story, h *home) {
-		waitAtTheFoot(s, h)
-		s.answer(57, 57.1, 69_000)
-	}},
-	{"which is more if their peak was lower", "", "", func(s *story, h *home) { besideALowerPeak(s, h, 60) }},
-	{"but has a bound then too", "contained", "at 62.000 s 69000 W were reported", func(s *story, h *home) { besideALowerPeak(s, h, 62) }},
-	{"or if they wait for over a lease after those", "contained", "at 65.000 s 69000 W were reported", func(s *story, h *home) {
-		waitAtTheFoot(s, h)
-		s.answer(65, 65.1, 69_000)
-	}},
-	{"or if other homes are left out meanwhile", "contained", "62900 W were reported", func(s *story, h *home) {
-		waitAtTheFoot(s, h)
-		s.answer(40, 40.1, 62_900)
-	}},
-	{"or if they are heaters", "contained", "69000 W were reported", func(s *story, h *home) {
-		waitAtTheFoot(s, h)
-		for _, h := range s.homes[:31] {
-			h.Kind = checkin.WaterHeater
+	{"static responses outlast their product", "", "", turnedInADip},
+	{"or their plans do too", "overshoot", "at 17.000 s the valid plans in north", func(s *story, h *home) {
+		turnedInADip(s, h)
+		for _, h := range s.homes[90:] {
+			h.arm(kilowatt, 120)
 		}
 	}},
-	{"or if the responses were on the line", "contained", "69000 W were reported", func(s *story, h *home) {
-		droop(s)
-		waitAtTheFoot(s, h)
-		s.books.Events[0].Response = nil
+	{"or batteries are left out of the report beside them", "contained", "69000 W were reported", func(s *story, h *home) {
+		turnedInADip(s, h)
+		raise(s, 31, plan.Curve{Watts: 1000, Level: plan.Deepest})
+		s.answer(40, 40.1, 69_000)
 	}},
-	{"batteries that wait are reported", "capacity contained", "71001 W armed", func(s *story, h *home) {
-		waitAtTheFoot(s, h)
-		s.answer(40, 40.1, 71_001)
+	{"droop plans fill a larger contract beside static ones", "", "", func(s *story, _ *home) {
+		changedInCalm(s, 15, plan.Curve{Watts: 8000, Shape: plan.Line}, toDroop(200_000))
+	}},
+	{"or pass its megawatts", "overshoot", "the plans in force in the fleet came to 212000 W at 49.50 Hz", func(s *story, _ *home) {
+		changedInCalm(s, 16, plan.Curve{Watts: 8000, Shape: plan.Line}, toDroop(200_000))
+	}},
+	{"or pass their own line, though not the static contract", "overshoot", "the droop plans in force in the fleet came to 104000 W at 49.79 Hz", func(s *story, _ *home) {
+		changedInCalm(s, 13, plan.Curve{Watts: 8000, Level: 1}, toDroop(200_000))
+	}},
+	{"static plans fill their contract again after a larger droop one", "", "", func(s *story, _ *home) {
+		changedInCalm(s, 5, plan.Curve{Watts: 2000}, toDroop(200_000), toStatic(100_000))
+	}},
+	{"or pass it, by less than a published loan", "overshoot", "the static plans in force in the fleet came to 106000 W", func(s *story, _ *home) {
+		changedInCalm(s, 6, plan.Curve{Watts: 2000}, toDroop(180_000), toStatic(80_000))
+		s.run.Regions[0].Share = 80_000
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 20_000})
+		for i := range s.run.Changes {
+			s.run.Changes[i].Shares = append(s.run.Changes[i].Shares, 20_000)
+		}
+		for i, call := range s.calls {
+			call.Regions[0].Borrowed = 20_000
+			s.calls[i].Regions = append(call.Regions, history.Capacity{Region: "south", Lent: 20_000})
+		}
 	}},
 }
 

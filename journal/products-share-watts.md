@@ -1,0 +1,1 @@
+# Products share only watts
