@@ -110,6 +110,7 @@ func changedInCalm(s *story, homes int, c plan.Curve, changes ...history.Change)
 }
 
 func toStatic(share unit.Watts) history.Change { return history.Change{Shares: []unit.Watts{share}} }
+
 func toDroop(share unit.Watts) history.Change {
 	return history.Change{Shares: []unit.Watts{share}, Droop: true}
 }
