@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	books "prearm/internal/core/armed"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -162,25 +162,23 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	}
 }
 
-// No figure can pass both this and the test above: the earlier answer counted devices that the shard could not know to be false.
+// The earlier answer counted devices that nobody could know to be false. So it stands, as an earlier revision.
 func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
-	if known.Bug(t, "O151", "has fallen") {
-		return
-	}
 	w := armed(t, 1, static, 60)
 	r := w.regions[0]
 	w.run(time.Minute)
-	armedFor := func() (wattMillis int64) {
-		for _, p := range r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}) {
-			wattMillis += p.WattMillis
-		}
-		return wattMillis
-	}
-	before := armedFor()
+	q := shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}
+	q.From = r.Availability(q)[0].From
+	q.To = q.From
+	var record books.Record
+	answer := func() { record.Add(shard.SumFloors(q, r.Availability(q))[0], q.Static.Within, 0) }
+	answer()
+	before := record[0]
 	for _, h := range r.homes {
 		w.commit(r, shard.Entry{Revoke: h.ID, Disown: true})
 	}
-	if after := armedFor(); after < before {
-		t.Errorf("availability has fallen from %d to %d watt-milliseconds", before, after)
+	answer()
+	if len(record) != 2 || record[0] != before || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {
+		t.Errorf("availability was %+v, and its record is now %+v", before, record)
 	}
 }

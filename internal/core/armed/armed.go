@@ -1,0 +1,135 @@
+// Package armed records what was armed in each half hour, which is what capacity is paid by.
+//
+// Shards keep summaries of their floors, from which a lower bound can be worked out. A later bound
+// may be looser than an earlier one, so every answer is recorded first, and the record only rises.
+// When what an answer rested on proves wrong, the lower figures begin a new revision.
+package armed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+const (
+	// maxHalfHours bounds a Record, to 25 months. The oldest go first, and the shards still have them.
+	maxHalfHours = 48 * 762
+	// maxRevisions bounds those that are kept of one half hour: the first, and the latest.
+	maxRevisions = 8
+)
+
+// Figures are lower bounds on the fleet's floor in one half hour, with what they rest on.
+type Figures struct {
+	From   unit.UTC
+	Mean   unit.Watts `json:",omitempty"`
+	Lowest unit.Watts `json:",omitempty"`
+	// Disowned was taken off the mean, for devices that were never the fleet's.
+	Disowned unit.Watts `json:",omitempty"`
+	Basis
+}
+
+// A Basis sums up what some figures rest on, so that a correction of it is noticed.
+type Basis struct {
+	// Disownings grows with each device that is disowned.
+	Disownings unit.Watts `json:",omitempty"`
+	// Dating changes whenever the time in this half hour is dated differently.
+	Dating uint32 `json:",omitempty"`
+	// Until is the end of the last time that a shard counted under droop. For Static of the time before that, the static product was sold.
+	Until  unit.UTC      `json:",omitempty"`
+	Static time.Duration `json:",omitempty"`
+}
+
+// A Cause is why a revision was begun.
+type Cause string
+
+// The causes.
+const (
+	Disowning Cause = "disowning"
+	Clock     Cause = "clock"
+	Product   Cause = "product"
+)
+
+// A Revision is a half hour's figures between two corrections.
+type Revision struct {
+	Figures
+	Number int
+	Cause  Cause    `json:",omitempty"` // of all but the first
+	Begun  unit.UTC `json:",omitempty"` // likewise
+}
+
+// A Record has the revisions of each half hour in which anything was armed, in order of time and then of number.
+type Record []Revision
+
+// StaticTime says for how long the books have the static product as sold, between two times.
+type StaticTime func(from, to unit.UTC) time.Duration
+
+// Of returns the revisions of the half hour that begins at a time.
+func (r Record) Of(from unit.UTC) Record { return r[r.index(from):r.index(from+1)] }
+
+func (r Record) index(from unit.UTC) int {
+	i, _ := slices.BinarySearchFunc(r, from, func(v Revision, t unit.UTC) int { return cmp.Compare(v.From, t) })
+	return i
+}
+
+// Dropped reports whether a half hour is too old to be in the record.
+func (r Record) Dropped(from unit.UTC) bool { return len(r) >= maxHalfHours && from < r[0].From }
+
+// Changes reports whether Add would change the record.
+func (r Record) Changes(f Figures, static StaticTime) bool {
+	held := r.Of(f.From)
+	if len(held) == 0 {
+		return f.Mean+f.Lowest+f.Disowned > 0 && !r.Dropped(f.From)
+	}
+	latest := held[len(held)-1]
+	return latest.followedBy(f, static, 0) != latest
+}
+
+// Add records figures that were worked out at the given time.
+func (r *Record) Add(f Figures, static StaticTime, now unit.UTC) {
+	if !r.Changes(f, static) {
+		return
+	}
+	first, end := r.index(f.From), r.index(f.From+1)
+	next := Revision{Figures: f, Number: 1}
+	if first < end {
+		next = (*r)[end-1].followedBy(f, static, now)
+		if next.Number == (*r)[end-1].Number {
+			(*r)[end-1] = next
+			return
+		}
+	}
+	*r = slices.Insert(*r, end, next)
+	if end-first == maxRevisions {
+		*r = slices.Delete(*r, first+1, first+2)
+	}
+	if oldest := len(r.Of((*r)[0].From)); len(*r)-oldest >= maxHalfHours {
+		*r = slices.Delete(*r, 0, oldest)
+	}
+}
+
+// followedBy returns the revision raised to newer figures, or else the next revision.
+func (v Revision) followedBy(f Figures, static StaticTime, now unit.UTC) Revision {
+	if cause := v.outdatedBy(f, static); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
+		return Revision{Figures: f, Number: v.Number + 1, Cause: cause, Begun: now}
+	} else if cause == "" && f.Until < v.Until {
+		f.Until, f.Static = v.Until, v.Static
+	}
+	f.Mean, f.Lowest = max(f.Mean, v.Mean), max(f.Lowest, v.Lowest)
+	v.Figures = f
+	return v
+}
+
+// outdatedBy returns what the revision rested on that has changed, if anything has.
+func (v Revision) outdatedBy(f Figures, static StaticTime) Cause {
+	switch {
+	case f.Disownings > v.Disownings:
+		return Disowning
+	case static(v.From, v.Until) != v.Static:
+		return Product
+	case f.Dating != v.Dating:
+		return Clock
+	}
+	return ""
+}
