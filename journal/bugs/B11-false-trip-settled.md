@@ -1,6 +1,6 @@
 # A false trip with a loose date was settled in an event
 
-- **Status.** Mended, unless nothing dates the trip outside the event, a sound sensor could have read the same in it, and no false trip just before shows the fault.
+- **Status.** Closed: a report that saw neither end of a dip is [placed by a clue, or not at all](../shapeless-reports.md). The rest of this page is from before that.
 - **Found by** the review of 4872d94.
 - **Symptom.** A home with a stuck sensor was paid for a dip that came ten seconds later.
 - **Cause.** A report that saw neither end of a dip fits anywhere in one, so it was placed as soon as its date touched the event.

@@ -1,6 +1,6 @@
 # A slow spare left no room for a kept dip, and that held back every later one
 
-- **Status.** Mended in part: see "Still open".
+- **Status.** Closed: [the trace has one clock](../one-clock.md). The rest of this page is from before that.
 - **Found by** a tester of the fix of [B110](B110-kept-dip-refused-after-a-spare.md), in virtual time. It is older than that fix.
 - **Symptom.** A meter ran on through a cut, and kept a dip. A spare that was 20 s slow began 10 s after it. The first meter's backlog was then refused for ever, and a later dip was no event either.
 - **Cause.** By its own clock the dip is at times that the spare has used, and by the spare's it is at times from before the cut. A meter set a refused dip aside only once a later run was taken, and this one had no other run.

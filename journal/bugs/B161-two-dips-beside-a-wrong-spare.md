@@ -1,6 +1,6 @@
 # Two dips in one cut were misstated beside a spare with a wrong clock
 
-- **Status.** Mended in part: see "Still open".
+- **Status.** Closed: [the trace has one clock](../one-clock.md). The rest of this page is from before that.
 - **Found by** a tester of the fix of [B150](B150-kept-dip-just-after-the-cut.md), in virtual time. It is older than that fix.
 - **Symptom.** A meter ran on through a cut with two dips of 10 s, 7 s apart. A spare that was 3 s fast saw the first, and stopped between them. They became one event of 24 s, and nothing said so.
   If the spare's clock stepped during the cut, an event could have the wrong length, or a dip be missing, and later ones with it.
