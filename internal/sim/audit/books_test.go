@@ -53,7 +53,7 @@ func (t *trial) meterReader() clerk {
 			}
 			s, err := node.Settle(ctx, found[start.Unix()].ID)
 			if err == nil {
-				_, err = node.CloseStatement(ctx, s.Event, s.Revision)
+				_, err = node.CloseDespiteGap(ctx, s.Event, s.Revision, "no home saw this dip")
 			}
 			return err
 		}, http.StatusConflict) // if a shard is lacking
