@@ -19,14 +19,14 @@ class Disk {
 
   constructor(file) {
     this.#file = file;
-    this.state = fs.existsSync(file) ? JSON.parse(fs.readFileSync(file)) : {};
+    this.state = fs.existsSync(file) ? JSON.parse(fs.readFileSync(file, 'utf8')) : {};
   }
 
   sync() {
     this.beforeSync();
     fs.writeFileSync(`${this.#file}.new`, JSON.stringify(this.state), { flush: true, mode: 0o600 });
     fs.renameSync(`${this.#file}.new`, this.#file);
-    const folder = fs.openSync(path.dirname(this.#file));
+    const folder = fs.openSync(path.dirname(this.#file), 'r');
     fs.fsyncSync(folder);
     fs.closeSync(folder);
   }
@@ -68,7 +68,7 @@ function fail(message) {
 
 const [credentialFile, keyFile, stateFile] = process.argv.slice(2);
 if (!stateFile) fail('usage: node device.js CREDENTIAL.json DEVICE.key STATE.json, with hertz on stdin at 20 lines a second');
-const credential = JSON.parse(fs.readFileSync(credentialFile));
+const credential = JSON.parse(fs.readFileSync(credentialFile, 'utf8'));
 const deviceKey = fs.readFileSync(keyFile, 'utf8').trim();
 if (!/^[0-9a-f]{64}$/i.test(deviceKey)) fail(`${keyFile} is not 64 hex digits: make it with prearm device keygen`);
 

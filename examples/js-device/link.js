@@ -10,8 +10,10 @@ const LAST_ATTEMPT = 255;
 class Link {
   // The owner sets these.
   onReply; // (reply, request, sentAt)
-  onLateReply = () => {}; // (sentAt) of a request that had been given up
-  onDirectory = () => {}; // (directory), just before it is synced
+  /** @type {(sentAt: number) => void} */
+  onLateReply = () => {}; // to a request that had been given up
+  /** @type {(directory: object) => void} */
+  onDirectory = () => {}; // just before it is synced
   onTheft; // () must ask again
 
   gateways;

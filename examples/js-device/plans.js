@@ -4,6 +4,7 @@ const { NO_CURVE } = require('./wire');
 const RESTORE_WINDOW = 45_000;
 
 // threshold is in millihertz, as are all frequencies.
+/** @param {{w?: number, line?: boolean, level?: number}} curve */
 const threshold = ({ line, level }) => (line || level === 0 ? 49_799 : 49_800 - 10 * level);
 const sameCurve = (a, b) => a.w === b.w && a.line === b.line && a.level === b.level;
 

@@ -28,6 +28,7 @@ const BASE_X = 15112221349535400772501151409588531511454012693041857206046113283
 const BASE_Y = divide(4n, 5n);
 
 // add is RFC 8032, 5.1.4.
+/** @type {(p: bigint[], q: bigint[]) => bigint[]} */
 function add([x1, y1, z1, t1], [x2, y2, z2, t2]) {
   const [a, b, c, d] = [(y1 - x1) * (y2 - x2), (y1 + x1) * (y2 + x2), mod(2n * t1 * t2 * D), 2n * z1 * z2];
   const [e, f, g, h] = [b - a, d - c, d + c, b + a];

@@ -6,7 +6,7 @@ const plots = JSON.parse(document.getElementById("plots").textContent);
 await document.fonts.ready;
 
 for (const figure of document.querySelectorAll("[data-plot]")) {
-  const { x, xUnit, unit, digits, low, high, lines, levels, spans, sync } = plots[figure.dataset.plot];
+  const { x, xUnit, unit, digits, low, high, lines, levels, spans, sync } = plots[figure.getAttribute("data-plot")];
   const { nodes, draw } = plot({
     title: figure.querySelector("h2").textContent,
     lines,

@@ -24,11 +24,11 @@ export function demoControls(node) {
     update();
   }, { id });
   const controls = [
-    ["trip", "Trip a generator", () => ["trip"]],
-    ["kill", "Kill a node", () => up().slice(-1)],
-    ["cut", "Cut off a region", () => connected().slice(-1)],
-    ["mend", "Mend everything", broken],
-  ].map(([id, label, paths]) => ({ paths, node: button(id, label, paths) }));
+    { id: "trip", label: "Trip a generator", paths: () => ["trip"] },
+    { id: "kill", label: "Kill a node", paths: () => up().slice(-1) },
+    { id: "cut", label: "Cut off a region", paths: () => connected().slice(-1) },
+    { id: "mend", label: "Mend everything", paths: broken },
+  ].map(({ id, label, paths }) => ({ paths, node: button(id, label, paths) }));
 
   function update() {
     if (world.error?.status === 404) stop.abort();

@@ -17,6 +17,7 @@ import { Watch } from "./watch.js";
 
 const byID = (id) => document.getElementById(id);
 
+/** @type {[RegExp, (context: any) => {node: Node, update: () => void}][]} */
 const routes = [
   [/^#\/events\/(\d+)$/, eventPage],
   [/^#\/events$/, eventsPage],
@@ -51,7 +52,7 @@ function open(user) {
     const follow = (ask, seconds) => new Feed(ask, seconds, signal);
     page = make({ watch, user, follow, argument: location.hash.match(pattern)[1] });
     document.querySelector("main").replaceChildren(page.node);
-    for (const link of document.querySelectorAll("nav a")) {
+    for (const link of document.querySelector("nav").querySelectorAll("a")) {
       link.ariaCurrent = link.hash.split("/")[1] === (location.hash.split(/[/?]/)[1] ?? "") ? "page" : null;
     }
     update();
@@ -86,7 +87,7 @@ function updateTop({ capacity, cluster, now }, user) {
 
 // Anyone can send a link, so it replaces a sign-in only if the user says so.
 function agreesToSwitch() {
-  const dialog = byID("switch");
+  const dialog = /** @type {HTMLDialogElement} */ (byID("switch"));
   dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "switch")));
 }
@@ -97,7 +98,7 @@ byID("leave").addEventListener("click", session.end);
 byID("login").addEventListener("submit", (event) => {
   event.preventDefault();
   clearTimeout(retry);
-  session.begin(byID("token").value.trim());
+  session.begin(/** @type {HTMLInputElement} */ (byID("token")).value.trim());
   signIn();
 });
 

@@ -15,7 +15,7 @@ const font = (scale = 1) => `${0.8125 * rem() * scale}px ${rootStyle().fontFamil
 //
 // draw takes uPlot's columns, levels [{at, label, tone}] to rule across, and
 // spans [{from, to, label, tone}] to shade.
-export function plot({ title, lines, x, y, sync }) {
+export function plot({ title, lines, x, y, sync = undefined }) {
   const box = el("div.plot", { role: "img", "aria-label": title });
   const readings = [...lines, x].map(() => el("b"));
   const key = el("div.key", lines.map((line, i) => line.label && el("span", swatch(line), line.label, readings[i])), readings.at(-1));

@@ -1,0 +1,2 @@
+// The pages load uPlot by a script tag.
+declare const uPlot: typeof import("uplot");
