@@ -3,6 +3,8 @@
 **Today** a contract changes in two phases. The fleet group first assigns each region the lesser of its old and new share. Once every shard says that it has shrunk,
 it assigns the new shares in full. If [running responses](#a-change-in-a-long-dip) hold that up, the shares grow by what those leave. So the fleet is short for a few seconds, and is never over both contracts.
 
+What this page says of changing the *product* has been replaced: [products share only watts](products-share-watts.md).
+
 ## The problem
 
 Each shard keeps its own ceiling under its own assignment, and hears of a new one at its own time. A shard grows as fast as

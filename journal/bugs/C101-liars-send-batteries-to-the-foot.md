@@ -1,5 +1,7 @@
 # Liars send more than their ratings to the foot of the droop line
 
+**Closed:** [products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
+
 - **Status.** **Open.** Liars are a cause, in two ways, and five attempts failed: two below, two in [C172](C172-two-homes-keep-batteries-at-the-foot.md), and the one that follows. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
 - **What is known now.** The doubts further down are older, and hold only for the first test. 152 batteries turn to droop 1.5 s before a dip, with a lease of 12 s, and five liars are rated at 10% of the share.
   With `babble` or `invent_plan` they make the shard forget the static peak, and batteries leave the line. With `keep_holding` they keep batteries at the foot after the honest loads are back, which is C172.

@@ -1,5 +1,7 @@
 # C121: with a short lease, droop plans lapsed when a leader was killed
 
+**Closed:** [products share only watts](../products-share-watts.md), so no region waits to turn static, and droop plans have the whole lease. The rest of this page is from before that.
+
 - **Status.** Mended. The fix of [C20](C20-cut-off-region-delays-a-change.md) caused it. What this fix costs with a lease under 12 s is **open**.
 - **Found by** a tester of that fix, on real processes, at 0070ea2.
 - **Symptom.** Under droop, with two regions, a lease of 8 s and the home network, a leader was killed seven times. In two runs 6 and 4 homes of 3,300 lapsed. Before that fix none did, nor with a lease of 12 s.

@@ -1,5 +1,7 @@
 # C172: two homes that go on responding keep batteries at the foot
 
+**Closed:** [products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
+
 - **Status.** **Open.** It is a second lever of [C101](C101-liars-send-batteries-to-the-foot.md), and breaks promise 8. Nothing is reported that is not there.
 - **Found by** a tester of the checker, in virtual time.
 - **Symptom.** 152 batteries turn to droop 1.5 s before a dip, with a lease of 12 s. Five liars follow `keep_holding`, and are rated at 14,680 W. Over a lease after the last honest load was back, 118 kW of 146 were reported, and `contained` failed, in 2 plays of 4.

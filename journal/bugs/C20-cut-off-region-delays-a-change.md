@@ -1,5 +1,7 @@
 # A region that was cut off as its share shrank delayed the whole change
 
+**Closed for a change of product:** [products share only watts](../products-share-watts.md). A share that moves from a cut-off region still waits for its leases. The rest of this page is from before that.
+
 - **Status.** Mended for blocks, and for [a standing droop contract](#a-standing-droop-contract). **Open** for a change of a standing static contract.
 - **Found by.** The promise check's `amend` trial, at c116a11.
 - **Symptom.** Droop turned static, and the south's share was halved, 2 s after the south was cut off. The two connected regions stayed on droop for 10.5 s of a lease of 12 s, and then took 3 s to replan. When the change's one lease was over they could deliver 76% and 61% of their shares.

@@ -1,5 +1,7 @@
 # Other regions were refilled late while a shrunken region was cut off
 
+**Closed for a change of product:** [products share only watts](../products-share-watts.md). A share that moves from a cut-off region still waits for its loads. The rest of this page is from before that.
+
 - **Status.** Mended for batteries, and for loads whose restore slot has passed. **Open** for switched loads under droop, until then.
 - **Found by** C9's test, played many times: it failed in 5 runs of 72.
 - **Symptom.** A region's share is halved in a dip, and it is cut off at the release. The others stayed at 69% of their shares for a lease more, and in those runs for up to 1.5 s longer than the checker allows.

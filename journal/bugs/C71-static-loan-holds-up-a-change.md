@@ -1,5 +1,7 @@
 # A loan that static loads held came back late, and held up a change
 
+**Closed:** [products share only watts](../products-share-watts.md), so static responses hold up no growth. The rest of this page is from before that.
+
 - **Status.** Mended in part: the loan no longer waits for plans that could give way. **Open** while the static loads themselves hold it.
 - **Found by.** The promise check's `blocks` trial, played in virtual time with seeds 15 and 19. It was traced by a tester of the fix of [C21](C21-droop-beside-static-loads.md).
 - **Symptom.** Static turned to a larger droop contract in a dip, while a loan was out. With seed 15 the south stayed at 61% of its new share for 4 to 16 s after it was due. With seed 19 the lender was short for about a second after its grace.

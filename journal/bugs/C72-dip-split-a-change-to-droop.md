@@ -1,5 +1,7 @@
 # No share grew while a dip held both static and droop responses
 
+**Closed:** [products share only watts](../products-share-watts.md), so static responses hold up no growth. The rest of this page is from before that.
+
 - **Status.** **Open.**
 - **Found by.** The author of [C22](C22-growth-waits-for-responses.md)'s fix, in a drawn run. It was traced by a tester of that fix.
 - **Symptom.** Static turned to a larger droop contract. A dip began 0.5 or 1.5 s later, and outlasted the lease of 12 s. Both regions kept their old shares, 82% of the new, for about 2.5 s after they were due. It is the same on real processes.

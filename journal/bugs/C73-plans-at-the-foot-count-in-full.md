@@ -1,5 +1,7 @@
 # Plans at the foot of the droop line were reported in full
 
+**Closed:** [products share only watts](../products-share-watts.md), so no plan waits at the foot, and the planner fills dents in the staircase. The rest of this page is from before that.
+
 - **Status.** Mended for batteries. **Open** for a smaller gap with switched loads. The fix of [C21](C21-droop-beside-static-loads.md) caused it.
 - **Found by.** A tester of that fix, on real processes.
 - **Symptom.** With the default lease, static turned to droop 3 s before a dip of two minutes, and the region was cut off 10 s after the release. 41 s later it reported its whole share, and a dip to 49.55 Hz got 88% of that line. Without the first dip it got 99.7%.
