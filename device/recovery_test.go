@@ -35,7 +35,7 @@ func newServed(t *testing.T) *served {
 	h.sent = func(Send, int) { h.asking = !h.offline }
 	h.commit(shard.Entry{
 		Assignment: shard.Assignment{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},
-		Enroll:     []shard.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}},
+		Order:      &shard.Order{Enroll: []shard.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}}},
 	})
 	h.bootFrom(nil)
 	return h

@@ -71,10 +71,10 @@ func FuzzPeer(f *testing.F) {
 			for _, method := range []string{node.OfferMethod.Name, node.SurveyMethod.Name, node.SecretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader.api.enrol"} {
 				_, _ = nodes[0].Mesh().Call(ctx, 2, method, message)
 			}
-			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {
+			for _, method := range []string{"checkin", "extract", "order", "vet", "device", "members"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 1, "shard/"+method, message)
 			}
-			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.edition", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
+			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.await-orders", "fleet.edition", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 0, method, message)
 			}
 			time.Sleep(time.Second)

@@ -14,10 +14,9 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
 		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
-		_, err := old[0].ShardServer().Enroll(b.Context(), 1, []shard.Applicant{home}, fleet.Warrant{})
-		b.must(err)
+		b.must(old[0].ShardServer().Deliver(b.Context(), 1, shard.Order{Enroll: shard.Applicants{home}}))
 		var file bytes.Buffer
-		_, err = old[0].Backup(b.Context(), &file)
+		_, err := old[0].Backup(b.Context(), &file)
 		b.must(err)
 		for _, n := range old {
 			n.Close()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"prearm/internal/core/shard"
 )
 
 // A change that its sender has given up may still be on its way: in a proxy, or between two nodes. It must not
@@ -63,12 +65,12 @@ func (c *Command) subject() string {
 		return "retention/"
 	case c.Bar != nil:
 		return fmt.Sprintf("bars/%v/", c.Bar.Device)
-	case c.Suspension == nil:
+	case len(c.Orders) == 0 || c.Orders[0].Suspension.Action == 0:
 		return ""
-	case *c.Suspension == 0:
+	case c.Orders[0].Suspension.Action == shard.ResumeAll:
 		return "suspensions/"
 	default:
-		return fmt.Sprintf("suspensions/%v/", *c.Suspension)
+		return fmt.Sprintf("suspensions/%v/", c.Orders[0].Suspension.Device)
 	}
 }
 
@@ -102,28 +104,8 @@ func (f *Fence) touched(subject, actor string, since uint64) bool {
 	})
 }
 
-// markedSince reports whether any actor is known to have touched a subject since the given number.
-func (f *Fence) markedSince(subject string, since uint64) bool {
-	return slices.ContainsFunc(f.Marks, func(m Mark) bool { return m.touches(subject, since) })
-}
-
 func (m Mark) touches(subject string, since uint64) bool {
 	return m.Number > since && (strings.HasPrefix(m.Subject, subject) || strings.HasPrefix(subject, m.Subject))
-}
-
-// A Standing is what the log knows of a command.
-type Standing struct {
-	// Done says that it was carried out.
-	Done bool
-	// Order is the [Outcome.Order]. Superseded says that a later order, of any actor, has touched the same device.
-	Order      uint64
-	Superseded bool
-}
-
-// Standing looks a command up by its ID.
-func (s *State) Standing(c *Command) Standing {
-	o, remembered := s.Outcome(c.ID)
-	return Standing{Done: remembered && o.Refusal == nil, Order: o.Order, Superseded: o.Order != 0 && s.Fence.markedSince(c.subject(), o.Order)}
 }
 
 func (f *Fence) mark(subject, actor string) {

@@ -20,7 +20,6 @@ func (g *group) overtaken(actor string, sent Turn, c Command) bool {
 // The log itself judges, so it does not matter where the command was held up.
 func TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority(t *testing.T) {
 	grant := Command{Grant: new(NewToken("meter", Meter, "a", zero))}
-	suspend := func(id checkin.DeviceID) Command { return Command{Suspension: &id} }
 	post := Command{Measure: []settlement.Sample{{At: zero, Frequency: 50_000}}}
 	for name, c := range map[string]struct {
 		late, next Command
@@ -66,30 +65,6 @@ func TestATurnThatTheFenceCannotJudgeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
-	g := founded(t)
-	order := func(actor string, id uint64, device checkin.DeviceID) Standing {
-		c := Command{ID: id, Suspension: &device}
-		if g.overtaken(actor, g.Turn(), c) {
-			t.Fatalf("order %d is refused", id)
-		}
-		return g.Standing(&c)
-	}
-	first := order("ann", 1, 7)
-	order("bob", 3, 8)
-	if again := order("ann", 1, 7); first.Order == 0 || first.Superseded || again != first {
-		t.Errorf("it was %+v, and is %+v", first, again)
-	}
-	later := order("bob", 5, 7)
-	if again := order("ann", 1, 7); again.Order != first.Order || again.Order >= later.Order || !again.Superseded {
-		t.Errorf("after %+v it is %+v", later, again)
-	}
-	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
-	if again := order("ann", 1, 7); again.Order != 0 {
-		t.Errorf("the shards have forgotten the later order, and this is %+v", again)
-	}
-}
-
 func TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID(t *testing.T) {
 	g := founded(t)
 	c := Command{ID: 1, Amend: new(g.Config.Schedule), IfVersion: g.Config.Version + 1}
@@ -123,7 +98,8 @@ func (g *group) amendTo(id uint64, north unit.Watts) {
 func TestBulkWorkDoesNotLetARepeatedContractUndoALaterOne(t *testing.T) {
 	for name, more := range map[string]func(*group, uint64){
 		"suspensions": func(g *group, id uint64) {
-			g.must(Command{ID: id, Suspension: new(checkin.DeviceID(id)), Note: "suspended"})
+			g.must(Command{ID: id, Orders: suspend(checkin.DeviceID(id)).Orders, Note: "suspended"})
+			g.deliver(1)
 		},
 		"revocations": func(g *group, id uint64) { g.must(Command{ID: id, Note: "revoked"}) },
 	} {

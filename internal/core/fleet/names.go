@@ -68,6 +68,18 @@ func (b *Books) Taken(claim Names) map[NameKey]string {
 	return taken
 }
 
+// anyClaimed reports whether one of a claim's names belongs to its region already.
+func (b *Books) anyClaimed(claim Names) bool {
+	for region, keys := range claim {
+		for _, key := range keys {
+			if _, found := slices.BinarySearch(b.Names[region], key); found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // claim gives names to regions, and public keys to names, for good: all of them, or none.
 func (s *State) claim(claim Names, owners KeyOwners) *Refusal {
 	regions := s.Config.Regions()

@@ -136,18 +136,6 @@ func (c *Config) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusa
 	}
 }
 
-// A Warrant says which token asked for a change to a shard, and names a config that had that token. The authority's has no hash.
-type Warrant struct {
-	Hash    []byte
-	Edition Edition
-}
-
-// Revokes reports whether c shows that a warrant's token has since been revoked. An earlier config may just not know the token yet.
-func (c *Config) Revokes(w Warrant) bool {
-	return len(w.Hash) > 0 && w.Edition.Before(c.Edition()) &&
-		!slices.ContainsFunc(c.Tokens, func(t Token) bool { return slices.Equal(t.Hash, w.Hash) && !t.Unconfirmed })
-}
-
 func (s *State) grant(token Token) (string, *Refusal) {
 	if err := CheckTokenName(token.Name); err != nil {
 		return "", refuse(Invalid, "%v", err)

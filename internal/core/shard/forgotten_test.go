@@ -178,7 +178,7 @@ func restoreWithoutNewcomers(t *testing.T, homes int) {
 	for i := range 200 {
 		name := fmt.Sprint("late-", i)
 		late := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: 5000}
-		member := w.commit(r, shard.Entry{Enroll: []shard.Applicant{late}}).Enrolled[0]
+		member := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}}).Enrolled[0]
 		r.homes = append(r.homes, &home{Member: member, offer: 2000})
 	}
 	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
@@ -280,7 +280,7 @@ func TestAHomeThatIsEnrolledAgainAfterARestoreHasItsReceiptsSaved(t *testing.T) 
 	w.run(time.Second)
 	late := *l.home
 	late.ID, late.Name = l.ID+1<<40, "late"
-	w.commit(r, shard.Entry{Enroll: []shard.Applicant{late.Applicant}})
+	w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late.Applicant}}})
 	l = &liar{w: w, home: &late}
 	for number, duration := range []time.Duration{15 * time.Minute, time.Hour} {
 		report := checkin.Report{Nonce: 1, Number: checkin.ReportNumber(number + 1), Crossing: 1, Duration: duration}
@@ -327,7 +327,7 @@ func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), hold
 	w.run(time.Second)
 	late := r.homes[0].Applicant
 	late.ID, late.Name, late.Holds = late.ID+1<<40, "late", holds
-	if out := w.commit(r, shard.Entry{Enroll: []shard.Applicant{late}}); out.Err != nil {
+	if out := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}}); out.Err != nil {
 		t.Fatal(out.Err)
 	}
 	s, err := shard.Restore(r.Snapshot())

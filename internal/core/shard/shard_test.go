@@ -151,13 +151,13 @@ func TestWhoIsTurnedAway(t *testing.T) {
 	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: checkin.MaxWatts}); a.Plan.Curve.Watts != r.homes[0].Rating {
 		t.Errorf("an offer beyond the rating got %v", a.Plan.Curve)
 	}
-	if err := w.commit(r, shard.Entry{Revoke: r.homes[0].ID}).Err; err != nil {
+	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: r.homes[0].ID}}).Err; err != nil {
 		t.Fatal(err)
 	}
 	if verdict, _, _ := w.ask(checkin.Request{Number: 3}); verdict != shard.Stranger || r.Summary().Ceiling[0] == 0 {
 		t.Errorf("a revoked device got verdict %v, or left the ceiling before its lease ended", verdict)
 	}
-	if err := w.commit(r, shard.Entry{Revoke: 1}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
+	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: 1}}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
 		t.Errorf("revoking a stranger: %v", err)
 	}
 }
@@ -169,12 +169,12 @@ func TestEnrolmentIsAllOrNothing(t *testing.T) {
 		t.Errorf("fallbacks add up to %d W of %d W", s.Fallbacks, r.assignment.Share)
 	}
 	old := r.homes[7].Member
-	if out := w.commit(r, shard.Entry{Enroll: []shard.Applicant{old.Applicant}}); out.Err != nil || out.Enrolled[0] != old {
+	if out := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{old.Applicant}}}); out.Err != nil || out.Enrolled[0] != old {
 		t.Errorf("enrolling again gave %+v, %v", out.Enrolled, out.Err)
 	}
 	changed, fresh := old.Applicant, shard.Applicant{ID: checkin.Place("new", []shard.ID{1}), Name: "new", Rating: 1}
 	changed.Rating++
-	err := w.commit(r, shard.Entry{Enroll: []shard.Applicant{fresh, changed}}).Err
+	err := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{fresh, changed}}}).Err
 	if !errors.Is(err, shard.ErrRefused) || !strings.Contains(err.Error(), old.Name) || r.Summary().Enrolled != 1000 {
 		t.Errorf("got %v, with %d enrolled", err, r.Summary().Enrolled)
 	}

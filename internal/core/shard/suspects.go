@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -106,8 +104,6 @@ func (s *Shard) namedSuspects() (named []Suspect) {
 type Suspension struct {
 	Action SuspensionAction
 	Device checkin.DeviceID // not for ResumeAll
-	// Turn is the order's place in the fleet group's log. An order that is sent again has the same, and later ones have higher.
-	Turn uint64
 }
 
 // A SuspensionAction is what a Suspension does. Zero is nothing.
@@ -120,33 +116,19 @@ const (
 	ResumeAll
 )
 
-// ErrOvertaken is the outcome of an order that was held up or sent again, and would undo a later one (promise 6).
-// ResumeAll has then still resumed the devices that have had no later order.
-var ErrOvertaken = errors.New("a later order to suspend or resume has overtaken this one")
-
 func (s *Shard) applySuspension(order Suspension) error {
 	if order.Action == ResumeAll {
-		var err error
 		for position := range s.contacts {
-			err = cmp.Or(s.obey(position, order), err)
+			s.setSuspended(position, false)
 		}
-		return err
+		return nil
 	}
 	position, ok := s.roster.positions.Find(order.Device)
 	if !ok || s.contacts[position].rating == 0 {
 		return ErrNotEnrolled
 	}
-	err := s.obey(position, order)
-	s.expireSuspects()
-	return err
-}
-
-func (s *Shard) obey(position int, order Suspension) error {
-	if s.contacts[position].ordered > order.Turn {
-		return ErrOvertaken
-	}
-	s.contacts[position].ordered = order.Turn
 	s.setSuspended(position, order.Action == Suspend)
+	s.expireSuspects()
 	return nil
 }
 

@@ -61,7 +61,7 @@ func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 		w := newWorld(t, 1, static, 10)
 		r, l := w.regions[0], w.liar(0)
 		order := func(action shard.SuspensionAction, id checkin.DeviceID) error {
-			return w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: action, Device: id}}).Err
+			return w.commit(r, shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}).Err
 		}
 		l.ask(checkin.Request{Offer: checkin.MaxWatts})
 		l.ask(claiming(l.held, l.Rating))
@@ -150,38 +150,5 @@ func TestALateRequestIsNotHeldAgainstTheNextDip(t *testing.T) {
 	}
 	if s := w.regions[0].Summary(); s.Suspects != 0 {
 		t.Errorf("suspects: %+v", s.NamedSuspects)
-	}
-}
-
-// Its first try did not reach this shard, and one home has been suspended again since.
-func TestResumingAllAgainSparesOnlyLaterSuspensions(t *testing.T) {
-	w := armed(t, 1, static, 10)
-	r := w.regions[0]
-	for i, turn := range []uint64{1, 4, 2} {
-		w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.Suspend, Device: r.homes[i].ID, Turn: turn}})
-	}
-	err := w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.ResumeAll, Turn: 3}}).Err
-	if left := r.Suspects(10); !errors.Is(err, shard.ErrOvertaken) || len(left) != 1 || left[0].ID != r.homes[1].ID {
-		t.Errorf("it ends with %v, and leaves %+v", err, left)
-	}
-}
-
-// The first order is held up between the fleet group's leader and the shard.
-func TestALateOrderDoesNotLiftASuspension(t *testing.T) {
-	w := armed(t, 1, static, 10)
-	r := w.regions[0]
-	id := r.homes[0].ID
-	lifts := func(action shard.SuspensionAction) bool {
-		err := w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: action, Device: id, Turn: 4}}).Err
-		return err == nil || r.Summary().Suspended == 0
-	}
-	w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: shard.Suspend, Device: id, Turn: 5}})
-	if lifts(shard.Resume) || lifts(shard.ResumeAll) {
-		t.Error("a late order was taken")
-	}
-	w.restore(r, r.Snapshot())
-	w.run(time.Second)
-	if !lifts(shard.Resume) {
-		t.Error("in a new epoch, an order is held to the turns of the last")
 	}
 }

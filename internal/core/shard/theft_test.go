@@ -133,20 +133,20 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	for i := range own {
 		name := fmt.Sprint("false-", i)
 		theirs := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: offer}
-		r.homes = append(r.homes, &home{Member: w.commit(r, shard.Entry{Enroll: []shard.Applicant{theirs}}).Enrolled[0], offer: offer, lying: true})
+		r.homes = append(r.homes, &home{Member: w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{theirs}}}).Enrolled[0], offer: offer, lying: true})
 	}
 	darken(r.homes[:own/2], true) // so that their shares go to the thief
 	run(shard.Period)
 	theirs := r.homes[own:]
 	darken(theirs[:own/2], true)
 	for _, h := range theirs[:own/2] {
-		w.commit(r, shard.Entry{Revoke: h.ID})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID}})
 	}
 	run(shard.Period)
 
 	before := periods()
 	for _, h := range append(theirs, theirs...) { // an order may be repeated
-		w.commit(r, shard.Entry{Revoke: h.ID, Disown: true})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID, Disown: true}})
 	}
 	for i, p := range periods() {
 		switch most := truth[p.From] * 101 / 100; {
@@ -175,7 +175,7 @@ func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
 	answer()
 	before := record[0]
 	for _, h := range r.homes {
-		w.commit(r, shard.Entry{Revoke: h.ID, Disown: true})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID, Disown: true}})
 	}
 	answer()
 	if len(record) != 2 || record[0] != before || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {

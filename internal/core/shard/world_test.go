@@ -108,7 +108,7 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 			kind, name := []checkin.Kind{0, 0, 1, 1, 2}[i%5], fmt.Sprint("home-", i)
 			applicants[i] = shard.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
 		}
-		for _, m := range w.commit(r, shard.Entry{Enroll: applicants}).Enrolled {
+		for _, m := range w.commit(r, shard.Entry{Order: &shard.Order{Enroll: applicants}}).Enrolled {
 			h := &home{Member: m, next: w.now + w.upTo(time.Second), ppm: w.newClock().ppm}
 			w.redraw(h)
 			r.homes = append(r.homes, h)

@@ -57,7 +57,7 @@ func (s *Server) resetTokens(ctx context.Context, in *body[api.TokenReset]) (*bo
 	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, in.Body.Secret, fleet.TokenLife)
 	undated := token // each try has a time of its own
 	undated.Created, undated.Expires = 0, 0
-	return reply(shown, s.do(ctx, fleet.Command{ID: changeID(ctx, fleet.Command{ResetTokens: &undated}), ResetTokens: &token}))
+	return reply(shown, s.endTokens(ctx, fleet.Command{ID: changeID(ctx, fleet.Command{ResetTokens: &undated}), ResetTokens: &token}))
 }
 
 // newToken returns a token as the fleet config keeps it, and as its maker is shown it.
@@ -96,7 +96,9 @@ type tokenPath struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, in *tokenPath) (*struct{}, error) {
-	return nil, s.doOnce(ctx, fleet.Command{Withdraw: in.Name})
+	c := fleet.Command{Withdraw: in.Name}
+	c.ID = changeID(ctx, c)
+	return nil, s.endTokens(ctx, c)
 }
 
 type auditQuery struct {

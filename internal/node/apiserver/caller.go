@@ -26,13 +26,9 @@ const leaderPollInterval = 50 * time.Millisecond
 type principal struct {
 	fleet.Token
 	secret string
-	// edition is that of the fleet config which had the token.
-	edition fleet.Edition
 	// time is what the caller's own clock showed, or zero if it did not say.
 	time unit.UTC
 }
-
-func (p principal) warrant() fleet.Warrant { return fleet.Warrant{Hash: p.Hash, Edition: p.edition} }
 
 func theAuthority(r *http.Request) principal {
 	return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}
@@ -59,7 +55,7 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	token, refusal := config.Authorize(fleet.HashSecret(secret), need, s.now())
 	switch {
 	case refusal == nil:
-		return principal{Token: token, secret: secret, edition: config.Edition(), time: dateOf(r)}, nil
+		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
 	case isAuthority:
 		return theAuthority(r), nil
 	case refusal.Ground == fleet.Unauthenticated && !s.inTouch():

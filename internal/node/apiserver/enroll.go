@@ -1,13 +1,15 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -97,47 +99,80 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	if faults := checkApplicants(applicants, config); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
-	release, err := s.enrolling.hold(ctx, applicants)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	batches := sortIntoShards(in.Body, config.Topology)
-	var newcomers atomic.Int64
-	if err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
-		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
-		if err != nil || n == 0 {
+	for {
+		orders, newcomers, err := s.vet(ctx, applicants, batches)
+		if err != nil {
+			return nil, err
+		}
+		if in.DryRun {
+			return nil, s.vetNames(ctx, applicants)
+		}
+		err = s.order(ctx, fleet.Command{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(applicants, len(newcomers))})
+		switch {
+		case err == nil:
+			return s.readAdmitted(ctx, applicants, batches, len(newcomers))
+		case isConflict(err):
+			return nil, cmp.Or(s.vetNames(ctx, applicants), err) // the first names the rows
+		case refusedAs(err, fleet.Stale):
+			err = s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: slices.Collect(maps.Keys(batches))})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
+func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch) (orders []fleet.Order, newcomers []api.Applicant, _ error) {
+	progress, err := s.cfg.Fleet.Progress(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var mu sync.Mutex
+	config := s.cfg.FleetConfig()
+	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
+		v, err := s.cfg.Shards.Vet(ctx, id, shard.Order{Enroll: own.applicants, LeastShare: config.LeastShare(id, config.Schedule)})
+		if err != nil || len(v.Newcomers) == 0 {
 			return own.explain(err)
 		}
-		newcomers.Add(int64(n))
-		return s.checkRosterRoom(ctx, id, n)
-	}); err != nil {
-		return nil, err
-	}
-	if err := s.checkDiskRoom(ctx, int(newcomers.Load())); err != nil {
-		return nil, err
-	}
-	if in.DryRun {
-		return nil, s.vetNames(ctx, applicants)
-	}
-	if err := s.claimNames(ctx, applicants, enrolmentNote(applicants, int(newcomers.Load()))); err != nil {
-		return nil, err
-	}
-	result := make([]admitted, len(applicants))
-	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
-		members, err := s.enrollOnceCertain(ctx, id, own.applicants)
-		for i, m := range members {
-			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
+		mu.Lock()
+		defer mu.Unlock()
+		order := fleet.Order{Shard: id, Seen: progress[id].Orders}
+		for i, a := range own.applicants {
+			if _, isNew := slices.BinarySearch(v.Newcomers, i); isNew {
+				order.Enroll, newcomers = append(order.Enroll, a), append(newcomers, applicants[own.rows[i]])
+			}
 		}
-		if errors.Is(err, shard.ErrRefused) { // other shards may have taken theirs, so this is no 4xx
-			return fmt.Errorf("the enrolment is only partly done: %s", err.Error())
-		}
-		return err
+		orders = append(orders, order)
+		return checkRosterRoom(ctx, id, v)
 	})
-	if n := newcomers.Load(); err == nil && n > 0 {
-		s.noteDone(ctx, fmt.Sprintf("enrolled %d devices, %s", n, firstAndLast(applicants)))
+	if err != nil {
+		return nil, nil, err
 	}
-	return result, err
+	return orders, newcomers, s.checkDiskRoom(ctx, len(newcomers))
+}
+
+// readAdmitted reads back what the shards made of an enrolment, and audits its end.
+func (s *Server) readAdmitted(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch, newcomers int) ([]admitted, error) {
+	result := make([]admitted, len(applicants))
+	err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
+		v, err := s.cfg.Shards.Vet(ctx, id, shard.Order{Enroll: own.applicants})
+		if err != nil || len(v.Fallbacks) != len(own.rows) {
+			return cmp.Or(err, fmt.Errorf("shard %d refused its part", id))
+		}
+		for i, row := range own.rows {
+			result[row] = admitted{ID: own.applicants[i].ID, Fallback: api.CurveOf(v.Fallbacks[i])}
+		}
+		return nil
+	})
+	if err != nil { // other shards may have taken theirs, so this is no 4xx
+		return nil, fmt.Errorf("the enrolment may be only partly done: %s", err.Error())
+	}
+	if newcomers > 0 {
+		s.noteDone(ctx, fmt.Sprintf("enrolled %d devices, %s", newcomers, firstAndLast(applicants)))
+	}
+	return result, nil
 }
 
 // noteDoneTimeout is the longest that a change which is done waits for the audit log to say so.

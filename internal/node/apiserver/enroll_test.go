@@ -183,7 +183,7 @@ func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *t
 	})
 }
 
-// The fleet group refuses the contract after the shard has been told of it.
+// The fleet group refuses the contract after its fallbacks have been checked.
 func TestARefusedContractTakesNoFallbackAway(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		sold := must(w.Contract(w.ctx)).Contract
@@ -197,7 +197,6 @@ func TestARefusedContractTakesNoFallbackAway(t *testing.T) {
 	})
 }
 
-// Each try is given up before it has itself waited long enough for the contract to lapse.
 func TestARefusedContractDoesNotShutOutEnrolmentsThatWaitBriefly(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		sold := must(w.Contract(w.ctx)).Contract
@@ -220,7 +219,7 @@ func TestARefusedContractDoesNotShutOutEnrolmentsThatWaitBriefly(t *testing.T) {
 	})
 }
 
-// refusedContract returns a smaller contract that the shards are told of, and that the fleet group then refuses.
+// refusedContract returns a smaller contract whose fallbacks fit, and that the fleet group then refuses.
 func (w *world) refusedContract() api.Contract {
 	sold := must(w.Contract(w.ctx)).Contract
 	sold.BasedOn, sold.Shares["coast"], sold.Sustain = "", share/10, api.InSeconds(5*time.Minute)

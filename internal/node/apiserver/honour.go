@@ -31,21 +31,13 @@ func (s *Server) checkPrincipal(who principal) error {
 	return nil
 }
 
-// confirmToken is checkToken on a config that has every confirmed change. It goes before a write to a shard, which knows no tokens.
-func (s *Server) confirmToken(ctx context.Context) error {
-	if err := s.catchUp(ctx); err != nil {
-		return err
-	}
-	return s.checkToken(ctx)
-}
-
-// watchToken calls end once the caller's token has been refused for the time of grace. stop waits for any such call.
-func (s *Server) watchToken(ctx context.Context, grace time.Duration, end func()) (stop func()) {
+// watchToken calls end once the caller's token has been refused for lastWords. stop waits for any such call.
+func (s *Server) watchToken(ctx context.Context, end func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for clock.Sleep(ctx, tokenPollInterval) {
-			if s.checkToken(ctx) != nil && clock.Sleep(ctx, grace) {
+			if s.checkToken(ctx) != nil && clock.Sleep(ctx, lastWords) {
 				end()
 			}
 		}

@@ -12,7 +12,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/sys/known"
 )
 
 // hold sends the first node a request whose body, of the given length, is yet to come.
@@ -85,18 +84,20 @@ func TestATokenCanRevokeItself(t *testing.T) {
 	})
 }
 
-// enrolInDoubt leaves an enrolment waiting on the limit of a refused contract. Any change of the fleet config ends that doubt.
-func (w *world) enrolInDoubt(c *client.Client) <-chan error {
-	sold := must(w.Contract(w.ctx)).Contract
-	sold.Shares["coast"], sold.Sustain = share/10, api.InSeconds(5*time.Minute)
-	_, err := c.SetContract(w.ctx, sold)
-	w.refused(err, 422, "envelope")
+// enrolLater begins to enrol one home on the coast.
+func (w *world) enrolLater(c *client.Client) <-chan error {
 	answer := make(chan error, 1)
 	go func() {
 		answer <- c.Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: applicants("coast", 1)}, nil)
 	}()
-	time.Sleep(time.Second + 50*time.Millisecond) // between two of its tries
 	return answer
+}
+
+// awaitAudit returns as soon as a node's audit log ends with a line of the actor's.
+func (w *world) awaitAudit(node topology.NodeID, actor string) {
+	for last := []api.AuditEntry{{}}; last[0].Actor != actor; time.Sleep(5 * time.Millisecond) {
+		w.ok(w.At(int(node)-1).Call(w.ctx, http.MethodGet, "/v1/audit?newest=1", nil, &last))
+	}
 }
 
 func (w *world) onRoster(node topology.NodeID) bool {
@@ -105,10 +106,17 @@ func (w *world) onRoster(node topology.NodeID) bool {
 	return len(found.Devices) > 0
 }
 
+// It waits for its shard to vet it.
 func TestAnEnrolmentThatWaitsEndsWithItsToken(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		answer := w.enrolInDoubt(w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret))
-		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		groups := must(w.Cluster(w.ctx)).Groups
+		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1)
+		w.bench.Net.Cut(fleet, coast)
+		answer := w.enrolLater(thief)
+		time.Sleep(100 * time.Millisecond)
+		w.ok(w.At(int(fleet)-1).RevokeToken(w.ctx, "stolen"))
+		w.bench.Net.Heal()
 		if err := <-answer; err == nil || w.onRoster(1) {
 			w.Errorf("the enrolment ended with %v, and the device is enrolled: %t", err, w.onRoster(1))
 		}
@@ -120,7 +128,11 @@ func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		groups := must(w.Cluster(w.ctx)).Groups
 		fleet, coast := topology.NodeID(*groups[0].Leader), topology.NodeID(*groups[len(groups)-1].Leader)
-		answer := w.enrolInDoubt(w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1))
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(int(fleet) - 1)
+		w.bench.Net.SetDistance(fleet, coast, 100*time.Millisecond)
+		answer := w.enrolLater(thief)
+		w.awaitAudit(fleet, "stolen")
+		w.bench.Net.SetDistance(fleet, coast, 0)
 		w.bench.Net.Cut(fleet, coast)
 		time.Sleep(100 * time.Millisecond)
 		w.ok(w.At(int(fleet)-1).RevokeToken(w.ctx, "stolen"))
@@ -137,9 +149,6 @@ func TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 
 // The node that confirms the revocation cannot reach the shard's leader, which hears of it only over the slow link that the enrolment is on.
 func TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
-	if known.Bug(t, "S63", "enrolled after the revocation") {
-		return
-	}
 	inWorld(t, 9, func(w *world) {
 		const fleet, other, coast = 1, 2, 8 // two leaders and a follower. Nodes 7 to 9 are a majority of coast's shard.
 		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "operate")).Secret).At(fleet - 1)
@@ -200,9 +209,6 @@ func TestASuspensionOnItsWayToAShardDoesNotLandAfterARevocation(t *testing.T) {
 
 // As with the enrolment above, the shard's leader hears of the revocation only over the slow link that the order is on.
 func TestASuspensionAheadOfItsRevocationOnASlowLinkDoesNotLand(t *testing.T) {
-	if known.Bug(t, "S80", "suspended after the revocation") {
-		return
-	}
 	inWorld(t, 9, func(w *world) {
 		const fleet, other, coast = 1, 2, 8
 		id := must(w.Enroll(w.ctx, applicants("coast", 1), nil))[0].ID

@@ -13,13 +13,12 @@ import (
 	"prearm/internal/core/shard"
 )
 
-// A request that changes the roster runs on the fleet group's leader. Shards accept such a change
-// only from that leader, which itself checks the caller's token, applies the limits and writes the
+// A request that changes the roster runs on the fleet group's leader. Its log takes orders
+// only from that node, which itself checks the caller's token, applies the limits and writes the
 // audit log. So a stolen node can do no more than any token that it has.
 var (
 	enrolmentCall  = rpc.LeaderJSON[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
 	suspensionCall = rpc.LeaderJSON[relayed[shard.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
-	limitCall      = rpc.LeaderJSON[relayed[map[shard.ID]shard.FallbackLimit], map[shard.ID]handedOut, *huma.ErrorModel]("api.limit-fallbacks")
 )
 
 // A relayed is a request on its way to the leader, with the secret of the caller's token, the turn that it had seen and the change's name.
@@ -58,7 +57,6 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 func (s *Server) HandleRelayed() {
 	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
-	handleRelayed(s, limitCall, s.limitFallbacks, nil)
 }
 
 // handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.
@@ -98,5 +96,5 @@ func (s *Server) asBearer(ctx context.Context, secret string, need fleet.Role) (
 	if refusal != nil {
 		return ctx, refusal
 	}
-	return context.WithValue(ctx, callerKey{}, principal{Token: token, secret: secret, edition: config.Edition()}), nil
+	return context.WithValue(ctx, callerKey{}, principal{Token: token, secret: secret}), nil
 }

@@ -91,6 +91,7 @@ func (m metricWriter) traffic(s *Server) {
 	const full = "Calls that found a queue full."
 	m.counter("unsigned_reports_total", "Requests whose reports were dropped, since no enrolled device had signed them.", stats.Unsigned)
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
+	m.counter("queue_refusals_total", full, s.ordersTurnedAway.Load(), "queue", "orders")
 	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {
 		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
 	}

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,17 +22,6 @@ func namesOf(applicants []api.Applicant) fleet.Names {
 
 func ownersOf(applicants []api.Applicant) fleet.KeyOwners {
 	return fleet.NewKeyOwners(each(applicants, func(a api.Applicant) fleet.KeyOwner { return fleet.OwnerOf(a.PublicKey, a.Name) }))
-}
-
-// claimNames gives the applicants' names to their regions and their public keys to them, and notes who asked.
-func (s *Server) claimNames(ctx context.Context, applicants []api.Applicant, note string) error {
-	err := s.do(ctx, fleet.Command{Claim: namesOf(applicants), KeyOwners: ownersOf(applicants), Note: note})
-	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Ground == fleet.Conflict {
-		if clash := s.vetNames(ctx, applicants); clash != nil {
-			return clash // this error names the rows
-		}
-	}
-	return err
 }
 
 // vetNames refuses the applicants whose names belong to other regions, or whose public keys to other devices.

@@ -61,14 +61,10 @@ func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sen
 }
 
 // checkRosterRoom refuses a token that would take a shard past tokenRosterLimit.
-func (s *Server) checkRosterRoom(ctx context.Context, id shard.ID, applicants int) error {
-	if caller(ctx).Role == fleet.Authority {
+func checkRosterRoom(ctx context.Context, id shard.ID, v shard.Vetting) error {
+	if caller(ctx).Role == fleet.Authority || len(v.Newcomers) == 0 || v.Members+len(v.Newcomers) <= tokenRosterLimit {
 		return nil
 	}
-	beyond, err := s.cfg.Shards.Members(ctx, id, uint64(tokenRosterLimit-applicants), 1)
-	if err == nil && len(beyond) > 0 {
-		return huma.Error403Forbidden(fmt.Sprintf("shard %d would have over %d devices, counting those revoked, which is twice its planned size: "+
-			"no token may do that, so use --authority", id, tokenRosterLimit))
-	}
-	return err
+	return huma.Error403Forbidden(fmt.Sprintf("shard %d would have over %d devices, counting those revoked, which is twice its planned size: "+
+		"no token may do that, so use --authority", id, tokenRosterLimit))
 }

@@ -1,11 +1,8 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 
 	"prearm/api"
@@ -56,18 +53,26 @@ func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}
 	return onLeader(ctx, s, suspensionCall, s.orderSuspension, order)
 }
 
-// orderSuspension audits and carries out an order. It runs on the fleet group's leader.
-func (s *Server) orderSuspension(ctx context.Context, order shard.Suspension) (*struct{}, error) {
-	if order.Action == shard.ResumeAll {
-		c := fleet.Command{Note: "resumed every suspended device"}
-		return nil, s.carryOut(ctx, shard.Suspension{Action: shard.ResumeAll}, c, s.cfg.FleetConfig().Topology.Shards()...)
+// orderSuspension runs on the fleet group's leader.
+func (s *Server) orderSuspension(ctx context.Context, asked shard.Suspension) (*struct{}, error) {
+	c := fleet.Command{ID: changeID(ctx, asked)}
+	if asked.Action != shard.ResumeAll {
+		return nil, s.setSuspended(ctx, c, asked.Device, asked.Action == shard.Suspend)
 	}
-	return nil, s.setSuspended(ctx, order.Device, order.Action == shard.Suspend)
+	c.Note = "resumed every suspended device"
+	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
+		c.Orders = append(c.Orders, fleet.Order{Shard: id, Order: shard.Order{Suspension: shard.Suspension{Action: shard.ResumeAll}}})
+	}
+	return nil, s.order(ctx, c)
 }
 
-func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend bool) error {
+func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.DeviceID, suspend bool) error {
 	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
 		return shard.ErrNotEnrolled
+	}
+	progress, err := s.cfg.Fleet.Progress(ctx)
+	if err != nil {
+		return err
 	}
 	d, err := s.cfg.Shards.Device(ctx, id)
 	if err != nil {
@@ -81,47 +86,13 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 		verb = "suspended"
 		action = shard.Suspend
 	}
-	c := fleet.Command{Note: fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)}
+	c.Note = fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
 	if d.Breaches != 0 {
 		c.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
 	}
-	if suspend == d.Suspended {
-		c.AlreadySo = &d.Ordered // an opposite order may be on its way, and must then be overtaken
-	}
-	return s.carryOut(ctx, shard.Suspension{Action: action, Device: d.ID}, c, d.ID.Shard())
-}
-
-// carryOut gives an order its place in the fleet group's log, and passes it to the shards. An order that is sent again
-// keeps its first place. So it finishes what its first try left undone, and undoes no later order (promise 6).
-func (s *Server) carryOut(ctx context.Context, order shard.Suspension, c fleet.Command, shards ...shard.ID) error {
-	c.ID, c.Suspension = cmp.Or(changeID(ctx, order), rand.Uint64()|1), &order.Device
-	if err := s.do(ctx, c); err != nil {
-		return err
-	}
-	standing, err := s.cfg.Fleet.Standing(ctx, c)
-	if err != nil {
-		return err
-	}
-	if order.Turn = standing.Order; order.Turn == 0 {
-		return errors.New("this order may have been carried out before a theft, a loss or thousands of later orders, and cannot be repeated: if it is still wanted, give it as a new change")
-	}
-	for _, id := range shards {
-		err := s.cfg.Shards.Suspend(ctx, id, order, caller(ctx).warrant())
-		if errors.Is(err, shard.ErrOvertaken) && s.superseded(ctx, c) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// superseded reports whether the log has a later order for the same device. A shard's word is not enough: it may
-// still go by a turn that a thief forged, or that an accepted loss has undone.
-func (s *Server) superseded(ctx context.Context, c fleet.Command) bool {
-	standing, err := s.cfg.Fleet.Standing(ctx, c)
-	return err == nil && standing.Superseded
+	c.AlreadySo = suspend == d.Suspended // it is ordered even so, since an opposite order may be on its way
+	c.Orders = []fleet.Order{{Shard: id.Shard(), Seen: progress[id.Shard()].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
+	return s.order(ctx, c)
 }
 
 // suspects warns of the devices that have broken a bound, and names a few.

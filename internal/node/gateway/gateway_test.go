@@ -62,7 +62,7 @@ func withGateway(t *testing.T, test func(*bench)) {
 		p := &bench{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
 			Assignment: shard.Assignment{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
-			Enroll:     []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
+			Order:      &shard.Order{Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}}},
 		})
 		p.hold(cluster.Secret)
 		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}, Devices: 1}}, Groups: make([]topology.Seats, 2)}

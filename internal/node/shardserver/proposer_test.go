@@ -60,9 +60,8 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
-		Assignment:    func(shard.ID) shard.Assignment { return shard.Assignment{} },
-		FallbackLimit: func(shard.ID) shard.FallbackLimit { return shard.FallbackLimit{} },
-		Build:         format.Shipped, Format: format.Shipped.Newest,
+		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
+		Build:      format.Shipped, Format: format.Shipped.Newest,
 	})
 	c.t.Cleanup(func() {
 		k.Close()

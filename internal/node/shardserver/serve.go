@@ -8,7 +8,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/cluster/rpc"
-	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -20,12 +19,8 @@ func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, ref
 
 var (
 	summaryCall      = newCall[struct{}, shard.Summary]("shard/summary")
-	enrollCall       = newCall[enrolment, []shard.Member]("shard/enroll")
-	limitCall        = newCall[shard.FallbackLimit, shard.Summary]("shard/limit-fallbacks")
-	vetCall          = newCall[[]shard.Applicant, int]("shard/vet")
-	revokeCall       = newCall[checkin.DeviceID, struct{}]("shard/revoke")
-	disownCall       = newCall[checkin.DeviceID, struct{}]("shard/disown")
-	suspendCall      = newCall[suspension, struct{}]("shard/suspend")
+	orderCall        = newCall[shard.Order, struct{}]("shard/order")
+	vetCall          = newCall[shard.Order, shard.Vetting]("shard/vet")
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
@@ -33,16 +28,6 @@ var (
 	membersCall      = newCall[page, []shard.Device]("shard/members")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
-
-type enrolment struct {
-	Applicants []shard.Applicant
-	Warrant    fleet.Warrant
-}
-
-type suspension struct {
-	Order   shard.Suspension
-	Warrant fleet.Warrant
-}
 
 type page struct {
 	After uint64
@@ -55,7 +40,7 @@ type refusal struct {
 	Kind int // an index of refusalKinds
 }
 
-var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled, shard.ErrOvertaken, shard.ErrLimitInDoubt}
+var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled}
 
 // refuse turns an error of the shard's into a refusal.
 func refuse(err error) error {
@@ -81,25 +66,11 @@ func (s *Server) handleCalls() {
 	s.cfg.Host.HandleLeader(methodPublicKeys, onSeat(s, servePublicKeys))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
-	enrollCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, e enrolment) ([]shard.Member, error) {
-		return p.changeRoster(ctx, &job{enroll: e.Applicants, warrant: e.Warrant})
-	}))
-	limitCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, limit shard.FallbackLimit) (shard.Summary, error) {
-		j := &job{limit: limit}
-		if _, err := p.changeRoster(ctx, j); err != nil {
-			return shard.Summary{}, err
-		}
-		return j.result.summary, nil
-	}))
-	handleOrder(s, revokeCall, func(id checkin.DeviceID) *job { return &job{revoke: id} })
-	handleOrder(s, disownCall, func(id checkin.DeviceID) *job { return &job{revoke: id, disown: true} })
-	handleOrder(s, suspendCall, func(s suspension) *job { return &job{suspension: s.Order, warrant: s.Warrant} })
+	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
 	handleQuery(s, deviceCall, (*shard.Shard).Device)
 	handleQuery(s, enrolmentsCall, (*shard.Shard).Enrolments)
-	handleQuery(s, vetCall, func(state *shard.Shard, applicants []shard.Applicant) (int, error) {
-		return state.Newcomers(applicants), state.Vet(applicants)
-	})
+	handleQuery(s, vetCall, (*shard.Shard).Vet)
 	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
 		return state.Suspects(limit), nil
 	})
@@ -139,25 +110,15 @@ func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*shard.Shard, Q) (
 	}))
 }
 
-// handleOrder has the leader commit a change to the roster that has no answer.
-func handleOrder[Q any](s *Server, c call[Q, struct{}], jobFor func(Q) *job) {
-	c.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, question Q) (struct{}, error) {
-		_, err := p.changeRoster(ctx, jobFor(question))
-		return struct{}{}, err
-	}))
-}
-
-// changeRoster commits a job that changes the roster, and returns the devices that it enrolled. The fleet
-// group's leader checks and audits every such change, so no other node has cause to ask.
-func (p *proposer) changeRoster(ctx context.Context, j *job) ([]shard.Member, error) {
+// serveOrder commits an order. The fleet group checks and audits every one, so no node but its leader has cause to ask.
+func serveOrder(ctx context.Context, p *proposer, order shard.Order) (taken struct{}, _ error) {
 	if leader, ok := p.server.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
-		return nil, errors.New("only the fleet group's leader may ask that of a shard")
+		return taken, errors.New("only the fleet group's leader may ask that of a shard")
 	}
-	if err := p.do(ctx, j); err != nil {
-		return nil, err
+	j := &job{order: &order}
+	err := p.do(ctx, j)
+	if err == nil && errors.Is(j.result.Err, shard.ErrOutOfTurn) {
+		err = j.result.Err
 	}
-	if j.unwarranted {
-		return nil, refuse(errors.New("the token that asked for this has been revoked"))
-	}
-	return j.result.Enrolled, refuse(j.result.Err)
+	return taken, err
 }

@@ -12,7 +12,6 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
-	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
@@ -25,12 +24,9 @@ type Config struct {
 	Host    *multiraft.Host
 	Archive *archive.Archive
 	Clock   clock.Clock
-	// Topology, Assignment and FallbackLimit return the newest that the node knows.
-	Topology      func() topology.Topology
-	Assignment    func(shard.ID) shard.Assignment
-	FallbackLimit func(shard.ID) shard.FallbackLimit
-	// Revoked is [fleet.Config.Revokes], by the newest config that the node knows.
-	Revoked func(fleet.Warrant) bool
+	// Topology and Assignment return the newest that the node knows.
+	Topology   func() topology.Topology
+	Assignment func(shard.ID) shard.Assignment
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build

@@ -19,7 +19,7 @@ import (
 func (c *cluster) forge(send func(shard.Batch)) []shard.Filed {
 	ctx := c.t.Context()
 	home := shard.Applicant{ID: checkin.Place("home", []shard.ID{theShard}), Name: "home", Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: checkin.PublicKey{9}}
-	c.must(c.leader().do(ctx, &job{enroll: []shard.Applicant{home}}))
+	c.must(c.leader().do(ctx, &job{order: &shard.Order{Enroll: []shard.Applicant{home}}}))
 	q := checkin.Request{Number: 1<<32 | 1, Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1, Duration: time.Second, Energy: unit.Joule}}}
 	send(shard.Batch{}.Append(home.ID, q.Append(nil)))
 	x, err := c.gateway.Extract(ctx, theShard, shard.Query{To: c.gateway.Time()})
@@ -88,7 +88,7 @@ func starve(t *testing.T) (served, checked int) {
 	for i := range starvedHomes {
 		name, key := fmt.Sprint("home-", i), handshake.NewDeviceKey()
 		home := shard.Applicant{ID: checkin.Place(name, []shard.ID{theShard}), Name: name, Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: key.Public()}
-		c.must(c.leader().do(t.Context(), &job{enroll: []shard.Applicant{home}}))
+		c.must(c.leader().do(t.Context(), &job{order: &shard.Order{Enroll: []shard.Applicant{home}}}))
 		q := checkin.Request{Number: 1<<32 | 1, Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1, Duration: time.Second, Energy: unit.Joule}}}
 		batch = batch.Append(home.ID, key.Sign(home.ID, q.Append(nil)))
 	}

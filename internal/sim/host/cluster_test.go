@@ -61,7 +61,7 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 	defer c.mutex.Unlock()
 	for _, a := range devices {
 		id := checkin.Place(a.Name, []shard.ID{1})
-		out := c.apply(shard.Entry{Enroll: []shard.Applicant{{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating}}})
+		out := c.apply(shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating}}}})
 		if out.Err != nil {
 			return nil, out.Err
 		}

@@ -87,12 +87,15 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	group := topology.GroupID(home.ID.Shard())
 	junk := shard.Applicant{ID: checkin.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
 	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
+	place := shard.Place{Epoch: n.config.Epoch, LastTheft: n.config.Keys.LastTheft, Number: 1 << 60}
+	unaudited := fleet.Command{Orders: []fleet.Order{{Shard: home.ID.Shard(), Order: shard.Order{Suspension: suspension}}}}
 	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
 	err = errors.Join(err,
-		n.askLeader(ctx, group, "shard/enroll", cbor.Marshal, map[string]any{"Applicants": []shard.Applicant{junk}}),
-		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, map[string]any{"Order": suspension}),
-		n.askLeader(ctx, group, "shard/revoke", cbor.Marshal, home.ID),
-		n.askLeader(ctx, group, "shard/disown", cbor.Marshal, home.ID),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Enroll: shard.Applicants{junk}}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Suspension: suspension}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Revoke: home.ID}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Revoke: home.ID, Disown: true}),
+		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": unaudited, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "api.suspend", json.Marshal, map[string]any{"Input": suspension}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Found: &forged}, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": squat, "Secret": seen.secret}),

@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+)
+
+// suspend orders a device to be suspended or, with zero, all to be resumed.
+func suspend(id checkin.DeviceID) Command {
+	asked := shard.Suspension{Action: shard.Suspend, Device: id}
+	if id == 0 {
+		asked.Action = shard.ResumeAll
+	}
+	return Command{Orders: []Order{{Shard: 1, Order: shard.Order{Suspension: asked}}}}
+}
+
+// enrol orders the enrolment of some homes of 1 kW, from the given number on.
+func enrol(first, homes int) Command {
+	o, keys := Order{Shard: 1}, NameKeys{}
+	for i := range homes {
+		name := fmt.Sprint("home-", first+i)
+		o.Enroll, keys = append(o.Enroll, shard.Applicant{Name: name, Rating: 1000}), append(keys, KeyOf(name))
+	}
+	return Command{Orders: []Order{o}, Claim: NewNames(map[string]NameKeys{"north": keys})}
+}
+
+// deliver takes the head of a shard's queue.
+func (g *group) deliver(id shard.ID) shard.Order {
+	next, _ := g.NextOrder(id)
+	g.must(Command{Receipt: &Receipt{id, next.Place}})
+	return next
+}
+
+func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
+	g := founded(t)
+	order := func(id uint64, device checkin.DeviceID) { g.must(Command{ID: id, Orders: suspend(device).Orders}) }
+	order(1, 7)
+	order(3, 8)
+	order(1, 7)
+	order(5, 0)
+	first := g.deliver(1)
+	g.must(Command{Receipt: &Receipt{1, first.Place}})
+	unsure, _ := g.NextOrder(1)
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
+	g.must(Command{Receipt: &Receipt{1, unsure.Place}}) // the shard may have lost it since
+	order(1, 7)
+	for i, got := range []shard.Order{first, g.deliver(1), g.deliver(1)} {
+		if got.Suspension.Device != []checkin.DeviceID{7, 8, 0}[i] || got.Place.Number != uint64(i+1) {
+			t.Errorf("order %d is %+v", i+1, got)
+		}
+	}
+	if extra, waiting := g.NextOrder(1); waiting {
+		t.Errorf("%+v is given again", extra)
+	}
+}
+
+func TestApplicantsAreKeptOnlyWhileTheyWaitAndWithinABound(t *testing.T) {
+	g := founded(t)
+	for first := 0; first < maxQueuedApplicants; first += maxClaim {
+		g.must(enrol(first, maxClaim))
+	}
+	late := enrol(maxQueuedApplicants, 1)
+	late.ID = 1
+	g.refuses(late, "would wait for their shards")
+	if err := g.Restore(g.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	for range maxQueuedApplicants / maxClaim {
+		if got := len(g.deliver(1).Enroll); got != maxClaim {
+			t.Errorf("an order has %d applicants", got)
+		}
+	}
+	if bytes.Contains(g.JSON(), []byte(`"Enroll"`)) {
+		t.Error("the state keeps applicants that have been delivered")
+	}
+	g.must(late)
+	for range maxQueued - 1 {
+		g.must(suspend(7))
+	}
+	g.refuses(suspend(7), "already wait for shard 1")
+}
+
+func TestTheSecondOfTwoEnrolmentsOfANameIsVettedAgain(t *testing.T) {
+	g := founded(t)
+	g.must(enrol(0, 2))
+	g.must(enrol(2, 2))
+	second := enrol(3, 2)
+	g.refuses(second, "may have come first")
+	if g.Names.count() != 4 {
+		t.Errorf("%d names are claimed", g.Names.count())
+	}
+	g.deliver(1)
+	second.Orders[0].Seen = g.deliver(1).Place.Number
+	g.must(second)
+}
+
+func TestEnrolmentsAndASmallerContractMeetInOneLog(t *testing.T) {
+	g := founded(t)
+	smaller := Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 10, 100)}, Room: FallbackRoom{1: 1999}}
+	before := g.Config.LeastShare(1, g.Config.Schedule)
+	g.must(enrol(0, 1))
+	g.deliver(1)
+	g.must(enrol(1, 1))
+	g.refuses(smaller, "enrolled meanwhile")
+	smaller.Room[1]++
+	g.must(smaller)
+	g.must(enrol(2, 1))
+	if first, second := g.deliver(1).LeastShare, g.deliver(1).LeastShare; first != before || second > 10 {
+		t.Errorf("the enrolments go by shares of %d and %d W", first, second)
+	}
+}
+
+func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
+	for c, want := range map[*Command]Role{
+		new(enrol(0, 1)): Operate,
+		new(suspend(7)):  Operate,
+		{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: 7}}}}: Authority,
+		{Receipt: &Receipt{Shard: 1}}:                                Authority,
+	} {
+		if got := c.Needs(); got != want {
+			t.Errorf("%+v needs the role %v", c, got)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// ErrOutOfTurn is the outcome of an order that is older than the shard's last, or is ahead of its assignment. It changes nothing.
+var ErrOutOfTurn = errors.New("the order is out of turn")
+
+// An Order is an operator's change to a shard. It does one of the things below. The fleet group logs it first,
+// and its leader delivers each shard's orders in sequence. The last may arrive twice, so repeating it must change nothing.
+type Order struct {
+	Place Place `json:",omitzero"`
+
+	Enroll Applicants `json:",omitempty"`
+	// LeastShare, with Enroll, is the shard's part of the least share that is sold for any time. Zero sets no bound on fallbacks.
+	LeastShare unit.Watts `json:",omitempty"`
+
+	Revoke checkin.DeviceID `json:",omitempty"`
+	// Disown says that the revoked device was never the fleet's, so its share is free at once.
+	Disown bool `json:",omitempty"`
+
+	Suspension Suspension `json:",omitzero"`
+}
+
+// A Place puts a shard's orders in sequence. The Number alone would not do: it can go back when an epoch
+// begins, and a thief may have forged a high one.
+type Place struct {
+	// Epoch and LastTheft are those of the fleet config under which the order is delivered.
+	Epoch, LastTheft uint64 `json:",omitempty"`
+	Number           uint64
+}
+
+func (p Place) before(o Place) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, o.Epoch), cmp.Compare(p.LastTheft, o.LastTheft), cmp.Compare(p.Number, o.Number)) < 0
+}
+
+// obey carries out an order, unless it could undo a later one (promise 6). It returns the applicants as members.
+func (s *Shard) obey(o *Order) ([]Member, error) {
+	if o.Place.before(s.lastOrder) || o.Place.Epoch > s.assignment.Epoch || o.Place.LastTheft > s.assignment.LastTheft {
+		return nil, ErrOutOfTurn
+	}
+	s.lastOrder = o.Place
+	switch {
+	case len(o.Enroll) > 0:
+		return s.enroll(o.Enroll, o.LeastShare)
+	case o.Revoke != 0:
+		return nil, s.revoke(o.Revoke, o.Disown)
+	case o.Suspension.Action != 0:
+		return nil, s.applySuspension(o.Suspension)
+	}
+	return nil, nil
+}
+
+func (p Place) append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, p.Epoch), p.LastTheft), p.Number)
+}
+
+func readPlace(r *wire.Reader) Place {
+	return Place{Epoch: r.Uint(), LastTheft: r.Uint(), Number: r.Uint()}
+}
+
+// appendOrder appends an order, or nil.
+func appendOrder(b []byte, o *Order) []byte {
+	if b = wire.Flags(b, o != nil); o == nil {
+		return b
+	}
+	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
+	b = wire.Flags(wire.Uint(b, o.Revoke), o.Disown)
+	return wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device)
+}
+
+func readOrder(r *wire.Reader) *Order {
+	var present bool
+	if r.Flags(&present); !present {
+		return nil
+	}
+	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
+	o.Revoke = checkin.DeviceID(r.Uint())
+	r.Flags(&o.Disown)
+	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
+	return o
+}
+
+// Applicants are the bulk of an enrolment, so they are encoded compactly wherever they go.
+type Applicants []Applicant
+
+// MarshalBinary writes them as a log entry does.
+func (a Applicants) MarshalBinary() ([]byte, error) { return wire.List(nil, a, appendApplication), nil }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (a *Applicants) UnmarshalBinary(b []byte) error {
+	r := wire.NewReader(b)
+	*a = wire.ReadList(&r, readApplication)
+	return r.End()
+}
+
+// MarshalText is MarshalBinary in base 64.
+func (a Applicants) MarshalText() ([]byte, error) {
+	b, err := a.MarshalBinary()
+	return base64.StdEncoding.AppendEncode(nil, b), err
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (a *Applicants) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	return a.UnmarshalBinary(b)
+}
