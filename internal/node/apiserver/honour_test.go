@@ -16,8 +16,13 @@ import (
 
 // hold sends the first node a request whose body, of the given length, is yet to come.
 func (w *world) hold(pattern, token string, length int) *tls.Conn {
+	asking := must(http.NewRequestWithContext(w.ctx, http.MethodGet, "https://"+w.profile.Nodes[0]+"/healthz", nil))
+	asking.Close = true
+	health := must(w.web.Do(asking))
+	health.Body.Close()
 	conn := must(w.greet("http/1.1"))
-	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", pattern, token, length)
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n",
+		pattern, token, api.TurnHeader, health.Header.Get(api.TurnHeader), length)
 	time.Sleep(10 * time.Millisecond) // for it to take its place
 	return conn
 }
