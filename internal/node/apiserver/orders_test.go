@@ -35,7 +35,8 @@ func TestAnOrderOutlastsItsRequestAndItsLeaderAndHoldsUpOnlyItsOwnToken(t *testi
 		w.ok(c.RevokeToken(w.ctx, "other"))
 
 		w.stop(leader)
-		for _, node := range far {
+		time.Sleep(5 * time.Second)
+		for _, node := range append(far, leader) { // the shard's census needs the leader's seat too
 			w.start(node)
 		}
 		time.Sleep(10 * time.Second)
