@@ -34,7 +34,7 @@ func (t *trial) mount(n int) *volume {
 	node := t.cluster.Nodes[n]
 	v := &volume{Node: node, t: t, dir: filepath.Dir(node.Data())}
 	v.image = v.dir + ".ext4"
-	t.must(command("mkfs.ext4", "-q", "-d", v.dir, v.image, "256M"))
+	t.must(command("mkfs.ext4", "-q", "-d", v.dir, v.image, "1G")) // a node enrols nobody with under 537 MB free
 	t.must(command("mount", "-o", "loop", v.image, v.dir))
 	t.Cleanup(func() {
 		_ = v.thaw() // it is seldom frozen
