@@ -92,7 +92,7 @@ func playAll(command, patterns []string) (failures error) {
 // awaitCore locks one of as many files as there are cores. They lie beside this program, so all packages share them.
 func awaitCore() (*os.File, error) {
 	for {
-		for core := range runtime.NumCPU() {
+		for core := range runtime.GOMAXPROCS(0) {
 			file, err := os.Create(filepath.Join(filepath.Dir(os.Args[0]), fmt.Sprint("core-", core)))
 			if err != nil || syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
 				return file, err
