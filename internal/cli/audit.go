@@ -77,7 +77,7 @@ after a restore, which forgets entries: keep that copy, and start another.`,
 		return s.show(c.last, func(t table) { t.line("%s", describeChain(args[0], c.last)) })
 	})
 	// --follow keeps the copy current, and only a copy shows an edit of the log. It is off because it never returns: turn
-	// it on in a service. Its gain was not measured. See journal/access.md.
+	// it on in a service. See journal/access.md.
 	cmd.Flags().BoolVar(&follow, "follow", false, "go on copying new entries until interrupted")
 	return cmd
 }

@@ -36,7 +36,7 @@ func newJoinFlags(cmd *cobra.Command) *joinFlags {
 	flags.StringVar(&j.Zone, "zone", "", "the `NAME` of its zone, if the cluster's nodes have zones")
 	// --stolen has the fleet give up what the old machine knew, and send its reports again. It is off because that is work
 	// for every home, which a plain failure does not need. Turn it on if the machine or its files may be in other hands.
-	// Its gain was not measured. See journal/envelope.md.
+	// See journal/envelope.md.
 	flags.BoolVar(&j.Stolen, "stolen", false, "someone else has the machine that this one replaces, or a copy of its files")
 	outFlag(cmd, &j.out)
 	return j
@@ -224,7 +224,7 @@ If three machines are gone with their identities, see prearm recover.`,
 	}
 	cmd.Flags().StringSliceVar(&d.Stopped, "stopped", nil, "the `NAME` of a node that is certainly not running; may be repeated")
 	// --accept-loss brings back a group that has lost most of its disks. It is off because saved reports may be lost by
-	// it. Turn it on only when those disks are gone for good. Its gain was not measured. See journal/disasters.md.
+	// it. Turn it on only when those disks are gone for good. See journal/disasters.md.
 	cmd.Flags().BoolVar(&d.AcceptLoss, "accept-loss", false, "go on from the best disk left, even if saved reports are lost")
 	return byAuthority(cmd, func(s session, _ []string) error {
 		told, err := s.Decide(s.ctx, d)

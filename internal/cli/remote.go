@@ -38,8 +38,6 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	if _, needed := cmd.Annotations[needsAuthority]; needed {
 		cmd.Flag("authority").Usage = "the cluster's authority `FILE` (default $PREARM_AUTHORITY)"
 	}
-	// --json is for programs, and is off because people read tables more easily. Its gain was not measured, and the
-	// journal has no entry on it.
 	asJSON := flags.Bool("json", false, "print the result as JSON")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs

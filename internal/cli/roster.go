@@ -74,8 +74,7 @@ func deviceRevokeListCommand() *cobra.Command {
 		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %d devices", len(ids)) })
 	})
 	// --disown frees a false device's share at once. It is off because a real home keeps its plan until its lease ends,
-	// which would break promise 5. Turn it on only for devices that a thief enrolled. Its gain was not measured. See
-	// journal/drills.md.
+	// which would break promise 5. Turn it on only for devices that a thief enrolled. See journal/drills.md.
 	cmd.Flags().BoolVar(&disown, "disown", false, "they were never yours: give their shares to others without waiting for their leases")
 	return cmd
 }

@@ -42,8 +42,6 @@ the history is damaged or incomplete.`,
 			return nil
 		},
 	}
-	// --json is for programs, and is off because people read the summary more easily. Its gain was not measured, and the
-	// journal has no entry on it.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the summary as JSON")
 	return cmd
 }

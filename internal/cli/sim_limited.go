@@ -36,7 +36,7 @@ func simLimitedNodeCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&rateFile, "rate-file", "", "the `FILE` that holds the packets a second, or 0 for no limit")
 	// --next plays the build after this one. It is off because that build is only a stand-in: turn it on to test an
-	// upgrade. Its gain was not measured. See journal/upgrades.md.
+	// upgrade. See journal/upgrades.md.
 	cmd.Flags().BoolVar(&upgraded, "next", false, "run as next-node does")
 	return command.MustGive(cmd, "rate-file")
 }

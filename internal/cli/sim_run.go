@@ -88,7 +88,7 @@ the scenario could not be run or a node crashed.`,
 	flags.DurationVar(&f.Poll, "poll", observe.DefaultPoll, "how often to ask for the capacity, which costs the nodes some work")
 	flags.Uint64Var(&f.chaos, "chaos", 0, "draw the faults from this seed, and expect recovery")
 	// --expect-recovery also catches a fleet that never comes back. It is off because a scenario may end in a fault: turn
-	// it on for one that heals. Its gain was not measured. See journal/simulator.md.
+	// it on for one that heals. See journal/simulator.md.
 	flags.BoolVar(&f.recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	// --cpu-profile shows where a storm's time goes. It is off because it disturbs the timing, by an amount that was not
 	// measured. Turn it on to explain a figure, not to take one. See journal/cost-behind-the-gateway.md.
@@ -98,7 +98,6 @@ the scenario could not be run or a node crashed.`,
 	// journal/honest-measure.md.
 	flags.BoolVar(&f.Ideal, "ideal", false, "play against nodes that answer at once and store nothing, and give only the waits")
 	// --keep leaves the disks to be looked at. It is off because they are large. Turn it on to study a run that passed.
-	// Its gain was not measured, and the journal has no entry on it.
 	flags.BoolVar(&f.keep, "keep", false, "keep the nodes' folders even if all went well")
 	return cmd
 }
