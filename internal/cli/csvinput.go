@@ -7,12 +7,39 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// maxBadLines is enough to show what kind of thing is wrong with a file.
-const maxBadLines = 20
+const (
+	// maxBadLines is enough to show what kind of thing is wrong with a file.
+	maxBadLines = 20
+	// maxHeaderLine leaves room for a title and a publisher's notes.
+	maxHeaderLine = 50
+)
+
+// A column is one that a file must have, unless it is optional.
+type column struct {
+	name string
+	// headings matches those that it may have, in lower case and with only their letters and digits.
+	headings *regexp.Regexp
+	optional bool
+}
+
+var punctuation = regexp.MustCompile(`[^\pL\pN]`)
+
+func plainHeading(text string) string { return punctuation.ReplaceAllString(strings.ToLower(text), "") }
+
+// headed returns a column that goes by its name, or by any heading that matches one of the patterns.
+func headed(name string, patterns ...string) column {
+	return column{name: name, headings: regexp.MustCompile("^(" + strings.Join(append(patterns, plainHeading(name)), "|") + ")$")}
+}
+
+func (c column) ifAny() column {
+	c.optional = true
+	return c
+}
 
 // A csvInput is a CSV file that an operator has supplied.
 type csvInput struct {
@@ -20,14 +47,22 @@ type csvInput struct {
 	// lines holds the line of each row that has been taken.
 	lines []int
 	bad   []string
-	// ignored names the columns that were not asked for.
-	ignored []string
+	header
 }
 
-// readCSV passes each row to take, with its cells in the order of columns.
-// The file's header must name those columns, in any order and case. It also shows whether commas,
-// semicolons or tabs separate the cells.
-func readCSV(path string, columns []string, take func(cells []string) error) (*csvInput, error) {
+// A header is the line that names a file's columns. It also shows whether commas, semicolons or tabs separate the cells.
+type header struct {
+	line      int
+	separator rune
+	width     int
+	// places has each column's, or -1. missing names the needed ones among those, and ignored the headings that were not asked for.
+	places           []int
+	missing, ignored []string
+	repeated         error
+}
+
+// readCSV passes each row to take, with its cells in the order of columns. The file's header may have them in any order.
+func readCSV(path string, columns []column, take func(cells []string) error) (*csvInput, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -37,41 +72,32 @@ func readCSV(path string, columns []string, take func(cells []string) error) (*c
 	return s, s.read(file, columns, take)
 }
 
-func (s *csvInput) read(r io.Reader, columns []string, take func(cells []string) error) error {
-	text := bufio.NewReader(r)
-	first, _ := text.ReadString('\n')           // a header that cannot be read names no column
-	first = strings.TrimPrefix(first, "\ufeff") // spreadsheets start a file with a byte order mark
-	reader := csv.NewReader(io.MultiReader(strings.NewReader(first), text))
-	reader.Comma = slices.MaxFunc([]rune{',', ';', '\t'}, func(a, b rune) int { return strings.Count(first, string(a)) - strings.Count(first, string(b)) })
-	reader.ReuseRecord = true
-	reader.TrimLeadingSpace = reader.Comma != '\t' // or it would swallow an empty cell
-	header, _ := reader.Read()
-	places, err := s.findColumns(header, columns)
-	if err != nil {
+func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string) error) error {
+	text := bufio.NewReader(&newlines{Reader: r})
+	if err := s.findHeader(text, columns); err != nil {
 		return err
 	}
-	cells := make([]string, len(columns))
+	reader, cells := csvReader(text, s.separator), make([]string, len(columns))
 	for len(s.bad) < maxBadLines {
 		record, err := reader.Read()
 		if parse, ok := errors.AsType[*csv.ParseError](err); ok {
-			s.addBadLine(parse.StartLine, parse.Err.Error())
+			s.addBadLine(s.line+parse.StartLine, parse.Err.Error())
 			continue
 		} else if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return err
 		}
-		if strings.TrimSpace(strings.Join(record, "")) == "" {
+		if blank(record) {
 			continue
 		}
-		for i, place := range places {
-			cells[i] = strings.TrimSpace(record[place])
+		if err = s.pick(cells, record); err == nil {
+			err = take(cells)
 		}
-		line, _ := reader.FieldPos(0)
-		if err := take(cells); err != nil {
-			s.addBadLine(line, err.Error())
+		if line, _ := reader.FieldPos(0); err != nil {
+			s.addBadLine(s.line+line, err.Error())
 		} else {
-			s.lines = append(s.lines, line)
+			s.lines = append(s.lines, s.line+line)
 		}
 	}
 	if len(s.lines)+len(s.bad) == 0 {
@@ -80,27 +106,105 @@ func (s *csvInput) read(r io.Reader, columns []string, take func(cells []string)
 	return nil
 }
 
-// findColumns returns the place of each column in the header.
-func (s *csvInput) findColumns(header, columns []string) ([]int, error) {
-	places := slices.Repeat([]int{-1}, len(columns))
-	for place, name := range header {
-		switch i := slices.Index(columns, strings.ToLower(strings.TrimSpace(name))); {
-		case i < 0:
-			s.ignored = append(s.ignored, name)
-		case places[i] >= 0:
-			return nil, fmt.Errorf("%s:1: column %d, %q, is repeated: keep one", s.name, place+1, name)
-		default:
-			places[i] = place
-		}
-	}
-	if i := slices.Index(places, -1); i >= 0 {
-		return nil, fmt.Errorf("%s:1: there is no column %q: start the file with the header %s", s.name, columns[i], strings.Join(columns, ","))
-	}
-	return places, nil
+func csvReader(r io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(r)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	reader.TrimLeadingSpace = separator != '\t' // or it would swallow an empty cell
+	return reader
 }
 
-// noteIgnored tells the user of the columns that were not read.
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+// findHeader reads up to the first line that names every column. If there is none, it blames the one that came nearest.
+func (s *csvInput) findHeader(text *bufio.Reader, columns []column) error {
+	for line := 1; line <= maxHeaderLine; line++ {
+		written, err := text.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		} else if written == "" && line == 1 {
+			return fmt.Errorf("%s is empty", s.name)
+		}
+		h := parseHeader(strings.TrimPrefix(written, "\ufeff"), columns) // spreadsheets start a file with a byte order mark
+		if h.line = line; line == 1 || len(h.missing) < len(s.missing) {
+			s.header = h
+		}
+		if len(h.missing) == 0 && h.repeated != nil {
+			return fmt.Errorf("%s:%d: %w", s.name, line, h.repeated)
+		} else if len(h.missing) == 0 {
+			return nil
+		}
+	}
+	all := parseHeader("", columns).missing
+	return fmt.Errorf("%s:%d: there is no column %q: start the file with the header %s", s.name, s.line, s.missing[0], strings.Join(all, ","))
+}
+
+func parseHeader(line string, columns []column) header {
+	h := header{places: slices.Repeat([]int{-1}, len(columns))}
+	h.separator = slices.MaxFunc([]rune{',', ';', '\t'}, func(a, b rune) int { return strings.Count(line, string(a)) - strings.Count(line, string(b)) })
+	headings, _ := csvReader(strings.NewReader(line), h.separator).Read() // one that cannot be read names no column
+	h.width = len(headings)
+	for place, heading := range headings {
+		switch i := slices.IndexFunc(columns, func(c column) bool { return c.headings.MatchString(plainHeading(heading)) }); {
+		case i < 0:
+			h.ignored = append(h.ignored, heading)
+		case h.places[i] >= 0:
+			h.repeated = fmt.Errorf("column %d, %q, is repeated: keep one", place+1, heading)
+			if first := headings[h.places[i]]; plainHeading(first) != plainHeading(heading) {
+				h.repeated = fmt.Errorf("both %q and %q could be the column %q: keep one", first, heading, columns[i].name)
+			}
+		default:
+			h.places[i] = place
+		}
+	}
+	for i, c := range columns {
+		// An optional column can stand in for the one that follows it.
+		if stoodIn := i > 0 && columns[i-1].optional && h.places[i-1] >= 0; h.places[i] < 0 && !c.optional && !stoodIn {
+			h.missing = append(h.missing, c.name)
+		}
+	}
+	return h
+}
+
+// pick fills cells from a row.
+func (h *header) pick(cells, row []string) error {
+	if len(row) < h.width || !blank(row[h.width:]) {
+		return fmt.Errorf("this row has %d cells, and the header %d: put any cell that holds a %q in quotes", len(row), h.width, h.separator)
+	}
+	for i, place := range h.places {
+		if place >= 0 {
+			cells[i] = strings.TrimSpace(row[place])
+		}
+	}
+	return nil
+}
+
+// newlines ends each line with a line feed, however the file does.
+type newlines struct {
+	io.Reader
+	last byte
+}
+
+func (r *newlines) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	out := p[:0]
+	for _, b := range p[:n] {
+		if b == '\r' {
+			out = append(out, '\n')
+		} else if b != '\n' || r.last != '\r' {
+			out = append(out, b)
+		}
+		r.last = b
+	}
+	return len(out), err
+}
+
+// noteIgnored tells the user of the lines and columns that were not read.
 func (s *csvInput) noteIgnored(w io.Writer) {
+	if s.line > 1 {
+		fmt.Fprintf(w, "%s: ignoring what is above the header, which is on line %d\n", s.name, s.line)
+	}
 	if len(s.ignored) > 0 {
 		fmt.Fprintf(w, "%s: ignoring the columns %q\n", s.name, s.ignored)
 	}

@@ -104,22 +104,39 @@ func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
 	return slices.Sorted(maps.Keys(status.Contract.Shares)), err
 }
 
-var applicantColumns = []string{"name", "region", "kind", "rating_w", "public_key"}
+var applicantColumns = []column{headed("name"), headed("region"), headed("kind"), headed("rating_w"), headed("public_key")}
 
-// zeroFraction is what spreadsheets add to a whole number. Three zeros could be thousands.
-var zeroFraction = regexp.MustCompile(`[.,]00?$`)
+var (
+	// wholeWatts allows what spreadsheets add to a whole number. Three zeros after a point or a comma could be thousands.
+	wholeWatts = regexp.MustCompile(`^([-+]?\d+|\d{1,3}(?:\pZ\d{3})+)(?:[.,]00?)?(?:\pZ?[Ww])?$`)
+	scientific = regexp.MustCompile(`^(\d)[.,](\d+)[Ee]\+?0?(\d)$`)
+)
 
-func parseApplicant(cells []string) (api.Applicant, error) {
-	a := api.Applicant{Name: cells[0], Region: cells[1]}
-	rating, err := strconv.ParseInt(zeroFraction.ReplaceAllString(cells[3], ""), 10, 64)
-	if err != nil {
+func parseWatts(text string) (unit.Watts, error) {
+	var digits string
+	if parts := wholeWatts.FindStringSubmatch(text); parts != nil {
+		digits = strings.Join(strings.Fields(parts[1]), "")
+	} else if parts := scientific.FindStringSubmatch(text); parts != nil {
+		// With fewer decimals than its exponent, the spreadsheet may have rounded it.
+		if n := int(parts[3][0] - '0'); len(parts[2]) >= n && strings.Trim(parts[2][n:], "0") == "" {
+			digits = parts[1] + parts[2][:n]
+		}
+	}
+	watts, err := strconv.ParseInt(digits, 10, 64)
+	return unit.Watts(watts), err
+}
+
+var toUnderscores = strings.NewReplacer(" ", "_", "-", "_")
+
+func parseApplicant(cells []string) (a api.Applicant, err error) {
+	a = api.Applicant{Name: cells[0], Region: cells[1]}
+	if a.Rating, err = parseWatts(cells[3]); err != nil {
 		return a, fmt.Errorf("rating_w %q: give whole watts", cells[3])
 	}
-	a.Rating = unit.Watts(rating)
 	if err := a.PublicKey.UnmarshalText([]byte(cells[4])); err != nil {
 		return a, fmt.Errorf("public_key: %w, from prearm device keygen", err)
 	}
-	return a, a.Kind.UnmarshalText([]byte(strings.ToLower(cells[2])))
+	return a, a.Kind.UnmarshalText([]byte(toUnderscores.Replace(strings.ToLower(cells[2]))))
 }
 
 func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error) {

@@ -3,9 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/command"
-	"prearm/internal/sys/timetext"
 )
 
 func meterCommand() *cobra.Command {
@@ -22,7 +19,7 @@ func meterCommand() *cobra.Command {
 
 func meterImportCommand() *cobra.Command {
 	var (
-		start     timeFlag
+		form      recordingForm
 		replace   bool
 		recording api.Recording
 	)
@@ -33,6 +30,10 @@ func meterImportCommand() *cobra.Command {
 Recordings may come in any order, and more than once. The columns are t (RFC 3339)
 and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.
 
+Files are also read as grid operators publish them: with headings such as dtm,f or
+DATE;TIME;FREQUENCY_[HZ], and with decimal commas. If the times show no zone, name it
+with --zone. Repeated rows are left out, as are those whose value is 0, blank or NaN.
+
 A recording that contradicts the trace is refused. If the meter was wrong,
 use --replace: all that it said between the recording's first
 sample and its last is forgotten. False events are withdrawn, and statements get new
@@ -42,7 +43,7 @@ revisions. Earlier revisions stay as they are. This needs the cluster's authorit
 		if !replace && (recording.Reopen || recording.Forged || recording.Reason != "") {
 			return errors.New("--forged, --reason and --reopen go with --replace: add it, or leave them out")
 		}
-		if recording.Samples, err = s.readSamples(args[0], start.Time); err != nil {
+		if recording.Samples, err = form.read(args[0], s.err); err != nil {
 			return err
 		}
 		if replace {
@@ -50,7 +51,7 @@ revisions. Earlier revisions stay as they are. This needs the cluster's authorit
 		}
 		return s.importSamples(recording.Samples)
 	})
-	cmd.Flags().Var(&start, "start", "when the recording's seconds count from")
+	form.addFlags(cmd)
 	// --replace corrects a wrong recording. It is off because it forgets trace and revises statements: turn it on only if
 	// the meter was wrong. Its gain was not measured. See journal/meter.md.
 	cmd.Flags().BoolVar(&replace, "replace", false, "forget what the meter said of the same period")
@@ -123,50 +124,6 @@ func (s session) replaceMeter(recording api.Recording) error {
 	return s.show(replacement, func(t table) {
 		printEvents(t, slices.Concat(replacement.Withdrawn, replacement.Events))
 	})
-}
-
-func parseSample(cells []string, start time.Time) (sample api.Sample, err error) {
-	if sample.Hz, err = strconv.ParseFloat(strings.Replace(cells[1], ",", ".", 1), 64); err != nil {
-		return sample, fmt.Errorf("hz %q: give a number", cells[1])
-	}
-	if start.IsZero() {
-		if sample.Time, err = timetext.Parse(cells[0]); err != nil {
-			return sample, fmt.Errorf("t %q: %w", cells[0], err)
-		}
-		return sample, nil
-	}
-	seconds, err := strconv.ParseFloat(cells[0], 64)
-	if err != nil || !(math.Abs(seconds) < 1e9) {
-		return sample, fmt.Errorf("seconds %q: give a number", cells[0])
-	}
-	sample.Time = start.Add(api.Seconds(seconds).Duration())
-	return sample, nil
-}
-
-func (s session) readSamples(path string, start time.Time) ([]api.Sample, error) {
-	columns, hint := []string{"t", "hz"}, "; or for a column of seconds, give --start"
-	if !start.IsZero() {
-		columns[0] = "seconds"
-		hint = ""
-	}
-	var samples []api.Sample
-	input, err := readCSV(path, columns, func(cells []string) error {
-		sample, err := parseSample(cells, start)
-		if err == nil {
-			samples = append(samples, sample)
-		}
-		return err
-	})
-	if input == nil {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w%s", err, hint)
-	}
-	input.noteIgnored(s.err)
-	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
-		input.addBadLine(input.lines[i], err.Error())
-	}
-	return samples, input.badLinesError("nothing was imported")
 }
 
 func eventsCommand() *cobra.Command {

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // for --zone, on a machine that has no such database
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"prearm/api"
+	"prearm/internal/sys/timetext"
+)
+
+// A recordingForm is what the operator says of a recording's times.
+type recordingForm struct {
+	start timeFlag
+	zone  *time.Location
+	order timetext.DateOrder
+}
+
+func (f *recordingForm) addFlags(cmd *cobra.Command) {
+	cmd.Flags().Var(&f.start, "start", "when the recording's seconds count from")
+	cmd.Flags().Func("zone", "the `ZONE` of times that show none, such as UTC, +01:00 or Europe/Berlin", func(text string) (err error) {
+		f.zone, err = timetext.Zone(text)
+		return err
+	})
+	cmd.Flags().Func("dates", "the `ORDER` of dates such as 01/02/2027: day-first or month-first", func(text string) error {
+		if f.order = timetext.DateOrder(text); f.order != timetext.DayFirst && f.order != timetext.MonthFirst {
+			return errors.New("use day-first or month-first")
+		}
+		return nil
+	})
+}
+
+// columns has the headings that grid operators publish under. The date and the time may be in one column or in two.
+func (f *recordingForm) columns() []column {
+	hz := headed("hz", "f", "value", "freq(uency|uence|uenz)?", "fréquence", "frekvens", "taajuus", "(.*[^mk])hz")
+	if !f.start.IsZero() {
+		return []column{headed("seconds"), hz}
+	}
+	const zone = "(utc|gmt|cet|local)?"
+	return []column{headed("date", "(date|datum)"+zone).ifAny(), headed("t", "(time|timestamp|datetime|dtm|starttime|zeit|uhrzeit|datumzeit|tid|aika)"+zone), hz}
+}
+
+// A row is a line of a recording. A gap has an Hz of zero.
+type row struct {
+	api.Sample
+	// again is how much later the clocks showed the same time, if they went back.
+	again time.Duration
+}
+
+func decimal(text string) (float64, error) {
+	return strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+}
+
+func (f *recordingForm) parse(cells []string) (r row, err error) {
+	hz, written := cells[len(cells)-1], strings.TrimSpace(strings.Join(cells[:len(cells)-1], " "))
+	if !slices.Contains([]string{"", "-", "nan", "na", "n/a", "null"}, strings.ToLower(hz)) {
+		if r.Hz, err = decimal(hz); err != nil {
+			return r, fmt.Errorf("hz %q: give a number", hz)
+		}
+	}
+	if !f.start.IsZero() {
+		seconds, err := decimal(written)
+		if err != nil || !(math.Abs(seconds) < 1e9) {
+			return r, fmt.Errorf("seconds %q: give a number", written)
+		}
+		r.Time = f.start.Add(api.Seconds(seconds).Duration())
+		return r, nil
+	}
+	var zoned bool
+	switch r.Time, zoned, err = timetext.ParseLocal(written, f.order); {
+	case errors.Is(err, timetext.ErrDateOrder):
+		return r, fmt.Errorf("t %q: %w: give --dates day-first or --dates month-first", written, err)
+	case err != nil:
+		return r, fmt.Errorf("t %q: %w", written, err)
+	case zoned:
+		return r, nil
+	case f.zone == nil:
+		return r, fmt.Errorf("t %q: write it with its zone, or name that with --zone, as in --zone UTC or --zone Europe/Berlin", written)
+	}
+	moments := timetext.Moments(r.Time, f.zone)
+	if len(moments) == 0 {
+		return r, fmt.Errorf("t %q: the clocks of %v skipped that time, so check --zone", written, f.zone)
+	}
+	r.Time, r.again = moments[0], moments[len(moments)-1].Sub(moments[0])
+	return r, nil
+}
+
+// read returns a recording's samples, oldest first. It tells notes what it has left out.
+func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error) {
+	const consequence = "nothing was imported"
+	var rows []row
+	input, err := readCSV(path, f.columns(), func(cells []string) error {
+		r, err := f.parse(cells)
+		if err == nil {
+			rows = append(rows, r)
+		}
+		return err
+	})
+	switch {
+	case input != nil && slices.Contains(input.missing, "t"):
+		return nil, fmt.Errorf("%w; or for a column of seconds, give --start", err)
+	case err != nil:
+		return nil, err
+	}
+	input.noteIgnored(notes)
+	if placeRepeatedHours(rows, input); len(input.bad) > 0 {
+		return nil, input.badLinesError(consequence)
+	}
+	if slices.IsSortedFunc(rows, func(a, b row) int { return b.Time.Compare(a.Time) }) {
+		slices.Reverse(rows)
+		slices.Reverse(input.lines)
+	}
+	samples := dropGapsAndRepeats(rows, input, notes)
+	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
+		input.addBadLine(input.lines[i], err.Error())
+	} else if len(samples) == 0 {
+		return nil, fmt.Errorf("%s has only gaps, so %s", path, consequence)
+	}
+	return samples, input.badLinesError(consequence)
+}
+
+// placeRepeatedHours moves the rows that follow the clocks' step back into the second of the two hours.
+func placeRepeatedHours(rows []row, input *csvInput) {
+	for first, end := 0, 0; first < len(rows); first = max(end, first+1) {
+		var back time.Duration
+		for end = first; end < len(rows) && rows[end].again != 0; end++ {
+			if end > first && rows[end-1].Time.Sub(rows[end].Time) > rows[end].again/2 {
+				back = rows[end].again
+			}
+			rows[end].Time = rows[end].Time.Add(back)
+		}
+		if end > first && back == 0 {
+			input.addBadLine(input.lines[first], "the clocks showed this time twice, and the file does not show which is meant: "+
+				"import that hour by itself, with an offset such as --zone +02:00")
+		}
+	}
+}
+
+// dropGapsAndRepeats returns the other rows' samples, and leaves only their lines in input.
+func dropGapsAndRepeats(rows []row, input *csvInput, notes io.Writer) (samples []api.Sample) {
+	var gaps, repeats int
+	for i, r := range rows {
+		earlier, repeated := slices.BinarySearchFunc(samples, r.Time, func(s api.Sample, t time.Time) int { return s.Time.Compare(t) })
+		switch {
+		case r.Hz == 0:
+			gaps++
+		case !repeated:
+			input.lines[len(samples)] = input.lines[i]
+			samples = append(samples, r.Sample)
+		case samples[earlier].Hz == r.Hz:
+			repeats++
+		case len(input.bad) < maxBadLines:
+			input.addBadLine(input.lines[i], fmt.Sprintf("this is not after the sample before: line %d has %g Hz for the same time, so keep one", input.lines[earlier], samples[earlier].Hz))
+		}
+	}
+	input.lines = input.lines[:len(samples)]
+	if gaps+repeats > 0 {
+		fmt.Fprintf(notes, "%s: leaving out %s with no value, and %s\n", input.name, english.Plural(gaps, "row", ""), english.Plural(repeats, "repeated row", ""))
+	}
+	return samples
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
+	const right = "<06-04 12:00:00 50><06-04 12:00:01 49.613>."
+	t.Chdir(t.TempDir())
+	for _, c := range []struct{ text, flags, want string }{
+		{"t;hz\n2024-06-04 13:00:02,5+01:00;49,613", "", "<06-04 12:00:02.5 49.613>."},
+		{"dtm,f\n2024-06-04 12:00:00,50\n2024-06-04 12:00:01,49.613", "--zone UTC", right},
+		{"dtm,f\n2024-06-04 12:00:00,50", "", `:2: t "2024-06-04 12:00:00": write it with its zone, or name that with --zone`},
+		{"dtm,f\r2024-06-04 13:00:00 +0100,50\r2024-06-04 12:00:01 UTC,49.613\r", "--zone Asia/Tokyo", right},
+		{"DATE;TIME;FREQUENCY_[HZ]\r\n04.06.2024;14:00:00;50,000\r\n04.06.2024;14:00:01;49,613\r\n", "--zone Europe/Berlin", right},
+		{"Frequency\n\nTime,Value\n2024-06-04 15:00:01.000,49.613\n2024-06-04 15:00:00.000,50", "--zone +03:00", right},
+		{"DATE;FREQUENCE(en Hz);\n04/06/2024 14:00:00;50;\n04/06/2024 14:00:01;49,613;", "--zone Europe/Paris --dates day-first", right},
+		{"t,hz\n6/4/2024 12:00:00 PM,50\n6/4/2024 12:00:01 PM,49.613", "--zone UTC --dates month-first", right},
+		{"t,hz\n04/06/2024 12:00:00,50", "--zone UTC", "give --dates"},
+		{"seconds;hz\n0;50\n0,2;0\n0,4;\n0,6;NaN\n1;49,613\n0;50", "--start 2024-06-04T12:00Z", "3 rows with no value, and 1 repeated row\n" + right},
+		{"seconds,hz\n0,0\n1,50\n2,50\n1,49.9", "--start 2024-06-04", ":5: this is not after the sample before: line 3 has 50 Hz"},
+		{"seconds,hz\n0,0", "--start 2024-06-04", "only gaps"},
+		{"seconds,hz\n0,49,613", "--start 2024-06-04", ":2: this row has 3 cells, and the header 2"},
+		{"seconds,hz\n0,50", "", "give --start"},
+		{"t,Nominal (Hz),Measured (Hz)\n2024-06-04T12:00Z,50,49", "", `both "Nominal (Hz)" and "Measured (Hz)"`},
+		{"t,hz\n2024-10-27 02:59:59,50\n2024-10-27 02:00:00,49\n2024-10-27 02:59:59,48", "--zone Europe/Oslo", "<10-27 00:59:59 50><10-27 01:00:00 49><10-27 01:59:59 48>."},
+		{"t,hz\n2024-10-27 01:59:59,50\n2024-10-27 02:00:00,49", "--zone Europe/Oslo", ":3: the clocks showed this time twice"},
+		{"t,hz\n2024-03-31 02:30:00,50", "--zone Europe/Oslo", "skipped that time"},
+	} {
+		var form recordingForm
+		var cmd cobra.Command
+		form.addFlags(&cmd)
+		if cmd.ParseFlags(strings.Fields(c.flags)) != nil || os.WriteFile("r.csv", []byte(c.text), 0o600) != nil {
+			t.Fatal(c)
+		}
+		var got strings.Builder
+		samples, err := form.read("r.csv", &got)
+		for _, s := range samples {
+			fmt.Fprintf(&got, "<%s %g>", s.Time.UTC().Format("01-02 15:04:05.9"), s.Hz)
+		}
+		if err != nil {
+			got.WriteString(err.Error())
+		}
+		if !strings.Contains(got.String()+".", c.want) {
+			t.Errorf("%q with %q: got %q, want %q", c.text, c.flags, &got, c.want)
+		}
+	}
+}
