@@ -13,6 +13,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/sunspec"
 	"prearm/protocol/unit"
 )
 
@@ -46,6 +47,8 @@ type Findings struct {
 	SlowestRead api.Seconds `json:"slowest_read_s"`
 	// Reverted is how long after the last command the equipment let go by itself.
 	Reverted api.Seconds `json:"reverted_s"`
+	// ShowsStatus says that a SunSpec inverter fills in its status points, so that zeros there mean that it is off.
+	ShowsStatus bool `json:"shows_status,omitempty"`
 
 	// Refusals are the reasons why the equipment cannot keep the promise.
 	Refusals []string `json:"refusals"`
@@ -101,6 +104,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	f, err := probe(ctx, sensor, equipment, credential.Applicant, c.Owner)
 	if err := errors.Join(err, sensor.Close(), equipment.Close()); err != nil {
 		return Findings{}, err
+	}
+	if inverter, is := equipment.(*sunspec.Inverter); is {
+		f.ShowsStatus = inverter.ShowsStatus()
 	}
 	f.Hardware = c.fingerprint(credential.Rating)
 	text, err := json.MarshalIndent(f, "", "  ")

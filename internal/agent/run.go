@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"prearm/internal/agent/driver/sunspec"
 	"prearm/internal/agent/flash"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/handshake"
@@ -57,6 +58,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	defer listener.Close()
 	if w.sensor, w.equipment, err = c.open(credential.Kind); err != nil {
 		return err
+	}
+	if inverter, is := w.equipment.(*sunspec.Inverter); is && probed.ShowsStatus {
+		inverter.ExpectStatus()
 	}
 	a := newAgent(w, setup{
 		key: key, kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"prearm/internal/agent/driver"
 	"prearm/protocol/unit"
@@ -83,7 +84,14 @@ func (m *Meter) Poll() (unit.Millihertz, error) {
 	if err != nil {
 		return 0, err
 	}
-	return driver.Frequency(m.format.value(registers) * m.scale)
+	f, err := driver.Frequency(m.format.value(registers) * m.scale)
+	if err != nil {
+		slices.Reverse(registers)
+		if other, wild := driver.Frequency(m.format.value(registers) * m.scale); wild == nil {
+			return 0, fmt.Errorf("the meter reads %v only with its words in the other order: add _swapped to its format, or take that off", other)
+		}
+	}
+	return f, err
 }
 
 // Close hangs up.
