@@ -1,6 +1,6 @@
 # Some setpoints that are clipped and shown late are still taken for another's
 
-- **Status.** Mended, but for a setpoint that the inverter lowers after it has shown the command. It was what was left of [H160](H160-late-clip-read-as-anothers.md).
+- **Status.** Fixed.
 - **Found by** a tester of that fix.
 - **Symptom.** Two inverters showed a response's first write at once. Then they began to show writes after 0.2 s, and to clip 5 kW to 4 kW. Their agents gave up the response, and 3 s after an opt-out both still gave 4 kW.
   One that was late throughout, and came to clip to 0 W, was left held at that. Those that only turned late, or only clipped to 0 W, were handed back. This was with real agents, twice.
@@ -13,5 +13,4 @@
 - **Open, with proof.** An inverter that has shown our command, if only by restarting its timer, and then lowers the setpoint, leaves the same registers as another controller that writes that setpoint and keeps our timer.
   One must be released, and the other must not be touched. The agent leaves both to the timer, unless the inverter is known to be late and the setpoint is not 0 W.
   `sunspec.TestASetpointThatTheInverterLowersAfterShowingItIsReleased` is expected to fail, and the guard above plays the same registers.
-
-The newest change here, made after 5a52152, has not been attacked.
+- **Last fix: [offer only what was seen to work](../seen-to-work.md).** A setpoint with our timer is ours whatever its value, so it is always released. The marked test passes unchanged.

@@ -1,6 +1,6 @@
 # Equipment that had slowed since its probe went on offering
 
-- **Status.** Mended for a slower link. Open for the first response whose power rises too slowly.
+- **Status.** Mended, but for the first response of a battery or a heater that has slowed since it was last commanded, which no reading can foretell.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** A relay that came to take 0.9 s for a read stayed armed, with no note, though it could not have responded within a second.
 - **Cause.** In service only the sensor's speed was watched.
@@ -26,3 +26,4 @@
   - *What failed.* For the lag of 1.2 s, the meter was cleared of blame if it showed every hand-back within 0.15 s. The test then passed in its first form. But a meter that keeps each measurement for a second or two can show a hand-back at once:
     71 of 400 sound homes with such meters were withdrawn within three dips, against none, and H90's test failed. It was not kept.
   - *Attacked.* With real agents. A battery and a heater with steady meters that came to take 4 s were withdrawn, and said why. Sound ones that lost every request for 1.8 s, just after the command, stayed on offer. A changing command and a stalled agent were judged only by reading. Nothing was found.
+- **Last fix: [offer only what was seen to work](../seen-to-work.md).** Each car is tried before it is offered. Every response is judged, under droop too, and the offer is then held to what was metered within the second. The probe refuses a slow power meter, so none is an excuse. `TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` passes unchanged. Of what is called open above, only the first test is still expected to fail.
