@@ -142,6 +142,8 @@ type Device struct {
 	Revoked  time.Time `json:"revoked,omitzero"`
 	Heard    time.Time `json:"heard,omitzero"`
 
+	RevocationSigned bool `json:"revocation_signed,omitempty" doc:"It is told at its next check-in that it was revoked. A revoked device without this follows its fallback: revoke it again."`
+
 	Offer     unit.Watts           `json:"offer_w"`
 	Held      *Plan                `json:"held,omitempty" doc:"The plan that it last acknowledged."`
 	Sent      *Plan                `json:"sent,omitempty" doc:"The plan that it was last granted."`

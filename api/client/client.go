@@ -4,6 +4,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -37,6 +38,8 @@ type Client struct {
 	anchor  *Anchor
 	http    *http.Client
 	current atomic.Int64 // the node to try first
+
+	signingKey ed25519.PrivateKey
 }
 
 // A Dialer opens TCP connections.
@@ -67,7 +70,7 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
 	web := &http.Client{Transport: &deadlineTransport{Transport: transport}, CheckRedirect: onlySameRequest}
-	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web}, nil
+	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web, signingKey: p.SigningKey}, nil
 }
 
 // onlySameRequest lets a node send a request to another node, but not change what it asks. The client

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ type Profile struct {
 	Anchor *Anchor `json:"anchor,omitempty"`
 	// Authority, if set, proves that the caller holds the cluster's authority. It is never saved.
 	Authority *tls.Certificate `json:"-"`
+	// SigningKey, if set, is the authority's, and signs revocations for their devices. It is never saved.
+	SigningKey ed25519.PrivateKey `json:"-"`
 }
 
 // LoadProfile reads a file written by [Profile.Save].

@@ -73,7 +73,18 @@ const deviceKey = fs.readFileSync(keyFile, 'utf8').trim();
 if (!/^[0-9a-f]{64}$/i.test(deviceKey)) fail(`${keyFile} is not 64 hex digits: make it with prearm device keygen`);
 
 const home = { now, credential, disk: new Disk(stateFile), battery: new Battery(credential.rating_w), log: console.error };
-const controller = new Controller(home, new Link({ ...home, deviceKey, transport: new Transport() }));
+const link = new Link({ ...home, deviceKey, transport: new Transport() });
 
-setInterval(() => controller.tick(), TICK_INTERVAL);
+function stopIfRevoked() {
+  if (!link.revoked) return;
+  home.battery.deliver(0);
+  fail('this device has been revoked');
+}
+
+stopIfRevoked();
+const controller = new Controller(home, link);
+setInterval(() => {
+  stopIfRevoked();
+  controller.tick();
+}, TICK_INTERVAL);
 watchSensor(process.stdin, (reading) => controller.read(reading)).on('close', () => process.exit());

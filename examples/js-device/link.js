@@ -104,8 +104,21 @@ class Link {
       case Kind.NOTICE: return this.#takeNotice(gateway, answer, asked);
       case Kind.PIECE: return this.#takePiece(gateway, answer);
       case Kind.WELCOME: return this.#takeWelcome(gateway, answer);
+      case Kind.REVOCATION: return this.#takeRevocation(answer);
       default: return undefined;
     }
+  }
+
+  // revoked says that the authority has ended this key's service.
+  get revoked() {
+    return this.#disk.state.revokedKey !== undefined && this.#disk.state.revokedKey === this.#credential.public_key;
+  }
+
+  async #takeRevocation(revocation) { // step 7
+    const key = await orNothing(() => protocol.openRevocation(this.#credential, revocation));
+    if (!key) return;
+    this.#disk.state.revokedKey = key;
+    this.#disk.sync();
   }
 
   async #takeReply(gateway, sealed, open) {

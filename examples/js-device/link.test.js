@@ -215,3 +215,12 @@ test('rule 9: no gateway keeps the device to itself', () => {
   assert.deepEqual([startsAway(39_999, true), startsAway(40_000, true)], [false, true]);
   assert.deepEqual([startsAway(79_999, false), startsAway(80_000, false)], [false, true]);
 });
+
+test('only the authority can revoke the device', async () => {
+  const bench = await keyed();
+  bench.home.credential.public_key = vector('public_key');
+  for (const seed of ['node_seed', 'authority_seed']) {
+    await bench.answer(Kind.REVOCATION, signed(seed, [Buffer.from('prearm revoked'), hex(ID), hex(vector('public_key'))], Buffer.alloc(0)));
+    assert.equal(bench.link.revoked, seed === 'authority_seed');
+  }
+});

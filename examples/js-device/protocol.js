@@ -7,7 +7,7 @@ const { Reader, curve, flags, int, join, option, uint } = require('./wire');
 const xeddsa = require('./xeddsa');
 
 // The first byte of each message.
-const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd0 };
+const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REVOCATION: 0x05, REPLY: 0xd0 };
 
 const FORMAT = 3;
 const MAX_COUNTER = 2 ** 32 - 1;
@@ -137,6 +137,11 @@ function verify(publicKey, prefix, message) {
   if (!good) throw new Error('the signature is bad');
 }
 
+function openRevocation({ authority, id, public_key: publicKey }, message) {
+  verify(authority, [Buffer.from('prearm revoked'), hex(id), hex(publicKey)], message.subarray(1));
+  return publicKey;
+}
+
 function openDirectory(authority, bytes) {
   verify(authority, Buffer.from('prearm directory'), bytes);
   const read = new Reader(bytes.subarray(0, -SIGNATURE_BYTES));
@@ -170,4 +175,4 @@ async function openWelcome(id, deviceKey, directory, nonce, message) {
   return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
 }
 
-module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal, signRequest };
+module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openRevocation, openWelcome, seal, signRequest };

@@ -227,6 +227,7 @@ func (s session) findDevice(name, region string) (api.Device, error) {
 		unknown := refused && problem.Status == http.StatusNotFound
 		elsewhere := err == nil && region != "" && device.Region != region
 		if !unknown && !elsewhere {
+			device.ID = id
 			return device, err
 		}
 	}
@@ -238,6 +239,9 @@ func (s session) findDevice(name, region string) (api.Device, error) {
 		return api.Device{}, fmt.Errorf("no device has the name or id %q: give it as it was enrolled", name)
 	case len(page.Devices) > 1:
 		return api.Device{}, fmt.Errorf("%d regions have a device named %q: choose one with --region", len(page.Devices), name)
+	case page.Devices[0].ID != checkin.Place(name, []checkin.ShardID{page.Devices[0].ID.Shard()}):
+		// Or a stolen node could have the authority sign another home's revocation.
+		return api.Device{}, fmt.Errorf("a node gave another device's id for %q, and may be stolen: ask another, with --via", name)
 	}
 	return page.Devices[0], nil
 }
@@ -289,7 +293,7 @@ func deviceRevokeCommand() *cobra.Command {
 			return err
 		}
 		return s.show(map[string]any{"revoked": d.ID}, func(t table) {
-			t.line("revoked %s (%v); the plan that it holds runs out within one lease", d.Name, d.ID)
+			t.line("revoked %s (%v); at its next check-in it is told, and hands its equipment back for good", d.Name, d.ID)
 		})
 	})
 }

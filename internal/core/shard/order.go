@@ -25,6 +25,8 @@ type Order struct {
 	Revoke checkin.DeviceID `json:",omitempty"`
 	// Disown says that the revoked device was never the fleet's, so its share is free at once.
 	Disown bool `json:",omitempty"`
+	// Revocation, unless nil, is kept for the revoked device to fetch.
+	Revocation *Revocation `json:",omitempty"`
 
 	Suspension Suspension `json:",omitzero"`
 }
@@ -51,7 +53,10 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 	case len(o.Enroll) > 0:
 		return s.enroll(o.Enroll, o.LeastShare)
 	case o.Revoke != 0:
-		return nil, s.revoke(o.Revoke, o.Disown)
+		if err := s.revoke(o.Revoke, o.Disown); err != nil {
+			return nil, err
+		}
+		s.roster.revocations.keep(o.Revoke, o.Revocation)
 	case o.Suspension.Action != 0:
 		return nil, s.applySuspension(o.Suspension)
 	}
@@ -72,7 +77,7 @@ func appendOrder(b []byte, o *Order) []byte {
 		return b
 	}
 	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
-	b = wire.Flags(wire.Uint(b, o.Revoke), o.Disown)
+	b = appendRevocation(wire.Flags(wire.Uint(b, o.Revoke), o.Disown), o.Revocation)
 	return wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device)
 }
 
@@ -84,6 +89,7 @@ func readOrder(r *wire.Reader) *Order {
 	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = checkin.DeviceID(r.Uint())
 	r.Flags(&o.Disown)
+	o.Revocation = readRevocation(r)
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	return o
 }

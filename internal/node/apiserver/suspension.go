@@ -42,7 +42,7 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 				return nil, err
 			}
 			for _, d := range devices {
-				suspects = append(suspects, deviceOf(d, region.Name))
+				suspects = append(suspects, s.deviceOf(d, region.Name))
 			}
 		}
 	}

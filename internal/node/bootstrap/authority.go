@@ -100,7 +100,7 @@ func (a Authority) Empower(p client.Profile) (client.Profile, error) {
 		return p, errors.New("the authority is another cluster's: use the authority.json that came with this profile")
 	}
 	certificate, err := a.Root.ClientCertificate()
-	p.Authority = &certificate
+	p.Authority, p.SigningKey = &certificate, a.SigningKey.Private()
 	return p, err
 }
 

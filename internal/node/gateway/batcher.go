@@ -7,6 +7,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
+	"prearm/protocol/handshake"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -159,10 +160,14 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 		now := b.gateway.cfg.Clock.Now()
 		answers = b.match(p, answers, now)
 		for _, a := range b.answers {
-			if a.outcome == Answered {
+			switch a.outcome {
+			case Answered:
 				a.took = now.Sub(b.forwarded)
 				outcomes[b.worker.reply(a, now)]++
-			} else {
+			case dismissed:
+				outcomes[Refused]++
+				b.gateway.sendPaced(a.to.returnPath, handshake.AppendNotice(nil, a.to.iv.Request()))
+			default:
 				outcomes[a.outcome]++
 				a.to.answerNothing()
 			}

@@ -143,6 +143,8 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 		return Replayed
 	case shard.Stranger:
 		return Refused
+	case shard.Dismissed:
+		return dismissed
 	default:
 		return Malformed
 	}

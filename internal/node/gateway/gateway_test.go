@@ -96,11 +96,11 @@ func (p *bench) hold(secrets ...seal.Secret) {
 	p.with(func() { p.keys = &gateway.Keys{Secrets: secrets, Directory: cluster.Directory, Signer: cluster.Signer} })
 }
 
-func (p *bench) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []checkin.PublicKey, _ error) {
+func (p *bench) Admissions(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []shard.Admission, _ error) {
 	time.Sleep(time.Duration(p.lookUp.Load()))
 	p.with(func() {
 		for _, id := range devices {
-			keys = append(keys, p.shard.PublicKey(id))
+			keys = append(keys, p.shard.Admission(id))
 		}
 	})
 	return keys, nil

@@ -27,9 +27,10 @@ const (
 	Overflow                 // a queue was full
 	Unheard                  // its shard did not answer in time, or the gateway has no secret
 
-	underway // queued in a batcher, or for a welcome
-	pending  // the worker has yet to decide
-	outdated // like Replayed, but it has a nonce, so the device is told a new boot count
+	underway  // queued in a batcher, or for a welcome
+	pending   // the worker has yet to decide
+	outdated  // like Replayed, but it has a nonce, so the device is told a new boot count
+	dismissed // like Refused, but the device is sent a notice, so that it fetches its revocation
 )
 
 func (o Outcome) String() string {

@@ -10,31 +10,29 @@ import (
 	"prearm/protocol/wire"
 )
 
-const methodPublicKeys = "shard/public-keys"
+const methodAdmissions = "shard/admissions"
 
-// PublicKeys returns the keys that some of a shard's devices were enrolled with:
-// zero for one that is unknown or revoked. It commits nothing, since a stale
+// Admissions returns those of some of a shard's devices. It commits nothing, since a stale
 // answer costs no more than a handshake whose check-ins the shard will refuse.
-func (s *Server) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error) {
-	reply, err := s.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodPublicKeys, wire.List(nil, devices, wire.Fixed))
+func (s *Server) Admissions(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]shard.Admission, error) {
+	reply, err := s.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodAdmissions, wire.List(nil, devices, wire.Fixed))
 	if err != nil {
 		return nil, err
 	}
-	keys := make([]checkin.PublicKey, len(devices))
+	admissions := make([]shard.Admission, len(devices))
 	r := wire.NewReader(reply)
-	for i := range keys {
-		copy(keys[i][:], r.Take(len(keys[i])))
+	for i := range admissions {
+		admissions[i] = shard.ReadAdmission(&r)
 	}
-	return keys, r.End()
+	return admissions, r.End()
 }
 
-func servePublicKeys(ctx context.Context, s *proposer, request []byte) (reply []byte, err error) {
+func serveAdmissions(ctx context.Context, s *proposer, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
 	n := r.UpTo(MaxPage)
 	err = s.read(ctx, func(state *shard.Shard) {
 		for range n {
-			key := state.PublicKey(checkin.DeviceID(r.Fixed()))
-			reply = append(reply, key[:]...)
+			reply = state.Admission(checkin.DeviceID(r.Fixed())).Append(reply)
 		}
 	})
 	return reply, errors.Join(err, r.End())

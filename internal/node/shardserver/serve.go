@@ -63,7 +63,7 @@ func (r refusal) Unwrap() error {
 func (s *Server) handleCalls() {
 	s.cfg.Host.HandleLeader(methodCheckIn, onSeat(s, serveCheckIn))
 	s.cfg.Host.HandleLeader(methodExtract, onSeat(s, serveExtract))
-	s.cfg.Host.HandleLeader(methodPublicKeys, onSeat(s, servePublicKeys))
+	s.cfg.Host.HandleLeader(methodAdmissions, onSeat(s, serveAdmissions))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
