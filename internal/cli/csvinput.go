@@ -170,7 +170,7 @@ func parseHeader(line string, columns []column) header {
 // pick fills cells from a row.
 func (h *header) pick(cells, row []string) error {
 	if len(row) < h.width || !blank(row[h.width:]) {
-		return fmt.Errorf("this row has %d cells, and the header %d: put any cell that holds a %q in quotes", len(row), h.width, h.separator)
+		return fmt.Errorf("wrong number of fields: this row has %d, and the header %d; put any that holds a %q in quotes", len(row), h.width, h.separator)
 	}
 	for i, place := range h.places {
 		if place >= 0 {

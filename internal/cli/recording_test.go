@@ -25,7 +25,7 @@ func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
 		{"seconds;hz\n0;50\n0,2;0\n0,4;\n0,6;NaN\n1;49,613\n0;50", "--start 2024-06-04T12:00Z", "3 rows with no value, and 1 repeated row\n" + right},
 		{"seconds,hz\n0,0\n1,50\n2,50\n1,49.9", "--start 2024-06-04", ":5: this is not after the sample before: line 3 has 50 Hz"},
 		{"seconds,hz\n0,0", "--start 2024-06-04", "only gaps"},
-		{"seconds,hz\n0,49,613", "--start 2024-06-04", ":2: this row has 3 cells, and the header 2"},
+		{"seconds,hz\n0,49,613", "--start 2024-06-04", ":2: wrong number of fields: this row has 3, and the header 2"},
 		{"seconds,hz\n0,50", "", "give --start"},
 		{"t,Nominal (Hz),Measured (Hz)\n2024-06-04T12:00Z,50,49", "", `both "Nominal (Hz)" and "Measured (Hz)"`},
 		{"t,hz\n2024-10-27 02:59:59,50\n2024-10-27 02:00:00,49\n2024-10-27 02:59:59,48", "--zone Europe/Oslo", "<10-27 00:59:59 50><10-27 01:00:00 49><10-27 01:59:59 48>."},
