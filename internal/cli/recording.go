@@ -130,7 +130,8 @@ func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error)
 
 // placeRepeatedHours moves the rows that follow the clocks' step back into the second of the two hours.
 func placeRepeatedHours(rows []row, input *csvInput) {
-	for first, end := 0, 0; first < len(rows); first = max(end, first+1) {
+	var end int
+	for first := 0; first < len(rows); first = max(end, first+1) {
 		var back time.Duration
 		for end = first; end < len(rows) && rows[end].again != 0; end++ {
 			if end > first && rows[end-1].Time.Sub(rows[end].Time) > rows[end].again/2 {

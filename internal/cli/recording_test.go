@@ -19,7 +19,7 @@ func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
 		{"dtm,f\r2024-06-04 13:00:00 +0100,50\r2024-06-04 12:00:01 UTC,49.613\r", "--zone Asia/Tokyo", right},
 		{"DATE;TIME;FREQUENCY_[HZ]\r\n04.06.2024;14:00:00;50,000\r\n04.06.2024;14:00:01;49,613\r\n", "--zone Europe/Berlin", right},
 		{"Frequency\n\nTime,Value\n2024-06-04 15:00:01.000,49.613\n2024-06-04 15:00:00.000,50", "--zone +03:00", right},
-		{"DATE;FREQUENCE(en Hz);\n04/06/2024 14:00:00;50;\n04/06/2024 14:00:01;49,613;", "--zone Europe/Paris --dates day-first", right},
+		{"DATE;FRÉQUENCE(en Hz);\n04/06/2024 14:00:00;50;\n04/06/2024 14:00:01;49,613;", "--zone Europe/Paris --dates day-first", right},
 		{"t,hz\n6/4/2024 12:00:00 PM,50\n6/4/2024 12:00:01 PM,49.613", "--zone UTC --dates month-first", right},
 		{"t,hz\n04/06/2024 12:00:00,50", "--zone UTC", "give --dates"},
 		{"seconds;hz\n0;50\n0,2;0\n0,4;\n0,6;NaN\n1;49,613\n0;50", "--start 2024-06-04T12:00Z", "3 rows with no value, and 1 repeated row\n" + right},
