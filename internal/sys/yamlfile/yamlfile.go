@@ -19,6 +19,14 @@ import (
 // Decode fills v from text, and refuses a key that v lacks, or a value that would be misread. An error gives the
 // line and column, and none of the lines round them, which may hold a password.
 func Decode(text []byte, v any) error {
+	err := decode(text, v)
+	if before, _, found := bytes.Cut(text, []byte("\u00a0")); found && err != nil {
+		return fmt.Errorf("%w; line %d has a no-break space, as pasted text may: type a plain one", err, 1+bytes.Count(before, []byte("\n")))
+	}
+	return err
+}
+
+func decode(text []byte, v any) error {
 	file, err := parser.ParseBytes(text, 0)
 	if err != nil {
 		return explain(err)

@@ -76,6 +76,7 @@ func TestNoSectionOrValueIsChangedInSilence(t *testing.T) {
 		"out:":                                 "has no value",
 		"from:":                                "has no value",
 		"from: 2030-01-09 10:00:00":            "with its zone",
+		"\nfrom:\u00a02030-01-09T10:00Z":       "line 2 has a no-break space",
 		"from: 2030-01-09":                     "with its zone",
 		"from: 2030-02-30T10:00:00Z":           "[1:7] this should be a time",
 		"kwh: 1\n---\n~\n---\nkwh: 2":          "would be ignored",
