@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: Nothing is heard from the reference meter, so no event is being recorded.
 
+      - alert: PrearmDipRefused
+        expr: max(prearm_meter_holds_refused) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The reference meter holds a dip that could not be dated, so it may have no event.
+
   - name: prearm-cluster
     rules:
       - alert: PrearmNotScraped

@@ -8,9 +8,12 @@
   Before a meter forgets a refused dip, it writes it to `refused/` in its state folder, as `prearm meter import` reads it, and logs an error.
 - **Tests.** `refmeter.TestADipThatWasKeptInAnOutageIsAnEventThoughASpareMeterHasPostedSince` and `TestARefusedDipIsKeptAsARecordingToImport` fail without it.
 - **Run again.** On real processes the tester's case gives the event, settled 1.1% short. If the meter also restarted in the outage, before the dip, that boot has read no node's clock: the dip is set aside, and importing it gave the event.
-- **Cost.** At most 100 recordings are set aside, and later ones are only logged. One may be of a dip that the other meter posted.
+- **Cost.** A recording that is set aside may be of a dip that the other meter posted.
 - **Second fix.** [B110](B110-kept-dip-refused-after-a-spare.md) replaces the cluster's rule. The clocks need not agree, and the statement's clock is `measured`. `TestADipThatWasKeptInAnOutageIsAnEventThoughTheSparesClockDiffers` now passes.
   That was also the refusal in `TestARefusedDipIsKeptAsARecordingToImport`, which now plays the open case, with the same checks.
 - **Open.** Where no node's clock connects a boot to the trace, and there are two holes, a sound date in the first cannot be told from that of a clock which has gone back from the second. A person must judge it.
   Taking it regardless was tried, and let such a clock put a dip into any old hole. `TestADipOfABootThatReachedNoNodeIsAnEventThoughTheTraceHasALaterHole` is expected to fail.
 - **Attacked,** together with B110, whose page says how. Nothing is left of the first rule: the cluster takes what fits a hole, and the meter sets aside what stays refused.
+- **The alarm.** The only sign was a line in the meter's log, and a dip was forgotten if 100 recordings were there already, or its file could not be written. There is now no such limit, and a dip that cannot be written stays in the backlog.
+  The meter says in every post whether it holds one, so `prearm status` warns and `PrearmDipRefused` fires until the operator deletes it. The flag is in the query, since an older cluster refuses a body with a field that it does not know.
+  Tests: `refmeter.TestARefusedDipIsNeverDroppedAndRaisesTheAlarmUntilItIsDeleted` and `apiserver.TestARefusedDipRaisesAnAlarmUntilTheMeterIsRidOfIt`. The alarm follows the last live post, so a spare that takes over ends it until the first meter is back.

@@ -38,3 +38,4 @@
   A guess would pay for a dip at the wrong time. So there is no event until a recording is imported, and the homes' reports are strays. `TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent` is expected to fail.
   The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before), and keeps the samples: see [B100](B100-kept-dip-dropped-after-a-spare.md).
 - **Attacked a fourth time.** The end of the minute's limit was only read, and no harm was seen. Mixes of two meters in virtual time found [B122](B122-lost-answer-stopped-the-meter.md) and [B124](B124-slow-spare-leaves-no-room.md).
+- **The alarm.** A dip that nothing dates raises `meter_dip_refused`: see [B100](B100-kept-dip-dropped-after-a-spare.md).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,18 +13,25 @@ import (
 	"prearm/internal/sys/durable"
 )
 
-const (
-	// refusedFolder, in the meter's state, has a recording of each run whose dips the cluster would not take.
-	refusedFolder = "refused"
-	// maxRefused bounds those. None is deleted, so later ones are only logged.
-	maxRefused = 100
-)
+// refusedFolder, in the meter's state, has a recording of each run whose dips the cluster would not take. Only the operator deletes one.
+const refusedFolder = "refused"
 
-// setAside keeps the dips of the first few waiting runs, which have been refused and are about to be forgotten (promise 10).
-func (m *Meter) setAside(runs int) {
-	if runs == 0 {
-		return
-	}
+// holdsRefused reports whether any recording waits for the operator.
+func (m *Meter) holdsRefused() bool {
+	kept, _ := fs.Glob(os.DirFS(m.State), refusedFolder+"/*.csv") // the pattern is valid
+	return len(kept) > 0
+}
+
+// send posts a stretch, and tells the cluster whether to raise the alarm for refused dips.
+func (m *Meter) send(ctx context.Context, s stretch) error {
+	trace := s.trace()
+	trace.HoldsRefused = m.unrecorded || m.holdsRefused()
+	return m.Post(ctx, trace)
+}
+
+// setAside records the dips of the first few waiting runs, which have been refused (promise 10).
+// It returns the samples that it could not record, which must not be forgotten.
+func (m *Meter) setAside(runs int) (unrecorded []sample) {
 	var refused []stretch
 	m.with(func(b *backlog) {
 		waiting := byRun(b.samples)
@@ -32,18 +40,28 @@ func (m *Meter) setAside(runs int) {
 		}
 	})
 	for _, s := range refused {
-		m.keepRefused(s)
+		if !m.keepRefused(s) {
+			unrecorded = append(unrecorded, s.samples...)
+		}
 	}
+	m.unrecorded = len(unrecorded) > 0
+	return unrecorded
 }
 
-// keepRefused records a stretch that is about to be forgotten, and says so, if it has a dip.
-func (m *Meter) keepRefused(s stretch) {
-	if first := slices.IndexFunc(s.samples, sample.isDip); first >= 0 {
+// keepRefused records a stretch, and says so, if it has a dip. It reports whether the stretch may be forgotten.
+func (m *Meter) keepRefused(s stretch) bool {
+	first := slices.IndexFunc(s.samples, sample.isDip)
+	if first < 0 {
+		return true
+	}
+	path, err := m.record(s)
+	if err == nil || !m.unrecorded {
 		lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
-		path, err := m.record(s)
 		m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
 			"refused_date", s.samples[first].at.Time(), "lowest_hz", lowest.f.Hz(), "recording", path, "error", err)
 	}
+	m.unrecorded = err != nil
+	return err == nil
 }
 
 // A holdUp says since when a backlog that begins with some sample has been refused.
@@ -74,11 +92,10 @@ func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
 		return
 	}
 	alone := stretch{firstBatch(head, len(batch.samples)), batch.trips}
-	switch err := m.Post(ctx, alone.trace()); {
+	switch err := m.send(ctx, alone); {
 	case err == nil:
 		m.with(func(b *backlog) { b.posted(alone) })
-	case repeats(err):
-		m.keepRefused(stretch{samples: (&backlog{samples: head}).dips(maxSamples)})
+	case repeats(err) && m.keepRefused(stretch{samples: (&backlog{samples: head}).dips(maxSamples)}):
 		m.with(func(b *backlog) { b.posted(stretch{samples: head}) })
 	}
 }
@@ -88,9 +105,6 @@ func (m *Meter) record(s stretch) (path string, err error) {
 	dir := filepath.Join(m.State, refusedFolder)
 	if err := durable.MakeDir(durable.OS, dir); err != nil {
 		return "", err
-	}
-	if kept, _ := os.ReadDir(dir); len(kept) >= maxRefused {
-		return "", fmt.Errorf("it was not kept, since %s is full", dir)
 	}
 	text := []byte("t,hz\n")
 	for _, sample := range s.samples {

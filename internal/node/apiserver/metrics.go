@@ -52,6 +52,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		m.gauge("frequency_hertz", "The reference meter's latest reading.", last.Frequency.Hz())
 		m.gauge("meter_age_seconds", "How old that reading is.", now.Sub(last.At).Seconds())
 	}
+	if meter, err := c.cfg.Fleet.MeterState(ctx); err == nil {
+		m.flag("meter_holds_refused", "Whether the reference meter holds a dip that could not be dated.", meter.HoldsRefused)
+	}
 }
 
 // A metricWriter sends metrics to a scrape. Its methods take labels as alternating names and values.

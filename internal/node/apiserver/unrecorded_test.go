@@ -32,6 +32,22 @@ func TestAClusterThatWouldRecordNoEventIsNotHealthy(t *testing.T) {
 	})
 }
 
+func TestARefusedDipRaisesAnAlarmUntilTheMeterIsRidOfIt(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		meter := w.with(must(w.CreateToken(w.ctx, "meter", "meter")).Secret)
+		for _, want := range []struct{ severity, gauge string }{{api.Degraded, "1"}, {"", "0"}} {
+			w.ok(meter.PostLive(w.ctx, api.Trace{Boot: 1, Samples: recording(time.Now(), 50), HoldsRefused: want.gauge == "1"}))
+			time.Sleep(2 * time.Second)
+			w.ok(w.ImportMeter(w.ctx, recording(time.Now(), 50))) // which says nothing of the live meter
+			time.Sleep(2 * time.Second)
+			_, metrics := w.request(http.MethodGet, "/metrics", w.profile.Token, nil)
+			if got := w.severityOf("meter_dip_refused"); got != want.severity || !strings.Contains(string(metrics), "\nprearm_meter_holds_refused "+want.gauge) {
+				w.Errorf("the warning is %q, or the gauge is wrong; want %+v", got, want)
+			}
+		}
+	})
+}
+
 func TestAStatementWithMostRecordsMissingIsClosedOnlyForAReason(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()

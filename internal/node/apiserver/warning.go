@@ -173,7 +173,12 @@ func (s *Server) meterWarnings(ctx context.Context, c *api.Cluster) (w warnings)
 	}
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	switch meter, err := s.cfg.Fleet.MeterState(ctx); {
+	meter, err := s.cfg.Fleet.MeterState(ctx)
+	if meter.HoldsRefused {
+		w.add("meter_dip_refused", api.Degraded, "", "Look in refused/ in the meter's state folder. Check each recording's times, give it to prearm meter import, and delete it.",
+			"The reference meter holds a dip that could not be dated, so it may have no event.")
+	}
+	switch {
 	case err != nil:
 		w.add("meter_unknown", api.Degraded, "", "Ask again, or ask another node.", "This node could not learn whether the reference meter posts: %v.", err)
 	case s.now().Sub(meter.Newest) <= meterSilence:
