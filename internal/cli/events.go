@@ -188,11 +188,18 @@ func availabilityCommand() *cobra.Command {
 			return err
 		}
 		return s.show(halfHours, func(t table) {
-			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED")
+			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED", "REVISION")
 			for _, h := range halfHours {
-				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest))
+				revision := "-"
+				if h.Revision > 0 {
+					revision = strings.TrimSpace(fmt.Sprintf("%d %s", h.Revision, h.Cause))
+				}
+				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest), revision)
 			}
 			for _, h := range halfHours {
+				for _, e := range h.Earlier {
+					t.line("Revision %d of the half hour from %s had a mean of %s MW, and a lowest of %s MW.", e.Revision, when(h.From), megawatts(e.Mean), megawatts(e.Lowest))
+				}
 				if h.Disowned > 0 {
 					t.line("The mean from %s leaves out %s MW, the most that disowned devices can have held.", when(h.From), megawatts(h.Disowned))
 				}

@@ -1,6 +1,6 @@
 # Availability can fall when a shard hears late of a static contract
 
-- **Status.** Narrowed, and open. The fix of [C140](C140-availability-by-the-shards-product.md) caused it, and that bug was worse: it billed power that was not there.
+- **Status.** Fixed by [the record of availability](../availability-record.md). A shard's own bound can still loosen, but every answer is recorded first, and a looser bound changes nothing. The fix of [C140](C140-availability-by-the-shards-product.md) had caused it. The rest of this page is from before the record.
 - **Found by** a tester of that fix, whose page had it as a cost.
 - **Symptom.** No answer is to be below an earlier one. A shard had 1,000 W armed under droop for ten minutes, and 100 W for ten more. It then heard five minutes late of a static contract, and its half hour fell from 660 to 390 kJ.
   On seven real nodes the fleet's total did not fall, in four runs, since two other shards went on adding to it. In two of those it grew by 0.7 MW s, against 5.9 with no partition, of which those two shards' part is about 3.9.
@@ -9,7 +9,7 @@
 - **Fix.** A droop span keeps up to 16 parts, finest where the floor moved and nearest the present (`shard/armedparts.go`). Static time is taken off at its own part's highest floor.
   The parts are dropped once two more droop spans have followed.
 - **Tests.** `shard.TestAvailabilityDoesNotFallWhenAShardHearsLateOfAStaticContract` failed before, and passes. `shard.TestLateNewsOfStaticNeverRaisesAvailabilityAndIsExactIfTheFloorSeldomMoves` is new.
-  `shard.TestAvailabilityDoesNotFallWhenLateNewsOfStaticMeetsARestlessFloor` is expected to fail.
+  `shard.TestAvailabilityDoesNotFallWhenLateNewsOfStaticMeetsARestlessFloor` was expected to fail. It now reads through the record, and passes.
 - **What is left.** In 1,000 drawn half hours like those below, one shard's worst fall was 0.4% if it heard 5 minutes late, 0.007% at 10 s, and 0.001% at 1 s. The check's seed was not played again.
 - **Cost.** The snapshot changed. A droop span that static follows keeps up to about 200 bytes more, and each entry under droop compares 16 parts.
 - **What failed.** Three other fixes were built first. Each was played on 1,000 drawn half hours of one shard's record. The floor wobbled by 3%, and moved about every ten minutes to a level up to tenfold apart. Static was sold from the moment of the first answer, and the shard never heard.

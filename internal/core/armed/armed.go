@@ -7,8 +7,8 @@ package armed
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
-	"time"
 
 	"prearm/protocol/unit"
 )
@@ -28,17 +28,6 @@ type Figures struct {
 	// Disowned was taken off the mean, for devices that were never the fleet's.
 	Disowned unit.Watts `json:",omitempty"`
 	Basis
-}
-
-// A Basis sums up what some figures rest on, so that a correction of it is noticed.
-type Basis struct {
-	// Disownings grows with each device that is disowned.
-	Disownings unit.Watts `json:",omitempty"`
-	// Dating changes whenever the time in this half hour is dated differently.
-	Dating uint32 `json:",omitempty"`
-	// Until is the end of the last time that a shard counted under droop. For Static of the time before that, the static product was sold.
-	Until  unit.UTC      `json:",omitempty"`
-	Static time.Duration `json:",omitempty"`
 }
 
 // A Cause is why a revision was begun.
@@ -62,9 +51,6 @@ type Revision struct {
 // A Record has the revisions of each half hour in which anything was armed, in order of time and then of number.
 type Record []Revision
 
-// StaticTime says for how long the books have the static product as sold, between two times.
-type StaticTime func(from, to unit.UTC) time.Duration
-
 // Of returns the revisions of the half hour that begins at a time.
 func (r Record) Of(from unit.UTC) Record { return r[r.index(from):r.index(from+1)] }
 
@@ -76,25 +62,34 @@ func (r Record) index(from unit.UTC) int {
 // Dropped reports whether a half hour is too old to be in the record.
 func (r Record) Dropped(from unit.UTC) bool { return len(r) >= maxHalfHours && from < r[0].From }
 
+// Answer returns a copy of the revisions of a half hour whose figures have been added.
+// If it is too old to be in the record, the figures stand for themselves, with no number.
+func (r Record) Answer(f Figures) Record {
+	if r.Dropped(f.From) {
+		return Record{{Figures: f}}
+	}
+	return slices.Clone(r.Of(f.From))
+}
+
 // Changes reports whether Add would change the record.
-func (r Record) Changes(f Figures, static StaticTime) bool {
+func (r Record) Changes(f Figures) bool {
 	held := r.Of(f.From)
 	if len(held) == 0 {
 		return f.Mean+f.Lowest+f.Disowned > 0 && !r.Dropped(f.From)
 	}
 	latest := held[len(held)-1]
-	return latest.followedBy(f, static, 0) != latest
+	return !reflect.DeepEqual(latest.followedBy(f, 0), latest)
 }
 
 // Add records figures that were worked out at the given time.
-func (r *Record) Add(f Figures, static StaticTime, now unit.UTC) {
-	if !r.Changes(f, static) {
+func (r *Record) Add(f Figures, now unit.UTC) {
+	if !r.Changes(f) {
 		return
 	}
 	first, end := r.index(f.From), r.index(f.From+1)
 	next := Revision{Figures: f, Number: 1}
 	if first < end {
-		next = (*r)[end-1].followedBy(f, static, now)
+		next = (*r)[end-1].followedBy(f, now)
 		if next.Number == (*r)[end-1].Number {
 			(*r)[end-1] = next
 			return
@@ -110,26 +105,13 @@ func (r *Record) Add(f Figures, static StaticTime, now unit.UTC) {
 }
 
 // followedBy returns the revision raised to newer figures, or else the next revision.
-func (v Revision) followedBy(f Figures, static StaticTime, now unit.UTC) Revision {
-	if cause := v.outdatedBy(f, static); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
+func (v Revision) followedBy(f Figures, now unit.UTC) Revision {
+	if cause := v.outdatedBy(&f.Basis); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
 		return Revision{Figures: f, Number: v.Number + 1, Cause: cause, Begun: now}
-	} else if cause == "" && f.Until < v.Until {
-		f.Until, f.Static = v.Until, v.Static
+	} else if cause == "" {
+		f.Until = max(f.Until, v.Until)
 	}
 	f.Mean, f.Lowest = max(f.Mean, v.Mean), max(f.Lowest, v.Lowest)
 	v.Figures = f
 	return v
-}
-
-// outdatedBy returns what the revision rested on that has changed, if anything has.
-func (v Revision) outdatedBy(f Figures, static StaticTime) Cause {
-	switch {
-	case f.Disownings > v.Disownings:
-		return Disowning
-	case static(v.From, v.Until) != v.Static:
-		return Product
-	case f.Dating != v.Dating:
-		return Clock
-	}
-	return ""
 }

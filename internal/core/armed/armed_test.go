@@ -3,44 +3,51 @@ package armed
 import (
 	"slices"
 	"testing"
-	"time"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
 )
 
 const noon = unit.UTC(1_800_000_000_000)
 
-// staticFrom has the static product as sold from a time on.
-func staticFrom(t unit.UTC) StaticTime {
-	return func(from, to unit.UTC) time.Duration { return to.Sub(min(max(from, t), to)) }
-}
-
 func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
-	first := Figures{From: noon, Mean: 500, Basis: Basis{Until: noon.Add(15 * time.Minute), Dating: 1}}
+	const minute = 60_000
+	static := func(from, to unit.UTC) timeline.Range { return timeline.Range{From: noon + from, To: noon + to} }
+	dated, sold := []Dating{{Era: 1, Length: 15 * minute}}, []timeline.Range{static(0, minute)}
+	first := Figures{From: noon, Mean: 500, Basis: Basis{Until: noon + 15*minute, Datings: dated, Static: sold}}
+	redated := func(mean unit.Watts, d ...Dating) Figures {
+		return Figures{Mean: mean, Basis: Basis{Datings: d, Static: sold}}
+	}
+	resold := func(s ...timeline.Range) Figures { return Figures{Mean: 490, Basis: Basis{Datings: dated, Static: s}} }
 	for name, c := range map[string]struct {
-		then   Figures
-		static unit.UTC
-		mean   unit.Watts
-		cause  Cause
+		then  Figures
+		mean  unit.Watts
+		cause Cause
 	}{
-		"a looser bound":                 {Figures{Mean: 490, Basis: Basis{Dating: 1}}, unit.LastUTC, 500, ""},
-		"static is sold from later on":   {Figures{Mean: 490, Basis: Basis{Dating: 1}}, first.Until, 500, ""},
-		"a correction that takes none":   {Figures{Mean: 510, Basis: Basis{Dating: 2}}, unit.LastUTC, 510, ""},
-		"static proves to be sold":       {Figures{Mean: 490, Basis: Basis{Dating: 1}}, first.Until - 1, 490, Product},
-		"a device is disowned":           {Figures{Mean: 400, Basis: Basis{Dating: 1, Disownings: 200}}, unit.LastUTC, 400, Disowning},
-		"all of it proves to be earlier": {Figures{}, unit.LastUTC, 0, Clock},
+		"a looser bound":                  {resold(sold...), 500, ""},
+		"static is sold from later on":    {resold(sold[0], static(15*minute, 30*minute)), 500, ""},
+		"static proves to be sold":        {resold(sold[0], static(15*minute-1, 30*minute)), 490, Product},
+		"as much static, at another time": {resold(static(minute, 2*minute)), 490, Product},
+		"a correction that takes none":    {redated(510, Dating{1, minute, 15 * minute}), 510, ""},
+		"a clock is corrected":            {redated(490, Dating{1, minute, 15 * minute}), 490, Clock},
+		"a clock is only read again":      {redated(490, Dating{1, 2, 15*minute - 2}), 500, ""},
+		"a new era adds time":             {redated(490, dated[0], Dating{2, minute, minute}), 500, ""},
+		"some of it proves to be earlier": {redated(490, Dating{1, 0, 14 * minute}), 490, Clock},
+		"all of it proves to be earlier":  {Figures{}, 0, Clock},
+		"and the true half hour follows":  {redated(300, Dating{2, 0, 30 * minute}), 300, Clock},
+		"a device is disowned":            {Figures{Mean: 400, Basis: Basis{Datings: dated, Disownings: 200}}, 400, Disowning},
 	} {
 		var r Record
-		r.Add(first, staticFrom(unit.LastUTC), 1)
+		r.Add(first, 1)
 		c.then.From = noon
 		for range 2 {
-			r.Add(c.then, staticFrom(c.static), 2)
+			r.Add(c.then, 2)
 		}
 		latest := r[len(r)-1]
 		if latest.Mean != c.mean || latest.Cause != c.cause || latest.Number != len(r) || (len(r) == 2) != (c.cause != "") || r[0].Mean < first.Mean {
 			t.Errorf("%s: the record is %+v", name, r)
 		}
-		if r.Changes(c.then, staticFrom(c.static)) {
+		if r.Changes(c.then) {
 			t.Errorf("%s: the same figures would be recorded again and again", name)
 		}
 	}
@@ -49,7 +56,7 @@ func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
 func TestTheFirstAndLatestRevisionsAreKept(t *testing.T) {
 	var r Record
 	for i := range unit.Watts(20) {
-		r.Add(Figures{From: noon, Mean: 100 - i, Basis: Basis{Disownings: i}}, staticFrom(0), 0)
+		r.Add(Figures{From: noon, Mean: 100 - i, Basis: Basis{Disownings: i}}, 0)
 	}
 	var numbers []int
 	for _, v := range r.Of(noon) {
@@ -63,9 +70,9 @@ func TestTheFirstAndLatestRevisionsAreKept(t *testing.T) {
 func TestTheOldestHalfHoursAreDroppedForGood(t *testing.T) {
 	var r Record
 	for i := range unit.UTC(maxHalfHours + 2) {
-		r.Add(Figures{From: noon + i, Mean: 1}, staticFrom(0), 0)
+		r.Add(Figures{From: noon + i, Mean: 1}, 0)
 	}
-	if len(r) != maxHalfHours || !r.Dropped(noon+1) || r.Dropped(noon+2) || r.Changes(Figures{From: noon, Mean: 1}, staticFrom(0)) {
+	if len(r) != maxHalfHours || !r.Dropped(noon+1) || r.Dropped(noon+2) || r.Changes(Figures{From: noon, Mean: 1}) {
 		t.Errorf("the record has %d half hours, from %v", len(r), r[0].From)
 	}
 }

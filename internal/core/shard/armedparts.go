@@ -51,7 +51,7 @@ func (parts armedParts) leastIntegral(begins, first, last unit.UTC, static Stati
 	for _, p := range parts {
 		ends := begins.Add(p.length)
 		if from, to := max(begins, first), min(ends, last); from < to {
-			rest := p.length - to.Sub(from) + static.Within(from, to)
+			rest := p.length - to.Sub(from) + static.within(from, to)
 			sum += max(p.wattMillis-int64(p.highest)*rest.Milliseconds(), 0)
 		}
 		begins = ends

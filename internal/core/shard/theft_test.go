@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	for i, p := range periods() {
 		switch most := truth[p.From] * 101 / 100; {
 		case p.From.Add(shard.Period) <= theft:
-			if p != before[i] {
+			if !reflect.DeepEqual(p, before[i]) {
 				t.Errorf("a half hour before the theft was %+v, and is now %+v", before[i], p)
 			}
 		case p.WattMillis > most || int64(p.Lowest)*p.Covered.Milliseconds() > most:
@@ -171,14 +172,14 @@ func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
 	q.From = r.Availability(q)[0].From
 	q.To = q.From
 	var record books.Record
-	answer := func() { record.Add(shard.SumFloors(q, r.Availability(q))[0], q.Static.Within, 0) }
+	answer := func() { record.Add(shard.SumFloors(q, r.Availability(q))[0], 0) }
 	answer()
 	before := record[0]
 	for _, h := range r.homes {
 		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID, Disown: true}})
 	}
 	answer()
-	if len(record) != 2 || record[0] != before || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {
+	if len(record) != 2 || !reflect.DeepEqual(record[0], before) || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {
 		t.Errorf("availability was %+v, and its record is now %+v", before, record)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
 
@@ -18,8 +17,6 @@ import (
 var (
 	caseCall         = newCall[settlement.EventID, fleet.Case]("fleet.case")
 	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
-	periodsCall      = newCall[settlement.Span, []fleet.Period]("fleet.periods")
-	staticTimesCall  = newCall[settlement.Span, shard.StaticTimes]("fleet.static-times")
 	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
 	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
 	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
@@ -33,8 +30,6 @@ var (
 func (s *Server) handleQueries() {
 	handleQuery(s, caseCall, (*fleet.Books).Case)
 	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
-	handleQuery(s, periodsCall, neverRefused((*fleet.Books).Periods))
-	handleQuery(s, staticTimesCall, neverRefused((*fleet.Books).StaticTimes))
 	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
 	handleQuery(s, keysTakenCall, neverRefused((*fleet.Books).KeysTaken))
 	handleQuery(s, surroundingsCall, neverRefused((*fleet.Books).Surroundings))
@@ -124,16 +119,6 @@ func (s *Server) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring,
 // Exports returns the exports whose reports have been deleted, oldest first.
 func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
 	return exportsCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
-}
-
-// Periods returns the half hours that meet a span.
-func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
-	return periodsCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
-}
-
-// StaticTimes returns when the static product was sold, in the half hours that meet a span.
-func (s *Server) StaticTimes(ctx context.Context, span settlement.Span) (shard.StaticTimes, error) {
-	return staticTimesCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
 // MeterState returns the state of the meter's feed. Like Frequency, it needs no quorum on a node with a seat.

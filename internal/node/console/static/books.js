@@ -10,7 +10,7 @@ const AUDIT_SHOWN = 500;
 
 export function booksPage({ watch, follow }) {
   const parts = [
-    ["Availability, last day", () => get("v1/availability"), (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w), watch.now)],
+    ["Availability, last day", () => get("v1/availability"), (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w || p.revision), watch.now)],
     ["Contract", () => get("v1/contract"), terms],
     ["Latest changes", extendAudit, audit],
   ].map(([title, ask, draw]) => {
@@ -27,16 +27,18 @@ export function booksPage({ watch, follow }) {
 function availability(periods, now) {
   if (periods.length === 0) return el("p.quiet", "None recorded yet.");
   const power = powerScale(Math.max(...periods.flatMap((period) => [period.share_w, period.armed_mean_w])));
-  const row = ({ from, share_w, share_source, armed_mean_w, armed_lowest_w }) => {
+  const row = ({ from, share_w, share_source, armed_mean_w, armed_lowest_w, revision, cause, earlier_revisions = [] }) => {
     const floor = seconds(from) + HALF_HOUR > now
       ? ["running", "–", "–"].map((text) => el("span.quiet", text))
       : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, share_w ? percent(armed_mean_w, share_w) : "–")];
     const sold = share_w ? power.text(share_w) : "–";
-    return [dateTime(from).slice(0, -3), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor];
+    const before = earlier_revisions.map((earlier) => `${power.text(earlier.armed_mean_w)} in ${earlier.revision}`).join(", ");
+    const revised = cause ? el("span.warning", `${revision}, ${cause}: the mean was ${before}`) : String(revision ?? "–");
+    return [dateTime(from).slice(0, -3), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor, revised];
   };
   return [
-    table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract"], periods.toReversed().map(row)),
-    el("p.note", "Time for which the floor was not recorded counts as zero."),
+    table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract", "Revision"], periods.toReversed().map(row)),
+    el("p.note", "Time for which the floor was not recorded counts as zero. A figure falls only in a new revision."),
   ];
 }
 
