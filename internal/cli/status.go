@@ -17,7 +17,7 @@ import (
 
 type clusterStatus struct {
 	Cluster  api.Cluster  `json:"cluster"`
-	Capacity api.Capacity `json:"capacity"`
+	Capacity api.Capacity `json:"capacity,omitzero"`
 }
 
 func statusCommand() *cobra.Command {
@@ -25,14 +25,19 @@ func statusCommand() *cobra.Command {
 	cmd := remote(&cobra.Command{
 		Use:   "status",
 		Short: "Show the reserve, the nodes, and what needs doing",
-		Long:  "Show the reserve, the nodes, and what needs doing. Any one node can answer, with or without a quorum.",
+		Long: `Show the reserve, the nodes, and what needs doing. Any one node can answer, with or without a quorum.
+One that has restarted shows a token no reserve until it has caught up.`,
 	}, func(s session, _ []string) error {
 		var status clusterStatus
 		var calls errgroup.Group
 		calls.Go(func() (err error) { status.Cluster, err = s.Cluster(s.ctx); return err })
-		calls.Go(func() (err error) { status.Capacity, err = s.Capacity(s.ctx); return err })
+		var unread error
+		calls.Go(func() error { status.Capacity, unread = s.Capacity(s.ctx); return nil })
 		if err := calls.Wait(); err != nil {
 			return err
+		}
+		if unread != nil && !slices.ContainsFunc(status.Cluster.Warnings, func(w api.Warning) bool { return w.Code == "node_waiting" }) {
+			return unread
 		}
 		if err := s.show(status, status.print); err != nil {
 			return err
@@ -59,13 +64,16 @@ func (s clusterStatus) print(t table) {
 		spare = "NO QUORUM in some groups"
 	}
 	t.line("%s at %s, as node %s sees it; format %d", c.Name, when(c.Time), s.nodeName(c.Node), c.Format)
-	t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
-
-	t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
-	for _, r := range s.Capacity.Regions {
-		printReserve(t, r.Name, r.Reserve)
+	if len(s.Capacity.Regions) == 0 {
+		t.line("The reserve is not known; %s", spare)
+	} else {
+		t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
+		t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
+		for _, r := range s.Capacity.Regions {
+			printReserve(t, r.Name, r.Reserve)
+		}
+		printReserve(t, "all", fleet)
 	}
-	printReserve(t, "all", fleet)
 
 	t.line("")
 	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "HOMES", "PACKETS/S", "NEWEST FORMAT")

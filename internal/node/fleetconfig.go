@@ -107,7 +107,7 @@ func (n *Node) spreadFleetConfig() {
 		if own.Version == 0 {
 			continue
 		}
-		current := []*offer{held.renew(n, own.Config, offer{Held: true, Proof: own.proof, CaughtUp: n.caughtUp.Load()})}
+		current := []*offer{held.renew(n, own.Config, offer{Held: true, Proof: own.proof})}
 		if c := n.applied.Load(); c != nil && c.Newer(own.Config) {
 			current = append(current, applied.renew(n, c, offer{}))
 		}
@@ -133,7 +133,7 @@ type signedConfig struct {
 }
 
 func (s *signedConfig) renew(n *Node, c *fleet.Config, o offer) *offer {
-	if c != s.config || o.CaughtUp != s.offer.CaughtUp {
+	if c != s.config {
 		o.Config, _ = json.Marshal(c)                                // it came from JSON
 		o.Signature, _ = n.cfg.Identity.Credentials.Sign(o.signed()) // the mesh has used the same key
 		s.config, s.offer = c, &o

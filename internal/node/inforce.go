@@ -10,7 +10,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
-	"prearm/internal/node/apiserver"
 	"prearm/internal/sys/clock"
 )
 
@@ -30,25 +29,19 @@ var errNotInForce = errors.New("the fleet group's last change is not yet in forc
 // holders remembers which fleet config each node has said that it holds, since this one started.
 type holders struct {
 	mu sync.Mutex
-	by map[mesh.NodeID]holding
+	by map[mesh.NodeID]fleet.Edition
 }
 
-// A holding is a node's fleet config, and whether the node had caught up.
-type holding struct {
-	fleet.Edition
-	caughtUp bool
-}
-
-func (h *holders) note(node mesh.NodeID, held holding) {
+func (h *holders) note(node mesh.NodeID, held fleet.Edition) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.by == nil {
-		h.by = make(map[mesh.NodeID]holding)
+		h.by = make(map[mesh.NodeID]fleet.Edition)
 	}
 	h.by[node] = held
 }
 
-func (h *holders) all() map[mesh.NodeID]holding {
+func (h *holders) all() map[mesh.NodeID]fleet.Edition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return maps.Clone(h.by)
@@ -96,51 +89,41 @@ func (n *Node) newerMayBeInForce() bool {
 	own, held, ahead := n.FleetConfig(), n.holders.all(), 0
 	for _, peer := range own.Topology.Members() {
 		holds, heard := held[peer.ID]
-		if peer.ID != n.self.ID && (!heard || !n.mesh.Reachable(peer.ID) || own.Edition().Before(holds.Edition)) {
+		if peer.ID != n.self.ID && (!heard || !n.mesh.Reachable(peer.ID) || own.Edition().Before(holds)) {
 			ahead++
 		}
 	}
 	return ahead >= fleetConfigQuorum
 }
 
-// standing says how far this node's fleet config can be trusted. A confirmed change is on three disks,
-// and at most two are old (promise 6). So a node has caught up once no member holds a newer config, or
-// the fleet group's leader has said so. It then stays so until it stops.
+// standing reports whether this node's fleet config has every change that was confirmed before it started. Such a change
+// is on three disks, and at most two are old (promise 6). So a node has caught up once no member holds a newer
+// config, or the fleet group's leader has said so. It then stays so until it stops.
 //
-// Three peers that hold nothing newer prove less: two may have missed a change, and the third lost it.
-// So they are made to do only after a blackout, when the caller would find no node that has caught up.
-func (n *Node) standing() apiserver.Standing {
+// Three peers that hold nothing newer are not enough: two may have missed a change, and the third lost it.
+func (n *Node) standing() (caughtUp bool, unheard []string) {
 	own := n.FleetConfig()
-	switch {
-	case own == nil:
-		return apiserver.Unchecked
-	case n.caughtUp.Load():
-		return apiserver.CaughtUp
+	if own == nil || n.caughtUp.Load() {
+		return own != nil, nil
 	}
-	members, held, agreeing, blackout := own.Topology.Members(), n.holders.all(), 0, true
+	members, held := own.Topology.Members(), n.holders.all()
 	for _, peer := range members {
-		theirs, heard := held[peer.ID]
-		if heard && peer.ID != n.self.ID && !own.Edition().Before(theirs.Edition) {
-			agreeing++
+		if theirs, heard := held[peer.ID]; peer.ID != n.self.ID && (!heard || own.Edition().Before(theirs)) {
+			unheard = append(unheard, peer.Name)
 		}
-		blackout = blackout && !theirs.caughtUp
 	}
-	if agreeing >= max(len(members)-1, fleetConfigQuorum) {
+	if len(unheard) == 0 {
 		n.caughtUp.Store(true)
-		return apiserver.CaughtUp
 	}
-	if agreeing >= fleetConfigQuorum && blackout {
-		n.compared.Store(true)
-	}
-	if n.compared.Load() {
-		return apiserver.Compared
-	}
-	return apiserver.Unchecked
+	return len(unheard) == 0, unheard
 }
 
 // catchUp returns once the node has caught up. It does not wait for a request to ask, as the quorum may be gone by then.
 func (n *Node) catchUp() {
-	for clock.Sleep(n.ctx, mesh.PingInterval) && n.standing() != apiserver.CaughtUp {
+	for clock.Sleep(n.ctx, mesh.PingInterval) {
+		if caughtUp, _ := n.standing(); caughtUp {
+			return
+		}
 		if n.fleetServer.Leader() == topology.Nobody {
 			continue
 		}

@@ -48,8 +48,6 @@ type offer struct {
 	// Held says that the sender has it on its disk, and Proof is the signatures on which it took it.
 	Held  bool             `json:",omitempty"`
 	Proof []mesh.Signature `json:",omitempty"`
-	// CaughtUp says that the sender knows its disk not to be old.
-	CaughtUp bool `json:",omitempty"`
 }
 
 // signed returns what a signature covers. The certificates are of this cluster alone.
@@ -63,7 +61,7 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 		return heard, err
 	}
 	if o.Held {
-		n.holders.note(from, holding{c.Edition(), o.CaughtUp})
+		n.holders.note(from, c.Edition())
 	}
 	held := n.fleetConfig.Load()
 	if !c.Newer(held) {

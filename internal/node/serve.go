@@ -65,7 +65,7 @@ func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
 		FleetConfig: n.FleetConfig, HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
-		Leaders: n.host, Authorized: n.door.Seat, Standing: n.standing,
+		Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing,
 	})
 	server.HandleRelayed()
 	server.Metrics().MustRegister(n.metrics()...)

@@ -28,6 +28,8 @@ type principal struct {
 	secret string
 	// time is what the caller's own clock showed, or zero if it did not say.
 	time unit.UTC
+	// inDoubt says that the token was found on a disk that may be old.
+	inDoubt bool
 }
 
 func theAuthority(r *http.Request) principal {
@@ -69,15 +71,22 @@ func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.St
 	if r.id == "decide" && s.cfg.FleetConfig() == nil && mesh.HoldsAuthority(request.TLS) {
 		return theAuthority(request), nil
 	}
-	trusted := s.cfg.Standing() >= r.needs()
+	caughtUp, isAuthority := s.caughtUp(), mesh.HoldsAuthority(request.TLS)
 	who, refusal := s.authorize(request, r.role)
-	if trusted || refusal != nil {
-		return who, refusal
+	// With a leader the node is about to catch up, and can then show the whole cluster.
+	soon := r.id == "get-cluster" && s.cfg.Fleet.Leader() != topology.Nobody
+	if early := r.servedEarly(isAuthority); refusal == nil && !caughtUp && (soon || !early) {
+		err := s.awaitCaughtUp(request.Context())
+		if caughtUp = err == nil; !caughtUp && !early {
+			return principal{}, problem(err)
+		}
+		who, refusal = s.authorize(request, r.role)
 	}
-	if err := s.awaitStanding(request.Context(), r.needs()); err != nil {
-		return principal{}, problem(err)
+	if refusal != nil {
+		s.unauthorized.Add(1)
 	}
-	return s.authorize(request, r.role)
+	who.inDoubt = !caughtUp && !isAuthority
+	return who, refusal
 }
 
 // do commits a command to the fleet group, in the caller's name.

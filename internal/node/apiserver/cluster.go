@@ -23,6 +23,9 @@ const (
 func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
 		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) {
+			if caller(ctx).inDoubt {
+				return reply(s.whyItWaits(ctx), nil)
+			}
 			c := s.cluster(ctx)
 			c.Warnings = append(warnings(c.Warnings), s.meterWarnings(ctx, &c)...).worstFirst()
 			return reply(c, nil)
@@ -46,11 +49,10 @@ func (s *Server) clusterRoutes() {
 	})
 }
 
-// ready reports whether every seat of this node has a leader and has caught up,
+// ready reports whether this node has caught up, and so has every seat of it, under a leader,
 // which is when a rolling upgrade may go on to the next node.
 func (s *Server) ready(ctx context.Context) bool {
-	config := s.cfg.FleetConfig()
-	if config == nil || s.cfg.Clocks().Cluster == 0 {
+	if !s.caughtUp() || s.cfg.Clocks().Cluster == 0 {
 		return false
 	}
 	for _, g := range s.cluster(ctx).Groups {
@@ -94,7 +96,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.Nodes[i].RestartWaitsFor = restartWaitsFor(&c, n.ID)
 	}
 	c.Zones = describeZones(&c, config.Topology.Zones())
-	c.Warnings = clusterWarnings(&c)
+	c.Warnings = append(s.standingWarnings(), clusterWarnings(&c)...)
 	c.Warnings = append(c.Warnings, homeWarnings(config, statuses, s.now())...)
 	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
 	c.Warnings = append(c.Warnings, emptyDiskWarnings(config, statuses)...)

@@ -63,6 +63,7 @@ func TestAFloodOfReadinessChecksSharesOneSurvey(t *testing.T) {
 		var surveys atomic.Int64
 		s := New(Config{
 			FleetConfig: func() *fleet.Config { return new(fleet.Config) },
+			CaughtUp:    func() (bool, []string) { return true, nil },
 			Clocks:      func() mesh.Clocks { return mesh.Clocks{Cluster: 1} },
 			HomePlan:    func() *balance.Plan { return new(balance.Plan) },
 			Survey:      func(context.Context) map[topology.NodeID]NodeStatus { surveys.Add(1); return nil },

@@ -19,12 +19,17 @@ import (
 
 func (s *Server) metricsRoutes() {
 	s.registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handler := promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{})
+	waiting := prometheus.NewRegistry()
+	waiting.MustRegister(waitingCollector{collector{s}})
 	serve(s, route{role: fleet.Read, pattern: "GET /metrics", id: "get-metrics", summary: "Get metrics for Prometheus", media: "text/plain"},
-		func(context.Context, *struct{}) (*huma.StreamResponse, error) {
+		func(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+			shown := s.registry
+			if caller(ctx).inDoubt {
+				shown = waiting
+			}
 			return &huma.StreamResponse{Body: func(h huma.Context) {
 				r, w := humago.Unwrap(h)
-				handler.ServeHTTP(w, r)
+				promhttp.HandlerFor(shown, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 			}}, nil
 		})
 }
@@ -55,6 +60,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if meter, err := c.cfg.Fleet.MeterState(ctx); err == nil {
 		m.flag("meter_holds_refused", "Whether the reference meter holds a dip that could not be dated.", meter.HoldsRefused)
 	}
+}
+
+// A waitingCollector is all that a token gets from a node which has not caught up. It keeps PrearmNoLeader working.
+type waitingCollector struct{ collector }
+
+func (c waitingCollector) Collect(out chan<- prometheus.Metric) {
+	metricWriter(out).cluster(c.whyItWaits(context.Background()))
 }
 
 // A metricWriter sends metrics to a scrape. Its methods take labels as alternating names and values.

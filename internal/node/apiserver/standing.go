@@ -2,48 +2,56 @@ package apiserver
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"strings"
 	"time"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/sys/clock"
 )
 
-// A Standing says how far a node's fleet config can be trusted. A node cannot tell whether it was started on
-// an old disk, with a token that it had seen revoked, or a contract that it had seen changed (promise 6).
-type Standing int
+// A node cannot tell whether it was started on an old disk, with a token that it had seen revoked, or a contract that it
+// had seen changed (promise 6). So until it has caught up, it tells tokens only why it waits. No disk can be out of date
+// about the authority, which can therefore look further, and tell the node to go on.
 
-const (
-	// Unchecked is the standing of a node that has just started.
-	Unchecked Standing = iota
-	// Compared says that three other nodes have held no newer config, and that none had caught up.
-	// That may be all that can be had after a blackout.
-	Compared
-	// CaughtUp says that the config has every change that was confirmed before the node started.
-	CaughtUp
-)
-
-// standingTimeout is how long a read waits for a node that has just started.
+// standingTimeout is how long a request waits for a node to catch up.
 const standingTimeout = 2 * time.Second
 
 // confirmTimeout is how long a read that needs no quorum waits for the fleet group's leader to confirm it.
 const confirmTimeout = time.Second
 
-var errMayBeOld = errors.New("this node has not heard from enough others since it started, and its disk may be old: ask another")
-
-// needs returns the standing without which a route is not served. The fleet group checks the token of a change itself.
-func (r route) needs() Standing {
+// servedEarly reports whether a route is served by a node that has not caught up.
+func (r route) servedEarly(toAuthority bool) bool {
 	switch r.id {
-	case "get-cluster", "get-capacity", "watch-capacity", "get-metrics", "read-clock":
-		return Unchecked // they show why the node waits, and the meter must not lose a reading
-	case "get-contract", "list-tokens", "get-keys":
-		return CaughtUp // they show the config itself
+	case "get-cluster", "get-metrics":
+		return true // a token is given only whyItWaits
+	case "read-clock":
+		return true // /healthz shows anyone that clock, and the meter must not lose a reading
+	case "get-capacity", "watch-capacity", "get-whoami":
+		return toAuthority
 	}
-	if strings.HasPrefix(r.pattern, "GET ") {
-		return Compared
+	return toAuthority && !strings.HasPrefix(r.pattern, "GET ")
+}
+
+// whyItWaits is the state of the nodes and their groups, with nothing about the homes, the contract or the tokens.
+func (s *Server) whyItWaits(ctx context.Context) api.Cluster {
+	c := s.cluster(ctx)
+	c.ExpectedStorm = 0
+	c.Warnings = append(s.standingWarnings(), clusterWarnings(&c)...).worstFirst()
+	return c
+}
+
+func (s *Server) standingWarnings() (w warnings) {
+	if caughtUp, unheard := s.cfg.CaughtUp(); !caughtUp {
+		w.add("node_waiting", api.Critical, "", "Ask another node, or start those that are down. If one cannot start, see prearm cluster decide.",
+			"This node has restarted, and its disk may be old, so it tells tokens only why it waits: %s.", awaited(unheard))
 	}
-	return Unchecked
+	return w
+}
+
+func awaited(unheard []string) string {
+	return "it needs to hear from the fleet group's leader, or from " + strings.Join(unheard, " and ")
 }
 
 // restsOnConfig reports whether a route needs a quorum, and yet answers or refuses from this node's fleet config.
@@ -55,15 +63,23 @@ func (r route) restsOnConfig() bool {
 	return false
 }
 
-func (s *Server) awaitStanding(ctx context.Context, needed Standing) error {
+func (s *Server) caughtUp() bool {
+	caughtUp, _ := s.cfg.CaughtUp()
+	return caughtUp
+}
+
+func (s *Server) awaitCaughtUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, standingTimeout)
 	defer cancel()
-	for s.cfg.Standing() < needed {
+	for {
+		caughtUp, unheard := s.cfg.CaughtUp()
+		if caughtUp {
+			return nil
+		}
 		if !clock.Sleep(ctx, leaderPollInterval) {
-			return errMayBeOld
+			return fmt.Errorf("this node has restarted, and its disk may be old: %s", awaited(unheard))
 		}
 	}
-	return nil
 }
 
 // catchUp gives this node's fleet config every change that was confirmed before the request came.
@@ -82,5 +98,5 @@ func (s *Server) isCurrent(ctx context.Context) bool {
 
 // inTouch reports whether this node would have heard of a change: the leader hands on each config that it takes.
 func (s *Server) inTouch() bool {
-	return s.cfg.Standing() == CaughtUp && s.cfg.Fleet.Leader() != topology.Nobody
+	return s.caughtUp() && s.cfg.Fleet.Leader() != topology.Nobody
 }
