@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,11 +181,8 @@ func TestAnOldDiskIsNotBorneOutByNodesThatMissedARevocation(t *testing.T) {
 	})
 }
 
-// Nothing tells this from TestTheConsoleLogsInWhileTheClusterWaitsAfterABlackout.
+// Nothing tells this from a blackout with sound disks.
 func TestOldDisksHonourNoRevokedTokenAfterABlackout(t *testing.T) {
-	if known.Bug(t, "N8", "honoured again") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		stolen := w.with(w.loseARevocation())
 		w.stop(4, 5)
@@ -198,9 +197,6 @@ func TestOldDisksHonourNoRevokedTokenAfterABlackout(t *testing.T) {
 }
 
 func TestAnOldDiskShowsARevokedTokenNoCapacity(t *testing.T) {
-	if known.Bug(t, "N8", "honoured again") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		stolen := w.with(w.loseARevocation())
 		w.start(1)
@@ -234,17 +230,35 @@ func TestANodeThatNeverRestartedAnswersWithoutAQuorum(t *testing.T) {
 	})
 }
 
-// After a blackout one machine stays dead, so the others wait for the operator. The console must let her in to see why.
-func TestTheConsoleLogsInWhileTheClusterWaitsAfterABlackout(t *testing.T) {
+// After a blackout one machine stays dead, so the others wait for the operator. The console, the
+// command line and Prometheus must all tell her why, and the authority must be able to end the wait.
+func TestATokenIsToldOnlyWhyTheClusterWaitsAfterABlackout(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.stop(1, 2, 3, 4, 5)
 		for id := range topology.NodeID(4) {
 			w.start(id + 1)
 		}
 		time.Sleep(30 * time.Second)
-		if cluster := must(w.Cluster(w.ctx)); cluster.Groups[topology.Fleet].Leader != nil {
-			t.Fatal("the cluster does not wait")
+		for _, path := range []string{"whoami", "capacity", "capacity/stream", "contract", "tokens", "keys", "frequency", "backup"} {
+			w.refused(w.At(0).Call(w.ctx, http.MethodGet, "/v1/"+path, nil, nil), http.StatusServiceUnavailable, "or from n5")
 		}
+		cluster := must(w.Cluster(w.ctx))
+		fleet := cluster.Groups[topology.Fleet]
+		if fleet.Leader != nil || cluster.Warnings[0].Code != "node_waiting" ||
+			!slices.ContainsFunc(fleet.Seats, func(s api.Seat) bool { return slices.Equal(s.WaitingFor, []int{5}) }) {
+			t.Fatalf("the cluster does not say that it waits: %+v", cluster)
+		}
+		_, metrics := w.request(http.MethodGet, "/metrics", w.profile.Token, nil)
+		if !strings.Contains(string(metrics), `prearm_group_has_leader{group="fleet"} 0`) || regexp.MustCompile(`prearm_(region|token|frequency|barred)`).Match(metrics) {
+			t.Errorf("the metrics raise no alarm, or tell too much:\n%s", metrics)
+		}
+
+		must(w.authority.Capacity(w.ctx))
+		must(w.authority.Whoami(w.ctx))
+		_, err := w.authority.At(0).Contract(w.ctx)
+		w.refused(err, http.StatusServiceUnavailable, "may be old")
+		must(w.authority.Decide(w.ctx, api.Decision{Stopped: []string{"n5"}}))
+		time.Sleep(3 * time.Second)
 		if _, err := w.Whoami(w.ctx); err != nil {
 			t.Errorf("whoami, with which the console logs in: %v", err)
 		}
