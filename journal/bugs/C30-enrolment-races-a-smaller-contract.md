@@ -1,6 +1,6 @@
 # An enrolment during a change to a smaller contract left fallbacks at the whole share
 
-- **Status.** Mended.
+- **Status.** Fixed. The limit in the shard's log, below, has been replaced by [orders](../orders.md).
 - **Found by** a tester of the core, on real processes. It was left over from [C10](C10-fallbacks-ignore-blocks.md).
 - **Symptom.** A contract that cut a region to a tenth waited 0.7 s for another region's shard. Homes were enrolled meanwhile, and their fallbacks came to 100% of the new share.
 - **Cause.** The change checked a reading of the fallbacks, and nothing kept that reading true until the commit.

@@ -1,6 +1,6 @@
 # O130: after a refused contract, a client that waited under 5 s could never enrol
 
-- **Status.** Mended.
+- **Status.** Fixed. With [orders](../orders.md), no enrolment waits for a contract, and the fix below is deleted.
 - **Found by** a tester of the fix of [O92](O92-refused-contract-took-fallbacks.md), which brought it in, on real processes with no fault.
 - **Symptom.** A smaller contract got a 422. One enrolment was then tried ten times, each with a deadline of 4 s, and got ten 503s, in two runs of two. With no such contract it took 0.1 s.
 - **Cause.** Each request counted its own 5 s before it made the contract's version lapse, so none got that far.

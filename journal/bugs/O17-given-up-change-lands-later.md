@@ -1,6 +1,6 @@
 # A change that the client had given up landed later
 
-- **Status.** Mended for every client of this project. Open for a caller of the HTTP API that sends no turn, which no node can mend.
+- **Status.** Fixed. A change that could undo another, and has no turn, gets 428 and changes nothing: see [orders](../orders.md). What this page calls still open is ended by that.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to a node was cut for 40 s. The client sent each change to the next node, and made further ones. When the link healed the first copies arrived: exclusions were gone, new tokens were dead, and a suspension was lifted.
 - **Cause.** Nothing told a node that the sender had given a request up.

@@ -1,6 +1,6 @@
 # S13: five things that a stolen node can do
 
-- **Status.** Open in part. Forged reports are mended unless the thief leads the shard, and the two retired identities unless a caller of the HTTP API accepts a loss and names no members. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
+- **Status.** Open in part. Forged reports are mended unless the thief leads the shard. The two retired identities are mended. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
 - **Found by** the review of 4872d94.
 - **Attacked.** The first fixes by reading only. Then the signatures, and the authority's naming of two survivors:
   - *On real processes,* the drill for a stolen node passed. A cluster became whole after losing two disks, and after losing three: with one of those stopped, after a blackout, and with survivors that differ.
@@ -65,6 +65,7 @@
   The command line and the Go client always name the members. `TestADecisionThatLeavesOutTheMembersLetsAnyTwoFillAnEmptyNode` has both cases. That leaves the bug open for such a caller: `TestTwoRetiredIdentitiesGiveNoFleetConfigAfterADecisionThatNamesNoMembers` is expected to fail.
 - **Attacked,** by reading only, after that change. The command line and the Go client are as safe as before: an empty list is sent as one, and lets nobody in.
   But a decision whose `members` is left out, or null, opens this bug again for up to 4 s: two retired identities can then give an empty node a false fleet config, and the caller is told of success.
+- **Closed.** An empty node refuses a decision that names no members, with a 422 that says what to send. `TestADecisionThatNamesNoMembersFillsNoEmptyNode` shows it. A script that accepts a loss must name them.
 - **Beyond it.** Three retired identities are three stolen nodes, which the [threat model](../../docs/security.md#limits) does not withstand.
 
 ## Until it is replaced, it commands the fleet

@@ -1,6 +1,6 @@
 # S61: a revoked token's enrolment was carried out after the revocation
 
-- **Status.** Mended, but for [S63](S63-enrolment-on-its-way-to-a-shard.md).
+- **Status.** Fixed. The fix below has been replaced by [orders](../orders.md).
 - **Found by** a tester of the operator's tools.
 - **Symptom.** A thief's enrolment waited on the limit of a refused contract. The revocation ended that wait, and the device was enrolled just after it was confirmed.
   With a second contract held open, that was 5 s later, so the guide's list of the thief's devices missed it.

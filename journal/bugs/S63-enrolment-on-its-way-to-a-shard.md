@@ -1,6 +1,6 @@
 # S63: an enrolment that is on its way to a shard can land after its token's revocation
 
-- **Status.** Mended where the shard's leader has heard of the revocation. **Open** where the enrolment reaches it first.
+- **Status.** Fixed, by [orders](../orders.md): a revocation is confirmed only once the shards have taken what its token had ordered. `TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand` passes with only its mark taken off. The rest of this page is about the earlier fix, which is deleted.
 - **Found by** a test of the fix of [S61](S61-enrolled-after-the-revocation.md), which a tester of the operator's tools had found.
 - **Symptom.** The fleet group's leader checks the token, and sends the enrolment to a shard. The link holds that message up, the token is revoked, and the roster shows no such device.
   Then the link heals, and the device is enrolled. The audit log has the enrolment, before the revocation.

@@ -1,6 +1,6 @@
 # S80: a suspension that is on its way to a shard can land after its token's revocation
 
-- **Status.** Mended where the shard's leader has heard of the revocation. **Open** where the order reaches it first.
+- **Status.** Fixed, by [orders](../orders.md), as S63 is. `TestASuspensionAheadOfItsRevocationOnASlowLinkDoesNotLand` passes with only its mark taken off. The rest of this page is about the earlier fix, which is deleted.
 - **Found by** a tester of the fix of [S63](S63-enrolment-on-its-way-to-a-shard.md), on five real nodes.
 - **Symptom.** A token suspends a device. Once the order is in the audit log, the link from the fleet group's leader to the shard's is cut. The token is revoked, and the device shows as not suspended.
   The link heals a second later, and the device is suspended, in 2 tries of 3. The third was refused for another reason. With no cut, the order was done before the revocation, in 3 of 3.
