@@ -30,6 +30,16 @@ func relearns(s *story) {
 	}
 }
 
+// givesNoFigure has both regions call their loans unknown, from 10 s on.
+func givesNoFigure(s *story) {
+	for _, call := range s.calls[10:] {
+		for i := range call.Regions {
+			said := &call.Regions[i]
+			said.Borrowed, said.Lent, said.LoansUnknown = 0, 0, true
+		}
+	}
+}
+
 var falseBooks = []doctoring{
 	{"the event starts late, so that every report is a stray", "settlement", "stated as only 13.750 s", func(s *story, _ *home) {
 		event := &s.books.Events[0]
@@ -100,6 +110,8 @@ var falseResponses = []doctoring{
 	{"a loan has no lender", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 20_000, 0) }},
 	{"a region that relearns keeps its loan", "", "", func(s *story, _ *home) { overOnLoan(s, 20_000, 20_000); relearns(s) }},
 	{"but gains none", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 5000, 5000); relearns(s) }},
+	{"a region that gives no figure keeps its loan", "", "", func(s *story, _ *home) { overOnLoan(s, 20_000, 20_000); givesNoFigure(s) }},
+	{"and gains none by it", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 5000, 5000); givesNoFigure(s) }},
 }
 
 // sagsInAFault has a liar, a fault of one node from 30 s to 60 s, and too little reported at a time.

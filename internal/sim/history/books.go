@@ -63,6 +63,9 @@ var outcomeNames = []string{"missing", "no_share", "fallback", "delivered", "unp
 
 // ParseOutcome reads an outcome as a statement spells it.
 func ParseOutcome(name string) (Outcome, error) {
+	if name == "membership_unknown" { // it too says that there is no report, and is judged so
+		return Missing, nil
+	}
 	i := slices.Index(outcomeNames, name)
 	if i < 0 {
 		return 0, fmt.Errorf("unknown outcome %q: want one of %v", name, outcomeNames)

@@ -166,7 +166,9 @@ type Capacity struct {
 	Armed  unit.Watts `json:"armed_w"`
 	// Borrowed is the region's published loans: what it covers for others.
 	Borrowed unit.Watts `json:"borrowed_w,omitempty"`
-	Lent     unit.Watts `json:"lent_w,omitempty"`
+	// LoansUnknown says that it gave no figure for its loans, as it is relearning its plans.
+	LoansUnknown bool       `json:"loans_unknown,omitempty"`
+	Lent         unit.Watts `json:"lent_w,omitempty"`
 	// Offered is what its devices said that they could deliver.
 	Offered unit.Watts `json:"offered_w,omitempty"`
 	// Partial says that the answer reported one of the region's shards as lacking.
