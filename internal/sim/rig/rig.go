@@ -65,6 +65,7 @@ func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 	}
 	spec := bootstrap.Spec{
 		Nodes:    sites,
+		Envelope: bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease},
 		Contract: bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
 	for _, r := range s.Regions {

@@ -70,6 +70,7 @@ func TestForgedRequestsRaiseAnAlarmThatNamesTheNode(t *testing.T) {
 	s := parsed(t, `name: forgery
 duration: 130s
 faults: [{at: 1s, do: reboot_devices, share: 0.5, for: 200ms}, {at: 9s, do: rollback_devices, share: 0.5, age: 10s, for: 200ms}]`+shippedTerms)
+	s.Contract.LongestLease = time.Hour
 	play(t, s, crash,
 		at(35*time.Second), notWarned("homes_impersonated", 0),
 		th.stealNode, th.impersonate, thiefIsNamed(20*time.Second),

@@ -40,6 +40,13 @@ func drillScenario(name string) *scenario.Scenario {
 	return s
 }
 
+// theftScenario has the widest envelope, in which a thief can do the most.
+func theftScenario(name string) *scenario.Scenario {
+	s := drillScenario(name)
+	s.Contract.LongestLease = time.Hour
+	return s
+}
+
 // A drill is what the operator keeps outside the cluster, and what it does after a theft.
 type drill struct {
 	*scenario.Scenario
@@ -212,7 +219,7 @@ func TestTheDrillForAStolenToken(t *testing.T) {
 	for _, role := range []fleet.Role{fleet.Meter, fleet.Read, fleet.Operate, fleet.Administer} {
 		t.Run(role.String(), func(t *testing.T) {
 			t.Parallel()
-			d := &drill{Scenario: drillScenario("stolen-" + role.String())}
+			d := &drill{Scenario: theftScenario("stolen-" + role.String())}
 			shutOut := func(o *operator) error { return o.client.RevokeToken(o.ctx, thief.TokenName) }
 			if role == fleet.Administer {
 				shutOut = resetTokens
@@ -236,7 +243,7 @@ func TestTheDrillForAStolenToken(t *testing.T) {
 func TestTheDrillForAStolenNode(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
-	d := &drill{Scenario: drillScenario("stolen-node")}
+	d := &drill{Scenario: theftScenario("stolen-node")}
 	// An administrator's token would discard the secrets that the thief has stolen.
 	o := play(t, d.Scenario, crash,
 		d.stealToken(fleet.Operate), at(8*time.Second), d.prepare, d.stealNode, d.impersonate, thiefIsNamed(2*time.Second), d.joinMesh, d.bypassTheAPI,

@@ -108,6 +108,7 @@ func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s, th := upkeep("stolen"), new(thieves)
+	s.Contract.LongestLease = time.Hour
 	s.Duration = 110 * time.Second
 	// The thief swallows the second dip's reports. Half of the homes then reboot before they hear of the theft.
 	s.Faults = []scenario.Fault{{At: 27 * time.Second, Do: scenario.RebootDevices, Share: 0.5, For: new(time.Second)}}

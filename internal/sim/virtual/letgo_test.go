@@ -39,7 +39,7 @@ func (o outcome) greatestFallFrom(from time.Duration) (greatest float64) {
 const commandeered = `
 name: let-go-%s
 duration: %v
-contract: {product: %s, lease: 120s, sustain: %v}
+contract: {product: %s, lease: 120s, longest_lease: 1h, sustain: %v}
 regions: [{name: north, devices: %d, mw: %g}]
 frequency: {points: [[45s, 50], [46s, 49.6], [%v, 49.6], [%v, 50]]}`
 

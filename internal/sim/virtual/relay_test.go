@@ -192,7 +192,7 @@ func TestAStolenNodeCannotKeepHomesFromHearingOfTheTheft(t *testing.T) {
 			s, th, r := parsed(t, fmt.Sprintf(`
 name: thief-%s
 duration: 6m
-contract: {lease: 60s}
+contract: {lease: 60s, longest_lease: 1h}
 regions: [{name: north, devices: 200, mw: 0.1}]
 frequency: {points: [[70s, 50], [71s, 49.6], [76s, 49.6], [77s, 50]]}`, name)), new(thieves), &helloRelay{signs: signs}
 			renew := func(_ checkin.DeviceID, _ unit.Watts, q *checkin.Request) plan.Plan {
@@ -223,7 +223,7 @@ func TestAStolenNodeCannotKeepHomesFromFetchingTheDirectory(t *testing.T) {
 name: 10-nodes-jams-true
 duration: 200s
 cluster: {nodes: 10}
-contract: {lease: 30s}
+contract: {lease: 30s, longest_lease: 1h}
 regions: [{name: north, devices: 60, mw: 0.03}]
 network: {rtt: 120ms, rtt_p99: 200ms}
 frequency: {points: [[170s, 50], [171s, 49.6], [176s, 49.6], [177s, 50]]}`), new(thieves), new(helloRelay)
@@ -318,7 +318,7 @@ func TestAStolenNodesWelcomeDoesNotCancelTheDirectory(t *testing.T) {
 	s, th, r := parsed(t, `
 name: welcomes-timed
 duration: 390s
-contract: {lease: 120s}
+contract: {lease: 120s, longest_lease: 1h}
 regions: [{name: north, devices: 60, mw: 0.03}]
 network: {rtt: 200ms, rtt_p99: 240ms}
 frequency: {points: [[350s, 50], [351s, 49.6], [356s, 49.6], [357s, 50]]}`), new(thieves), new(helloRelay)

@@ -1,7 +1,7 @@
 # One dip comes before the theft, one while the thief is at work, and one after the operator's last step.
 name: drills
 duration: 70s
-contract: {product: static, lease: 12s, sustain: 15m}
+contract: {product: static, lease: 12s, longest_lease: 1h, sustain: 15m}
 regions:
   - {name: north, devices: 600, mw: 0.33}
   - {name: south, devices: 400, mw: 0.22}
