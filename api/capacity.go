@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -14,6 +15,8 @@ type Capacity struct {
 	Node    int              `json:"node" doc:"The node that read it."`
 	Product contract.Product `json:"product" enum:"static,droop" doc:"The product that is sold now."`
 	Change  *Change          `json:"change,omitempty" doc:"Present while a change of contract rolls out."`
+
+	RelearningUntil time.Time `json:"relearning_until,omitzero" doc:"After a restore or a loss, no share rises before this time, when the last forgotten plan has ended."`
 
 	Fleet    Reserve        `json:"fleet"`
 	Regions  []Region       `json:"regions"`
@@ -47,9 +50,11 @@ type Reserve struct {
 	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz."`
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`
 
-	Lent        unit.Watts `json:"lent_w" doc:"Budget that other regions cover."`
-	Borrowed    unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions. While a region relearns its plans in a new epoch, the most that this can be."`
+	Lent        unit.Watts `json:"lent_w" nullable:"true" doc:"Budget that other regions cover. It is null with loans_unknown."`
+	Borrowed    unit.Watts `json:"borrowed_w" nullable:"true" doc:"Budget covered for other regions. It is null with loans_unknown."`
 	BorrowLimit unit.Watts `json:"borrow_limit_w" doc:"The most that the contract lets it cover for other regions."`
+
+	LoansUnknown bool `json:"loans_unknown,omitempty" doc:"The loans were forgotten in a new epoch, and plans that rest on them may still be in force."`
 
 	Devices Headcount `json:"devices"`
 	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`
@@ -132,4 +137,31 @@ func InSeconds(d time.Duration) Seconds { return Seconds(d.Seconds()) }
 // Duration converts s, to the nearest millisecond.
 func (s Seconds) Duration() time.Duration {
 	return time.Duration(float64(s) * float64(time.Second)).Round(time.Millisecond)
+}
+
+// reserveJSON is a Reserve as it is sent, with no figure for loans that are unknown.
+type reserveJSON struct {
+	reserveFields
+	Lent     *unit.Watts `json:"lent_w"`
+	Borrowed *unit.Watts `json:"borrowed_w"`
+}
+
+type reserveFields Reserve
+
+func (r Reserve) asSent() reserveJSON {
+	if r.LoansUnknown {
+		return reserveJSON{reserveFields: reserveFields(r)}
+	}
+	return reserveJSON{reserveFields(r), &r.Lent, &r.Borrowed}
+}
+
+// MarshalJSON writes null for loans that are unknown.
+func (r Reserve) MarshalJSON() ([]byte, error) { return json.Marshal(r.asSent()) }
+
+// MarshalJSON adds the name, which the embedded Reserve's method would leave out.
+func (r Region) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		Name string `json:"name"`
+		reserveJSON
+	}{r.Name, r.asSent()})
 }

@@ -26,7 +26,7 @@ regions:        # fixed for good; devices is how many you expect, mw the share
 contract:       # these are the defaults
   {product: static, lease: 120s, check_in: 20s, sustain: 15m, fallback_percent: 10, cover_percent: 25}
 envelope:       # fixed for good: the most that any server can ask of a home
-  {lease: 1h, sustain: 4h, least_sustain: 15m, silence: 40s}    # the defaults; the last two follow the contract
+  {lease: 4m, sustain: 4h, least_sustain: 15m, silence: 40s}    # the defaults; all but sustain follow the contract
 `
 
 func initCommand() *cobra.Command {

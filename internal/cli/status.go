@@ -97,8 +97,12 @@ func printReserve(t table, name string, r api.Reserve) {
 	if r.ShareLimit != r.Share {
 		share = megawatts(r.ShareLimit) + " -> " + share
 	}
+	lent, borrowed := megawatts(r.Lent), megawatts(r.Borrowed)
+	if r.LoansUnknown {
+		lent, borrowed = "?", "?"
+	}
 	if r.Unknown == 0 {
-		t.row(name, share, megawatts(r.Armed), megawatts(r.Ceiling), megawatts(r.Lent), megawatts(r.Borrowed),
+		t.row(name, share, megawatts(r.Armed), megawatts(r.Ceiling), lent, borrowed,
 			r.Devices.Enrolled, r.Devices.Fallback, r.Devices.Pending)
 		return
 	}
@@ -106,7 +110,7 @@ func printReserve(t table, name string, r api.Reserve) {
 	if old := r.LastKnown; old != nil {
 		note += fmt.Sprintf("; %s MW armed %.0f s ago", megawatts(old.Armed), old.Age)
 	}
-	t.row(name, share, megawatts(r.Armed)+"+?", "?", megawatts(r.Lent), megawatts(r.Borrowed), "?", "?", "? ("+note+")")
+	t.row(name, share, megawatts(r.Armed)+"+?", "?", lent, borrowed, "?", "?", "? ("+note+")")
 }
 
 func (s clusterStatus) printNode(t table, n api.Node) {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // If the meter never read a node's clock, it cannot say whether a device that this clock enrolled or revoked was
@@ -67,17 +69,63 @@ func (c *census) agreed() (agreed []sighting) {
 	return agreed
 }
 
-// dropAbsent drops the records with no report whose devices were revoked before the event, or enrolled after it.
-func (c *census) dropAbsent(records []Record, times *timeline.Map) []Record {
-	agreed := c.agreed()
-	return slices.DeleteFunc(records, func(r Record) bool {
-		if len(r.Reports) > 0 {
-			return false
+// judgeMembership drops the records with no report whose devices were revoked before the event, or enrolled after it.
+// It marks those of which neither the meter nor the homes can say that, or the opposite.
+func (f *Folded) judgeMembership(e Event, agreed []sighting) {
+	kept := f.Records[:0]
+	for _, r := range f.Records {
+		if len(r.Reports) == 0 {
+			member, absent := membership(r.Member, e, f.times, agreed)
+			if absent && !r.forgotten {
+				continue
+			}
+			r.perhapsAbsent = r.forgotten || !member
 		}
-		enrolled, revoked := r.Told(times.Timeline)
-		return slices.ContainsFunc(agreed, func(s sighting) bool {
-			return times.Before(checkin.Moment{Era: s.era, Time: s.To}, enrolled) ||
-				r.Revoked != 0 && times.Before(revoked, checkin.Moment{Era: s.era, Time: s.From})
-		})
-	})
+		kept = append(kept, r)
+	}
+	f.Records = kept
+}
+
+// membership reports whether a device is known to have been a member during an event, or known not to have been.
+func membership(m *shard.Member, e Event, times *timeline.Map, agreed []sighting) (member, absent bool) {
+	enrolled, revoked := m.Told(times.Timeline)
+	stay := e.stay().widened(timeline.Sharp)
+	came, stayed := times.Locate(enrolled).To <= stay.To, m.Revoked == 0 || times.Locate(revoked).From >= stay.From
+	for _, s := range agreed {
+		from, to := checkin.Moment{Era: s.era, Time: s.From}, checkin.Moment{Era: s.era, Time: s.To}
+		if times.Before(to, enrolled) || m.Revoked != 0 && times.Before(revoked, from) {
+			return false, true
+		}
+		came, stayed = came || times.Before(enrolled, to), stayed || times.Before(from, revoked)
+	}
+	return came && stayed, false
+}
+
+// eventGaps are a shard's gaps that may have ended after an event began, and those of them that may meet it.
+type eventGaps struct {
+	later, meeting []shard.Gap
+	end            unit.UTC // of the event
+}
+
+func gapsAround(e Event, gaps []shard.Gap, times *timeline.Map) (around eventGaps) {
+	for _, g := range gaps {
+		if times.Locate(g.To).To < e.Start {
+			continue
+		}
+		around.later = append(around.later, g)
+		if times.Locate(g.From).From <= e.End {
+			around.meeting = append(around.meeting, g)
+		}
+	}
+	around.end = e.End
+	return around
+}
+
+// hide reports whether a device's enrolment or revocation may repeat a forgotten one, from either side of the event.
+func (a eventGaps) hide(m *shard.Member) bool {
+	changedAfter := func(g shard.Gap) bool { return max(m.Index, m.RevokedIndex) > g.After }
+	enrolledAfter := func(g shard.Gap) bool { return m.Index > g.After }
+	// One that came with a credential was first enrolled in some gap, which may be one after the event.
+	heldSinceBefore := m.Earliest != checkin.Moment{} && m.Enrolled <= a.end
+	return slices.ContainsFunc(a.meeting, changedAfter) || heldSinceBefore && slices.ContainsFunc(a.later, enrolledAfter)
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -128,7 +128,7 @@ func TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt(t *testing.T) {
 		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease, o.Terms.CheckIn = 20*time.Minute, 200*time.Second })
 		w.run(5 * time.Minute)
 		for _, h := range r.homes[:there] {
-			if long := h.plan.Lease > static.Lease; long != (there >= 60) || h.left(w.now) == 0 {
+			if h.plan.Lease <= static.Lease || h.left(w.now) == 0 {
 				t.Fatalf("with %d homes there, one has %v left of a lease of %v", there, h.left(w.now), h.plan.Lease)
 			}
 		}
@@ -150,16 +150,10 @@ func TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew(t *testing.T) 
 }
 
 func TestARestoreOfAFewHomesAllowsForLongLeasesOfThoseThatCameLater(t *testing.T) {
-	if known.Bug(t, "O2", "in force") {
-		return
-	}
 	restoreWithoutNewcomers(t, 15)
 }
 
 func TestALongerLeaseComesIntoForceWhileHalfOfTheHomesAreAway(t *testing.T) {
-	if known.Bug(t, "O64", "still has the old lease") {
-		return
-	}
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	darken(r.homes[50:], true)
@@ -317,8 +311,8 @@ func TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes(t *testing.T) {
 	}
 }
 
-// memberAnHourAfterTheBackup enrols a device after a gap of two hours. It reports whether settling takes it for a member in the middle of that.
-func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), holds *plan.Curve) bool {
+// enrolledAfterAGap enrols a device after a gap of two hours. It returns the device's extract, and the middle of the gap.
+func enrolledAfterAGap(t *testing.T, forget func(*world, *region), holds *plan.Curve) (shard.Extract, unit.UTC) {
 	w := armed(t, 1, static, 10)
 	r := w.regions[0]
 	dip := r.Summary().Time.Add(time.Hour)
@@ -334,12 +328,34 @@ func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), hold
 	if err != nil {
 		t.Fatal(err)
 	}
-	x := s.BeginExtract(shard.Query{Through: 1 << 60, Device: late.ID})
+	return s.BeginExtract(shard.Query{Through: 1 << 60, Device: late.ID}), dip
+}
+
+// memberAnHourAfterTheBackup reports whether such a device's reports may be placed in the middle of the gap.
+func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), holds *plan.Curve) bool {
+	x, dip := enrolledAfterAGap(t, forget, holds)
 	enrolled, _ := x.Members[0].Told(&x.Timeline)
 	if enrolled.Time < dip.Add(-time.Hour-time.Minute) {
 		t.Errorf("it is said to have been enrolled at %v, before the backup", enrolled.Time)
 	}
 	return enrolled.Time < dip
+}
+
+// settledAround settles an event that comes so long after the middle of a restore's gap, for a device that is enrolled after the gap.
+func settledAround(t *testing.T, holds *plan.Curve, after time.Duration) (totals settlement.Totals) {
+	x, dip := enrolledAfterAGap(t, restoreNow, holds)
+	x, err := shard.DecodeExtract(shard.NewExtractWriter(shard.Query{Through: x.Through}, x).Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &settlement.Revision{Event: settlement.Event{ID: 1, Start: dip.Add(after), End: dip.Add(after + time.Minute)}}
+	tally, folded := r.NewTally(), r.Fold(&x)
+	tally.Add(folded)
+	tally.Apply(folded)
+	for _, record := range folded.Records {
+		totals.Devices[record.Status()]++
+	}
+	return totals
 }
 
 func restoreNow(w *world, r *region) { w.restore(r, r.Snapshot()) }
@@ -357,27 +373,21 @@ func TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup(t *testing.T) {
 
 // The shard is told the same whether the forgotten enrolment came before the dip or, as here, after it.
 func TestAHomeThatIsEnrolledAgainIsNoMemberBeforeItsForgottenEnrolment(t *testing.T) {
-	if known.Bug(t, "B71", "before it was first enrolled") {
-		return
-	}
-	if memberAnHourAfterTheBackup(t, restoreNow, &plan.Curve{}) {
-		t.Error("it has a record in a dip before it was first enrolled")
+	if got := settledAround(t, &plan.Curve{}, 0); got.Records() != 0 || got.Devices[settlement.MembershipUnknown] != 1 {
+		t.Errorf("in a dip before it was first enrolled, the devices by status are %v", got.Devices)
 	}
 }
 
 // The shard is told the same as of a home that is new.
-func TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsAMemberSinceTheBackup(t *testing.T) {
-	if known.Bug(t, "B71", "has no record") {
-		return
-	}
-	if !memberAnHourAfterTheBackup(t, restoreNow, nil) {
-		t.Error("until its report is in, it has no record in a dip since the backup")
+func TestAHomeThatIsEnrolledAgainWithoutItsCredentialIsListedSinceTheBackup(t *testing.T) {
+	if got := settledAround(t, nil, 0); got.Devices[settlement.MembershipUnknown] != 1 {
+		t.Errorf("in a dip since the backup, the devices by status are %v", got.Devices)
 	}
 }
 
-// The lease was lengthened a little after the backup, so most homes tell of a longer one. A few make it an hour.
-func TestAFewLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
-	for _, liars := range []int{0, 1, 4} {
+// The lease was lengthened a little after the backup. Some homes claim plans of an hour.
+func TestLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
+	for _, liars := range []int{0, 1, 4, 50} {
 		w := armed(t, 1, static, 100)
 		r := w.regions[0]
 		backup := r.Snapshot()
@@ -399,7 +409,7 @@ func TestAFewLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
 
 // The backup is taken while the fleet holds for another group's loss. The lease is lengthened later, with
 // some homes away, and only those are heard after the restore.
-func TestARestoreOfABackupFromJustAfterALossWaitsForHalfOfTheHomes(t *testing.T) {
+func TestARestoreOfABackupFromJustAfterALossWaitsOutTheLongestLease(t *testing.T) {
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	hold := func(on bool) { w.reorder(r, func(o *shard.Assignment) { o.Hold = on }) }

@@ -290,6 +290,7 @@ func (w *world) restore(r *region, backup []byte) {
 	w.failover(r, 0, true)
 }
 
+// The operator says that no longer lease was set since the backup.
 func TestARestoreDoesNotWaitOutALeaseOfLongAgo(t *testing.T) {
 	w := armed(t, 7, static, 300)
 	r := w.regions[0]
@@ -299,6 +300,7 @@ func TestARestoreDoesNotWaitOutALeaseOfLongAgo(t *testing.T) {
 	}
 	backup := r.Snapshot()
 	w.run(time.Minute)
+	r.assignment.LongestLease = static.Lease
 	w.restore(r, backup)
 	w.run(time.Second)
 	w.until("learning", static.Lease+30*time.Second, func() bool { return !r.Summary().Learning })
@@ -494,17 +496,15 @@ func TestTwoLiarsThatAreHeardFirstDoNotProlongAnAcceptedLoss(t *testing.T) {
 	}
 }
 
-// Nobody else is heard, so the two may be telling the truth.
-func TestTheOnlyHomesThatAreHeardAfterALossAreBelieved(t *testing.T) {
+func TestALossWaitsOutTheLongestLeaseThoughNoHomeTellsOfIt(t *testing.T) {
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
-	for _, h := range r.homes[:2] {
-		h.horizon = 10 * static.Lease
-	}
+	r.assignment.LongestLease = 10 * static.Lease
 	darken(r.homes[2:], true)
-	w.acceptLoss(r, nil)
-	if took := w.until("learning", 12*static.Lease, r.relearnt); took < 9*static.Lease {
-		t.Errorf("it learnt for %v", took)
+	w.acceptLoss(r, r.Snapshot())
+	said := r.Summary().LearningFor
+	if took := w.until("learning", 12*static.Lease, r.relearnt); took < 9*static.Lease || (took-said).Abs() > said/20 {
+		t.Errorf("it learnt for %v, and said %v", took, said)
 	}
 }
 

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -15,7 +14,8 @@ import (
 // (promise 5) until its assignment shows that the whole fleet has begun a new epoch for that loss.
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
-		s.loss, s.forgottenSince = number, cmp.Or(s.forgottenSince, s.moment())
+		s.loss = number
+		s.beginGap(s.gapFromNow())
 		s.forget(s.assignment.Terms.Lease)
 	}
 }
@@ -35,7 +35,6 @@ func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 // plan can have.
 func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
-	s.forgottenLoan = max(s.forgottenLoan, s.loans.borrowed().outstanding, s.assignment.Share.Percent(s.assignment.Cover))
 	s.loans = loans{self: s.id}
 	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
 }

@@ -205,7 +205,7 @@ func (s *Shard) store(from *arrival, report *checkin.Report, into *Block) bool {
 	}
 	f.quotaFull = quotaFull
 	into.add(from.id, report, s.encoded, &s.timeline)
-	if s.forgottenSince.Time != 0 {
+	if len(s.gaps) > 0 {
 		// An export may have counted a forgotten entry with this number. Its [Expiry] must not reach a block that it never held.
 		into.index(Minute(s.timeline.Now))
 	}

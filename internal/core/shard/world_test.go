@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -283,7 +282,6 @@ func (w *world) receive(h *home, body []byte) {
 		return
 	}
 	h.open, h.next = nil, w.now+a.Next
-	h.horizon = cmp.Or(a.Horizon, h.horizon)
 	if a.Plan.Version == 0 {
 		return
 	}
@@ -396,6 +394,7 @@ func (w *world) auditFleet() {
 // reorder gives a region a new assignment, which its plans may take a while to fit.
 func (w *world) reorder(r *region, change func(*shard.Assignment)) {
 	change(&r.assignment)
+	r.assignment.LongestLease = max(r.assignment.LongestLease, r.assignment.Terms.Lease) // the narrowest envelope that allows it
 	r.assignment.Revision++
 	r.shrinking = true
 }

@@ -271,7 +271,11 @@ func TestAReportIsNotMissingForARecordingWhoseClockWasWrong(t *testing.T) {
 				w.restartAfter(4*time.Minute, 0)
 				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(wrong-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
 
-				want := api.Totals{Records: len(homes), Missing: 2, Unplaced: len(homes) - 2}
+				// No meter read the clock that enrolled the two homes with no fitting report.
+				want := api.Totals{Records: len(homes) - 2, MembershipUnknown: 2, Unplaced: len(homes) - 2}
+				if wrong > 0 { // the event is then dated after the meter's first reading
+					want = api.Totals{Records: len(homes), Missing: 2, Unplaced: len(homes) - 2}
+				}
 				if s := must(w.Settle(w.ctx, 1)); s.Totals != want {
 					w.Errorf("the totals are %+v, want %+v", s.Totals, want)
 				}

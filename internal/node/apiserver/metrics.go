@@ -167,8 +167,10 @@ func (m metricWriter) capacity(c api.Capacity) {
 		gauge("share_watts", "What the contract asks of the region.", float64(r.Share))
 		gauge("share_limit_watts", "The share that bounds its plans in force; the old one during a change.", float64(r.ShareLimit))
 		gauge("floor_watts", "What is surely armed. A shard that was not heard adds nothing.", float64(r.Armed))
-		gauge("lent_watts", "Budget that other regions cover.", float64(r.Lent))
-		gauge("borrowed_watts", "Budget covered for other regions.", float64(r.Borrowed))
+		if !r.LoansUnknown {
+			gauge("lent_watts", "Budget that other regions cover.", float64(r.Lent))
+			gauge("borrowed_watts", "Budget covered for other regions.", float64(r.Borrowed))
+		}
 		gauge("unheard_shards", "Shards that did not answer.", float64(r.Unknown))
 		if r.Unknown > 0 {
 			continue // leave a gap in the graph, since a partial sum would pass for the whole

@@ -123,6 +123,7 @@ func TestAStatementThatLacksAShardSaysSo(t *testing.T) {
 	inWorld(t, 9, func(w *world) {
 		w.homes("north", 6)
 		w.homes("coast", 3)
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall)) // so that the homes are known to have been enrolled
 		w.dip()
 		// These are three of shard 1's nodes, and two at most of the fleet group's.
 		down := []topology.NodeID{6, 7, 8}

@@ -58,20 +58,17 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 		w.add("contract_changing", severity, "", remedy, "The contract is changing, and waits for shards %v.", c.Change.Waiting)
 	}
 	if slices.ContainsFunc(c.Shards, func(s api.ShardReading) bool { return s.Learning }) {
-		w.restored(readings)
-	}
-	for i := range readings {
-		if r := &readings[i]; r.heard && r.HeldLease != 0 {
-			w.add("lease_held_back", api.Notice, r.region, "Nothing, unless it outlasts a lease: then bring back the devices that are away, or revoke those that are gone.",
-				"Shard %d grants leases of %v, and not the contract's %v, until 60%% of its devices have heard of that, and as many of its earliest.", r.Shard, r.HeldLease, r.Assignment.Terms.Lease)
-		}
+		w.restored(c.RelearningUntil, readings)
 	}
 	return w.worstFirst()
 }
 
 // restored names the shards that have not relearnt their plans, since any one of them holds the whole fleet.
-func (w *warnings) restored(readings []reading) {
+func (w *warnings) restored(until time.Time, readings []reading) {
 	message := "The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans."
+	if !until.IsZero() {
+		message += " Forgotten plans may last until " + until.UTC().Format(time.RFC3339) + "."
+	}
 	var waiting []string
 	for i := range readings {
 		if r := &readings[i]; !r.heard || r.Learning && !r.Shrunk {
@@ -82,7 +79,7 @@ func (w *warnings) restored(readings []reading) {
 		message += " It waits for shards " + strings.Join(waiting, ", ") + "."
 	}
 	w.add("restored", api.Notice, "",
-		"Nothing, unless it outlasts a lease. A shard waits up to an hour to hear half of its devices: bring them back, or revoke those that were never installed or hold no plan.",
+		"Nothing: shares rise once forgotten plans have ended, and the grid is calm. Bring back any shard that is not heard.",
 		"%s", message)
 }
 

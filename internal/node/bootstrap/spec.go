@@ -46,6 +46,7 @@ type ContractSpec struct {
 // An EnvelopeSpec narrows what any server may ever ask of a home. What it leaves
 // out is as in [contract.WidestEnvelope].
 type EnvelopeSpec struct {
+	// Lease is by default twice the first contract's, since a restored cluster raises no share for that long.
 	Lease   time.Duration `yaml:"lease"`
 	Sustain time.Duration `yaml:"sustain"`
 	Silence time.Duration `yaml:"silence"`
@@ -54,7 +55,7 @@ type EnvelopeSpec struct {
 }
 
 func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelope, error) {
-	e.Lease = cmp.Or(s.Lease, e.Lease)
+	e.Lease = cmp.Or(s.Lease, min(2*terms.Lease, e.Lease))
 	e.Silence = cmp.Or(s.Silence, e.Silence)
 	e.LeastSustain = cmp.Or(s.LeastSustain, terms.Sustain)
 	if s.Sustain != 0 {

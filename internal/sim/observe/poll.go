@@ -50,7 +50,7 @@ func (o *Observer) askCapacity(ctx context.Context, node int) {
 	}
 	for _, r := range capacity.Regions {
 		call.Regions = append(call.Regions, history.Capacity{
-			Region: r.Name, Armed: r.Armed, Borrowed: r.Borrowed, Lent: r.Lent, Offered: r.Offered, Partial: r.Unknown > 0,
+			Region: r.Name, Armed: r.Armed, Borrowed: r.Borrowed, Lent: r.Lent, LoansUnknown: r.LoansUnknown, Offered: r.Offered, Partial: r.Unknown > 0,
 		})
 	}
 	o.mu.Lock()

@@ -72,27 +72,27 @@ func TestARestoreAllowsForALeaseThatWasLengthenedAfterTheBackup(t *testing.T) {
 		chores   []chore
 	}{
 		"half of a region": {
-			`{name: restore-and-lease-after-the-backup, duration: 190s, contract: {lease: 30s},
+			`{name: restore-and-lease-after-the-backup, duration: 190s, contract: {lease: 30s, longest_lease: 5m},
   regions: [{name: north, devices: 300, mw: 0.1}, {name: south, devices: 100, mw: 0.04}],
   frequency: {points: [[0s, 50], [160s, 50], [161s, 49.6], [165s, 49.6], [166s, 50]]},
   faults: [{at: 30s, do: cut_region, region: north, share: 0.5, for: 140s}]}`,
 			[]chore{at(time.Second), backUp, at(8 * time.Second), setLease(5 * time.Minute), at(32 * time.Second)},
 		},
 		"a whole region": {
-			`{name: longer-lease, duration: 200s, contract: {lease: 12s},
+			`{name: longer-lease, duration: 200s, contract: {lease: 12s, longest_lease: 5m},
   regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 300, mw: 0.18}],
   frequency: {points: [[0s, 50], [150s, 50], [151s, 49.6], [156s, 49.6], [157s, 50]]},
   faults: [{at: 20s, do: cut_region, region: south, for: 150s}]}`,
 			[]chore{at(time.Second), backUp, at(2 * time.Second), setLease(5 * time.Minute), at(25 * time.Second)},
 		},
 		"shortened again": {
-			`{name: longer-lease-for-a-while, duration: 150s, contract: {lease: 12s},
+			`{name: longer-lease-for-a-while, duration: 150s, contract: {lease: 12s, longest_lease: 2m},
   regions: [{name: north, devices: 300, mw: 0.18}],
   faults: [{at: 20s, do: cut_region, region: north, share: 0.3, for: 100s}]}`,
 			[]chore{at(2 * time.Second), backUp, setLease(2 * time.Minute), at(21 * time.Second), setLease(12 * time.Second), at(40 * time.Second)},
 		},
 		"a few homes": {
-			`{name: longer-lease-and-restore, duration: 170s, contract: {lease: 12s},
+			`{name: longer-lease-and-restore, duration: 170s, contract: {lease: 12s, longest_lease: 2m},
   regions: [{name: north, devices: 300, mw: 0.18}],
   faults: [{at: 59s, do: cut_region, region: north, share: 0.3, for: 60s}]}`,
 			[]chore{at(2 * time.Second), backUp, setLease(2 * time.Minute), at(time.Minute)},
@@ -156,9 +156,6 @@ func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
 // The share is halved just after the restore, so the forgotten time was all under the old cover.
 func TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	if known.Bug(t, "O16", "was published as covering") {
-		return
-	}
 	s := parsed(t, `{name: change-in-a-restore, duration: 60s, contract: {lease: 12s},
   regions: [{name: north, devices: 40, mw: 0.02}, {name: south, devices: 20, mw: 0.01}], amendments: [{at: 16s, mw: {north: 0.01}}],
   faults: [{at: 9s, do: cut_region, region: north, for: 40s}]}`)

@@ -9,7 +9,6 @@ import (
 
 	"prearm/api/client"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // expectReportsSettled fails unless the statements together hold, to 2%, the energy of the saved reports, and call no record missing.
@@ -153,9 +152,6 @@ func TestADeviceRevokedInADipKeepsItsRecordAfterABlackout(t *testing.T) {
 // No home has power in the dip, so nothing at all dates it by the clock that dated the revocation.
 func TestADeviceRevokedBeforeADipThatNoHomeSawHasNoRecord(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "B9", "60 records for 59") {
-		return
-	}
 	revokedBeforeABlackout(t, 20*time.Second, ", {at: 25s, for: 12s, do: reboot_devices, share: 1}", 59)
 }
 

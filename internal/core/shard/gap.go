@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
+)
+
+// A Gap is a time whose log entries a restore or a loss has taken. Those may have enrolled or revoked any
+// device that is enrolled or revoked after the gap, so its membership in that time is unknown (promise 10).
+type Gap struct {
+	// After is the last entry before the gap, and From is its time. To is the next entry's, once there is one.
+	After    uint64
+	From, To checkin.Moment
+}
+
+func (g Gap) open() bool { return g.To == checkin.Moment{} }
+
+func (s *Shard) gapFromNow() Gap { return Gap{After: s.index, From: s.moment()} }
+
+func (s *Shard) beginGap(g Gap) {
+	if !slices.ContainsFunc(s.gaps, Gap.open) {
+		s.gaps = append(s.gaps, g)
+	}
+}
+
+func (s *Shard) endGap() {
+	if n := len(s.gaps); n > 0 && s.gaps[n-1].open() {
+		s.gaps[n-1].To = s.moment()
+	}
+}
+
+// forgottenSince returns when the first gap began, or zero. Homes that it forgot may be enrolled again at any later time.
+func (s *Shard) forgottenSince() checkin.Moment {
+	if len(s.gaps) == 0 {
+		return checkin.Moment{}
+	}
+	return s.gaps[0].From
+}
+
+// gapsBefore returns the gaps that had ended by a log entry.
+func (s *Shard) gapsBefore(index uint64) []Gap {
+	return slices.DeleteFunc(slices.Clone(s.gaps), func(g Gap) bool { return g.open() || g.After >= index })
+}
+
+func appendGap(b []byte, g Gap) []byte { return g.To.Append(g.From.Append(wire.Uint(b, g.After))) }
+
+func readGap(r *wire.Reader) Gap {
+	return Gap{After: r.Uint(), From: checkin.ReadMoment(r), To: checkin.ReadMoment(r)}
+}
+
+func (s *Shard) readGaps(r *wire.Reader) { s.gaps = wire.ReadList(r, readGap) }
