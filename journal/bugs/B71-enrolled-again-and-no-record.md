@@ -1,6 +1,7 @@
 # A home that was enrolled again after a restore had no record in a dip since the backup
 
-- **Status.** Mended for homes that are enrolled again with `--held`, as the guide says. Open, with proof, for the rest.
+- **Status.** Fixed. A shard keeps each time that it forgot. In an event of such a time, a device with no report that was enrolled or revoked afterwards is listed as `membership_unknown`. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Mended for homes that are enrolled again with `--held`, as the guide says. Open, with proof, for the rest.
 - **Found by** a tester of the operator's tools.
 - **Symptom.** 300 of 600 homes were enrolled after the backup, and enrolled again after the restore. Half of all were off line. A dip in between had 442 records, and nothing said that reports were still to come.
 - **Cause.** The second enrolment was taken for the first. A report with no date was also taken to be from after it.

@@ -1,6 +1,7 @@
 # Events' and revisions' numbers were used again after a restore
 
-- **Status.** Mended for events. Open for the revisions of an event that the backup has.
+- **Status.** Fixed. After a restore or a loss, a revision's name, and its files' names, end in a hash of when and from what it was made. Its number is still its place. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Mended for events. Open for the revisions of an event that the backup has.
 - **Found by** reading, after a tester of the operator's tools saw a forgotten revision's series served for a new one.
 - **Symptom.** After a restore, the next dip got the number of one that was forgotten. An exclusion that was made again from the old audit log went to that other dip, and its files had the names and the `event` of files that were already downloaded.
   By reading, `settle --exports` could also take the forgotten event's file from an export. The books' own exclusions were never wrong, since they go back with the numbers.

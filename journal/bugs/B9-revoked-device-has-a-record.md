@@ -1,6 +1,7 @@
 # A device that was revoked before an event had a record in it
 
-- **Status.** Mended, unless the nodes lose power too, and most homes have no dated report of the event.
+- **Status.** Fixed. Where neither the meter nor the homes can place the revocation, the row says `membership_unknown`, and is not counted as a record. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Mended, unless the nodes lose power too, and most homes have no dated report of the event.
 - **Found by** the review of 4872d94.
 - **Symptom.** It happened in a revision that was made just as the meter came back from a reboot, and that revision could be closed.
 - **Cause.** The meter posts before it has read the nodes' clocks. Until then its new run may have any offset from the last, so the revocation could have been after the event.

@@ -1,6 +1,7 @@
 # O16: after a restore, a region shows an old cover as its loan
 
-- **Status.** Mended if the share was lowered before the backup. Open if it is lowered after the restore. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
+- **Status.** Fixed. While a region relearns its plans, its loans are published as unknown. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Mended if the share was lowered before the backup. Open if it is lowered after the restore. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
 - **Found by** the review of 4872d94, as a symptom, which was traced while O2 was being mended.
 - **Symptom.** A share is lowered shortly before the backup, or just after the restore. `borrowed_w` is then the old contract's cover until the shards have relearnt their plans, though the change was confirmed over a lease ago. In those runs no plans were over their limit.
 - **Cause.** A region that is learning publishes the most that it can be covering, and a change of contract cannot finish while any shard is learning.

@@ -1,6 +1,7 @@
 # O2: a restore knew nothing of a longer lease
 
-- **Status.** Mended, but for backups of a few homes, and homes that were revoked since. Found by the review of 4872d94.
+- **Status.** Fixed. A restored shard waits out the envelope's lease, and asks no home. The inquiry and the horizon are deleted. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Mended, but for backups of a few homes, and homes that were revoked since. Found by the review of 4872d94.
 - **Symptom.** The lease was lengthened after the backup, and some homes were cut off with such plans. The restored cluster gave their watts to others, and 133 to 143% of the contract was in force.
 - **Cause.** A restored shard learnt for the backup's lease.
 - **Fix.** It asks the homes that it can hear, which had the same terms (`shard/inquiry.go`). It goes on learning until half of its homes have been heard. If a tenth of those name a longer lease, it learns until that has ended. Neither wait passes an hour, which is the longest lease.

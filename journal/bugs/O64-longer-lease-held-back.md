@@ -1,6 +1,7 @@
 # O64: a confirmed longer lease does not come into force while many homes are away
 
-- **Status.** Open, but no longer silent. Found by a tester of the fix of [O2](O2-lease-lengthened-after-the-backup.md), which brought it in.
+- **Status.** Fixed. A longer lease is granted at once, since a restore waits out the envelope's. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
+- **Earlier status.** Open, but no longer silent. Found by a tester of the fix of [O2](O2-lease-lengthened-after-the-backup.md), which brought it in.
 - **Symptom.** On real nodes half of a shard's homes were cut off, and the lease went from 12 s to 120 s. 40 s later the contract showed 120 s and no change under way, and no warning spoke of the lease.
   The other homes were then paused, and 16 s later nothing was armed. That breaks the promise that a confirmed contract comes into force.
 - **Cause.** No longer lease is granted until 60% of a shard's homes have sent its horizon back. Homes that are enrolled but not yet installed count as away.
