@@ -37,9 +37,14 @@ func TestTheOperatingGuideWorks(t *testing.T) {
 	bash(t, t.TempDir(), script)
 }
 
-func TestTheTutorialWorks(t *testing.T) {
+func TestTheTutorialsWork(t *testing.T) {
 	t.Parallel()
-	bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/tutorial.md"), "127.0.0.", ownNetwork()))
+	for _, page := range []string{"tutorial.md", "tutorial-fleet.md"} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/"+page), "127.0.0.", ownNetwork()))
+		})
+	}
 }
 
 // ownNetwork returns the start of some loopback addresses whose ports no other test is using.

@@ -11,7 +11,7 @@ import (
 
 func rootCommand() *cobra.Command {
 	root := command.Root("prearm", "Keep a fleet of home devices armed as fast frequency reserve")
-	command.AddSection(root, "Trying it", demoCommand(), simCommand())
+	command.AddSection(root, "Trying it", demoCommand(), devCommand(), emulateCommand(), simCommand())
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
 		retentionCommand(), tokenCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), deviceCommand(), keysCommand())

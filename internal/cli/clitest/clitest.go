@@ -5,6 +5,7 @@ package clitest
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/agent/agentcli"
 	"prearm/internal/cli"
 )
 
@@ -23,6 +25,9 @@ const beProgram = "PREARM_TEST_BE_PROGRAM"
 // Main is the body of a TestMain.
 func Main(m *testing.M) {
 	if os.Getenv(beProgram) != "" {
+		if filepath.Base(os.Args[0]) == "prearm-agent" {
+			os.Exit(agentcli.Main(os.Args[1:], os.Stdout, os.Stderr))
+		}
 		os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
 	if err := os.Setenv(beProgram, "1"); err != nil {
@@ -31,7 +36,7 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Program returns the path of a prearm, in a folder of its own.
+// Program returns the path of a prearm, in a folder that it shares only with a prearm-agent.
 func Program(t testing.TB) string {
 	t.Helper()
 	self, err := os.Executable()
@@ -39,7 +44,7 @@ func Program(t testing.TB) string {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "prearm")
-	if err := os.Symlink(self, path); err != nil {
+	if err := errors.Join(os.Symlink(self, path), os.Symlink(self, path+"-agent")); err != nil {
 		t.Fatal(err)
 	}
 	return path

@@ -1,118 +1,27 @@
 package emulator
 
 import (
-	"encoding/json"
-	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
-	"time"
 
-	"github.com/coder/websocket"
-
-	"prearm/protocol/unit"
+	"prearm/internal/agent/emulated"
 )
 
 // HeaterWatts is what the relay's heater draws.
-const HeaterWatts unit.Watts = 3000
+const HeaterWatts = emulated.HeaterWatts
 
 // A Relay is a Shelly with a heater behind it. We know of no packaged emulator of one.
 type Relay struct {
+	*emulated.Relay
 	*Load
 	URL string
-
-	mu                    sync.Mutex
-	on                    bool
-	warm                  bool
-	timer                 *time.Timer
-	timed                 time.Duration
-	atPowerOn             string
-	password              string
-	noSockets, staleNonce bool
-	listeners             map[*websocket.Conn]bool
 }
 
 // NewRelay starts a relay that is on, with water at 60 °C.
 func NewRelay(t testing.TB) *Relay {
-	r := &Relay{Load: newLoad(t), atPowerOn: "on", listeners: map[*websocket.Conn]bool{}}
-	server := httptest.NewServer(http.HandlerFunc(r.serve))
-	t.Cleanup(server.Close)
-	r.URL = server.URL
-	r.Press(true)
-	return r
-}
-
-// Press switches the relay, as its owner would by hand.
-func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
-
-// PressFor switches the relay, and has its timer switch it back.
-func (r *Relay) PressFor(on bool, d time.Duration) { r.change(func() { r.turn(on, d) }) }
-
-// SetWarm opens or closes the heater's own thermostat.
-func (r *Relay) SetWarm(warm bool) { r.change(func() { r.warm = warm; r.heat() }) }
-
-// SetInitialState sets what the relay says that it does when power returns.
-func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
-
-func (r *Relay) change(f func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f()
-}
-
-func (r *Relay) turn(on bool, toggleAfter time.Duration) {
-	if r.timer != nil {
-		r.timer.Stop()
-	}
-	switched := on != r.on
-	r.on = on
-	r.timed = toggleAfter
-	r.notify(switched)
-	if toggleAfter > 0 {
-		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
-	}
-	r.heat()
-}
-
-func (r *Relay) heat() {
-	if r.on && !r.warm {
-		r.set(HeaterWatts)
-	} else {
-		r.set(0)
-	}
-}
-
-func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
-	if request.URL.Path == "/rpc" {
-		r.serveSocket(w, request)
-		return
-	}
-	result := map[string]any{}
-	r.change(func() {
-		switch request.URL.Path {
-		case "/rpc/Switch.GetConfig":
-			result["initial_state"] = r.atPowerOn
-		case "/rpc/Temperature.GetStatus":
-			result["tC"] = 60
-		case "/rpc/Switch.GetStatus":
-			result["output"], result["apower"] = r.on, r.Draw()
-			if r.timed > 0 {
-				result["timer_duration"] = r.timed.Seconds()
-			}
-		case "/rpc/Switch.Set":
-			var params struct {
-				On          bool
-				ToggleAfter float64 `json:"toggle_after"`
-			}
-			if json.NewDecoder(request.Body).Decode(&params) == nil {
-				result["was_on"] = r.on
-				r.turn(params.On, time.Duration(params.ToggleAfter*float64(time.Second)))
-			}
-		}
-	})
-	if len(result) == 0 {
-		http.NotFound(w, request)
-		return
-	}
-	_ = json.NewEncoder(w).Encode(result)
+	load := newLoad(t)
+	relay := emulated.NewRelay(load.set)
+	server := httptest.NewServer(relay)
+	t.Cleanup(func() { relay.RefuseSockets(true); server.Close() })
+	return &Relay{relay, load, server.URL}
 }

@@ -1,4 +1,4 @@
-package emulator
+package emulated
 
 import (
 	"context"
@@ -55,7 +55,7 @@ func (r *Relay) serveSocket(w http.ResponseWriter, request *http.Request) {
 	defer socket.CloseNow() //nolint:errcheck // it has failed already
 	defer r.change(func() { delete(r.listeners, socket) })
 	hash := func(s string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(s))) }
-	for ctx := r.t.Context(); ; {
+	for ctx := request.Context(); ; {
 		var call struct {
 			Auth struct {
 				Cnonce   int

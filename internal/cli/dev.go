@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/command"
+)
+
+var devNodes = []string{"a", "b", "c", "d", "e"}
+
+func devCommand() *cobra.Command {
+	var host string
+	region := bootstrap.RegionSpec{Name: "home", Devices: 100}
+	cmd := &cobra.Command{
+		Use:   "dev DIR",
+		Short: "Run a lasting cluster of five nodes on this machine",
+		Long: `Run five nodes in this process, until it is interrupted. The first time, it makes a
+cluster in DIR with one region, named home. After that it carries on from DIR, and
+ignores its flags. It uses ports 7001 to 7005, 5681 to 5685, and 8441 to 8445.
+
+It is for trying things out: five nodes on one machine survive nothing.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir, err := filepath.Abs(args[0])
+			if err != nil {
+				return err
+			}
+			if _, err = os.Stat(bootstrap.ProfilePath(dir)); errors.Is(err, fs.ErrNotExist) {
+				err = bootstrap.Init(devSpec(host, region), dir)
+			}
+			if err != nil {
+				return err
+			}
+			return runDev(cmd.Context(), dir, cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&host, "host", "127.0.0.1", "the `ADDRESS` at which the nodes listen")
+	cmd.Flags().Float64Var(&region.MW, "mw", 0.003, "what is sold; one emulated battery can cover the default")
+	return cmd
+}
+
+func devSpec(host string, region bootstrap.RegionSpec) bootstrap.Spec {
+	spec := bootstrap.Spec{Name: "dev", Regions: []bootstrap.RegionSpec{region}}
+	for i, name := range devNodes {
+		at := func(firstPort int) string { return net.JoinHostPort(host, strconv.Itoa(firstPort+i)) }
+		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: at(7001), Gateway: at(5681), API: at(8441)})
+	}
+	return spec
+}
+
+func runDev(ctx context.Context, dir string, out io.Writer) error {
+	logPath := filepath.Join(dir, "nodes.log")
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, name := range devNodes {
+		world := node.RealWorld()
+		identity, err := nodedir.LoadIdentity(world.FS, nodedir.IdentityPath(dir, name))
+		if err != nil {
+			return fmt.Errorf("%w; give a folder that prearm dev made, or a new one", err)
+		}
+		n, err := node.Start(node.Config{Identity: identity, Data: nodedir.DataPath(dir, name), World: world, Log: slog.New(slog.NewTextHandler(logFile, nil))})
+		if err != nil {
+			return fmt.Errorf("node %s: %w", name, err)
+		}
+		defer n.Close()
+		go func() {
+			select {
+			case <-n.Failed():
+				fail(command.Broken(n.Err()))
+			case <-running.Done():
+			}
+		}()
+	}
+	if err := announceDev(running, dir, out); err != nil {
+		return err
+	}
+	<-running.Done()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("%w; see %s", context.Cause(running), logPath)
+}
+
+// announceDev says how to reach the cluster, once it is ready.
+func announceDev(ctx context.Context, dir string, out io.Writer) error {
+	profile, err := client.LoadProfile(bootstrap.ProfilePath(dir))
+	if err != nil {
+		return err
+	}
+	c, err := client.New(profile)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	whole := func() bool {
+		cluster, err := c.Cluster(ctx)
+		return err == nil && cluster.CanLose == len(devNodes)/2 && c.Ready(ctx) == nil
+	}
+	for !whole() {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return nil
+		}
+	}
+	fmt.Fprintf(out, "Five nodes are up. For other commands:\n  export PREARM_PROFILE=%s\n", bootstrap.ProfilePath(dir))
+	fmt.Fprintf(out, "The console is at https://%s/#token=%s\n", profile.Nodes[0], profile.Token)
+	fmt.Fprintf(out, "Have your browser trust browser-ca.pem, beside that profile. Ctrl-C stops the nodes, and keeps their data.\n")
+	return nil
+}
