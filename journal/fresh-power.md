@@ -8,6 +8,7 @@ and load comes back evenly over 45 s. From 102% that takes 45 × (1 − 8 ⁄ 10
 With 48,000 devices, one run each, it took 43.8 s with nobody new armed and 42.9 s with the ceiling filled.
 
 It is one condition, so we built it: while a twentieth of a shard's devices are released but still off, it plans for 104.9%.
+It was taken out again: a second dip then got more than the product pays for. See [full pay](full-pay.md).
 
 | other options | |
 |---|---|
