@@ -75,6 +75,7 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	d.rebootMeter(rand.New(rand.NewPCG(seed, 0x626f6f74))) // "boot"
 	d.narrowCuts(rand.New(rand.NewPCG(seed, 0x63757473)))  // "cuts"
 	d.amend(rand.New(rand.NewPCG(seed, 0x616d656e)))       // "amen"
+	d.varyDraws(rand.New(rand.NewPCG(seed, 0x64726177)))   // "draw"
 	return &s
 }
 
@@ -108,6 +109,13 @@ func (d *drawing) homes() {
 	}
 	if d.oneIn(3) && d.Fleet.Stuck.Share == 0 {
 		d.Fleet.Stuck.Share = pick(d.rng, 0.005, 0.02)
+	}
+}
+
+// varyDraws gives one fleet in three heaters and chargers whose draw varies.
+func (d *drawing) varyDraws(rng *rand.Rand) {
+	if rng.IntN(3) == 0 && d.Fleet.Unsteady.Share == 0 {
+		d.Fleet.Unsteady.Share = pick(rng, 0.3, 1)
 	}
 }
 

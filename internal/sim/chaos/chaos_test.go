@@ -27,7 +27,7 @@ func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 			t.Errorf("seed %d may damage %d disks", seed, n)
 		}
 		for name, drawn := range map[string]bool{
-			"liars": s.Fleet.Hostile.Share > 0, "faulty sensors": s.Fleet.Stuck.Share > 0, "zones": s.Cluster.Zones > 0,
+			"draws that vary": s.Fleet.Unsteady.Share > 0, "liars": s.Fleet.Hostile.Share > 0, "faulty sensors": s.Fleet.Stuck.Share > 0, "zones": s.Cluster.Zones > 0,
 			"bursts of loss": s.Network.Burst > 0, "most clocks wrong": mostNodes(s, scenario.Clock) > 2,
 			"a change of contract": len(s.Amendments) > 0,
 			"a one-way cut":        slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Lose != "" }),
@@ -48,7 +48,7 @@ func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 			overlapping++
 		}
 	}
-	if len(worlds) != 7 || slices.Min(slices.Collect(maps.Values(worlds))) < seeds/10 {
+	if len(worlds) != 8 || slices.Min(slices.Collect(maps.Values(worlds))) < seeds/10 {
 		t.Errorf("of %d schedules, too few have one of these: %v", seeds, worlds)
 	}
 	if len(seen) != 14 || overlapping < seeds*3/4 {

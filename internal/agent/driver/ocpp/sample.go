@@ -14,8 +14,9 @@ import (
 
 // The measurands that the driver needs.
 const (
-	measurePower  = "Power.Active.Import"
-	measureEnergy = "Energy.Active.Import.Register"
+	measurePower   = "Power.Active.Import"
+	measureEnergy  = "Energy.Active.Import.Register"
+	measureCurrent = "Current.Import"
 )
 
 // carLocations are where a car's power can be measured, best first. A value with no location is the outlet's, and
@@ -29,6 +30,8 @@ type sample struct {
 	transaction int
 	power       *unit.Watts
 	energy      *unit.Joules
+	// amps is the current on the busiest phase, or zero if the charger does not say.
+	amps float64
 
 	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
 	status  string
@@ -75,23 +78,26 @@ func parseSample(payload []byte, connector int) (sample, error) {
 			s.at = at
 		}
 	}
-	if w, ok := ofCar(m.MeterValue, measurePower); ok && w.value <= float64(unit.Megawatt) {
+	if w, ok := ofCar(m.MeterValue, measurePower, total); ok && w.value <= float64(unit.Megawatt) {
 		s.at, s.power = w.at, new(unit.Watts(math.Round(w.value)))
 	}
-	if wh, ok := ofCar(m.MeterValue, measureEnergy); ok && wh.value < 1e12 {
+	if a, ok := ofCar(m.MeterValue, measureCurrent, busiest); ok && a.at.Equal(s.at) {
+		s.amps = a.value
+	}
+	if wh, ok := ofCar(m.MeterValue, measureEnergy, total); ok && wh.value < 1e12 {
 		s.energy = new(unit.Joules(wh.value) * driver.WattHour)
 	}
 	return s, nil
 }
 
-// A measurement is in W or Wh.
+// A measurement is in W, Wh or A.
 type measurement struct {
 	value float64
 	at    time.Time
 }
 
 // ofCar returns the newest value of a measurand, at the best location that has it.
-func ofCar(entries []meterValue, measurand string) (measurement, bool) {
+func ofCar(entries []meterValue, measurand string, combine func(map[string]measurement) (measurement, bool)) (measurement, bool) {
 	for _, location := range carLocations {
 		byPhase := map[string]measurement{}
 		for _, entry := range entries {
@@ -102,7 +108,7 @@ func ofCar(entries []meterValue, measurand string) (measurement, bool) {
 				}
 			}
 		}
-		if m, ok := total(byPhase); ok {
+		if m, ok := combine(byPhase); ok {
 			return m, true
 		}
 	}
@@ -125,7 +131,20 @@ func total(byPhase map[string]measurement) (sum measurement, found bool) {
 	return sum, found
 }
 
-// of returns the value in W or Wh, if it is a live one of the measurand.
+// busiest returns the largest of the phases, or else the value that names none.
+func busiest(byPhase map[string]measurement) (most measurement, found bool) {
+	for _, phase := range []string{"L1", "L2", "L3"} {
+		if m, ok := byPhase[phase]; ok && m.value >= most.value {
+			most, found = m, true
+		}
+	}
+	if !found {
+		most, found = byPhase[""]
+	}
+	return most, found
+}
+
+// of returns the value in W, Wh or A, if it is a live one of the measurand.
 func (v sampledValue) of(measurand string) (float64, bool) {
 	x, err := strconv.ParseFloat(strings.Trim(string(v.Value), `"`), 64)
 	switch {

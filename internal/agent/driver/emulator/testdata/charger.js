@@ -6,6 +6,7 @@ const readline = require('node:readline');
 const { RPCClient } = require('ocpp-rpc');
 
 const [endpoint, identity, password] = process.argv.slice(2);
+const WATTS_PER_AMP = 3 * 230;
 const world = { car: 7000, lag: 0.05, skew: 0 };
 const client = new RPCClient({
   endpoint, identity, password, protocols: ['ocpp1.6'], strictMode: true,
@@ -14,15 +15,16 @@ const client = new RPCClient({
 const clock = () => Date.now() + world.skew * 1000;
 let transactionId, profile, changing, draw = 0, wattHours = 12000;
 
-function limited() {
-  if (!profile) return false;
+// allowed returns the most watts that the profile lets the car draw now.
+function allowed() {
+  if (!profile) return Infinity;
   const { startSchedule, duration = Infinity, chargingSchedulePeriod: [{ limit }] } = profile.chargingSchedule;
   const start = Date.parse(startSchedule);
-  return limit === 0 && clock() >= start && clock() < start + duration * 1000;
+  return clock() >= start && clock() < start + duration * 1000 ? Math.round(limit * WATTS_PER_AMP) : Infinity;
 }
 
 setInterval(() => {
-  const wanted = transactionId && !limited() ? world.car : 0;
+  const wanted = transactionId ? Math.min(world.car, allowed()) : 0;
   changing = wanted === draw ? undefined : changing ?? Date.now();
   if (Date.now() - changing >= world.lag * 1000) console.log('draw', draw = wanted);
   wattHours += draw / 360000;
@@ -31,7 +33,9 @@ setInterval(() => {
 function sendMeterValues() {
   const phases = ['L1', 'L2', 'L3'].map((phase) => (
     { measurand: 'Power.Active.Import', phase, unit: 'kW', value: (draw / 3000).toFixed(4) }));
-  const sampledValue = [...phases, { value: wattHours.toFixed(0) }];
+  const currents = phases.map(({ phase }) => (
+    { measurand: 'Current.Import', phase, unit: 'A', value: (draw / WATTS_PER_AMP).toFixed(2) }));
+  const sampledValue = [...phases, ...currents, { value: wattHours.toFixed(0) }];
   const meterValue = [{ timestamp: new Date(clock()).toISOString(), sampledValue }];
   client.call('MeterValues', { connectorId: 1, transactionId, meterValue }).catch(() => {});
 }

@@ -1,0 +1,48 @@
+package ocpp
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/agent/driver/emulator"
+	"prearm/protocol/unit"
+)
+
+func TestACarIsTurnedDownOnlyToALimitThatItCanFollow(t *testing.T) {
+	for name, c := range map[string]struct {
+		power, draw unit.Watts
+		amps        float64
+		want        limit
+	}{
+		"one phase":                 {7360, 5960, 32, limit{5960, 25.9}},
+		"three phases":              {7360, 5960, 10.67, limit{5960, 8.6}},
+		"under 6 A on three phases": {7360, 4000, 10.67, limit{}},
+		"all of its draw":           {7360, 0, 32, limit{}},
+		"no current is reported":    {7360, 5960, 0, limit{}},
+		"an impossible current":     {7360, 5960, 32_000, limit{}},
+	} {
+		if got := limitFor(c.draw, sample{power: &c.power, amps: c.amps}.wattsPerAmp()); got != c.want {
+			t.Errorf("%s: %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+// Promise 5. The car draws 7,000 W, and its plan is for 1,400.
+func TestACarThatHasOutgrownItsPlanIsTurnedDownByThePlansWatts(t *testing.T) {
+	charger := listen(t)
+	peer := emulator.Charger(t, charger.Addr().String(), "garage", "secret")
+	peer.Await(7000, 7000, 20*time.Second)
+	for renewals := range 3 {
+		if s, err := charger.Read(t.Context()); err != nil || s.Held != (renewals > 0) {
+			t.Fatalf("after %d commands: %+v, %v", renewals, s, err)
+		}
+		if err := charger.Hold(t.Context(), 5600, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		peer.Await(5530, 5600, 5*time.Second)
+	}
+	if err := charger.Release(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	peer.Await(7000, 7000, 5*time.Second)
+}
