@@ -94,7 +94,7 @@ func onlyTheSecondIsSaved(s *story, h *home, second unit.Millijoules) {
 // and the home's step is then crossed. That response, of 6 s, begins at 61.85 s.
 func respondsAfresh(s *story, h *home, restored float64) {
 	secondDip(s, 8)
-	s.run.Duration, s.run.Sustain = 118*time.Second, 6*time.Second
+	s.run.Duration, s.run.Sustain = 148*time.Second, 6*time.Second
 	step := plan.Curve{Watts: 1000, Level: 15}
 	h.rearm(step)
 	h.facts["began 2"], h.facts["responds 2"] = began(61.1, 20, step), responds(61.85)
@@ -127,8 +127,8 @@ func confirmedLate(s *story, seconds float64, down ...int) {
 }
 
 var falseAlarms = []doctoring{
-	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 113.7) }},
-	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 114) }},
+	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},
+	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 144) }},
 
 	{"undated power may be scored to its event's last moment", "", "", func(s *story, h *home) { scoredAtTheEnd(s, h, 101_040) }},
 	{"but no more than it was", "energy", "is scored on 101060 W", func(s *story, h *home) { scoredAtTheEnd(s, h, 101_060) }},
@@ -184,15 +184,15 @@ var falseAlarms = []doctoring{
 	}},
 }
 
-// No plan's sustain time is over 45 s longer than the contract's.
+// No plan's sustain time is over 75 s longer than the contract's.
 func TestAResponseDoesNotStartAgainAfterTheLongestSustainTime(t *testing.T) {
-	for rests, broken := range map[float64]int{59: 0, 59.2: 1} {
+	for rests, broken := range map[float64]int{89: 0, 89.2: 1} {
 		s := faultless()
-		s.run.Sustain = 3 * time.Second
+		s.run.Duration, s.run.Sustain = 110*time.Second, 3*time.Second
 		s.run.Frequency = s.run.Frequency[:3] // the dip never ends
 		h := s.homes[0]
 		h.forget(19, 80)
-		h.facts["nothing"], h.facts["again"] = power(rests, 0), power(59.5, 1000)
+		h.facts["nothing"], h.facts["again"] = power(rests, 0), power(89.5, 1000)
 		h.facts["responds"] = responds(11.101)
 		expect(t, "breaches of the lease", s.judge(t).Promises.Lease.Broken, broken)
 	}

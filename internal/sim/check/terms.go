@@ -17,7 +17,8 @@ const (
 
 	actWithin      = time.Second
 	releaseDwell   = time.Second
-	restoreWithin  = 45 * time.Second
+	restoreWithin  = 45 * time.Second       // of a release
+	returnWithin   = 75 * time.Second       // of the sustain time's end
 	carResumeDelay = 3 * time.Second        // once handed back, a car takes up to this long to agree to charge
 	syncWithin     = 250 * time.Millisecond // for a device to get a report onto its own disk
 	eventGap       = 5 * time.Second

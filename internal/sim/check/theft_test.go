@@ -35,7 +35,7 @@ func (s *story) overGrant() (homes []*home) {
 
 // sustainedByAThief has a home answer the dip on a plan that a thief granted, where the contract's sustain time is 3 s.
 func sustainedByAThief(s *story, h *home, restored float64) {
-	s.run.Sustain = 3 * time.Second
+	s.run.Duration, s.run.Sustain = 110*time.Second, 3*time.Second
 	s.run.Theft = &history.Theft{ShutOut: at(30), Replies: []history.ForgedReply{{Device: uint64(h.ID), Request: 1, Version: 10}}}
 	h.move("restored", restored)
 }
@@ -59,11 +59,11 @@ func grantedBehindAFallback(s *story, share unit.Watts) *home {
 }
 
 var thefts = []doctoring{
-	{"a thief's plan outlasts the contract's sustain time", "", "", func(s *story, h *home) { sustainedByAThief(s, h, 65) }},
-	{"but not the time for restoring after the release", "owner", "handed back", func(s *story, h *home) { sustainedByAThief(s, h, 65.5) }},
+	{"a thief's plan outlasts the contract's sustain time", "", "", func(s *story, h *home) { sustainedByAThief(s, h, 95) }},
+	{"but not the time for restoring after the release", "owner", "handed back", func(s *story, h *home) { sustainedByAThief(s, h, 95.5) }},
 	{"and it excuses no other home", "owner", "handed back", func(s *story, h *home) {
 		sustainedByAThief(s, h, 20)
-		s.homes[1].move("restored", 62)
+		s.homes[1].move("restored", 92)
 	}},
 	{"a thief grants too much", "", "", func(s *story, _ *home) { s.forgeFreshGrants(s.overGrant(), 30) }},
 	{"the cluster grants too much while there is a thief", "overshoot", "the plans in force", func(s *story, _ *home) {
