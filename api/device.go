@@ -69,7 +69,7 @@ type Envelope struct {
 	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start."`
 	Fallback unit.Watts      `json:"fallback_w"`
 	Lease    Seconds         `json:"lease_s"`
-	Hold     Seconds         `json:"hold_s" doc:"The longest that a response may run: its plan's sustain time, and 45 s more."`
+	Hold     Seconds         `json:"hold_s" doc:"The longest that a response may run: the longest sustain time of a plan, and 45 s more."`
 	Silence  Seconds         `json:"silence_s" doc:"The longest that the device may be told to stay away."`
 	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
 

@@ -79,7 +79,7 @@ func TestNoServerMovesTheMomentAtWhichAResponseEnds(t *testing.T) {
 		r.answer(checkin.Reply{Plan: grant})
 
 		lasts := r.HandBack().Sub(r.now)
-		if lasts < grant.Sustain || lasts >= grant.Sustain+plan.RestoreWindow || r.HandBack().Sub(crossed)%plan.RestoreWindow != r.config.ID.Stagger() {
+		if lasts < grant.Sustain || lasts >= grant.Sustain+plan.ReturnWindow || r.HandBack().Sub(crossed)%plan.ReturnWindow != r.config.ID.SustainEnd(0) {
 			t.Fatalf("under a sustain time of %v it lasts %v, until %v after the crossing", grant.Sustain, lasts, r.HandBack().Sub(crossed))
 		}
 	})
@@ -125,6 +125,19 @@ func TestWhatIsLeftOfTheLastResponseNeverRisesAgain(t *testing.T) {
 		r.observe()
 		if r.Setpoint() != 500 {
 			t.Errorf("with a limit of %d W it delivers %d W, want 500 W", least, r.Setpoint())
+		}
+	}
+}
+
+// Its ramp would otherwise add to that of the responses which began at the crossing.
+func TestALateResponseComesBackAfterTheFirstOnes(t *testing.T) {
+	for _, c := range []struct{ released, slot, want time.Duration }{
+		{-1, 10, 10}, {1, 10, 55}, {74, 29, 74}, {40, 31, 31}, {76, 10, 10},
+	} {
+		r := response{firstRamp: unit.Instant(0).Add(time.Hour), window: plan.ReturnWindow, ending: ending{never, never, c.slot * time.Second}}
+		now := r.firstRamp.Add(c.released * time.Second)
+		if r.release(now); r.ends.Sub(now) != c.want*time.Second {
+			t.Errorf("%d: it is restored %v after the release", c, r.ends.Sub(now))
 		}
 	}
 }

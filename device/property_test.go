@@ -200,7 +200,7 @@ func (w *onlooker) checkResponse() {
 			b.earlier, b.earlierEnds = b.following, min(w.response.earlier.ends, b.mustEnd)
 		}
 		p, _ := w.Plan()
-		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.RestoreWindow)
+		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.ReturnWindow)
 		b.longest = b.mustEnd
 	}
 	switch setpoint := w.Setpoint(); {

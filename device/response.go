@@ -29,6 +29,9 @@ type response struct {
 	curve   plan.Curve
 	ending
 	released bool
+	// firstRamp is when the responses that began at the crossing reach their sustain time, and window how long they take to end.
+	firstRamp unit.Instant
+	window    time.Duration
 	// watts is what the curve asks for now, or asked for at the release.
 	watts   unit.Watts
 	earlier remainder
@@ -127,11 +130,20 @@ func (r *response) release(now unit.Instant) {
 	r.ending.release(now)
 	r.earlier.release(now)
 	if now <= r.sustained {
-		r.ends = max(r.ends, r.earlier.ends)
+		r.ends = max(r.ends.Add(r.deferral(now)), r.earlier.ends)
 	}
+}
+
+// deferral keeps a response that took another's place from coming back while the first are still doing so. The early slots
+// go round again, after the late ones. Moving every slot would give a server two ramps to add up (promise 9).
+func (r *response) deferral(released unit.Instant) time.Duration {
+	if into := released.Sub(r.firstRamp); 0 < into && into < r.window && r.restoreDelay+plan.RestoreWindow < r.window {
+		return plan.RestoreWindow
+	}
+	return 0
 }
 
 // cutShort makes a release at this moment hand the equipment back at once.
 func (r *response) cutShort(now unit.Instant) {
-	r.sustained, r.restoreDelay, r.earlier = now, 0, remainder{}
+	r.sustained, r.restoreDelay, r.window, r.earlier = now, 0, 0, remainder{}
 }

@@ -10,7 +10,7 @@ const CALM = 50_000;
 const DIP = 49_500;
 const EPOCH = 1_767_225_600_000; // the cluster's time at the first boot
 const STEP = { w: 2000, level: 0 };
-const STAGGER = Number(BigInt(`0x${ID}`) % 45_000n);
+const STAGGER = Number(BigInt(`0x${ID}`) % 75_000n);
 
 const grant = (version, changes) => ({ grant: { version, curve: STEP, lease: 120_000, sustain: 900_000, restore: 60, ...changes } });
 
@@ -175,7 +175,7 @@ test('rule 10: readings that come too seldom end the activation 11 s after the d
 
 test('rule 13: a response ends at the device\'s own moment after the sustain time, and rule 14 lets no second one begin', () => {
   const bench = armed({ sustain: STAGGER + 1 });
-  bench.run(STAGGER + 45_000, DIP);
+  bench.run(STAGGER + 75_000, DIP);
   assert.equal(bench.watts, 2000);
   bench.run(200, DIP);
   assert.equal(bench.watts, 0);
@@ -250,7 +250,7 @@ test('rule 15: a release within the sustain time restores the load in its slot, 
     while (bench.watts > 0) bench.run(50, CALM);
     return bench.home.time - beganAt;
   };
-  const ownMoment = STAGGER + 45_000;
+  const ownMoment = STAGGER + 75_000;
   const early = restoredAfter(ownMoment - 100, ownMoment - 1500);
   assert.ok(Math.abs(early - (ownMoment - 350 + slotDelay)) < 200, `restored after ${early} ms`);
   const late = restoredAfter(STAGGER + 100, STAGGER - 500);

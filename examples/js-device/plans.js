@@ -2,6 +2,7 @@
 const { NO_CURVE } = require('./wire');
 
 const RESTORE_WINDOW = 45_000;
+const RETURN_WINDOW = 75_000;
 
 // threshold is in millihertz, as are all frequencies.
 /** @param {{w?: number, line?: boolean, level?: number}} curve */
@@ -71,6 +72,14 @@ class Plans {
       && sustain <= toMs(envelope.hold_s) - RESTORE_WINDOW;
   }
 
+  /**
+   * returnWindow is the time between the device's own moments (rule 13).
+   * @param {number} sustain
+   */
+  returnWindow(sustain) {
+    return sustain + RETURN_WINDOW > toMs(this.#credential.envelope.hold_s) ? RESTORE_WINDOW : RETURN_WINDOW;
+  }
+
   // take needs the time at which the request was first sent. Sync the disk before naming the new version.
   take({ version, curve, lease, sustain, restore }, sentAt) {
     Object.assign(this.#kept, { version, lease, sustain });
@@ -81,4 +90,4 @@ class Plans {
   }
 }
 
-module.exports = { Plans, RESTORE_WINDOW, covers, sameCurve, threshold };
+module.exports = { Plans, RESTORE_WINDOW, RETURN_WINDOW, covers, sameCurve, threshold };

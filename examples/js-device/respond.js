@@ -1,6 +1,6 @@
 // From readings of the frequency to a setpoint and an account of it: "Curves" and rules 10 to 15 of docs/protocol.md.
 // Nothing here waits for the network or the disk.
-const { RESTORE_WINDOW, threshold } = require('./plans');
+const { RESTORE_WINDOW, RETURN_WINDOW, threshold } = require('./plans');
 const { NO_CURVE } = require('./wire');
 
 const ACTIVATE_BELOW = 49_800;
@@ -108,12 +108,13 @@ class Activation {
   }
 
   // answer begins the response. It will end at the device's first own moment after the sustain time (rule 13).
-  answer(at, terms, stagger) {
+  answer(at, terms, id, window) {
     this.#terms = terms;
     this.#answeredAt = at;
-    const ownMoment = this.crossedAt + stagger;
-    const windows = Math.ceil((at + terms.sustain - ownMoment) / RESTORE_WINDOW);
-    this.response = new Response(terms, at + terms.sustain, ownMoment + windows * RESTORE_WINDOW);
+    const ownMoment = this.crossedAt + Number(id % BigInt(window));
+    const windows = Math.ceil((at + terms.sustain - ownMoment) / window);
+    this.response = new Response(terms, at + terms.sustain, ownMoment + windows * window);
+    this.window = window;
   }
 
   // measure notes the filtered reading, if there is one, and the watts that the equipment says that it delivers.
@@ -203,7 +204,7 @@ class Responder {
 
   get offer() {
     if (!this.sensor.working(this.#now()) || this.state === 'stopped') return 0;
-    const usual = this.#battery.canHold(this.#plans.sustain + RESTORE_WINDOW);
+    const usual = this.#battery.canHold(this.#plans.sustain + RETURN_WINDOW);
     const running = this.state === 'running' ? this.#response.terms.curve.w : 0;
     const offer = this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
     return this.state === 'running' && this.#namesRemainder ? Math.min(offer, this.following.w) : offer;
@@ -231,7 +232,7 @@ class Responder {
     const { terms } = this.#plans;
     if (!this.sensor.working(at)) return; // a response keeps its power through a pause in the readings
     if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger && !this.#awaitsRestoring(terms.curve, frequency)) {
-      this.activation.answer(at, terms, this.#stagger);
+      this.activation.answer(at, terms, this.#id, this.#plans.returnWindow(terms.sustain));
       this.#remainder ??= this.#response;
       this.#response = this.activation.response;
     }
@@ -281,6 +282,12 @@ class Responder {
       const delay = response.watts > 0 ? this.#restoreDelay(response.terms) : 0;
       const keepsOwnMoment = response.watts > 0 && releasedAt > response.sustainedAt;
       if (!keepsOwnMoment) response.endsAt = releasedAt + delay;
+    }
+    if (this.state === 'running' && this.#response.watts > 0 && releasedAt <= this.#response.sustainedAt) {
+      const { terms, endsAt } = this.#response;
+      const into = releasedAt - activation.crossedAt - terms.sustain;
+      const fits = endsAt - releasedAt + RESTORE_WINDOW < activation.window;
+      if (into > 0 && into < activation.window && fits) this.#response.endsAt += RESTORE_WINDOW;
     }
     if (this.#remainder && releasedAt <= this.#response.sustainedAt) {
       this.#response.endsAt = Math.max(this.#response.endsAt, this.#remainder.endsAt);

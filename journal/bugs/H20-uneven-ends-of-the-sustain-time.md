@@ -1,10 +1,10 @@
 # H20: load comes back a little too fast after the sustain time
 
-- **Status.** Open. Three fixes were tried, and none helped enough.
+- **Status.** Fixed: the moments are spread over 75 s, and not 45. See [the slower return](../slower-return.md). Three earlier attempts, below, kept the 45 s.
 - **Found by** the author of the checker's tightening, in virtual time.
 - **Symptom.** Held to the promised 2.5% of the contract a second, `TestScenarios/just-outlasted` passed at 2.46% and failed at 2.51%, with 12,000 homes. It had always allowed 3%.
 - **Cause.** A response that outlasts the sustain time ends at a moment that the home's id fixes. A perfect ramp from 105% is 2.33% a second, and chance adds to that. A shard evens out restore slots, but not these moments.
-- **Test.** `virtual.TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime` is expected to fail. It has 400 homes, so that it does so every time.
+- **Test.** `virtual.TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime` has 400 homes, and failed every time. `just-outlasted` is held to 2.5% too.
 - **The attempt that failed.** A home took its moment from the restore slot that its shard had chosen, shifted round the 45 s to fit the sustain time. With 400 homes load came back at 3.4% to 3.6% a second in five runs, where it had been 2.7% to 2.8%.
   With 12,000 it was 2.49%, in one run. Why the small fleet did worse was not found. The change was dropped.
 - **A second attempt.** The shard summed its plans by their homes' own moments, and raised no share that would put over 24.5% of its budget in any 10 s. That needs no change in the homes. With 400 homes, three seeds and a dip 4 s or 304 s after arming:

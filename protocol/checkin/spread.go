@@ -7,18 +7,24 @@ import (
 )
 
 // When a device hands its equipment back is set by its id. Ids are hashes, so these times spread evenly
-// over plan.RestoreWindow (45 s), and no server can make the fleet let go at once (promise 9).
+// over their window, and no server can make the fleet let go at once (promise 9).
 
 // Stagger returns the device's own delay within plan.RestoreWindow. A fallback is restored that long
 // after the release.
 func (id DeviceID) Stagger() time.Duration {
-	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
+	return id.OwnMoment(0, plan.RestoreWindow)
 }
 
-// SustainEnd returns how long after the crossing the device ends a response that must last for least.
-// Its own moments for that are its Stagger and every 45 s after, and this is the first that is late enough.
+// OwnMoment returns how long after the crossing the device ends a response that must last for least.
+// It has one moment in every window, and this is the first that is late enough.
+func (id DeviceID) OwnMoment(least, window time.Duration) time.Duration {
+	first := time.Duration(uint64(id)%uint64(window.Milliseconds())) * time.Millisecond
+	return least + (first-least%window+window)%window
+}
+
+// SustainEnd is OwnMoment in the usual window, plan.ReturnWindow.
 func (id DeviceID) SustainEnd(least time.Duration) time.Duration {
-	return least + (id.Stagger()-least%plan.RestoreWindow+plan.RestoreWindow)%plan.RestoreWindow
+	return id.OwnMoment(least, plan.ReturnWindow)
 }
 
 // RestoreSlots returns the slots in which the device may restore its load. For one device in three they

@@ -29,15 +29,19 @@ const (
 	// should not end a response, and a dead sensor must not keep one going.
 	BlindTimeout = 10 * time.Second
 
-	// RestoreWindow is the longest that load stays off after a response ends. Spread over that time,
+	// RestoreWindow is the longest that load stays off after a release within the sustain time. Spread over that time,
 	// even 105% of the contract comes back at under 2.5% a second.
 	RestoreWindow = 45 * time.Second
+	// ReturnWindow is the longest that a response runs on after its sustain time. It is longer than RestoreWindow,
+	// because no shard evens out that ramp.
+	ReturnWindow = 75 * time.Second
 
 	// ReleasedAfter, 5 s, is how long a device must have read above Release before it reports calm. By
 	// then every other device has been released too, even one with a noisy sensor.
 	ReleasedAfter = ReleaseDwell + 4*time.Second
 
-	// QuietAfter, 50 s, is how long a calm must have lasted to show that every device has also restored its load.
+	// QuietAfter, 50 s, is how long a calm must have lasted to show that every device has also restored its load,
+	// unless the dip outlasted the sustain time.
 	QuietAfter = ReleasedAfter + RestoreWindow
 
 	// RequestLife is the longest that a device resends one request, unless its line is slow. A lease

@@ -17,7 +17,7 @@ type Envelope struct {
 	Lease time.Duration
 	// LeastSustain is the shortest sustain time of a plan.
 	LeastSustain time.Duration
-	// Hold is the longest that a response may keep the equipment: its sustain time, and RestoreWindow more.
+	// Hold is the longest that a response may keep the equipment: the longest sustain time, and RestoreWindow more.
 	Hold time.Duration
 	// Silence is the longest that the device may be told to stay away.
 	Silence time.Duration
@@ -41,6 +41,15 @@ func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
 
 // LongestSustain returns the longest sustain time of a plan.
 func (e *Envelope) LongestSustain() time.Duration { return e.Hold - RestoreWindow }
+
+// ReturnWindow returns the time over which responses end after a sustain time: ReturnWindow, or RestoreWindow where
+// Hold leaves no room for that. There is nothing between, or a server could aim a device's end by its sustain time.
+func (e *Envelope) ReturnWindow(sustain time.Duration) time.Duration {
+	if sustain+ReturnWindow > e.Hold {
+		return RestoreWindow
+	}
+	return ReturnWindow
+}
 
 // ReturnTimeout is the longest that a stolen node can keep a home from the true cluster. A home
 // changes gateway after twice Silence. It may just have been told to stay away for one more Silence,

@@ -19,7 +19,7 @@ type Plan struct {
 	Curve   Curve
 	// Lease runs from when the device first sent the request that the plan answers.
 	Lease time.Duration
-	// Sustain is how long a response must last, if the dip does. The device ends it within RestoreWindow after that.
+	// Sustain is how long a response must last, if the dip does. The device ends it within ReturnWindow after that.
 	Sustain time.Duration
 	// Restore says when, after the release, the device hands its equipment back. It is one of the
 	// device's own slots, or zero in a plan of no watts.

@@ -285,7 +285,7 @@ func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
 		if q.Holding.Watts == 0 || ceiling() != q.Holding.Watts {
 			t.Errorf("%s: it still delivers %d W, and is counted for %d W", name, q.Holding.Watts, ceiling())
 		}
-		w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
+		w.until("its response ending", static.Lease+plan.ReturnWindow+15*time.Second, func() bool { return ceiling() == 0 })
 	}
 }
 
@@ -386,7 +386,7 @@ func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
 	w.run(15*time.Second, watch)
 
 	north.cut = true
-	w.run(terms.Lease + terms.Sustain + plan.RestoreWindow + 5*time.Second)
+	w.run(terms.Lease + terms.Sustain + plan.ReturnWindow + 5*time.Second)
 	if lent := north.Summary().Lent; lent != north.assignment.Share {
 		t.Errorf("no response can still be running, but only %d W of %d are lent", lent, north.assignment.Share)
 	}

@@ -223,7 +223,7 @@ func clampReport(r *checkin.Report, rating unit.Watts) (clamped bool) {
 
 	for i := range r.Power {
 		point := &r.Power[i]
-		if point.After > r.Duration+plan.RestoreWindow {
+		if point.After > r.Duration+plan.ReturnWindow {
 			r.Power = r.Power[:i]
 			return true
 		}

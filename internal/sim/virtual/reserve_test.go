@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 func TestAGlitchIsNoEvent(t *testing.T) {
@@ -44,8 +43,7 @@ regions: [{name: north, devices: 12000, mw: 9}]
 frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
 `), crash)
 	o.demandRecovery(t)
-	// The promise is 0.025, which this fleet misses now and then: see the next test.
-	o.demand(t, o.RestoreRateMax <= 0.03, "load came back at %v of the contract a second", o.RestoreRateMax)
+	o.demand(t, o.RestoreRateMax <= 0.025, "load came back at %v of the contract a second", o.RestoreRateMax)
 	t.Logf("restore rate %v", o.RestoreRateMax)
 }
 
@@ -53,9 +51,6 @@ frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
 func TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
-	if known.Bug(t, "H20", "load came back at") {
-		return
-	}
 	o := play(t, parsed(t, `
 name: outlasted-by-few
 duration: 120s
