@@ -1,0 +1,33 @@
+# Loads whose draw varies
+
+**The problem.** A charger or heater shed all that it drew, and was counted by its plan ([C230](bugs/C230-a-load-sheds-more-than-its-plan.md)). Cars that took plans during a soft start gave 277% of the contract.
+
+All figures are simulated, with 600 homes.
+
+| the dip got | all cars rise | half the cars rise, in a cut | all heaters rise 14%, in a cut |
+|---|---|---|---|
+| before | 135% | 164% | 114% |
+| a load says at once that it has outgrown its plan, and gets its whole draw or nothing | 101 to 105% | no help | 114% |
+| and refuses to shed meanwhile: **dropped** | the same | 78% | **0%**, with 101% reported |
+| or a car is turned down by its plan's watts: **chosen** | 101 to 103% | 97% | 114% |
+
+With every load wandering in a mixed fleet that had been cut off for 65 s, six seeds got 98 to 101%. Rises are mostly taken off and falls are not, so a cut-off fleet of cars alone would tend to be short, as it is when cars leave.
+One fault schedule in three draws such loads.
+
+**Turning a car down.** Most chargers take a limit in amperes for each phase, and power does not show the phases: 7 kW is 32 A on one, or 10 A on three. A wrong guess sheds nothing.
+So the driver asks for the current, and scales it. With no current, or under the 6 A that a car needs, it pauses the car: too much is safer than too little.
+The device and the planner did not change. It was tried against an emulator, and no real charger.
+
+**The checker** allowed true power 5% of the switched load on top of 105%, and blamed any load that was 5% over its plan. The first hid breaches. The second, with promise 1, asked a relay for the impossible.
+It holds the sum to 105%, and excuses a load only if its draw rose after it asked for the plan, and it has no nearer setting.
+
+## Relays
+
+[C239](bugs/C239-relays-that-rise-together-in-a-cut.md) is open. Take two worlds that are the same until a cut, after which the heaters of one draw 14% more. If every planned relay sheds, the two dips differ by 14%, and 97 to 105% is only 8% wide.
+So no planner can serve both.
+
+| | |
+|---|---|
+| Count a relay at the most that it has drawn | Not built. These heaters had never drawn more, so it changes nothing |
+| Count it at its rating | Not built. The region could arm only 0.88 × 105 = 92%, all the time |
+| An outgrown relay sheds by lot, with a chance of its plan over its draw | Tried in the simulated heater: 97, 100.5, 103, 105.5, 105.5 and 106.5% in six seeds. The mean is right, and the spread would shrink in a large fleet. But half of these miss, and a home that does nothing under a valid plan breaks promise 1. Dropped; it is the option to take if that promise is ever reworded |
