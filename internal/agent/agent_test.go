@@ -49,7 +49,7 @@ func TestADip(t *testing.T) {
 			h.pass(100 * ms)
 			h.wantDelivering(share, "long after the first revert timer")
 		}
-		if s := h.status(); s.Mode != Responding || s.Delivering != share || time.Until(s.Until).Round(time.Minute) != 14*time.Minute {
+		if s := h.status(); s.Mode != Responding || s.Delivering != share || (s.ID.SustainEnd(15*time.Minute)-time.Until(s.Until)).Round(time.Second) != time.Minute {
 			t.Errorf("status %+v", s)
 		}
 		h.grid(calm, 1500*ms)
