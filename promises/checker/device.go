@@ -1,0 +1,582 @@
+package main
+
+// This file replays one device, and judges all that can be judged of it alone.
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+type grant struct {
+	version, asked, expires int64 // asked: when its request first left
+	curve                   curve
+}
+
+// An activation runs from the device's reading of a crossing to its reading of the release.
+type activation struct {
+	region, event                    int
+	began, ended                     int64 // ended is never if power or the run ended first
+	version                          int64
+	curve                            curve
+	joules                           float64
+	started, acted, excused, lostOut bool
+	gave                             []given
+	// Its report.
+	until                   int64 // its end, by the release or a loss of power
+	heardBefore, heardAfter int64 // the replies around it that the device can remember
+	claim                   int64 // millijoules
+	sent, undated, misread  bool
+	merged                  bool // its report stands for several
+	atBoot                  bool
+	shapeless               bool  // it began at a boot and ended with the power or the disk, just as a false trip may
+	diskAt                  int64 // the home's disk knows nothing of it after this, by a loss of power or a rollback
+	// The wait.
+	fresh, firstSent, saved, done int64
+	requests                      int
+}
+
+// A given is a stretch of steady delivery.
+type given struct {
+	span
+	watts int64
+}
+
+// joulesIn returns what the home delivered in a part of the activation.
+func (a *activation) joulesIn(from, to int64) (joules float64) {
+	for _, g := range a.gave {
+		joules += float64(g.watts) * seconds(max(min(g.to, to)-max(g.from, from), 0))
+	}
+	return joules
+}
+
+// checkpointed returns until when the activation is sure to be on the home's disk. A checkpoint is due whenever it has
+// grown by a fiftieth, but 0.2 s to 8 s after the last. It is made at the next reading, and takes a moment to sync.
+func (a *activation) checkpointed(lag int64) int64 {
+	switch {
+	case a.diskAt != never:
+		return a.diskAt - min(max((a.diskAt-a.began)/50, 200*ms), 8*second) - 50*ms - syncWithin - lag
+	case a.until == never: // the run ended first
+		return a.began
+	}
+	return a.until
+}
+
+// A report is a number, and the activation that it stood for at that time.
+type report struct {
+	at, number int64
+	of         *activation
+}
+
+func (w *world) replay(records []record) {
+	if slices.ContainsFunc(records[:min(3, len(records))], func(r record) bool { return r.kind == lies }) {
+		w.liar(records)
+		return
+	}
+	id, region, fallback := records[0].f[0], int(records[0].f[1]), curve(records[0].f[4])
+	var (
+		sentAt, grants, byRequest          = map[int64]int64{}, map[int64]grant{}, map[int64]int64{}
+		held, acked                        grant
+		newest, saved, named, arrived      int64
+		latest                             grant // the highest that any reply has brought
+		filings                            []report
+		carried, called                    = map[int64][]report{}, map[int64]bool{}
+		heard                              = []int64{-never}
+		eye                                = sensor{failed: never}
+		rolled, onPlan                     bool
+		booted                             = records[0].at
+		asked, delivered, canHold, limits  int64
+		powered, onSince, now, lastRequest = true, records[0].at, records[0].at, int64(0)
+		acts                               []*activation
+		open                               *activation
+		told                               [sums]int64
+		lapsed, late                       bool
+		rating, limitedSince, released     = records[0].f[3], int64(never), int64(never)
+		overheld, hasMerged                bool
+		running                            curve    // of a response under a plan, until its load is restored
+		forced                             [2]curve // the valid plan and that response, as last published
+	)
+	w.locked(func() { w.largest[region] = max(w.largest[region], rating) })
+	fail := func(rule, why string) {
+		if eye.failed != never {
+			why += fmt.Sprintf(" (its sensor failed at %.3f s: stuck %v, %.3f Hz)", seconds(eye.failed), eye.stuck, eye.hz)
+		}
+		w.fail(rule, "device %x (%s) at %.3f s: %s", uint64(id), w.Regions[region].Name, seconds(now), why)
+	}
+	// publish adds to the region's sums whatever has changed about this device at time t.
+	publish := func(t int64) {
+		var is [sums]int64
+		if t < acked.expires {
+			is[acknowledged] = acked.curve.watts()
+		}
+		if t < held.expires {
+			is[deliverable] = min(held.curve.watts(), canHold)
+			is[armed] = min(held.curve.watts(), is[acknowledged])
+		} else if powered {
+			is[fallbackOnly] = min(fallback.watts(), canHold)
+		}
+		if t < held.expires {
+			is[inForce] = held.curve.watts()
+		}
+		if open == nil && asked == 0 {
+			running = 0
+		}
+		if both := [2]curve{held.curve * curve(count(t < held.expires)), running}; both != forced {
+			for p, sums := range w.byLevel {
+				for k, s := range sums {
+					s.add(t, parts[p].atLevel(both, k)-parts[p].atLevel(forced, k))
+				}
+			}
+			forced = both
+		}
+		is[responding] = delivered * count(open != nil)
+		if onPlan {
+			is[inForce] = max(is[inForce], asked)
+		}
+		is[delivering], is[unspent] = delivered, max(is[deliverable]-delivered, 0)
+		for k := range is {
+			w.sum[k][region].add(t, is[k]-told[k])
+		}
+		told = is
+	}
+	expire := func(until int64) {
+		for _, t := range []int64{min(held.expires, acked.expires), max(held.expires, acked.expires)} {
+			if now < t && t <= until {
+				publish(t)
+			}
+		}
+	}
+	for _, r := range records[1:] {
+		for now < r.at { // nothing changes between now and t
+			t := r.at
+			if now < held.expires {
+				t = min(t, held.expires)
+			}
+			expire(t)
+			if !lapsed && held.version != 0 && now < held.expires && held.expires <= t && !w.cut(region, held.expires) {
+				lapsed = true
+				if eye.failed != never {
+					w.note("lapsed_with_faulty_sensor")
+				}
+			}
+			// A level binds a second after the truth crossed it, if noise has been no excuse for half of that.
+			if hz := eye.binding(w, max(now, onSince+second), t); powered && hz < trigger && !late {
+				if open == nil {
+					late = true
+					fail("act", "no activation a second after the crossing")
+				} else if owed := open.due(fallback, held.expires <= now, hz); float64(delivered) < 0.97*owed-1 {
+					if open.excused = open.excused || limits != 0 || float64(delivered) >= 0.97*float64(canHold); !open.excused {
+						late = true
+						fail("act", "delivers less than its curve owes a second after the crossing")
+					}
+				}
+			}
+			if asked > 0 && !overheld && t-second-w.lag > limitedSince {
+				overheld = true
+				fail("owner", "still asks for power a second after its owner's limit")
+			} else if asked > 0 && !overheld && open == nil && t-46*second-w.lag > released {
+				overheld = true
+				fail("handback", "still asks for power 46 s after the release")
+			}
+			if open != nil {
+				open.joules += float64(delivered) * seconds(t-now)
+				if delivered != 0 {
+					open.gave = append(open.gave, given{span{now, t}, delivered})
+				}
+			}
+			if now = t; t == held.expires && open != nil && !open.started {
+				onSince = t // only now does its fallback come to be owed
+			}
+		}
+		switch f := r.f; r.kind {
+		case sent:
+			if f[0] <= lastRequest || f[1] < named || f[1] > newest {
+				fail("version", "a request number or an acknowledgement went back, or names a plan never held")
+			}
+			sentAt[f[0]], lastRequest, named = now, f[0], f[1]
+			delete(byRequest, f[0]) // a rolled-back disk uses its numbers again
+			delete(carried, f[0])
+			if f[1] >= acked.version {
+				acked = grants[f[1]]
+			}
+			w.requests.add(now, 1)
+			for _, a := range acts {
+				if a.ended != never && a.done == never {
+					a.requests, a.firstSent = a.requests+1, min(a.firstSent, now)
+				}
+			}
+		case filed:
+			must(len(acts) > 0, "a report was filed before any activation")
+			filings = append(filings, report{now, f[0], acts[len(acts)-1]})
+		case reported:
+			i := len(filings) - 1
+			for i >= 0 && filings[i].number != f[0] {
+				i--
+			}
+			if i < 0 {
+				fail("settlement", "sent a report that it never filed")
+				break
+			}
+			a := filings[i].of
+			carried[lastRequest] = append(carried[lastRequest], filings[i])
+			a.sent, a.undated, a.claim = true, a.undated || f[2] == 0, max(a.claim, f[3])
+		case merged:
+			if n := len(carried[lastRequest]); n > 0 {
+				carried[lastRequest][n-1].of.merged, hasMerged = true, true
+			}
+		case said:
+			arrived = f[0]
+		case got:
+			if first, ok := sentAt[f[0]]; ok && f[1] != 0 {
+				g := grant{f[1], first, first + f[3]*1000, curve(f[2])}
+				if old, seen := grants[g.version]; seen && old != g || byRequest[f[0]] != 0 && byRequest[f[0]] != g.version {
+					fail("version", "one version names two plans, or one request got two")
+				} else if !seen && g.version < newest {
+					fail("version", "was granted an older version than it holds")
+				} else if !seen && (g.asked > latest.asked || latest.version == 0) != (g.version > latest.version) && g.asked != latest.asked {
+					fail("version", "a later request was granted an older version")
+				}
+				if g.version > latest.version {
+					latest = g
+				}
+				grants[g.version], byRequest[f[0]] = g, g.version
+			}
+			if f[4] > acked.version {
+				fail("version", "was told that a version is recorded which it never acknowledged")
+			}
+			for _, c := range carried[f[0]] {
+				if c.number > f[5] {
+					continue
+				}
+				var synced int64
+				for _, t := range w.syncs[[2]int64{id, c.number}] {
+					synced += count(t <= now-arrived+ms/4)
+				}
+				if w.syncs != nil && synced < 3 && c.of.saved == never {
+					fail("saved", fmt.Sprintf("was told that report %d is saved when %d nodes had synced it", c.number, synced))
+				}
+				saved, called[c.number], c.of.saved = max(saved, c.number), true, min(c.of.saved, now)
+			}
+			if !rolled {
+				saved = max(saved, f[5])
+			}
+			arrived, heard = 0, append(heard, now)
+			for _, a := range acts {
+				if a.saved != never && a.fresh != 0 && f[4] >= a.fresh {
+					a.done = min(a.done, now)
+				}
+				if a.heardAfter == never && a.until <= sentAt[f[0]] {
+					a.heardAfter = now
+				}
+			}
+		case holds:
+			if held = grants[f[0]]; f[0] <= newest || held.version == 0 || held.curve != curve(f[1]) {
+				fail("version", "took a plan that is not newer, or that nobody granted")
+			}
+			if held.curve.watts() > rating {
+				fail("envelope", "took a plan above its rating")
+			}
+			newest = max(newest, f[0])
+			if open != nil && !open.started && open.curve != held.curve { // a new crossing, though no "began" may say so
+				open.version, open.curve, onSince = held.version, held.curve, now
+			}
+			for _, a := range acts {
+				if a.fresh == 0 && held.asked >= a.ended {
+					a.fresh = held.version
+				}
+			}
+		case began:
+			valid := now < held.expires
+			if f[0] != 0 && (!valid || f[0] != held.version || curve(f[1]) != held.curve) {
+				fail("lease", "acts under a plan that is expired or not held")
+			}
+			// A device may give a lease up early by its drift margin, and by its own drift: 0.1% in all.
+			if f[0] == 0 && (curve(f[1]) != fallback || now < held.expires-(held.expires-held.asked)/1000) {
+				fail("lease", "its fallback is not the published one, or replaces a valid plan")
+			}
+			if open == nil {
+				open = &activation{
+					region: region, event: w.eventAt(now), began: now, ended: never, firstSent: never, saved: never, done: never,
+					until: never, heardBefore: heard[len(heard)-1], heardAfter: never, misread: eye.failed != never,
+					diskAt: never, atBoot: now < booted+second, shapeless: now < booted+second,
+				}
+				acts = append(acts, open)
+			} else {
+				onSince = now // its lease ended or came back in mid-event: it has a second to follow the new curve
+			}
+			open.version, open.curve, open.acted = f[0], curve(f[1]), delivered > 0 || canHold == 0 // neither is timed
+			open.started = open.started || open.curve.watts() > 0 && open.curve.threshold() == trigger
+			open.excused = open.excused || open.curve.watts() > 0 && canHold == 0
+		case ended:
+			if open != nil {
+				open.ended, open.until, open.shapeless = now, now, false
+			}
+			open, late, released = nil, false, now
+		case power:
+			if f[0] > rating {
+				fail("envelope", "asks for more than its rating")
+			}
+			if f[0] > asked && (open == nil || float64(f[0]) > open.curve.owed(eye.lowest(w, open.began-second, now)-2*w.margin-0.002)+1) {
+				fail("lease", "raised its setpoint outside an activation, or past its curve")
+			}
+			if open != nil && !open.started && f[0] > asked {
+				if open.started = true; open.version != 0 && held.expires < now-100*ms {
+					fail("lease", "reached its own step after its lease had ended, and used the plan")
+				}
+			}
+			if f[0] > asked && open != nil {
+				onPlan = open.version != 0
+				if running == 0 || open.started {
+					running = open.curve * curve(count(onPlan))
+				}
+			}
+			if open != nil && open.version == 0 && f[0] < asked && f[0] <= fallback.watts() {
+				running = 0 // an old response has fallen to the fallback, which is counted apart
+			}
+			if open != nil && open.version != 0 && open.started && f[0] < asked && f[0] <= open.curve.watts() {
+				running = open.curve // or to a smaller plan, which waited for its end
+			}
+			asked, delivered = f[0], f[1]
+			if open != nil && !open.acted && eye.failed == never && open.curve.watts() > 0 && !open.curve.line() && delivered*100 >= open.curve.watts()*97 {
+				open.acted = true
+				if crossed := w.crossed(open.curve.threshold(), now); crossed > onSince && w.hz[w.ticks(crossed+tick)] < open.curve.threshold() {
+					w.locked(func() { w.actTimes = append(w.actTimes, now-crossed) })
+				}
+			}
+		case stops:
+			running = 0
+		case able:
+			if canHold = f[0]; open != nil && canHold == 0 && asked > 0 {
+				open.excused = true // as under a limit: its response ends, even if another car comes a moment later
+			}
+		case limited:
+			if limitedSince = min(limitedSince, now); f[0] == 0 {
+				limitedSince = never
+			}
+			if limits = f[0]; open != nil && limits != 0 && asked > 0 {
+				open.excused = true
+			}
+		case responds: // from here on no new plan, and no end of a lease, changes what it owes
+			if open != nil && open.version != 0 && 0 < asked && asked <= open.curve.watts() && !open.curve.line() {
+				running = open.curve // it takes an old response's place, perhaps with no change of setpoint
+			}
+			if open == nil {
+				fail("lease", "responds outside an activation")
+			} else if !open.started && open.curve.watts() > 0 {
+				if open.started = true; open.version != 0 && held.expires < now-100*ms {
+					fail("lease", "reached its own step after its lease had ended, and used the plan")
+				}
+			}
+		case misreads: // a new crossing, perhaps
+			eye, onSince = sensor{now, f[0] != 0, float64(f[1]) / 1000}, now
+			w.note("faulty_sensors")
+		case rolledBack:
+			then := f[0] - w.Zero
+			filings = slices.DeleteFunc(filings, func(c report) bool { return c.at > then })
+			heard = slices.DeleteFunc(heard, func(t int64) bool { return t > then })
+			for _, a := range acts {
+				if a.saved == never && a.until > then-syncWithin-w.lag {
+					a.diskAt, a.shapeless = min(a.diskAt, then), a.atBoot
+				}
+			}
+			rolled, named, lastRequest = true, f[1], 0
+			w.note("rolled_back")
+		case off:
+			if open != nil {
+				open.until = now
+			}
+			for _, a := range acts {
+				a.lostOut = a.lostOut || a.done == never
+				if a.saved == never && a.until > now-syncWithin-w.lag {
+					a.diskAt = min(a.diskAt, now)
+				}
+			}
+			powered, held, open, asked, delivered, late = false, grant{}, nil, 0, 0, false
+		case on:
+			powered, onSince, booted = true, now, now
+		}
+		publish(now)
+	}
+	expire(never)
+	if slices.ContainsFunc(acts, func(a *activation) bool { return a.ended != never && a.done == never && !a.lostOut }) {
+		fail("note: unarmed", fmt.Sprintf("was never re-armed; it sent %d requests and got %d replies", len(sentAt), len(heard)-1))
+	}
+
+	// Three disks, and one record for each event that tells what the device did.
+	for n := int64(1); n <= saved && !rolled; n++ { // only a rollback can leave a gap in the numbers
+		called[n] = true
+	}
+	for n := range called {
+		if w.disks[[2]int64{id, n}] < 3 {
+			fail("saved", fmt.Sprintf("was told that report %d is saved, which fewer than three disks hold", n))
+		}
+	}
+	settled := make([]energy, len(w.statements))
+	for e, statement := range w.statements {
+		rows := statement[id]
+		if len(rows) != 1 {
+			fail("settlement", "has not exactly one record for an event")
+			continue
+		}
+		var least, most, doubtful, claims int64
+		var joules, watts float64
+		var known, sure float64 // the joules that the home can have reported, and those of them whose event is in no doubt
+		whole, unplaceable := true, false
+		event := span{never, -never}
+		if e < len(w.events) {
+			event = w.events[e]
+		}
+		for _, a := range acts {
+			// What a faulty sensor read may fit several events, or none. A date is no clue if the meter never read its clock.
+			// A report with no shape and no date may be a false trip, unless the replies around it came in its event.
+			faulty, between := a.sent && eye.failed < a.until, a.heardBefore <= event.to && event.from <= a.heardAfter
+			doubt := faulty || a.sent && a.undated && (w.fitting(a) > 1 || a.shapeless && (a.heardBefore < event.from || event.to < a.heardAfter))
+			nearby := a.began-30*second <= event.to && event.from-30*second <= a.until
+			unplaceable = unplaceable || faulty && nearby || doubt && between
+			if lost := a.merged || hasMerged && !a.sent; lost || a.sent && w.clueless {
+				doubt, unplaceable = true, unplaceable || a.event == e || !lost
+			}
+			// A faulty sensor may begin an activation ahead of an event, which may hold it if it came within a second of that event.
+			early := a.event < 0 && a.misread && a.began-second <= event.to && event.from-second <= a.until
+			if a.event == e || early && rows[0][1] > 0 {
+				most, joules, watts = most+count(a.sent), joules+a.joules, max(watts, float64(a.curve.watts()))
+				claims, whole = claims+a.claim, whole && a.ended != never
+				least, doubtful = least+count(a.saved != never && !early), doubtful+count(a.saved != never && !early && doubt)
+			}
+			if a.event == e {
+				until := a.checkpointed(w.lag)
+				if eye.failed < a.until { // what it gave after the event is capped
+					until = min(until, event.to)
+				}
+				if known += a.joulesIn(a.began, until); !doubt {
+					sure += a.joulesIn(a.began, until)
+				}
+			}
+		}
+		outcome, n, claim := rows[0][0], rows[0][1], float64(rows[0][2])/1000
+		if n < most || n == 0 {
+			known = sure
+		}
+		// Only joules that nothing can know are left out, and one home's doubt cannot hide another's shortfall.
+		settled[e] = energy{settled: claim, delivered: min(max(claim, known), joules)}
+		if n > 0 {
+			settled[e].recorded = settled[e].delivered
+		}
+		switch record := fmt.Sprintf("event %d: outcome %d with %d reports, of %d saved and %d sent", e, outcome, n, least, most); {
+		case outcome == missing && least > 0:
+			w.note("saved_but_missing")
+			fail("settlement", "a saved report is settled as missing: "+record)
+		case outcome == unplaced && !unplaceable:
+			w.note("unplaced_without_cause")
+			fail("settlement", "is unplaced, though no undated report fits this event and another: "+record)
+		case n < least-doubtful || n > most || (n == 0) != (outcome == missing || outcome == unplaced) || n == 0 && claim != 0:
+			fail("settlement", "its record does not fold its saved activations: "+record)
+		case n > 0:
+			if rows[0][2] > max(claims, 0)+n {
+				fail("settlement", "is settled for more than it reported: "+record)
+			}
+			if slack := 0.05*joules + 0.5*watts*float64(n); claim > joules+slack || whole && n == most && claim < joules-slack {
+				fail("note: energy", fmt.Sprintf("is settled for %.0f J in event %d, and the home delivered %.0f J", claim, e, joules))
+			}
+		case outcome == missing:
+			w.note(whyMissing(acts, e, w.events))
+		}
+	}
+	w.locked(func() {
+		w.acts, w.seen[id] = append(w.acts, acts...), true
+		w.saved, w.lapsed = w.saved+int64(len(called)), w.lapsed+count(lapsed)
+		for e, j := range settled {
+			w.energy[e] = energy{w.energy[e].settled + j.settled, w.energy[e].recorded + j.recorded, w.energy[e].delivered + j.delivered}
+		}
+	})
+}
+
+// fitting counts the events between the replies that a device heard around an activation.
+func (w *world) fitting(a *activation) (n int64) {
+	for _, e := range w.events {
+		n += count(a.heardBefore <= e.to && e.from <= a.heardAfter)
+	}
+	return n
+}
+
+// whyMissing names the cause of a missing record that breaks no rule.
+func whyMissing(acts []*activation, e int, events []span) string {
+	for _, a := range acts {
+		if a.event == e {
+			return "missing_report_never_saved"
+		} else if e < len(events) && a.began < events[e].from && events[e].from < a.until {
+			return "missing_still_in_earlier_activation"
+		}
+	}
+	return "missing_no_activation"
+}
+
+// liar judges a hostile home by promise 8: it may add its rating to the capacity, and to a statement, and no more.
+func (w *world) liar(records []record) {
+	id, region, rating := records[0].f[0], records[0].f[1], records[0].f[3]
+	w.sum[acknowledged][region].add(records[0].at, rating)
+	for e, statement := range w.statements {
+		if rows := statement[id]; len(rows) != 1 {
+			w.fail("settlement", "liar %x has not exactly one record for event %d", uint64(id), e)
+		} else if e < len(w.events) {
+			i := w.ticks(w.events[e].to) // an honest home may go on until a second after a sensor 10 mHz low would release
+			for i < len(w.hz)-1 && w.hz[i] < release+0.01 {
+				i++
+			}
+			if j := float64(rows[0][2]) / 1000; j < 0 || j > float64(rating)*seconds(int64(i)*tick-w.events[e].from+2*second) {
+				w.fail("contained", "liar %x of %d W is settled for %.0f J in event %d", uint64(id), rating, j, e)
+			}
+		}
+	}
+	w.locked(func() { w.seen[id] = true; w.tally["liars"]++ })
+}
+
+// A sensor is what a device makes of the truth, from the time at which it failed.
+type sensor struct {
+	failed int64 // never, if it is sound
+	stuck  bool
+	hz     float64 // what it reads, or adds
+}
+
+// binding is the lowest level that has bound the device at some time in from..to.
+func (s sensor) binding(w *world, from, to int64) float64 {
+	i, j := w.ticks(from), w.ticks(to)
+	switch {
+	case s.failed == never:
+		return w.lowestHigh(from, to)
+	case i >= j:
+		return 50
+	case s.stuck:
+		return s.hz + 0.002
+	}
+	return slices.Min(w.high[i:j]) + s.hz
+}
+
+// lowest is the least that it can have read in from..to, but for noise.
+func (s sensor) lowest(w *world, from, to int64) float64 {
+	if s.failed == never {
+		return w.lowest(from, to)
+	}
+	hz := s.hz
+	if !s.stuck {
+		hz += w.lowest(max(from, s.failed), to)
+	}
+	if from < s.failed {
+		hz = min(hz, w.lowest(from, s.failed))
+	}
+	return hz
+}
+
+// due is what an activation owes. A lease that ends before the device's own step is reached leaves the fallback.
+func (a *activation) due(fallback curve, expired bool, hz float64) float64 {
+	c := a.curve
+	if expired && !a.started {
+		c = fallback
+	}
+	return c.owed(hz + 0.008*float64(count(c.line()))) // a battery may trail its line by the published 8 mHz
+}
+
+const never = math.MaxInt64
+
+// syncWithin is how long a write may take to reach a home's disk.
+const syncWithin = 250 * ms

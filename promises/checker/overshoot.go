@@ -1,0 +1,129 @@
+package main
+
+// This file holds the plans in force to the contract.
+
+import "slices"
+
+// A part is some of the curves in force. Each has its own limit during a change of contract.
+type part struct {
+	name                     string
+	static, droop, responses bool
+}
+
+var parts = [...]part{
+	{"plans in force", true, true, true},
+	{"static plans in force", true, false, true},
+	{"droop plans in force", false, true, true},
+	{"valid plans", true, true, false},
+	{"valid static plans", true, false, false},
+	{"valid droop plans", false, true, false},
+}
+
+func (p part) has(static bool) bool { return static && p.static || !static && p.droop }
+
+// atLevel returns what a device's valid plan and running response add to the part.
+func (p part) atLevel(curves [2]curve, k int) (watts int64) {
+	for i, c := range curves {
+		if p.has(c&63 == 0) && (i == 0 || p.responses) {
+			watts = max(watts, c.atLevel(k))
+		}
+	}
+	return watts
+}
+
+// curveOf returns the most that any of the part's contracts asks for at each level.
+func (w *world) curveOf(p part, t int64) (watts [levels]int64) {
+	contracts, static := w.shares(t, p.responses)
+	for c, shares := range contracts {
+		var total int64
+		for _, share := range shares {
+			total += share * count(p.has(static[c]))
+		}
+		for k := range watts {
+			watts[k] = max(watts[k], (total*max(int64(k), (levels-1)*count(static[c]))+levels-2)/(levels-1))
+		}
+	}
+	if p.static && p.droop && slices.Contains(static, true) && slices.Contains(static, false) {
+		return [levels]int64(slices.Repeat(watts[levels-1:], levels)) // two products share only their watts
+	}
+	return watts
+}
+
+// shares returns the contracts that plans in force at t may be under: the one that is due, those of the last lease,
+// and for responses, while loads may still be off, those of the lease before each dip.
+func (w *world) shares(t int64, responses bool) (contracts [][]int64, static []bool) {
+	since := t
+	for _, d := range slices.Backward(w.dips) {
+		if responses && d.from <= t && since <= d.to+47*second {
+			since = min(since, d.from)
+		}
+	}
+	contracts, static = [][]int64{nil}, []bool{!w.Droop}
+	for _, r := range w.Regions {
+		contracts[0] = append(contracts[0], r.Share)
+	}
+	for _, c := range w.Changes {
+		if c.At < since-w.Lease {
+			contracts, static = nil, nil
+		}
+		if c.At <= t {
+			contracts, static = append(contracts, c.Shares), append(static, !c.Droop)
+		}
+	}
+	return contracts, static
+}
+
+// overshoot judges what is in force: in the fleet at each level, and in each region at 49.5 Hz. It tells of each once.
+func (w *world) overshoot(calls []call) {
+	// A region's loans at a moment are the most that any call around it showed, as far as a whole answer on either side.
+	loans := func(region string, t int64) (most int64) {
+		before, after := int64(-never), int64(never)
+		for pass := range 2 {
+			for _, c := range calls {
+				for _, r := range c.Regions {
+					switch from, to := c.Start-w.Zero, c.End-w.Zero; {
+					case r.Region != region:
+					case pass == 1 && to >= before && from <= after:
+						most = max(most, r.Borrowed)
+					case pass == 0 && !r.Partial && to < t:
+						before = max(before, from)
+					case pass == 0 && !r.Partial && from > t:
+						after = min(after, to)
+					}
+				}
+			}
+		}
+		return most
+	}
+	told := map[int]bool{}
+	for t := int64(0); t <= w.Duration; t += tick {
+		limits := make([]int64, len(w.Regions)+1)
+		contracts, _ := w.shares(t, true)
+		for _, shares := range contracts {
+			var total int64
+			for i, share := range shares {
+				limits[i], total = max(limits[i], share), total+share
+			}
+			limits[len(shares)] = max(limits[len(shares)], total)
+		}
+		for p, sums := range w.byLevel {
+			for k, limit := range w.curveOf(parts[p], t) {
+				if force := sums[k].at(t); !told[-1-p] && force*100 > limit*105 {
+					told[-1-p] = true
+					w.fail("overshoot", "the %s came to %d W at %.2f Hz at %.2f s, where the contract is %d W", parts[p].name, force, trigger-float64(k)/100, seconds(t), limit)
+				}
+			}
+		}
+		for i, limit := range limits {
+			switch force := w.sum[inForce][i].at(t); {
+			case told[i] || force*100 <= limit*105:
+			case i == len(w.Regions):
+				told[i] = true
+				w.fail("overshoot", "%d W were in force at %.2f s, of %d W", force, seconds(t), limit)
+			case (force-w.largest[i])*100 > (limit+loans(w.Regions[i].Name, t))*105:
+				told[i] = true
+				w.fail("region", "%d W were in force in %s at %.2f s, of %d W and loans of %d W", force, w.Regions[i].Name, seconds(t), limit, loans(w.Regions[i].Name, t))
+			}
+		}
+	}
+}
