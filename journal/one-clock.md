@@ -58,3 +58,12 @@ There were two roots, and each has a test in `settlement`:
 
 A dip is stated by the trace's clock, even if the meter's own has just been put right. When samples move back, calm that had been thinned away among them becomes a hole.
 Two sensors that differ by under 40 mHz at the trigger are not in dispute, so the first to post decides whether a grazing dip is an event.
+
+## A repeated sample does not begin a recording
+
+An event that starts just after a hole has no pay factor, unless a recording began there. A second reader found that importing one sample which the trace already had, the first after a live meter's silence, made it scored.
+An import now begins a recording only at a time that was not known.
+
+That rule alone would break the upgrade: format 1 does not say where recordings began, and the remedy is to import them again. So the old starts that no live run covers are listed, and an import may still claim one of those.
+
+The same reader found that a recording with a hole was unscored as one post, and scored if it was cut at the hole. The cluster cannot tell such parts from two recordings. The client therefore repeats a sample rather than cut there.
