@@ -42,7 +42,8 @@ This breaks scripts of 7561ec7a that send no turn. No cure spares them.
 | room in place of a limit | enrolments do not wait up to 5 s after a refused contract. Of 150 made while three were refused and one was set, none took over 1 s of virtual time | a contract that leaves no room is checked again after each enrolment that races it |
 | the 428 | ends O17 | one more round trip for a script |
 
-Nothing was timed on real processes.
+On five real nodes that shared four busy cores with the client, 240,000 devices were enrolled in 13 s, though the fleet group's leader was killed 8 s in. Each of the 24 batches was audited as begun once.
+That was one run, and the old way was not timed beside it.
 
 ## Wrong guesses
 
