@@ -34,13 +34,13 @@ type Region struct {
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover
 // all of them. Its other figures cover only the shards that answered.
 type Reserve struct {
-	Share      unit.Watts `json:"share_w" doc:"What the contract asks for."`
+	Share      unit.Watts `json:"share_w" doc:"What the contract asks for. With the warning contract_proposed, it is the lesser of the recorded contract and the proposed one."`
 	Ordered    unit.Watts `json:"ordered_w" doc:"The share that shards are ordered to fill now. During a change it is the lesser of the old and the new."`
 	ShareLimit unit.Watts `json:"share_limit_w" doc:"The share that bounds the plans in force. During a change it is still the old one."`
 
 	Armed     unit.Watts `json:"armed_w" doc:"The floor: what is surely armed for the product that is sold. Under static, that is the floor at the trigger. A shard that was not heard adds nothing."`
 	Ceiling   unit.Watts `json:"ceiling_w" doc:"What might respond."`
-	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w."`
+	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w, or below the recorded contract while a smaller one is proposed."`
 	Planned   unit.Watts `json:"planned_w" doc:"The newest plans sent, acknowledged or not."`
 	Offered   unit.Watts `json:"offered_w" doc:"What devices say they could deliver."`
 	Fallbacks unit.Watts `json:"fallbacks_w" doc:"Every enrolled device's fallback."`

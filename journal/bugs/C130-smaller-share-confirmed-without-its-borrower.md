@@ -1,5 +1,7 @@
 # A smaller share was confirmed though its borrower had not heard of it
 
+**Closed:** [a smaller share is held before it is recorded](../held-before-recorded.md), by borrowers too. The rest of this page is from before that.
+
 - **Status.** The false confirmation is mended. A borrower that is cut off as the change is made still keeps its loan, which is [C61](C61-smaller-contract-confirmed-unheard.md)'s open case.
 - **Found by** a tester of the core, on seven real processes. A tester of the fix of C61 found what that fix left of it, in the same way.
 - **Symptom.** The north's homes were cut off, and two regions covered its 600 kW. A partition left one of those working out of the fleet group's reach. The north was lowered to 100 kW, and the answer was a 200.

@@ -1,5 +1,7 @@
 # A smaller contract was confirmed though a working shard had not heard of it
 
+**Closed:** [a smaller share is held before it is recorded](../held-before-recorded.md). The rest of this page is from before that.
+
 - **Status.** The false confirmation is mended, and so is a change that is asked for during a partition. **Open** for a partition that begins as the change is made.
 - **Found by** a developer, while testing the proof of [C2](C2-no-block-without-the-fleet-group.md).
 - **Symptom.** Ten nodes were split, with the fleet group's majority on one side and a shard on the other. A share was lowered from 140 kW to 80 kW, and the API confirmed it. The shard went on renewing 143 kW, which breaks promise 5.

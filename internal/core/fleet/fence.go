@@ -41,7 +41,7 @@ func (c *Command) subject() string {
 	switch {
 	case c.Reshape != nil:
 		return "nodes/"
-	case c.Amend != nil, c.NoBlock:
+	case c.Amend != nil, c.Propose != nil, c.NoBlock:
 		return "contract/"
 	case c.Grant != nil:
 		return tokenSubject(c.Grant.Name)
@@ -91,7 +91,7 @@ func (s *State) passFence(c *Command) *Refusal {
 	if c.After.Epoch != s.Turn().Epoch || s.Fence.touched(subject, c.Actor, c.After.Number) {
 		return refuse(Overtaken, "a later change has overtaken this one, which would undo it: if it is still wanted, send it again")
 	}
-	if !c.PostsMeter() { // posts may come in any order
+	if !c.PostsMeter() && c.Propose == nil { // posts may come in any order, and a proposal's Amend comes at the same turn
 		s.Fence.mark(subject, c.Actor)
 	}
 	return nil

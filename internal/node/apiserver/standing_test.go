@@ -16,7 +16,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -360,9 +359,6 @@ func TestAnOldContractIsNeverShownAsConfirmed(t *testing.T) {
 // if the shard heard, until it falls between the shard's answer and the news of the change.
 func TestAShardKeepsToAContractThatIsSetAsAPartitionBegins(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	if known.Bug(t, "C61", "the shard goes on with") {
-		return
-	}
 	inWorld(t, 9, func(w *world) {
 		const delay = 20 * time.Millisecond
 		w.bench.Net.SetDelay(delay)

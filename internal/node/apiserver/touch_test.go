@@ -45,6 +45,13 @@ func (p partition) Summary(_ context.Context, id shard.ID, _ time.Duration) (sha
 	return shard.Summary{Shard: id, Loans: loans}, nil
 }
 
+// giving returns the shards that a config's schedule takes from, if it follows a contract for the rollout's limits.
+func giving(config *fleet.Config) []shard.ID {
+	before := *config
+	before.Schedule.Standing.Shares = config.Rollout.Limit
+	return before.TakenFrom(config.Schedule, 0)
+}
+
 // All had answered when the first shard's share was lowered.
 func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveHeard(t *testing.T) {
 	config := &fleet.Config{
@@ -53,8 +60,8 @@ func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveHeard(t *testing.T) {
 		Rollout:  fleet.Rollout{Limit: map[string]unit.Watts{"north": 600, "south": 300}},
 	}
 	for unheard, confirmed := range map[shard.ID]bool{1: false, 2: false, 3: true} {
-		s := &Server{cfg: Config{Shards: partition{unheard: unheard}, FleetConfig: func() *fleet.Config { return config }}}
-		if err := s.awaitShards(t.Context()); (err == nil) != confirmed {
+		s := &Server{cfg: Config{Shards: partition{unheard: unheard}}}
+		if err := s.awaitShards(t.Context(), config, giving(config)); (err == nil) != confirmed {
 			t.Errorf("with shard %d unheard, the answer is %v", unheard, err)
 		}
 	}
@@ -94,8 +101,8 @@ func TestASmallerShareIsNotConfirmedUntilItsBorrowersHaveCutTheirLoans(t *testin
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
 				defer cancel()
-				s := &Server{cfg: Config{Shards: recall{borrowers: loan}, FleetConfig: func() *fleet.Config { return config }}}
-				if err := s.awaitShards(ctx); (err == nil) != confirmed {
+				s := &Server{cfg: Config{Shards: recall{borrowers: loan}}}
+				if err := s.awaitShards(ctx, config, giving(config)); (err == nil) != confirmed {
 					t.Errorf("with the borrower at %+v, the answer is %v", loan, err)
 				}
 			})

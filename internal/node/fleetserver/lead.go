@@ -50,7 +50,7 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 		if c.Found == nil {
 			return nil
 		}
-	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)):
+	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), config.ProposalLapsed(clocks.Cluster):
 		c.Advance = &fleet.Advance{}
 	case config.Rollout.AwaitsShards() && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
 		c.Advance = s.nextStep(ctx, config)

@@ -1,0 +1,138 @@
+package fleet
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+func (g *group) asked(id shard.ID, after time.Duration) shard.Assignment {
+	return g.Config.AssignmentAt(id, Now{Cluster: g.now.Add(after)})
+}
+
+func TestAProposalLowersSharesButRaisesAndSellsNothing(t *testing.T) {
+	g := founded(t)
+	before := g.asked(1, 0)
+	next := contract.Schedule{Standing: sold(contract.Droop, 600, 500), Blocks: []contract.Block{
+		{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Product: contract.Droop, Shares: map[string]unit.Watts{"north": 200}},
+	}}
+	next.Standing.Covers = map[string]int{"north": 5, "coast": 100}
+	g.must(Command{Propose: &next})
+	if a := g.asked(1, 0); !a.Later(before) || a.Share != 300 || a.Cover != 5 || a.Terms.Product != contract.Droop {
+		t.Errorf("the north is asked for %+v", a)
+	}
+	if a := g.asked(3, 0); a.Share != 100 || a.Cover != contract.DefaultCover {
+		t.Errorf("the coast is asked for %+v", a)
+	}
+	if a := g.asked(1, time.Hour); a.Share != 100 {
+		t.Errorf("a shard that hears no more has %d W in the proposed block", a.Share)
+	}
+	if a := g.Config.AssignmentAt(1, Now{}); a.Share != 300 {
+		t.Errorf("a shard that does not know the time has %d W", a.Share)
+	}
+	if len(g.Sales.Made) != 1 || g.Config.Schedule.Standing.Total() != 1101 {
+		t.Errorf("the proposal is recorded: %+v", g.Sales.Made)
+	}
+	g.refuses(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 700, 100)}}, "another change")
+
+	g.must(Command{Amend: &next, IfVersion: g.Config.Version})
+	g.must(Command{Retract: &next}) // too late
+	if g.Config.Proposal != nil || len(g.Sales.Made) != 2 || g.asked(1, 0).Share != 300 {
+		t.Errorf("once it is recorded, the sales are %+v, and the north is asked for %+v", g.Sales.Made, g.asked(1, 0))
+	}
+}
+
+func TestSharesComeBackWhenAProposalIsGivenUp(t *testing.T) {
+	for _, product := range []contract.Product{contract.Static, contract.Droop} {
+		next := contract.Schedule{Standing: sold(product, 600, 100)}
+		for name, end := range map[string]struct {
+			after time.Duration
+			Command
+		}{
+			"retracted":                   {0, Command{Retract: &next}},
+			"lapsed":                      {maxProposalAge, Command{Advance: &Advance{}}},
+			"made by a clock set forward": {-time.Hour, Command{Advance: &Advance{}}},
+			"overtaken":                   {0, Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 1001, 100)}}},
+		} {
+			g := founded(t)
+			g.must(Command{Propose: &next})
+			g.must(Command{Advance: &Advance{}})
+			held, version := g.asked(1, 0), g.Config.Version
+			g.now = g.now.Add(end.after)
+			g.must(end.Command)
+			if a := g.asked(1, 0); held.Share != 300 || !a.Later(held) || a.Share != 501 || a.Terms.Product != contract.Static {
+				t.Errorf("%v, %s: the north held %d W, and is then asked for %+v", product, name, held.Share, a)
+			}
+			if changing := g.Config.Rollout.Shrinking; changing != (product == contract.Droop) || !strings.Contains(g.LastAudit.Action, "gave up") {
+				t.Errorf("%v, %s: changing is %v, and the audit log ends with %q", product, name, changing, g.LastAudit.Action)
+			}
+			g.refuses(Command{Amend: &next, IfVersion: version}, "changed meanwhile")
+		}
+	}
+}
+
+func TestAProposalInABackupIsHeldUntilTheContractIsSetAgain(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 600, 100)}})
+	g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+	next := &contract.Schedule{Standing: sold(contract.Static, 800, 100)}
+	for i, step := range []struct {
+		Command
+		want unit.Watts
+	}{
+		{Command{Advance: &Advance{}}, 300}, {Command{Propose: next}, 400}, {Command{Retract: next}, 400}, {Command{Amend: next}, 400},
+	} {
+		g.now = g.now.Add(time.Hour)
+		if g.must(step.Command); g.asked(1, 0).Share != step.want {
+			t.Errorf("after step %d a shard of the north has %d W, want %d W", i+1, g.asked(1, 0).Share, step.want)
+		}
+	}
+	if g.Config.Proposal != nil {
+		t.Error("the contract is set, and is still proposed")
+	}
+}
+
+// A shard that has turned for a proposal says nothing of the recorded product's shape.
+func TestNoShareGrowsOnTheWordOfShardsThatHaveTurnedForAProposal(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 600, 500)}})
+	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Droop, 600, 500)}})
+	var summaries []shard.Summary
+	for _, id := range g.Config.Topology.Shards() {
+		summaries = append(summaries, shard.Summary{Shard: id, Assignment: g.asked(id, 0), Shrunk: true})
+	}
+	if step := g.Config.NextStep(summaries); step != nil {
+		t.Errorf("the next step is %+v", step)
+	}
+}
+
+func TestOnlyABlockThatCutsIntoLongPlansIsRefused(t *testing.T) {
+	const oldLease, lease = 2 * time.Minute, 20 * time.Second
+	for name, x := range map[string]struct {
+		after   time.Duration
+		product contract.Product
+		north   unit.Watts
+		refused bool
+	}{
+		"smaller":           {oldLease - lease - time.Second, contract.Static, 600, true},
+		"begun":             {-time.Minute, contract.Static, 600, true},
+		"droop":             {time.Minute, contract.Droop, 1001, true},
+		"smaller, but late": {oldLease - lease, contract.Static, 600, false},
+		"larger":            {time.Minute, contract.Static, 2000, false},
+	} {
+		next := contract.Schedule{Standing: sold(contract.Static, 1001, 100), Blocks: []contract.Block{
+			{From: zero.Add(x.after), To: zero.Add(time.Hour), Product: x.product, Shares: map[string]unit.Watts{"north": x.north}},
+		}}
+		next.Standing.Terms = contract.NewTerms(contract.Static, lease, next.Standing.Sustain)
+		for _, c := range []Command{{Propose: &next}, {Amend: &next}} {
+			g := founded(t)
+			if refusal := g.Apply(g.entry(c)); (refusal != nil) != x.refused {
+				t.Errorf("%s: the answer is %v", name, refusal)
+			}
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/contract"
+)
+
+// recallPollInterval is how often a borrower is asked whether it has cut its loan.
+const recallPollInterval = 100 * time.Millisecond
+
+// record commits an amendment of a fleet config. If some shards are to give something up, they must hold it first: see [fleet.Proposal].
+func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, amend fleet.Command) error {
+	if len(giving) == 0 {
+		return s.do(ctx, amend)
+	}
+	if !config.Proposes(*amend.Amend) {
+		if err := s.do(ctx, fleet.Command{Propose: amend.Amend, IfVersion: amend.IfVersion, Room: amend.Room}); err != nil {
+			return err
+		}
+		// If this is any later than the proposal's own config, the amendment is refused and worked out again.
+		config = s.cfg.FleetConfig()
+		amend.IfVersion++
+	}
+	err := s.awaitShards(ctx, config, giving)
+	if err == nil {
+		err = s.do(ctx, amend)
+	}
+	if err != nil && !isConflict(err) {
+		s.retract(ctx, *amend.Amend)
+	}
+	return err
+}
+
+// retract gives up a schedule, if it is proposed. Should that fail, the proposal lapses.
+func (s *Server) retract(ctx context.Context, schedule contract.Schedule) {
+	if ctx.Err() == nil && s.cfg.FleetConfig().Proposes(schedule) {
+		_ = s.do(ctx, fleet.Command{Retract: &schedule})
+	}
+}
+
+// checkInTouch fails unless the given shards were heard, and those that have borrowed from them. It spares
+// the others from coming down to a proposal that could not be recorded.
+func checkInTouch(ids []shard.ID, readings []reading) error {
+	needed := slices.Clone(ids)
+	for _, r := range readings {
+		if slices.Contains(ids, r.Shard) {
+			needed = append(needed, borrowersOf(&r.Summary)...)
+		}
+	}
+	for _, r := range readings {
+		if !r.heard && slices.Contains(needed, r.Shard) {
+			return fmt.Errorf("the contract is not changed: shard %d would have to give something up, but does not answer: bring back its nodes, and repeat this", r.Shard)
+		}
+	}
+	return nil
+}
+
+func borrowersOf(lender *shard.Summary) (ids []shard.ID) {
+	for _, loan := range lender.Loans {
+		if loan.Lender == lender.Shard && loan.Outstanding() > 0 {
+			ids = append(ids, loan.Borrower)
+		}
+	}
+	return ids
+}
+
+// awaitShards returns once the given shards have their assignments of a fleet config, and each that has borrowed from those has cut its loan.
+func (s *Server) awaitShards(ctx context.Context, config *fleet.Config, giving []shard.ID) error {
+	lenders := make(map[shard.ID]*shard.Summary)
+	for _, id := range giving {
+		lenders[id] = new(shard.Summary)
+	}
+	err := inParallel(lenders, func(id shard.ID, summary *shard.Summary) (err error) {
+		*summary, err = s.awaitShard(ctx, config, id, nil)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	borrowedFrom := make(map[shard.ID][]*shard.Summary)
+	for _, lender := range lenders {
+		for _, id := range borrowersOf(lender) {
+			borrowedFrom[id] = append(borrowedFrom[id], lender)
+		}
+	}
+	return inParallel(borrowedFrom, func(id shard.ID, own []*shard.Summary) error {
+		_, err := s.awaitShard(ctx, config, id, own)
+		return err
+	})
+}
+
+// awaitShard waits until a shard has its assignment, and has followed the given lenders. The assignment alone would not do for
+// a borrower: it cuts a loan by its leader's fleet config, and its next leader may have an older one.
+func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.ID, lenders []*shard.Summary) (shard.Summary, error) {
+	for {
+		summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
+		if err == nil && !config.Assignment(id).Later(summary.Assignment) {
+			if !slices.ContainsFunc(lenders, summary.LagsBehind) {
+				return summary, nil
+			}
+			if !clock.Sleep(ctx, recallPollInterval) {
+				err = ctx.Err()
+			}
+		}
+		if err != nil {
+			return summary, fmt.Errorf("the contract is not changed: shard %d has not said that it holds the smaller one. "+
+				"Shards that are cut off may hold it all the same, until one lease after they are back: bring back their nodes, and repeat this", id)
+		}
+	}
+}
+
+// showProposal adds to a reading whose shares are those that are held. sold is the fleet config with the recorded ones.
+// This node cannot tell whether the proposal has been recorded since, so shortfalls count from the larger.
+func showProposal(c *api.Capacity, sold *fleet.Config) {
+	due := sold.Rollout.Due
+	c.Fleet.Shortfall = max(due.Total()-c.Fleet.Armed, 0)
+	for i := range c.Regions {
+		r := &c.Regions[i]
+		r.Shortfall = max(due.Shares[r.Name]-r.Armed, 0)
+	}
+	severity, remedy := api.Notice, "Nothing: it is recorded once its shards hold it."
+	if sold.ProposalInDoubt() {
+		severity, remedy = api.Critical, "A restore or an accepted loss may have forgotten which is sold: set that one with prearm contract set."
+	} else if c.Time.Sub(sold.Proposal.Since.Time()) > defaultTimeout {
+		severity, remedy = api.Critical, "Bring this node and the fleet group back in touch, and see what is sold in prearm contract show."
+	}
+	w := warnings(c.Warnings)
+	w.add("contract_proposed", severity, "", remedy,
+		"Shards keep within a proposed contract, of %.2f MW now, that this node has not seen recorded. The last that it saw recorded has %.2f MW.",
+		c.Fleet.Share.MW(), due.Total().MW())
+	c.Warnings = w.worstFirst()
+}
