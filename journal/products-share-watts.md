@@ -57,3 +57,5 @@ A reader who did not write the change read the checker's, and tried it.
 - **The checker is stricter** in three ways. Old responses excuse no valid plan, the fleet's droop line has no allowance of ratings, and no battery may be left out of a report.
 - **It is looser** in two, which both follow the promise's new wording. A region may have its old responses *beside* its new limit, up to its old limit, where it had the greater of the two.
   So the doctored case of idle homes that keep their shares needs 53 of them, and not 3. And each region is judged by either contract, where all had to keep to the same one. The fleet's megawatts bound both.
+- **One fault was found,** by the stricter rule for valid plans, in `TestARestorePublishesALoanThatResponsesStillHold`. A share fell from 100 to 60 kW in a dip, and the plans were cut to 78 kW, with a loan.
+  The cluster was then restored. A shard that is learning never counts as over its budget, so it renewed each response in full, and the plans went back to 129 kW. It now renews no more than the plan that the home holds.
