@@ -1,0 +1,61 @@
+# What a restore forgets
+
+A restore, a recovery or an accepted loss takes log entries away, and nothing in the cluster can tell what they said. Each bug below was a guess at them.
+The rule is now to wait where waiting is safe, to say "unknown" in place of a figure, and to use no name twice.
+
+## Leases (O2, O64)
+
+A backup knows nothing of a lease that was lengthened after it. 133 to 143% of the contract was once in force.
+
+| option | |
+|---|---|
+| ask half of the homes, and believe a tenth of those | What we had. It failed when the lease was shortened again |
+| also have homes keep a horizon, and grant no longer lease until 60% know of it | What we had next. It failed for backups of under 50 homes, and held a confirmed lease back while homes were away |
+| wait out the envelope's lease of an hour | Safe, but after a long outage the fleet has only its fallbacks for that hour |
+| **wait out the envelope's lease, and make its default twice the contract's** | Chosen. It deletes two files of 195 lines, and three fields for each home. No home can prolong the wait |
+
+**The price.** By default the wait is two leases, where it was one if half of the homes answered, and an hour if not. A new fleet cannot more than double its lease unless it says so when it is founded.
+A fleet of the first release keeps its envelope of an hour, which is in its credentials. So `restore` and `recover` take `--longest-lease`, the operator's word on the forgotten time. It is off by default, since a wrong word breaks promise 5.
+An accepted loss has no such flag. `TestTheDrillForAStolenBackup`, which restores and then demands an armed fleet within two leases, passes unchanged.
+
+The narrower default also narrows a thief: the drills' hour-long lease was refused, and a stolen node's hour-long plans would have been too. Those tests now name an envelope of an hour.
+
+**A plan rose all the same.** Once the checker judged valid plans apart from responses, `TestARestorePublishesALoanThatResponsesStillHold` had 105,591 W against a limit of 96,610 W.
+We first suspected the unknown loans below, but it failed with the same figures without them. A responding home's plan is renewed at its response's watts, unless the shard is over its budget, and a learning shard never calls itself over.
+So plans that had been cut for a smaller contract came back. A learning shard now renews no more than the home holds, and that change alone makes the test pass.
+
+## Loans (O16)
+
+A region that was relearning published the most that it could have borrowed, as though it had. Any lower figure can understate a loan on which responses still run: [the proof](bugs/O16-old-cover-after-a-restore.md).
+So there is no figure. The API gives null, the metrics leave a gap, and the CLI and the console show that it is unknown. The checker holds such a region to its last published loan, as it did before.
+
+## Membership (B9, B71)
+
+| option | |
+|---|---|
+| a device is a member from its second enrolment | 158 of 600 homes had no record |
+| one that brings its credential is a member since the backup | It has a record before it was first enrolled |
+| the credential carries the moment of enrolment | That moment is in an era of the clock that the restore forgot |
+| **a shard keeps each gap in its log, and the row says `membership_unknown`** | Chosen |
+
+The row is for a device with no report that was enrolled or revoked after a gap which may meet the event. It is also for one whose enrolment or revocation neither the meter nor most homes can place beside the event.
+It is not counted among the records. A report always settles the matter.
+
+**What we had not foreseen.** With only an imported recording, and wall clocks that are not trusted, nothing dates any enrolment. So every device with no report is `membership_unknown`, just as every report is `unplaced`.
+Three tests had called those `missing`, by the wall clock. `prearm clock trust wall` gives the old answer.
+
+**What stays.** A device that is enrolled again without its credential has no row in an event between the restore and that enrolment, unless it reports. Otherwise every later device would be listed in every event since the restore.
+Format 1 kept only when its first gap began, so an upgraded shard takes that gap to last until the upgrade.
+
+## Names (B74, O50)
+
+An epoch makes nothing unique: two restores of one backup get the same one.
+
+- **Revisions.** Skipping numbers broke clients that take a revision's number for its place. So the number stays, and after a restore the name ends in a hash of when and from what the revision was made.
+- **Nodes and directories.** No fixed skip helps, and a skip by the clock outran the serials of thefts. A node's key and certificate go by the last loss's number too, and the homes' hellos tell which serials are used.
+
+## Revocations, and backups that cannot run
+
+A restore brought revoked tokens and devices back. No older token now works until the authority confirms it. A copy of the audit log repeats the revocations, and status is degraded until the roster is confirmed.
+
+A restore also succeeded on a backup that no node could start from. It now decodes all that it writes, and refuses a cluster file that changes the regions or the envelope.
