@@ -33,6 +33,7 @@ type probedSettings struct {
 			Baud int
 		}
 	}
+	BatteryMap *struct{ Digest string } `json:",omitzero"`
 }
 
 type probedAddress struct {

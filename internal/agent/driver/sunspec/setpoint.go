@@ -8,51 +8,25 @@ import (
 
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/modbus"
+	"prearm/internal/agent/driver/setpoint"
 	"prearm/protocol/unit"
 )
-
-// The registers do not say whose setpoint they hold, and an inverter may clip ours. So nothing else may write an
-// enrolled inverter's setpoint, and one that has our timer is ours, whatever its value. See journal/seen-to-work.md.
-
-// maxShowDelay is how long after a write the inverter's registers may still show what came before it.
-const maxShowDelay = 1500 * time.Millisecond
-
-// A hold is what the driver remembers of its commands.
-type hold struct {
-	// timer is the seconds that we gave the last command, and ends is when that may have run out.
-	timer uint32
-	ends  time.Time
-	// shown says that the inverter has shown our setpoint, so one that is then disabled was cancelled by the owner.
-	shown bool
-	// released is when we last tried to disable it ourselves.
-	released time.Time
-}
-
-func (h *hold) running() bool { return time.Now().Before(h.ends) }
-
-func (h *hold) owns(c control) bool { return c.enabled() && c.timer() == h.timer && h.timer != 0 }
 
 // control is model 704, from its limit to its scale factors.
 type control struct{ points }
 
-func (c control) enabled() bool { return c.points[ctlWSetEna] == enabled }
-
-// timer returns the seconds that the revert timer was set to.
-func (c control) timer() uint32 { return modbus.Uint32(c.points[ctlWSetRvrtTms:]) }
-
-// revertIn returns how long until a timer ends the setpoint in force, or zero if none will.
-func (c control) revertIn() time.Duration {
-	remaining := modbus.Uint32(c.points[ctlWSetRvrtRem:])
-	if !c.enabled() || remaining == noUint32 || c.points[ctlWSetEnaRvrt] != disabled {
-		return 0
+func (c control) shown() setpoint.Shown {
+	s := setpoint.Shown{Enabled: c.points[ctlWSetEna] == enabled, Timer: modbus.Uint32(c.points[ctlWSetRvrtTms:])}
+	if remaining := modbus.Uint32(c.points[ctlWSetRvrtRem:]); s.Enabled && remaining != noUint32 && c.points[ctlWSetEnaRvrt] == disabled {
+		s.RevertIn = time.Duration(remaining) * time.Second
 	}
-	return time.Duration(remaining) * time.Second
+	return s
 }
 
 func (v *Inverter) readControl(l *layout) (control, error) {
 	p, err := readPoints(v.link, l.control, ctlWMaxLimPctEna, ctlWSetSF)
-	if err == nil && v.hold.owns(control{p}) && time.Since(v.hold.released) > maxShowDelay {
-		v.hold.shown = true
+	if err == nil {
+		v.hold.Note(control{p}.shown())
 	}
 	return control{p}, err
 }
@@ -65,22 +39,13 @@ func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Durati
 		switch {
 		case err != nil:
 			return err
-		case v.hold.running() && c.enabled() && c.timer() == 0:
-			// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
-			if err := v.Release(ctx); err != nil {
-				return err
-			}
-			return driver.ErrTakenOver
-		case c.enabled() && !v.hold.owns(c), v.hold.running() && v.hold.shown && !c.enabled():
-			v.hold.ends = time.Time{}
-			return driver.ErrTakenOver
 		case c.scale(ctlWSetSF) == 0:
 			return errors.New("the inverter does not implement WSet_SF")
-		case !v.hold.running():
-			v.hold.shown = false
 		}
-		seconds := timerSeconds(revert)
-		v.hold.timer, v.hold.ends = seconds, time.Now().Add(timerLength(revert)) // a write whose answer is lost may be obeyed
+		seconds, err := v.hold.Begin(c.shown(), revert, func() error { return v.Release(ctx) })
+		if err != nil {
+			return err
+		}
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
 		// no timer.
 		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
@@ -92,14 +57,14 @@ func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Durati
 }
 
 // Release hands the inverter back to its own controller, unless another has commanded it with a timer of its own.
-func (v *Inverter) Release(context.Context) error { return v.release(func(*layout, control) {}) }
+func (v *Inverter) Release(context.Context) error { return v.release(func(*layout, setpoint.Shown) {}) }
 
 // Recall is Release, and returns the draw and the timer if it found our setpoint in force. That takes a read more.
 func (v *Inverter) Recall(context.Context) (found driver.State, err error) {
-	err = v.release(func(l *layout, c control) {
+	err = v.release(func(l *layout, s setpoint.Shown) {
 		if ac, err := readPoints(v.link, l.ac, acW, acWSF); err == nil {
 			if w, known := draw(ac); known {
-				found = driver.State{Draw: w, Held: true, RevertIn: c.revertIn()}
+				found = driver.State{Draw: w, Held: true, RevertIn: s.RevertIn}
 			}
 		}
 	})
@@ -107,50 +72,30 @@ func (v *Inverter) Recall(context.Context) (found driver.State, err error) {
 }
 
 // release calls stillHeld first, if our setpoint is in force.
-func (v *Inverter) release(stillHeld func(*layout, control)) error {
-	err := v.disableIf(func(l *layout, c control) bool {
-		timed, ours := c.revertIn() > 0, v.hold.owns(c)
-		if timed && ours {
-			stillHeld(l, c)
+func (v *Inverter) release(stillHeld func(*layout, setpoint.Shown)) error {
+	return v.hold.NoteRelease(v.disableIf(func(l *layout, s setpoint.Shown) bool {
+		if s.RevertIn > 0 && v.hold.Owns(s) {
+			stillHeld(l, s)
 		}
-		return !timed || ours
-	})
-	v.hold.shown, v.hold.released = false, time.Now()
-	if err == nil {
-		v.hold.ends = time.Time{}
-	}
-	return err
+		return v.hold.MayEnd(s)
+	}))
 }
 
 // Reclaim ends a setpoint whose timer is as Hold sets it, unless that was started too late for revert to pass by the given time.
 func (v *Inverter) Reclaim(_ context.Context, revert time.Duration, by time.Time) error {
-	left := time.Until(by) - revert + timerLength(revert)
-	return v.disableIf(func(_ *layout, c control) bool {
-		return c.revertIn() > 0 && c.revertIn() <= left && c.timer() == timerSeconds(revert)
+	left := time.Until(by) - revert + setpoint.Length(revert)
+	return v.disableIf(func(_ *layout, s setpoint.Shown) bool {
+		return s.RevertIn > 0 && s.RevertIn <= left && s.Timer == setpoint.Seconds(revert)
 	})
 }
 
 // disableIf looks at the control registers, and ends their setpoint if it is ours.
-func (v *Inverter) disableIf(ours func(*layout, control) bool) error {
+func (v *Inverter) disableIf(ours func(*layout, setpoint.Shown) bool) error {
 	return v.with(func(l *layout) error {
 		c, err := v.readControl(l)
-		if err != nil || !ours(l, c) {
+		if err != nil || !ours(l, c.shown()) {
 			return err
 		}
 		return v.link.Write(l.control+ctlWSetEna, disabled)
 	})
-}
-
-// timerSeconds is at least 1, since zero would mean for ever. Other controllers are likeliest to choose a round
-// number, so ours is a second short of one: nothing else in the registers says whose command they hold.
-func timerSeconds(revert time.Duration) uint32 {
-	seconds := uint32(max(1, math.Ceil(revert.Seconds())))
-	if seconds%10 == 0 {
-		seconds--
-	}
-	return seconds
-}
-
-func timerLength(revert time.Duration) time.Duration {
-	return time.Duration(timerSeconds(revert)) * time.Second
 }

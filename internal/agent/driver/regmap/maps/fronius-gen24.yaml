@@ -1,0 +1,17 @@
+# Fronius GEN24 with two solar strings, set to "int + SF" and to allow control by Modbus. This is sunspec-124,
+# but the battery's own power is in the third and fourth modules of model 160. Not tried on a real inverter.
+draw_w:
+  - {model: [160], at: 61, exponent_at: 4}                        # charging
+  - {model: [160], at: 81, exponent_at: 4, scale: -1}             # discharging
+charge_percent: {model: [124], at: 8, exponent_at: 22}            # ChaState
+max_export_w: {model: [124], at: 2, exponent_at: 18}              # WChaMax
+hz: {model: [101, 102, 103], at: 16, exponent_at: 17}
+held: {model: [124], at: 5}                                       # StorCtl_Mod
+timer_s: {model: [124], at: 15}                                   # InOutWRte_RvrtTms
+hold:
+  - {model: [124], at: 15, set: timer_s}
+  # OutWRte and InWRte are limits, in percent of WChaMax. Set to meet, they leave one power.
+  - {model: [124], at: 12, format: int16, exponent_at: 25, scale: -1, set: draw_w, percent_of: {model: [124], at: 2, exponent_at: 18}}
+  - {model: [124], at: 13, format: int16, exponent_at: 25, set: draw_w, percent_of: {model: [124], at: 2, exponent_at: 18}}
+  - {model: [124], at: 5, value: 3}
+release: [{model: [124], at: 5, value: 0}]

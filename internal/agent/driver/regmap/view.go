@@ -1,0 +1,143 @@
+package regmap
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"prearm/internal/agent/driver/sunspec"
+)
+
+// maxRequest is the most registers that one Modbus request can read.
+const maxRequest = 125
+
+// A view is one look at an inverter. It reads a SunSpec model once, and any value in the same request as its scale factor.
+type view struct {
+	*server
+	blocks []block
+	// err is the first error, after which nothing is read.
+	err error
+}
+
+// A block is the registers of one request.
+type block struct {
+	input bool
+	at    int
+	words []uint16
+}
+
+// look calls use with a new view. After any error it forgets where the models are: an inverter that went away may come
+// back with new firmware, and a setpoint must not land in another register.
+func (s *server) look(use func(*view) error) error {
+	v := view{server: s}
+	err := use(&v)
+	if err = cmp.Or(v.err, err); err != nil {
+		s.models.Store(nil)
+	}
+	return err
+}
+
+// model returns where the register's SunSpec model is, or zero if it names none.
+func (v *view) model(r Register) sunspec.Span {
+	if len(r.Model) == 0 || v.err != nil {
+		return sunspec.Span{}
+	}
+	models := v.models.Load()
+	if models == nil {
+		models = new(map[uint16]sunspec.Span)
+		if *models, v.err = sunspec.Walk(v.link); v.err != nil {
+			return sunspec.Span{}
+		}
+		v.models.Store(models)
+	}
+	_, end := r.span()
+	for _, id := range r.Model {
+		if model, ok := (*models)[id]; ok && end <= int(model.Length)+2 {
+			return model
+		}
+	}
+	v.err = fmt.Errorf("the inverter has no SunSpec model %v that reaches offset %d: it needs another map", r.Model, end-1)
+	return sunspec.Span{}
+}
+
+// fetch returns a block that has a register and its scale factor. Its at counts as the register's does.
+func (v *view) fetch(r Register) block {
+	model := v.model(r)
+	base := int(model.At)
+	first, end := r.span()
+	for _, b := range v.blocks {
+		if b.at -= base; b.input == r.Input && b.at <= first && end <= b.at+len(b.words) {
+			return b
+		}
+	}
+	if model.Length > 0 && model.Length <= maxRequest-2 {
+		first, end = 0, int(model.Length)+2
+	}
+	var words []uint16
+	if v.err == nil {
+		words, v.err = v.link.Read(r.table(), uint16(base+first), uint16(end-first))
+	}
+	v.blocks = append(v.blocks, block{r.Input, base + first, words})
+	return block{r.Input, first, words}
+}
+
+func (v *view) raw(b block, r Register) (raw float64) {
+	if v.err == nil {
+		raw, v.err = r.decode(slices.Clone(b.words[int(r.At)-b.at:][:r.format().words]))
+	}
+	return raw
+}
+
+// step returns what one of a register's raw units is worth.
+func (v *view) step(r Register) float64 {
+	step := cmp.Or(r.Scale, 1)
+	if r.Exponent != nil {
+		exponent := v.raw(v.fetch(r), Register{At: *r.Exponent, Format: "int16"})
+		if math.Abs(exponent) > 10 {
+			v.err = fmt.Errorf("register %d: %v is not a scale factor", *r.Exponent, exponent)
+		}
+		step *= math.Pow10(int(exponent))
+	}
+	if r.PercentOf != nil {
+		step *= v.read(*r.PercentOf) / 100
+	}
+	return step
+}
+
+func (v *view) read(r Register) float64 { return (v.raw(v.fetch(r), r) - r.Zero) * v.step(r) }
+
+func (v *view) sum(registers []Register) (sum float64) {
+	for _, r := range registers {
+		sum += v.read(r)
+	}
+	return sum
+}
+
+// write works out every register before it writes any, and stops at the first error. Registers that follow
+// each other in the list and in the inverter go in one request, so that it never sees half of a pair.
+func (v *view) write(writes []Write, quantities map[Quantity]float64) error {
+	var requests []block
+	for _, w := range writes {
+		quantity := quantities[w.Set]
+		if w.Value != nil {
+			quantity = *w.Value
+		}
+		at := int(v.model(w.Register).At) + int(w.At)
+		words, err := w.encode(quantity/v.step(w.Register) + w.Zero)
+		if err := cmp.Or(v.err, err); err != nil {
+			return err
+		}
+		if n := len(requests) - 1; n >= 0 && requests[n].at+len(requests[n].words) == at {
+			requests[n].words = append(requests[n].words, words...)
+		} else {
+			requests = append(requests, block{at: at, words: words})
+		}
+	}
+	for _, r := range requests {
+		if err := v.link.Write(uint16(r.at), r.words...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+// Package setpoint decides whose command an inverter holds.
+//
+// The registers do not say, and an inverter may clip ours. So nothing else may write an enrolled inverter's
+// setpoint, and one that has our timer is ours, whatever its value. See journal/seen-to-work.md.
+package setpoint
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/agent/driver"
+)
+
+// MaxShowDelay is how long after a write the inverter's registers may still show what came before it.
+const MaxShowDelay = 1500 * time.Millisecond
+
+// Shown is what an inverter's registers say of its setpoint.
+type Shown struct {
+	Enabled bool
+	// Timer is the seconds that its revert timer was set to.
+	Timer uint32
+	// RevertIn is how long until that ends it, or zero if no timer will.
+	RevertIn time.Duration
+}
+
+// A Hold is what a driver remembers of its commands.
+type Hold struct {
+	// timer is the seconds that we gave the last command, and ends is when that may have run out.
+	timer uint32
+	ends  time.Time
+	// shown says that the inverter has shown our setpoint, so one that is then disabled was cancelled by the owner.
+	shown bool
+	// released is when we last tried to disable it ourselves.
+	released time.Time
+}
+
+// Timer returns the seconds that the last command was given.
+func (h *Hold) Timer() uint32 { return h.timer }
+
+// Running reports whether that command may be in force.
+func (h *Hold) Running() bool { return time.Now().Before(h.ends) }
+
+// Owns reports whether a setpoint is ours.
+func (h *Hold) Owns(s Shown) bool { return s.Enabled && s.Timer == h.timer && h.timer != 0 }
+
+// Replaced reports whether another's has taken the place of ours.
+func (h *Hold) Replaced(s Shown) bool { return h.Running() && s.Enabled && !h.Owns(s) }
+
+// MayEnd reports whether a release is to disable a setpoint. Another's is left, if it has a timer of its own.
+func (h *Hold) MayEnd(s Shown) bool { return s.RevertIn == 0 || h.Owns(s) }
+
+// Note takes each look at the registers.
+func (h *Hold) Note(s Shown) {
+	h.shown = h.shown || h.Owns(s) && time.Since(h.released) > MaxShowDelay
+}
+
+// Begin comes between a look and a command, and returns the seconds for its timer. It allows no command over the
+// owner's cancel, or over a setpoint with another timer.
+func (h *Hold) Begin(s Shown, revert time.Duration, release func() error) (uint32, error) {
+	switch {
+	case h.Running() && s.Enabled && s.Timer == 0:
+		// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
+		if err := release(); err != nil {
+			return 0, err
+		}
+		return 0, driver.ErrTakenOver
+	case s.Enabled && !h.Owns(s), h.Running() && h.shown && !s.Enabled:
+		h.ends = time.Time{}
+		return 0, driver.ErrTakenOver
+	case !h.Running():
+		h.shown = false
+	}
+	h.timer, h.ends = Seconds(revert), time.Now().Add(Length(revert)) // a write whose answer is lost may be obeyed
+	return h.timer, nil
+}
+
+// NoteRelease takes the result of each try at a release, and returns it.
+func (h *Hold) NoteRelease(err error) error {
+	h.shown, h.released = false, time.Now()
+	if err == nil {
+		h.ends = time.Time{}
+	}
+	return err
+}
+
+// Seconds returns the timer for a command. It is at least 1, since zero would mean for ever. Other controllers are
+// likeliest to choose a round number, so ours is a second short of one.
+func Seconds(revert time.Duration) uint32 {
+	seconds := uint32(max(1, math.Ceil(revert.Seconds())))
+	if seconds%10 == 0 {
+		seconds--
+	}
+	return seconds
+}
+
+// Length is Seconds as a duration.
+func Length(revert time.Duration) time.Duration { return time.Duration(Seconds(revert)) * time.Second }
