@@ -38,7 +38,7 @@ func (q *Request) Append(b []byte) []byte {
 	b = AppendCurve(b, q.Holding)
 	b = wire.Uint(b, len(q.Reports))
 	for i := range q.Reports {
-		b = q.Reports[i].Append(b)
+		b = q.Reports[i].appendFigures(b, false)
 	}
 	return q.appendOptions(b)
 }
@@ -60,7 +60,7 @@ func (q *Request) Decode(body []byte) error {
 	q.Reports = slices.Grow(q.Reports[:0], n)[:n]
 	var last ReportNumber
 	for i := range q.Reports {
-		q.Reports[i].Read(&r)
+		q.Reports[i].readFigures(&r)
 		if q.Reports[i].Number <= last || q.Reports[i].Partial {
 			r.Fail()
 		}
@@ -103,11 +103,19 @@ func (a *Reply) Decode(body []byte) error {
 	return r.End()
 }
 
-// Append appends the encoded report to b.
+// Append appends the report to b, as it is stored: as in a request, but with its notes at the end.
 func (p *Report) Append(b []byte) []byte {
+	if b = p.appendFigures(b, p.Notes.Given); p.Notes.Given {
+		b = p.Notes.append(b)
+	}
+	return b
+}
+
+// appendFigures appends all of the report but its notes.
+func (p *Report) appendFigures(b []byte, notesFollow bool) []byte {
 	b = appendNonce(b, p.Nonce)
 	b = wire.Uint(b, p.Number)
-	b = p.appendDating(b)
+	b = p.appendDating(b, notesFollow)
 	b = wire.Uint(b, p.Version)
 	b = AppendCurve(b, p.Curve)
 	b = wire.Int(b, p.Baseline)
@@ -131,9 +139,16 @@ func (p Breakpoint) Append(b []byte, before Breakpoint) []byte {
 
 // Read replaces p with the next report in r, reusing the memory of p's power.
 func (p *Report) Read(r *wire.Reader) {
+	if p.readFigures(r) {
+		p.Notes.read(r)
+	}
+}
+
+func (p *Report) readFigures(r *wire.Reader) (notesFollow bool) {
+	p.Notes = Notes{}
 	p.Nonce = readNonce(r)
 	p.Number = ReportNumber(r.UpTo(maxCount))
-	p.readDating(r)
+	notesFollow = p.readDating(r)
 	p.Version = plan.Version(r.UpTo(maxCount))
 	p.Curve = ReadCurve(r)
 	p.Baseline = unit.Watts(r.Within(int64(MaxWatts)))
@@ -147,6 +162,7 @@ func (p *Report) Read(r *wire.Reader) {
 		after += r.Millis()
 		p.Power[i] = Breakpoint{After: after, Watts: unit.Watts(r.Within(int64(MaxWatts)))}
 	}
+	return notesFollow
 }
 
 // AppendPlan appends p to b. The zero Plan takes one byte.

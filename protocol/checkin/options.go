@@ -21,6 +21,7 @@ const (
 	optionCalm        optionTag = 4
 	optionPart        optionTag = 6
 	optionKeptHorizon optionTag = 7
+	optionNotes       optionTag = 8
 	// optionSignature is always the last, and covers the request as it is without it.
 	optionSignature optionTag = 127
 )
@@ -102,9 +103,9 @@ func (q *Request) appendOptions(b []byte) []byte {
 		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/HeldForUnit))
 	}
 	if q.Part != nil {
-		b = appendOption(b, optionPart, q.Part.Append(nil))
+		b = appendOption(b, optionPart, q.Part.appendFigures(nil, false))
 	}
-	return append(appendHorizon(b, optionKeptHorizon, q.Horizon), endOfOptions)
+	return append(q.appendNotes(appendHorizon(b, optionKeptHorizon, q.Horizon)), endOfOptions)
 }
 
 func appendHorizon(b []byte, tag optionTag, horizon time.Duration) []byte {
@@ -135,6 +136,10 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.readPart(&options.value)
 		case optionKeptHorizon:
 			q.Horizon = readHorizon(&options.value)
+		case optionNotes:
+			for i := range q.Reports {
+				q.Reports[i].Notes.read(&options.value)
+			}
 		default: // skipped
 		}
 	}
@@ -142,7 +147,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 
 func (q *Request) readPart(r *wire.Reader) {
 	q.Part = new(Report)
-	q.Part.Read(r)
+	q.Part.readFigures(r)
 	if !q.Part.Partial {
 		r.Fail()
 	}

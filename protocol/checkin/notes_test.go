@@ -1,0 +1,40 @@
+package checkin
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"prearm/protocol/wire"
+)
+
+var someNotes = Notes{Given: true, Unsettled: true, Assumed: 4000, Unmeasured: time.Second, WayBack: 40 * time.Second, WayBackPower: 3000}
+
+// A cluster that does not know of notes must find the rest of the request as it always was.
+func TestNotesTravelInAnOptionOfTheirOwn(t *testing.T) {
+	q := Request{Number: 1, Reports: []Report{{Number: 1}, {Number: 2}}}
+	plain := q.Append(nil)
+	q.Reports[1].Notes = someNotes
+	option := []byte{8, 11, 0, 31, 0xa0, 0x1f, 0xe8, 0x07, 0xc0, 0xb8, 0x02, 0xb8, 0x17, 0}
+	body := q.Append(nil)
+	if want := append(bytes.Clone(plain[:len(plain)-1]), option...); !bytes.Equal(body, want) {
+		t.Fatalf("got % x, want % x", body, want)
+	}
+	var got Request
+	if err := got.Decode(body); err != nil || got.Reports[0].Notes.Given || got.Reports[1].Notes != someNotes {
+		t.Errorf("decoded as %+v: %v", got.Reports, err)
+	}
+	if err := got.Decode(plain); err != nil || got.Reports[1].Notes != (Notes{}) {
+		t.Errorf("without the option, decoded as %+v: %v", got.Reports, err)
+	}
+}
+
+func TestAStoredReportKeepsItsNotesOrItsLackOfThem(t *testing.T) {
+	var got Report
+	for _, notes := range []Notes{someNotes, {Given: true}, {}} {
+		r := wire.NewReader((&Report{Number: 1, Notes: notes}).Append(nil))
+		if got.Read(&r); r.End() != nil || got.Notes != notes {
+			t.Errorf("%+v are read as %+v", notes, got.Notes)
+		}
+	}
+}
