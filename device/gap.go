@@ -14,11 +14,11 @@ const maxGap = 10 * time.Second
 // A gap is a time for which only a later reading can tell what was delivered: the equipment could not be read in a
 // response, or a heater stays off after one. It has the activation's figures as they were when it began.
 type gap struct {
-	began     unit.Instant
-	baseline  unit.Watts
-	delivered unit.Watts
-	energy    float64
-	power     polyline
+	began           unit.Instant
+	baseline        unit.Watts
+	delivered       unit.Watts
+	energy, assumed float64
+	power           polyline
 	// released is when the activation ended, if it did so in the gap.
 	released unit.Instant
 	// abandoned says that the response has ended in the gap, though the equipment may not know.
@@ -29,6 +29,9 @@ type gap struct {
 // reading may ever end it. If one does, and shows the response still in force, the gap is counted again at the lesser
 // of the readings on its two sides (promise 10).
 func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) {
+	if !e.Unread || delivered > 0 || d.setpoint > 0 {
+		d.activation.unmeasured.set(now, e.Unread)
+	}
 	switch g := d.activation.gap; {
 	case !d.activated && g == nil, d.resumption.staysOff:
 	case g != nil && e.Unread && e.MayStayHeld && !e.Idle && (!g.abandoned || d.setpoint == 0):
@@ -44,6 +47,26 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 	}
 }
 
+// expireReading begins a gap once the next reading is overdue. A read that hangs takes far longer to fail.
+func (d *Device) expireReading(now unit.Instant) {
+	r, e := &d.resumption, d.equipment
+	expires := max(r.read, r.started).Add(d.config.ReadingLasts)
+	if d.setpoint == 0 {
+		expires = max(r.read, r.commanded, r.accepted).Add(d.config.ReadingLasts) // a read waits behind the hand-back
+	}
+	if d.config.ReadingLasts == 0 || e.Unread || now <= expires {
+		return
+	}
+	expires = max(expires, r.commanded)
+	delivered := d.delivered(expires)
+	if comingBack := delivered > 0 && !r.inTransit && expires.Sub(r.commanded) < resumeTimeout; d.setpoint > 0 || comingBack {
+		e.Unread, e.MayStayHeld = true, true
+		d.bridgeGap(expires, e, delivered)
+		d.stepToZero(expires)
+		d.equipment = e
+	}
+}
+
 // obeysUnseen reports whether the equipment has accepted a response's command, and no reading can be expected
 // to have shown that yet. A gap then begins when the equipment must have obeyed.
 func (d *Device) obeysUnseen() bool {
@@ -53,7 +76,7 @@ func (d *Device) obeysUnseen() bool {
 
 func (d *Device) openGap(began unit.Instant, delivered unit.Watts) {
 	a := &d.activation
-	a.gap = &gap{began: began, baseline: d.baseline, delivered: delivered, energy: a.energy, power: a.power}
+	a.gap = &gap{began: began, baseline: d.baseline, delivered: delivered, energy: a.energy, assumed: a.assumed, power: a.power}
 	a.gap.power.points = slices.Clone(a.power.points)
 	a.power.tentative = true
 }
@@ -62,11 +85,12 @@ func (d *Device) openGap(began unit.Instant, delivered unit.Watts) {
 func (d *Device) payGap(now unit.Instant, draw unit.Watts) {
 	a, g := &d.activation, d.activation.gap
 	if least := min(g.delivered, g.baseline-draw); least > 0 {
-		a.energy, a.power = g.energy, g.power
+		a.energy, a.assumed, a.power = g.energy, g.assumed, g.power
 		ended := cmp.Or(g.released, now)
 		began := min(g.began, ended)
 		a.holdUntil(began)
 		a.addPoint(began, least)
+		a.assumedWatts = least // no meter saw any of it
 		a.addPoint(ended, least)
 		if g.abandoned && g.released == 0 {
 			a.addPoint(now, 0)
@@ -116,7 +140,7 @@ func (d *Device) holdReportForGap(now unit.Instant) {
 func (d *Device) amendReport() {
 	if k := &d.disk; k.heldBack {
 		filed, amended := &k.Reports[len(k.Reports)-1], d.activation.report(d.activation.gap.released)
-		filed.Energy, filed.Power = amended.Energy, amended.Power
+		filed.Energy, filed.Power, filed.Notes.Assumed = amended.Energy, amended.Power, amended.Notes.Assumed
 		k.changes++
 	}
 }

@@ -21,12 +21,9 @@ type doubt struct {
 // backAfter is how long after a hand-back a load is taken to be past any pause on its way.
 const backAfter = 2 * resumeTimeout
 
-// noteDoubt is for a new setpoint, before that is recorded.
+// noteDoubt comes before a command to equipment that was left alone.
 func (d *Device) noteDoubt(now unit.Instant) {
-	if d.setpoint > 0 {
-		return
-	}
-	draw, before := d.equipment.Draw, d.resumption.ramp.baseline
+	draw, before := d.equipment.Draw, d.resumption.goal
 	d.activation.doubt = doubt{}
 	if noise := before.Percent(2); d.activated && d.isLoad() && d.affectsDraw(now) && draw > noise && draw < before-noise {
 		d.activation.doubt = doubt{since: d.activation.age(now), paid: d.baseline, least: draw - noise, most: before + noise}

@@ -42,16 +42,7 @@ type resumption struct {
 	jitters uint8
 	// exports says that the equipment has been able to export, and so is no mere load.
 	exports bool
-	// A load may come back gradually. level is its least draw since the last command, or since it rose.
-	// While rising is set it may not have got to what the home wants, so its draw is no baseline.
-	rising bool
-	level  unit.Watts
-	rose   unit.Instant
-	// stood is when it was last read at level. On a ramp it would rise again by nextRise, and stalled says that it has not.
-	stood, nextRise unit.Instant
-	stalled         bool
-	// A battery may come back gradually too.
-	ramp batteryRamp
+	climb
 }
 
 // noteRest takes the change in the draw between two readings under no command. Up to small, it may be noise.
@@ -82,7 +73,6 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	r.untaken = true
 	r.done = false
 	r.shown = false
-	r.rising = false
 	if atRest {
 		r.started = now
 		r.timing = true
@@ -112,6 +102,9 @@ func (d *Device) NoteCommandAccepted(now unit.Instant) {
 	if r := &d.resumption; r.inTransit {
 		r.inTransit = false
 		r.accepted = now
+		if r.watching && d.affectsDraw(now) {
+			d.resumesBy = max(d.resumesBy, now.Add(resumeTimeout)) // it could not begin to come back before this
+		}
 		d.expireGap(now, true)
 	}
 }
@@ -119,14 +112,8 @@ func (d *Device) NoteCommandAccepted(now unit.Instant) {
 // drawChanged records a new draw, given as the watts by which it is under the baseline. After a
 // hand-back, a draw that matches no recent setpoint to within 1% shows that the equipment has resumed.
 func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
-	if r.timing {
-		r.timeLag(now)
-	}
-	obeyed := slices.IndexFunc(r.commands[:], func(command int32) bool {
-		w := unit.Watts(command)
-		return w > 0 && max(under-w, w-under) <= w.Percent(1)
-	})
-	switch {
+	r.timeLag(now)
+	switch obeyed := r.obeyed(under, 0); {
 	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
 	case r.handedBack() && !r.rising:
@@ -135,71 +122,25 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	}
 }
 
-// riseTimeout is how long a load's draw must not rise for it to have come back. It spans two readings.
-const riseTimeout = 1500 * time.Millisecond
+// obeyed returns which recent setpoint explains a draw that is so far under the baseline, or -1.
+func (r *resumption) obeyed(under, noise unit.Watts) int {
+	return slices.IndexFunc(r.commands[:], func(command int32) bool {
+		w := unit.Watts(command)
+		return w > 0 && max(under-w, w-under) <= max(noise/2, w.Percent(1))
+	})
+}
 
 // isLoad reports whether the equipment can only be shed, and so can only resume by drawing more.
 func (d *Device) isLoad() bool { return !d.resumption.exports && !d.isBattery() }
-
-// followLoad records a load's new draw. After a hand-back, a rise of over 2% of the baseline, which is more
-// than noise, shows that the load is resuming. If it rises again it is on a ramp, and still delivers.
-func (d *Device) followLoad(now unit.Instant, draw unit.Watts) {
-	r, noise := &d.resumption, d.baseline.Percent(2)
-	if r.timing {
-		r.timeLag(now)
-	}
-	r.level = min(r.level, draw)
-	switch back := draw >= d.baseline-noise; {
-	case !r.handedBack(), draw <= r.level+noise, r.shown && !r.rising:
-	case back:
-		r.shown, r.done, r.rising = true, true, false
-	default:
-		pace := now.Sub(r.stood)
-		if r.rising {
-			pace = now.Sub(r.rose)
-		}
-		r.nextRise, r.stalled = now.Add(2*pace+SamplePeriod), false
-		r.done = !r.shown
-		r.shown, r.rising = true, true
-		r.level, r.rose = draw, now
-		d.resumesBy = max(d.resumesBy, now.Add(riseTimeout))
-	}
-}
-
-// watchForStall takes every reading of a load, after followLoad. Only a new measurement can show that the load has
-// stopped rising, and a meter that jitters has made none while it repeats itself.
-func (d *Device) watchForStall(now unit.Instant, draw unit.Watts) {
-	r := &d.resumption
-	if draw <= r.level+d.baseline.Percent(1) {
-		r.stood = now
-	}
-	if measured := draw != d.equipment.Draw || !r.jittery(); r.rising && measured && now >= r.nextRise {
-		d.endDelivery(now)
-		r.stalled = true
-	}
-}
-
-// adoptStalledDraw is for a load that is about to be shed. If it had stopped short of its baseline, it is paid for
-// no more than it drew (promise 10). Until then the baseline stays, since the load may yet rise again.
-func (d *Device) adoptStalledDraw() {
-	if r := &d.resumption; r.rising && r.stalled {
-		d.baseline = d.equipment.Draw
-	}
-}
-
-// awaitLoad takes a load that has stopped rising, short of its baseline, to draw what the home now wants.
-func (d *Device) awaitLoad(now unit.Instant) {
-	if r := &d.resumption; r.rising && now.Sub(r.rose) >= riseTimeout {
-		d.endDelivery(now)
-		r.rising = false
-	}
-}
 
 // maxReadingGap is the longest between two readings of the equipment that still times it well.
 const maxReadingGap = 5 * SamplePeriod
 
 // timeLag works out the equipment's lag, at the first reading that shows the response.
 func (r *resumption) timeLag(now unit.Instant) {
+	if !r.timing {
+		return
+	}
 	r.timing = false
 	if stalled := now.Sub(max(r.read, r.started)) > maxReadingGap; stalled && r.lag > 0 {
 		return // the earlier timing is better
