@@ -183,6 +183,7 @@ type Activation struct {
 	Duration Seconds              `json:"duration_s"`
 	Energy   float64              `json:"energy_j"`
 	Merged   uint32               `json:"merged,omitempty" doc:"How many activations it sums, if its device had no room to keep them apart."`
+	Notes    *Notes               `json:"notes,omitempty" doc:"Left out if the device gave none. Its way back is as planned at the release, even if another dip cut that short."`
 }
 
 const deviceLocation = "body.devices[%d]"

@@ -111,12 +111,13 @@ function curveColumns(d) {
 
 function activationTable(activations) {
   if (activations.length === 0) return el("p.quiet", "None.");
-  return table(["Report", "<Event", "<Crossing, UTC", "<Under", "Baseline, kW", "To full power", "Lasted", "Energy, Wh"],
+  return table(["Report", "<Event", "<Crossing, UTC", "<Under", "Baseline, kW", "To full power", "Lasted", "Energy, Wh", "Way back, Wh"],
     activations.toReversed().map((a) => [
       count(a.number),
       a.stray ? el("span.warning", STRAYS[a.stray]) : el("a", { href: `#/events/${a.event}` }, `Event ${a.event}`),
       a.crossing ? dateTime(a.crossing) : el("span.stale", "not known"),
       `${a.plan_version ? `plan ${a.plan_version}` : "fallback"}: ${describe(a.curve)}`,
       kW(a.baseline_w), a.curve.w ? `${fixed(a.to_full_s, 2)} s` : "–", `${fixed(a.duration_s, 1)} s`, fixed(a.energy_j / 3600, 1),
+      a.notes ? fixed(a.notes.way_back_j / 3600, 1) : "–",
     ]));
 }

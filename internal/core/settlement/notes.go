@@ -1,0 +1,116 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// This file has what a record says was assumed, was not measured, or came after the release (promise 10).
+
+// Notes sum the [checkin.Notes] of some records. A record counts only if all of its reports have them.
+type Notes struct {
+	Records          int
+	Assumed, WayBack unit.Millijoules
+	// UnmeasuredMillis is no Duration, which a fleet's sum could overflow.
+	UnmeasuredMillis int64
+}
+
+func (n *Notes) add(other Notes) {
+	n.Records += other.Records
+	n.Assumed += other.Assumed
+	n.WayBack += other.WayBack
+	n.UnmeasuredMillis += other.UnmeasuredMillis
+}
+
+// notes returns the record's own, or the zero Notes if it has none.
+func (r Record) notes() (n Notes) {
+	for _, report := range r.Reports {
+		own := &report.Notes
+		if !own.Given {
+			return Notes{}
+		}
+		n.add(Notes{Assumed: own.Assumed, WayBack: own.WayBackEnergy(), UnmeasuredMillis: own.Unmeasured.Milliseconds()})
+		n.Records = 1
+	}
+	return n
+}
+
+// caveats returns a word for each thing about the record that could not be known.
+func (r Record) caveats() (words []string) {
+	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.EarlyEnd }) {
+		words = append(words, "cut_short")
+	}
+	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Unsettled }) {
+		words = append(words, "unsettled_baseline")
+	}
+	return words
+}
+
+// limitNotes cuts a report's notes to what its other figures and its device's rating allow (promise 8).
+func limitNotes(r *checkin.Report, rating unit.Watts) {
+	n := &r.Notes
+	n.Assumed, n.Unmeasured, n.WayBackPower = min(n.Assumed, r.Energy), min(n.Unmeasured, r.Duration), min(n.WayBackPower, rating)
+}
+
+// Neighbours returns the time from the start of the event before e to that of the one after, as far as a
+// way back could reach from one to the next. It returns the zero Span if there are none so near.
+func (s Surroundings) Neighbours(e Event) (near Span) {
+	near = Span{e.Start, e.Start}
+	for _, dip := range s.meeting(e.Shown().widened(checkin.MaxWayBack)) {
+		if dip.Stay.From < e.Start {
+			near.From = dip.Stay.From
+		} else if dip.Event != e.ID && near.To == e.Start {
+			near.To = dip.Begins.To
+		}
+	}
+	if near.From == near.To {
+		return Span{}
+	}
+	return near
+}
+
+// endWaysBack ends each of a device's ways back at its next crossing, from which on the next report
+// counts that power. It returns the earlier event's report whose way back shows in this event's series, if any.
+func endWaysBack(placements []Placement, e Event) (earlier *checkin.Report) {
+	for i := range placements {
+		p := &placements[i]
+		wayBack, released := &p.Report.Notes.WayBack, p.Crossing.Add(p.Report.Duration)
+		if i+1 < len(placements) && placements[i+1].Crossing > p.Crossing {
+			*wayBack = min(*wayBack, max(placements[i+1].Crossing.Sub(released), 0))
+		}
+		if p.Event != 0 && p.Event != e.ID && p.Crossing < e.Start && *wayBack > 0 && released.Add(*wayBack) > e.Shown().From {
+			earlier = &checkin.Report{Crossing: p.Crossing, Duration: p.Report.Duration, Notes: p.Report.Notes}
+		}
+	}
+	return earlier
+}
+
+// addWaysBack adds what a record's equipment was set to deliver after each release. No tick takes two of them.
+func (s *Series) addWaysBack(r Record) {
+	from := s.From
+	add := func(report *checkin.Report) {
+		if report != nil && report.Notes.WayBack >= time.Millisecond {
+			until := endOf(report).Add(report.Notes.WayBack)
+			first, end := s.tickFrom(max(from, endOf(report))), s.tickFrom(max(from, until))
+			s.wayBack[first] += min(report.Notes.WayBackPower, r.Rating)
+			s.wayBack[end] -= min(report.Notes.WayBackPower, r.Rating)
+			from = max(from, until)
+		}
+	}
+	add(r.earlier)
+	for _, report := range r.Reports {
+		add(report)
+	}
+}
+
+// WayBack returns, at each tick, what homes were set to go on delivering after their release.
+func (s *Series) WayBack() []unit.Watts {
+	watts := slices.Clone(s.wayBack[:len(s.jumps)])
+	for i := 1; i < len(watts); i++ {
+		watts[i] += watts[i-1]
+	}
+	return watts
+}

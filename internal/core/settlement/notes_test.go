@@ -1,0 +1,99 @@
+package settlement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// heldOn is a report of 3 kW for 9 s, from a home that is to be handed back 40 s after the release.
+func heldOn(number checkin.ReportNumber, crossing float64) checkin.Report {
+	r := step(number, 7, 3000, crossing, 200*time.Millisecond)
+	r.Notes = checkin.Notes{Given: true, Assumed: 5600 * unit.Joule, WayBack: 40 * time.Second, WayBackPower: 3000}
+	return r
+}
+
+// Promises 8 and 10.
+func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
+	var x extract
+	var want []string
+	for _, c := range []struct {
+		name   string
+		change func(*checkin.Report)
+		want   string
+	}{
+		{"sound", func(*checkin.Report) {}, "5600,0,40000,120000,"},
+		{"gives no notes", func(r *checkin.Report) { r.Notes = checkin.Notes{} }, ",,,,"},
+		{"lost power", func(r *checkin.Report) { r.EarlyEnd, r.Notes.WayBack = true, 0 }, "5600,0,0,0,cut_short"},
+		{"had a gap", func(r *checkin.Report) { r.Notes.Unmeasured = time.Second }, "5600,1000,40000,120000,"},
+		{"was on a ramp", func(r *checkin.Report) { r.Notes.Unsettled = true }, "5600,0,40000,120000,unsettled_baseline"},
+		{"lies", func(r *checkin.Report) {
+			r.Notes.Assumed, r.Notes.Unmeasured, r.Notes.WayBackPower = checkin.MaxEnergy, time.Hour, checkin.MaxWatts
+		}, "24000,9000,40000,160000,"},
+	} {
+		report := heldOn(1, 21)
+		c.change(&report)
+		x.device(c.name, report).Rating = 4000
+		want = append(want, ",24000,0,,"+c.want)
+	}
+	revision, records := &Revision{Event: theDip, Longest: time.Minute}, fold(x.Extract)
+	revision.Limit(records)
+	lines := strings.Split(string(export(t, NewCSV, Rows(revision, "north", records))), "\n")[1:]
+	for i := range want {
+		if !strings.HasSuffix(lines[i], want[i]) {
+			t.Errorf("%s should end in %s", lines[i], want[i])
+		}
+	}
+	var totals Totals
+	totals.Add(Total(records))
+	if sum := (Notes{Records: 5, Assumed: 46_400 * unit.Joule, WayBack: 520_000 * unit.Joule, UnmeasuredMillis: 10_000}); totals.Notes != sum {
+		t.Errorf("the totals have %+v", totals.Notes)
+	}
+}
+
+// Promise 10.
+func TestTheSeriesShowsTheWayBackAndTheScoreLeavesItOut(t *testing.T) {
+	plain, held := chartOf(contract.Static, step(1, 7, 3000, 21, 200*time.Millisecond)), chartOf(contract.Static, heldOn(1, 21))
+	var b strings.Builder
+	if err := held.WriteCSV(&b); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{",-0.000700,0.002300,1,0.000000\n2027-01-15T08:00:30.000Z,", ":30.000Z,50.000,-0.000700,0.002300,1,0.003000\n"} {
+		if !strings.Contains(b.String(), want) {
+			t.Errorf("the file lacks %q", want)
+		}
+	}
+	if !strings.HasSuffix(b.String(), ",0.002300,1,0.003000\n") || !slices.Equal(held.Response, plain.Response) {
+		t.Error("the way back ends early, or is part of what is scored")
+	}
+}
+
+// Promise 10. From the second crossing on, the second report counts that power.
+func TestAWayBackEndsWhereTheNextActivationBegins(t *testing.T) {
+	around := surroundingsOf(square{100, 8, 49.6}, square{130, 8, 49.6}, square{900, 8, 49.6})
+	for i, c := range []struct {
+		crossing, wayBack float64
+		before            unit.Watts
+		neighbour         float64
+	}{{100, 63_000, 0, 130}, {130, 120_000, 3000, 100.5}, {900, 120_000, 0, 0}} {
+		var x extract
+		x.device("thrice", heldOn(1, 100), heldOn(2, 130), heldOn(3, 900))
+		stay := around.Dips[i].Stay
+		e := Event{ID: around.Dips[i].Event, Start: stay.From, Crossing: at(c.crossing), End: stay.To}
+		records := (&Revision{Event: e, Around: around}).Fold(&x.Extract).Records
+		series := NewSeries(e)
+		series.Add(records)
+		power := series.WayBack()
+		if got := Total(records).Notes.WayBack.Joules(); got != c.wayBack || power[0] != c.before || power[series.tickFrom(e.Crossing)] != 0 {
+			t.Errorf("event %d has %v J on the way back, and its series begins with %d W", e.ID, got, power[0])
+		}
+		if near := around.Neighbours(e); near.Holds(at(c.neighbour)) != (c.neighbour > 0) {
+			t.Errorf("the neighbours of event %d are %v", e.ID, near)
+		}
+	}
+}
