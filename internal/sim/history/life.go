@@ -131,7 +131,7 @@ func (l *Life) unpack(packed []byte) {
 			r.Version, r.Curve = f.uint(), unpackCurve(f.next())
 		case Power:
 			r.Asked, r.Watts = int32(f.next()), int32(f.next())
-		case Able:
+		case Able, Drew:
 			r.Watts = int32(f.next())
 		case Limited:
 			r.Limits = Limits(f.next())

@@ -122,6 +122,8 @@ func ReadRun(folder Folder) (Run, error) { return readJSON[Run](folder, "run.jso
 type Host struct {
 	Index int `json:"index"`
 	Lanes int `json:"lanes"`
+	// GivesNotes says that its devices give notes with their reports, and that its lanes record each true baseline.
+	GivesNotes bool `json:"gives_notes,omitempty"`
 	// Lag is the most that it ran behind true time, from Zero on.
 	Lag time.Duration `json:"lag_ns"`
 	// Offset is the host's clock minus the runner's, give or take Uncertainty. Both are zero on the

@@ -206,7 +206,7 @@ func (h *Host) Close() error {
 	if err != nil || h.config.History == nil {
 		return err
 	}
-	return history.WriteHost(h.config.History, history.Host{Index: h.config.Index, Lanes: len(h.lanes), Lag: h.Stats().Lag})
+	return history.WriteHost(h.config.History, history.Host{Index: h.config.Index, Lanes: len(h.lanes), GivesNotes: true, Lag: h.Stats().Lag})
 }
 
 func (h *Host) closeLanes() (err error) {

@@ -109,6 +109,7 @@ func readRecords(r io.Reader) ([]history.Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	header = slices.Clone(header)
 	var column [4]int
 	for i, name := range []string{"device", "status", "activations", "energy_j"} {
 		column[i] = slices.Index(header, name)
@@ -128,9 +129,10 @@ func readRecords(r io.Reader) ([]history.Row, error) {
 		outcome, err2 := history.ParseOutcome(fields[column[1]])
 		activations, err3 := strconv.Atoi(fields[column[2]])
 		energy, err4 := strconv.ParseFloat(cmp.Or(fields[column[3]], "0"), 64) // empty if missing
-		if err := errors.Join(err1, err2, err3, err4); err != nil {
+		row := history.Row{Device: device, Outcome: outcome, Activations: activations, Energy: unit.FromJoules(energy)}
+		if err := errors.Join(err1, err2, err3, err4, readNotes(&row, header, fields)); err != nil {
 			return nil, fmt.Errorf("record %d: %w", len(rows)+1, err)
 		}
-		rows = append(rows, history.Row{Device: device, Outcome: outcome, Activations: activations, Energy: unit.FromJoules(energy)})
+		rows = append(rows, row)
 	}
 }
