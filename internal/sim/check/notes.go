@@ -1,0 +1,174 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file judges a record's baseline, and what it says was assumed, was not measured, or came after the
+// release (promise 10). Each is worked out from the home's physics. None of them excuses an error in its energy.
+
+const (
+	// longestWayBack is the longest that any fleet may hold equipment after a release.
+	longestWayBack = 5 * time.Minute
+	// restsWithin is how long after a hand-back a device may doubt that its equipment is at rest: 5 s for a draw to rise, and as long again in a pause.
+	restsWithin = 10 * time.Second
+)
+
+// checkNotes judges a record that holds the given reports.
+func (d *device) checkNotes(event int, row history.Row, held []*report) {
+	if len(held) == 0 || len(held) != row.Activations || !d.host.GivesNotes {
+		return
+	}
+	breaks := func(format string, args ...any) {
+		d.breaks(&d.findings.Energy, d.stated(d.books.Events[event]).from, format, args...)
+	}
+	n := row.Notes
+	if !n.Given {
+		breaks("gave notes, but its record has none")
+		return
+	}
+	var want trueNotes
+	for _, r := range held {
+		d.addTrueNotes(&want, r)
+	}
+	if d.capped(event, row) {
+		want.assumed.least = min(want.assumed.least, row.Energy.Joules())
+	}
+	if !want.anyBaseline && !slices.Contains(want.baselines, int32(row.Baseline)) {
+		breaks("is settled against a baseline of %d W, but drew %d W just before it responded", row.Baseline, want.baselines[0])
+	}
+	if got := n.Assumed.Joules(); !want.assumed.has(got) {
+		breaks("its record says that %.0f J is assumed, but no meter could see %.0f to %.0f J", got, want.assumed.least, want.assumed.most)
+	}
+	if n.Unmeasured > 0 { // a simulated home answers every read
+		breaks("its record says that %v was not measured, but no reading failed", n.Unmeasured)
+	}
+	if got := n.WayBack.Seconds(); !want.wayBack.has(got) {
+		breaks("its record has a way back of %.1f s, but it was held for %.1f to %.1f s", got, want.wayBack.least, want.wayBack.most)
+	} else if got := n.WayBackEnergy.Joules(); !want.wayBackEnergy.has(got) {
+		breaks("its record has %.0f J on the way back, but it gave %.0f to %.0f J", got, want.wayBackEnergy.least, want.wayBackEnergy.most)
+	}
+	if n.Unsettled && !want.mayBeUnsettled {
+		breaks("its record doubts its baseline, but it was at rest before every command")
+	}
+	if n.CutShort != want.cutShort && (want.cutShort || !want.mayBeCutShort) {
+		breaks("its record says of being cut short: %v, which is not so", n.CutShort)
+	}
+}
+
+// A between is the least and the most that a figure may be.
+type between struct{ least, most float64 }
+
+func (b between) has(x float64) bool { return b.least <= x && x <= b.most }
+
+func (b *between) add(least, most float64) { b.least, b.most = b.least+least, b.most+most }
+
+// trueNotes are what the physics says of some activations, in watts, seconds and joules.
+type trueNotes struct {
+	// baselines are those under which the home was commanded. anyBaseline says that in some activation it never was.
+	baselines                       []int32
+	anyBaseline                     bool
+	assumed, wayBack, wayBackEnergy between
+
+	mayBeUnsettled, cutShort, mayBeCutShort bool
+}
+
+func (d *device) addTrueNotes(t *trueNotes, r *report) {
+	a := &d.activations[r.activation]
+	var recorded, whole float64
+	commanded := false
+	for _, m := range d.during(a.span) {
+		// What a home would have drawn is assumed. What it exports besides is metered.
+		watts, from := float64(min(m.delivered, max(m.baseline, 0))), max(m.from, a.from)
+		whole += watts * (min(m.to, a.to) - from).Seconds()
+		recorded += watts * max(min(m.to, a.to, a.recorded)-from, 0).Seconds()
+		if m.asked > 0 {
+			t.baselines, commanded = append(t.baselines, m.baseline), commanded || m.from < a.recorded
+		}
+	}
+	_, uncertainty := d.joules(a.span)
+	t.assumed.add(recorded-uncertainty, whole+uncertainty)
+	t.anyBaseline = t.anyBaseline || !commanded
+	t.mayBeUnsettled = t.mayBeUnsettled || d.calledAgainSoon(a.span)
+	t.cutShort = t.cutShort || a.cutShort
+	// An old disk may send a checkpoint in place of the report, and a host that stalls leaves its devices without readings.
+	t.mayBeCutShort = t.mayBeCutShort || a.recorded < a.to || len(d.rollbacks) > 0 || d.host.Lag > actWithin
+	d.addWayBack(t, r)
+}
+
+// calledAgainSoon reports whether any command that is in force in a span began soon after a hand-back.
+func (d *device) calledAgainSoon(s span) bool {
+	handedBack, soon := -forever, false
+	for _, m := range d.during(span{-forever, s.to}) {
+		if m.asked == 0 {
+			continue
+		}
+		if m.from > handedBack {
+			soon = m.from < handedBack+restsWithin+d.host.Lag
+		}
+		if handedBack = m.to; soon && m.to > s.from {
+			return true
+		}
+	}
+	return false
+}
+
+// addWayBack adds the time from an activation's release until its equipment was handed back or the next began, and the energy in that.
+func (d *device) addWayBack(t *trueNotes, r *report) {
+	a := &d.activations[r.activation]
+	if a.cutShort {
+		return
+	}
+	late := 2*readingInterval + d.host.Lag
+	ends, last := d.until, moment{}
+	for _, m := range d.during(span{a.to, d.until}) {
+		if m.asked == 0 || m.active {
+			ends, last = m.from, m
+			break
+		}
+	}
+	power := between{least: float64(d.life.Rating)}
+	for _, m := range d.during(span{a.to - late, a.to + time.Nanosecond}) {
+		power = between{min(power.least, float64(m.delivered)), max(power.most, float64(m.delivered))}
+		if !d.life.Switched {
+			power.least = min(power.least, float64(m.asked)) // it may have yet to obey a fall
+		}
+		if m.carried.Watts > 0 {
+			power.least = 0 // it steps down when the earlier response ends
+		}
+	}
+	lasted := ends - a.to
+	least, most := lasted-late-lasted/clockError, lasted+late+lasted/clockError
+	switch {
+	case last.active && d.bothDated(r, last.activation):
+		least, most = least-2*d.scoreUncertainty, most+2*d.scoreUncertainty
+	case last.active:
+		least, most = 0, longestWayBack
+	case lasted > 0 && (a.powerLost <= ends || last.limits != 0 || last.able == 0):
+		most = longestWayBack // nothing could know at the release that it would end early
+	}
+	if a.recorded < a.to || len(d.rollbacks) > 0 || !r.timed || d.nextIsUndated(r) {
+		least = 0
+	}
+	t.wayBack.add(least.Seconds(), most.Seconds())
+	t.wayBackEnergy.add((1-energyWithin)*power.least*least.Seconds(), (1+energyWithin)*power.most*most.Seconds())
+}
+
+// bothDated reports whether the books must know how long after a report's activation the next began.
+func (d *device) bothDated(r *report, next int) bool {
+	other := d.reportOf(next)
+	return r.timed && other != nil && other.saved() && other.timed && other.knowable && other.event != noEvent
+}
+
+// nextIsUndated reports whether the books may have to guess when the home's next activation began, and so end a way back too soon.
+func (d *device) nextIsUndated(r *report) bool {
+	for next := r.activation + 1; next < len(d.activations); next++ {
+		if other := d.reportOf(next); other != nil {
+			return !other.timed
+		}
+	}
+	return false
+}
