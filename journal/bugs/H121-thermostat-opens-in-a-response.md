@@ -1,6 +1,6 @@
 # A heater is paid though its thermostat has opened
 
-- **Status.** Mended for the time after the hand-back, and open for the time before it.
+- **Status.** Fixed as far as it can be known. No reading shows a thermostat behind an open relay, so the heater is paid by the published baseline, and all of its energy is in `assumed_j` (`TestAHeaterWhoseThermostatOpensInAResponseSaysThatItsEnergyIsAssumed`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the fix of [H116](H116-stop-lost-the-way-back.md), on real processes, in one run.
 - **Symptom.** Two heaters' thermostats opened 5 s into a dip of 11 s. One was held to the end, and settled 148% over. The other's agent was stopped just then, and it was settled 104% over. With the thermostat closed, that stop was within 0.2%.
 - **Cause.** Behind an open relay the draw is zero either way. For 5 s after the hand-back, no draw is taken for a load that is slow to resume. Since H116 an agent that is stopping counts those 5 s too, as a running one does.

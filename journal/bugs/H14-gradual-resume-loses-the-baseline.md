@@ -1,6 +1,6 @@
 # A car that resumed gradually lost its baseline
 
-- **Status.** Mended, but for two cases that no reading can tell from another car, unless it is handed back again well before the release.
+- **Status.** Fixed. A car in a pause keeps its baseline, and that test has lost its mark. No reading can tell a car that is shed before it is measured twice from another, so its record says `unsettled_baseline` (`TestACarThatIsShedBeforeItIsMeasuredTwiceSaysThatItsBaselineIsUnsettled`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** Under droop, cars that ramp up over 2 s and 4 s were shed again while they resumed. They were settled 93 kJ and 57 kJ, for about 240 kJ each.
 - **Cause.** After a hand-back, the first change in the draw was taken for what the home wants, though it was a point on the ramp, or noise. The next shed froze it as the baseline.

@@ -1,6 +1,6 @@
 # A blip of the home's network was settled as no delivery
 
-- **Status.** Mended, but for a gap that no reading ends before the equipment is let go, the start of one that begins before a reading shows the response, and an override just as the link hangs.
+- **Status.** Fixed. A reading expires after about 0.4 s, so an override as the link hangs is not paid, and that test has lost its mark. Every gap is in `unmeasured_ms`, and what is paid for one is in `assumed_j` (`TestAGapThatOutlastsTheRevertTimerIsUnmeasured`, `TestWhatIsPaidForAGapIsAssumed`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.
 - **Cause.** A failed read counted as no delivery, whatever the next reading showed.

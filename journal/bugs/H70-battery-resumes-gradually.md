@@ -1,6 +1,6 @@
 # A battery that resumed gradually took its own last response for its baseline
 
-- **Status.** Mended, but for a second dip that comes before the ramp has been measured twice, or on a ramp to another demand.
+- **Status.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester, on real processes.
 - **Symptom.** An inverter's own controller took over at 1 kW/s, and a second dip came 1.5 s after the hand-back. It was settled 31 kJ for 105 kJ.
 - **Cause.** The first change in its draw was taken for what the home wants. [H14](H14-gradual-resume-loses-the-baseline.md) was mended for loads only.
