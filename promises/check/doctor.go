@@ -108,6 +108,16 @@ var lossForgeries = []forgery{
 		}
 	}},
 	{43, "a confirmed token is still refused", func(f forger) { f.edit("GET cluster", refuseAsUnconfirmed) }},
+	{103, "unknown loans have a figure", func(f forger) {
+		f.edit("GET capacity", func(c *Call) {
+			c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"borrowed_w":null`), []byte(`"borrowed_w":0`))
+		})
+	}},
+	{103, "shares rise before the time that was given", func(f forger) {
+		for _, c := range f.confirmed("GET capacity") {
+			replace(`"relearning_until":"20`, `"relearning_until":"21`)(f.copies[c])
+		}
+	}},
 	{92, "a decision with no members is taken", func(f forger) { f.answer(http.StatusOK, refusedFor(memberless)) }},
 }
 
@@ -208,6 +218,22 @@ var forgeries = []forgery{
 		for _, c := range f.confirmed("GET devices") {
 			if c.query("name") != "" {
 				f.copies[c].Answer = []byte(`{}`)
+			}
+		}
+	}},
+	{104, "a home's membership is called unknown", func(f forger) {
+		f.editFiles(func(l []string) []string {
+			return []string{strings.Replace(strings.Join(l, ""), ",missing,", ","+membershipUnknown+",", 1)}
+		})
+	}},
+	{105, "a proposed contract is held for good", func(f forger) { f.edit("GET capacity", replace(`^\{`, `{"code":"contract_proposed",`)) }},
+	{49, "a node that has caught up keeps the capacity back", func(f forger) {
+		f.answer(http.StatusServiceUnavailable, func(c *Call) bool { return c.Tag == final && c.Path == "capacity" })
+	}},
+	{49, "a restarted node refuses the authority", func(f forger) {
+		for _, c := range f.calls {
+			if c.As == authority && c.Path == "capacity" && f.restartedBehindCut(c) {
+				f.copies[c].Status = http.StatusServiceUnavailable
 			}
 		}
 	}},

@@ -125,3 +125,37 @@ func (j *judge) afterLoss() {
 		}
 	}
 }
+
+// relearning judges what is said of the forgotten loans, and that no share rises until the time that was given.
+func (j *judge) relearning() {
+	since, until := never, never
+	for _, c := range j.confirmed("GET capacity") {
+		capacity := decode[struct {
+			Until   time.Time `json:"relearning_until"`
+			Regions []struct {
+				Borrowed *int64 `json:"borrowed_w"`
+				Unknown  bool   `json:"loans_unknown"`
+			}
+		}](c.Answer)
+		for _, r := range capacity.Regions {
+			j.check(103, r.Unknown == (r.Borrowed == nil) && (!r.Unknown || j.Loss != nil && c.Tag != final), "loans are called unknown with no cause, or beside a figure", "%s", j.name(c))
+		}
+		if !capacity.Until.IsZero() {
+			since, until = min(since, c.End), min(until, capacity.Until.UnixNano())
+		}
+	}
+	if !j.check(103, (since < never) == (j.Loss != nil), "capacity gives a time for relearning with no loss, or none after one", "in %s", j.Name) || j.Loss == nil {
+		return
+	}
+	lossFrom, _ := j.lost()
+	for id, h := range j.homes {
+		var held int64 // the most that can have been in force at the loss
+		for _, r := range h.replies {
+			if r.asked < since+2*second && r.asked > lossFrom-j.run.Lease {
+				held = max(held, r.watts)
+			} else if r.asked > since && r.at < until-second {
+				j.check(103, r.watts <= held, "a share rose before the time that was given", "%s got %d W at %.3f s, after %d W", id, r.watts, j.at(r.at), held)
+			}
+		}
+	}
+}

@@ -333,8 +333,8 @@ func (w *world) replay(records []record) {
 			if open != nil && open.version == 0 && f[0] < asked && f[0] <= fallback.watts() {
 				running = 0 // an old response has fallen to the fallback, which is counted apart
 			}
-			if open != nil && open.version != 0 && open.started && f[0] < asked && f[0] <= open.curve.watts() {
-				running = open.curve // or to a smaller plan, which waited for its end
+			if n := len(acts) - 1; n >= 0 && acts[n].version != 0 && acts[n].started && f[0] < asked && f[0] <= acts[n].curve.watts() {
+				running = acts[n].curve // or to a smaller plan, which waited for its end
 			}
 			asked, delivered = f[0], f[1]
 			if open != nil && !open.acted && eye.failed == never && open.curve.watts() > 0 && !open.curve.line() && delivered*100 >= open.curve.watts()*97 {
@@ -357,9 +357,6 @@ func (w *world) replay(records []record) {
 				open.excused = true
 			}
 		case responds: // from here on no new plan, and no end of a lease, changes what it owes
-			if open != nil && open.version != 0 && 0 < asked && asked <= open.curve.watts() && !open.curve.line() {
-				running = open.curve // it takes an old response's place, perhaps with no change of setpoint
-			}
 			if open == nil {
 				fail("lease", "responds outside an activation")
 			} else if !open.started && open.curve.watts() > 0 {

@@ -61,6 +61,7 @@ type call struct {
 		Region   string
 		Armed    int64 `json:"armed_w"`
 		Borrowed int64 `json:"borrowed_w"`
+		Unknown  bool  `json:"loans_unknown"`
 		Partial  bool
 	}
 }

@@ -85,7 +85,7 @@ func (w *world) overshoot(calls []call) {
 					case r.Region != region:
 					case pass == 1 && to >= before && from <= after:
 						most = max(most, r.Borrowed)
-					case pass == 0 && !r.Partial && to < t:
+					case pass == 0 && !r.Partial && !r.Unknown && to < t:
 						before = max(before, from)
 					case pass == 0 && !r.Partial && from > t:
 						after = min(after, to)
