@@ -41,3 +41,9 @@ Sensors' noise trips most homes in a dip to 49.81 Hz, which is no event. The lis
 | **A key: device, log entry, number** | Chosen. Each page reads the whole period, and holds two pages in memory, so the client asks for 100,000 at a time |
 
 Twenty dips to between 49.799 and 49.815 Hz, with 1,200 homes and 10 mHz of noise, made 4 events and 12,074 strays in virtual time. All were listed and judged, and the summary now gives their number.
+
+## A revocation in the silence before a dip
+
+The promise check had the meter away from 88.9 to 98.1 s, a device revoked at 94.5 s, and a dip from 95.2 s. A revision made at 98.7 s, before any home had reported, gave that device a `missing` record. Later revisions were right.
+Settling now refuses while such a device has a record and most of its shard has not reported. It gives that up a minute after the event's end, so that homes which never report block nothing. The live chart is still drawn, since it keeps no revision.
+The test plays that order of events in virtual time. The check's own run was not played again.
