@@ -74,12 +74,13 @@ type Envelope struct {
 	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
 
 	LeastSustain Seconds `json:"least_sustain_s" doc:"The shortest sustain time of a plan."`
+	SlowRestore  bool    `json:"slow_restore,omitempty" doc:"After a release, load comes back over 75 s and not 45."`
 }
 
 // EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
 func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
-		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump,
+		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore,
 		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence), LeastSustain: InSeconds(e.LeastSustain),
 	}
 }
@@ -87,7 +88,7 @@ func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 // Plan returns the envelope as a device holds it.
 func (e Envelope) Plan() plan.Envelope {
 	return plan.Envelope{
-		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump,
+		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore,
 		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
 	}
 }

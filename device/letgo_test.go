@@ -134,7 +134,7 @@ func TestALateResponseComesBackAfterTheFirstOnes(t *testing.T) {
 	for _, c := range []struct{ released, slot, want time.Duration }{
 		{-1, 10, 10}, {1, 10, 55}, {74, 29, 74}, {40, 31, 31}, {76, 10, 10},
 	} {
-		r := response{firstRamp: unit.Instant(0).Add(time.Hour), window: plan.ReturnWindow, ending: ending{never, never, c.slot * time.Second}}
+		r := response{firstRamp: unit.Instant(0).Add(time.Hour), window: plan.ReturnWindow, slot: c.slot * time.Second, ending: ending{never, never, c.slot * time.Second}}
 		now := r.firstRamp.Add(c.released * time.Second)
 		if r.release(now); r.ends.Sub(now) != c.want*time.Second {
 			t.Errorf("%d: it is restored %v after the release", c, r.ends.Sub(now))

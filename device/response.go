@@ -29,6 +29,8 @@ type response struct {
 	curve   plan.Curve
 	ending
 	released bool
+	// slot is its place in plan.RestoreWindow.
+	slot time.Duration
 	// firstRamp is when the responses that began at the crossing reach their sustain time, and window how long they take to end.
 	firstRamp unit.Instant
 	window    time.Duration
@@ -137,10 +139,14 @@ func (r *response) release(now unit.Instant) {
 // deferral keeps a response that took another's place from coming back while the first are still doing so. The early slots
 // go round again, after the late ones. Moving every slot would give a server two ramps to add up (promise 9).
 func (r *response) deferral(released unit.Instant) time.Duration {
-	if into := released.Sub(r.firstRamp); 0 < into && into < r.window && r.restoreDelay+plan.RestoreWindow < r.window {
-		return plan.RestoreWindow
+	switch into := released.Sub(r.firstRamp); {
+	case into <= 0, into >= r.window:
+		return 0
+	case r.slot+plan.RestoreWindow < r.window:
+		return r.slot + plan.RestoreWindow - r.restoreDelay
+	default:
+		return r.slot - r.restoreDelay
 	}
-	return 0
 }
 
 // cutShort makes a release at this moment hand the equipment back at once.

@@ -25,6 +25,14 @@ A window that shrank smoothly would let a server aim a home's moment by its sust
 **The ledger.** Fifty seconds of calm showed that all load was back. After a dip that may have outlasted the sustain time it waits for the whole window.
 A silent home with no word of calm stays in the ceiling 30 s longer.
 
+## A small fleet
+
+After an ordinary release, 400 homes came back at 2.54 to 2.83% a second, though their shard evens the slots out: the whole margin is one charger. In a shard of 1,000, the busiest ten seconds of 60 seeds were within the rate.
+So a cluster founded for fewer has `slow_restore`, which stretches the slots over 75 s. Six seeds of 400 homes then came back at 1.7 to 2.1% a second.
+
+It is in the envelope, and so fixed for good. In the contract it could follow the fleet's growth, but a thief could then put homes on both ramps: by arithmetic 11% in a second.
+It costs 30 s of fresh power. The ledger frees a silent home's room only when the whole window is over.
+
 ## Two releases
 
 A stolen node's plans of no watts made delivery fall by 14.3% in a second, where we claim a tenth. It left some homes on the first release's ramp and put others on the second's.

@@ -35,6 +35,8 @@ class Plans {
 
   get version() { return this.#kept.version; }
   get lease() { return this.#kept.lease; }
+  get slowRestore() { return Boolean(this.#credential.envelope.slow_restore); }
+
   get longestLease() { return toMs(this.#credential.envelope.lease_s); }
   get sustain() { return this.#kept.sustain; }
   get left() { return Math.max(this.#expires - this.#now(), 0); }

@@ -267,6 +267,11 @@ class Responder {
     return Number(this.#id % BigInt(RESTORE_WINDOW));
   }
 
+  /** @param {{sustain: number}} terms */
+  #stretch({ sustain }) { // rule 15
+    return this.#plans.slowRestore ? this.#plans.returnWindow(sustain) / RESTORE_WINDOW : 1;
+  }
+
   #restoreDelay({ version, restore }) { // rule 15
     if (version === 0) return this.#stagger;
     const first = Number((this.#id / 350n) % 128n);
@@ -279,15 +284,16 @@ class Responder {
     const { activation } = this;
     const releasedAt = this.sensor.readAt;
     for (const response of [this.#remainder, this.#response].filter(Boolean)) {
-      const delay = response.watts > 0 ? this.#restoreDelay(response.terms) : 0;
+      const delay = response.watts > 0 ? this.#restoreDelay(response.terms) * this.#stretch(response.terms) : 0;
       const keepsOwnMoment = response.watts > 0 && releasedAt > response.sustainedAt;
       if (!keepsOwnMoment) response.endsAt = releasedAt + delay;
     }
     if (this.state === 'running' && this.#response.watts > 0 && releasedAt <= this.#response.sustainedAt) {
-      const { terms, endsAt } = this.#response;
+      const { terms } = this.#response;
       const into = releasedAt - activation.crossedAt - terms.sustain;
-      const fits = endsAt - releasedAt + RESTORE_WINDOW < activation.window;
-      if (into > 0 && into < activation.window && fits) this.#response.endsAt += RESTORE_WINDOW;
+      const slot = this.#restoreDelay(terms);
+      const deferred = slot + RESTORE_WINDOW < activation.window ? slot + RESTORE_WINDOW : slot;
+      if (into > 0 && into < activation.window) this.#response.endsAt = releasedAt + deferred;
     }
     if (this.#remainder && releasedAt <= this.#response.sustainedAt) {
       this.#response.endsAt = Math.max(this.#response.endsAt, this.#remainder.endsAt);

@@ -27,6 +27,7 @@ contract:       # these are the defaults
   {product: static, lease: 120s, check_in: 20s, sustain: 15m, fallback_percent: 10, cover_percent: 25}
 envelope:       # fixed for good: the most that any server can ask of a home
   {lease: 4m, sustain: 4h, least_sustain: 15m, silence: 40s}    # the defaults; all but sustain follow the contract
+  # slow_restore: true brings load back over 75 s, and not 45. It is the default for under 1,000 devices
 `
 
 func initCommand() *cobra.Command {

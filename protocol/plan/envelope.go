@@ -25,6 +25,10 @@ type Envelope struct {
 	// then rises by one every microsecond. So a stolen node cannot use up a device's versions, and the
 	// true cluster always has a higher one to give.
 	Jump Version
+	// SlowRestore stretches the ramp after a release from RestoreWindow to ReturnWindow. In a small fleet one home is
+	// too large a step for the shorter ramp. It is off in a large one, where it would delay fresh power by 30 s.
+	// It is in no plan, since a server could then add two ramps up. See journal/slower-return.md.
+	SlowRestore bool `json:",omitempty"`
 }
 
 // UsualJump is the default [Envelope.Jump]. It is 2,700 years of renewals, so a device with an old or
@@ -49,6 +53,14 @@ func (e *Envelope) ReturnWindow(sustain time.Duration) time.Duration {
 		return RestoreWindow
 	}
 	return ReturnWindow
+}
+
+// RestoreDelay returns when a device that is due so far into RestoreWindow restores its load, under a sustain time.
+func (e *Envelope) RestoreDelay(due, sustain time.Duration) time.Duration {
+	if !e.SlowRestore {
+		return due
+	}
+	return due * (e.ReturnWindow(sustain) / time.Second) / (RestoreWindow / time.Second)
 }
 
 // ReturnTimeout is the longest that a stolen node can keep a home from the true cluster. A home

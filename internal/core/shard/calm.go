@@ -182,7 +182,7 @@ func (s *Shard) ownCalm() ledger.Calm {
 // noteCalm passes evidence of calm to the ledger. In a hand-over it sweeps at once, so that expired
 // plans leave the ceiling sooner.
 func (s *Shard) noteCalm(word ledger.Calm) {
-	news := s.ledger.NoteCalm(word)
+	news := s.ledger.NoteCalm(word, s.assignment.SlowRestore)
 	if news && s.handingOver() {
 		s.ledger.Sweep()
 	}

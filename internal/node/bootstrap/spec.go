@@ -52,9 +52,12 @@ type EnvelopeSpec struct {
 	Silence time.Duration `yaml:"silence"`
 	// LeastSustain is by default the first contract's sustain time.
 	LeastSustain time.Duration `yaml:"least_sustain"`
+	// SlowRestore is by default on for fewer than evenRampDevices.
+	SlowRestore *bool `yaml:"slow_restore"`
 }
 
-func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelope, error) {
+func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms, devices int) (plan.Envelope, error) {
+	e.SlowRestore = *cmp.Or(s.SlowRestore, new(devices < evenRampDevices))
 	e.Lease = cmp.Or(s.Lease, min(2*terms.Lease, e.Lease))
 	e.Silence = cmp.Or(s.Silence, e.Silence)
 	e.LeastSustain = cmp.Or(s.LeastSustain, terms.Sustain)
@@ -73,6 +76,8 @@ func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelop
 const (
 	defaultLease   = 2 * time.Minute
 	defaultSustain = 15 * time.Minute
+	// evenRampDevices is the smallest fleet whose load comes back evenly enough within plan.RestoreWindow.
+	evenRampDevices = 1000
 	// maxEnvelopeTime keeps the times that follow from an envelope within what a log entry can hold.
 	maxEnvelopeTime = 7 * 24 * time.Hour
 )
@@ -107,11 +112,13 @@ func (c ContractSpec) terms() contract.Terms {
 func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts), Covers: make(map[string]int)}
 	var regions []topology.Region
+	devices := 0
 	for _, r := range s.Regions {
 		if !(r.MW >= 0 && r.MW < math.MaxInt32) {
 			return nil, fmt.Errorf("region %q cannot have %v MW: give its share of the contract", r.Name, r.MW)
 		}
 		regions = append(regions, topology.Region{Name: r.Name, Devices: r.Devices})
+		devices += r.Devices
 		sold.Shares[r.Name] = unit.FromMW(r.MW)
 		if cover := cmp.Or(r.Cover, s.Contract.Cover); cover != nil {
 			sold.Covers[r.Name] = *cover
@@ -125,6 +132,6 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Envelope, err = s.Envelope.apply(config.Envelope, sold.Terms)
+	config.Envelope, err = s.Envelope.apply(config.Envelope, sold.Terms, devices)
 	return config, err
 }

@@ -33,7 +33,9 @@ type Run struct {
 	Droop   bool          `json:"droop"`
 	Lease   time.Duration `json:"lease_ns"`
 	Sustain time.Duration `json:"sustain_ns"`
-	Regions []Region      `json:"regions"`
+	// SlowRestore says that load has 75 s to come back after any release.
+	SlowRestore bool     `json:"slow_restore,omitempty"`
+	Regions     []Region `json:"regions"`
 	// Changes are the later contracts, in order.
 	Changes []Change `json:"changes,omitempty"`
 

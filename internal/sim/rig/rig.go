@@ -68,6 +68,7 @@ func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 		Envelope: bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease},
 		Contract: bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
+	spec.Envelope.SlowRestore = &s.Contract.SlowRestore
 	for _, r := range s.Regions {
 		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})
 	}
