@@ -32,6 +32,7 @@ type probedSettings struct {
 			Path string
 			Baud int
 		}
+		Inverter *probedSettings `json:",omitzero"`
 	}
 	BatteryMap *struct{ Digest string } `json:",omitzero"`
 }

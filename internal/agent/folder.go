@@ -20,13 +20,15 @@ import (
 type folder string
 
 const (
-	optOutFile = "opted-out"
-	probeFile  = "probe.json"
-	heldFile   = "holding"
-	backFile   = "handed-back"
-	lateFile   = "responded-late"
-	cardFile   = "first-card"
-	keysFile   = "keys.json"
+	optOutFile    = "opted-out"
+	probeFile     = "probe.json"
+	heldFile      = "holding"
+	backFile      = "handed-back"
+	lateFile      = "responded-late"
+	cardFile      = "first-card"
+	keysFile      = "keys.json"
+	limitsFile    = "limits.json"
+	responsesFile = "responses.json"
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -39,6 +41,9 @@ func (f folder) isOwn(id checkin.DeviceID) error {
 		if name := file.Name(); filepath.Ext(name) == ".state" && name != id.String()+".state" && name != meterFile {
 			return fmt.Errorf("%s is another device's folder: give each agent a state of its own, or remove %s if that device is gone", f, name)
 		}
+	}
+	if above := folder(filepath.Dir(string(f))); len(files) == 0 && !above.touched(id.String()+".state").IsZero() {
+		return fmt.Errorf("this device's files are in %s, with its owner's choices: give that as its state", above)
 	}
 	return nil
 }
@@ -130,4 +135,12 @@ func (f folder) shortfall() *shortfall {
 
 func (f folder) write(name string, content []byte) error {
 	return durable.Replace(durable.OS, f.path(name), content)
+}
+
+func (f folder) writeJSON(name string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return f.write(name, text)
 }

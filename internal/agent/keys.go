@@ -94,9 +94,5 @@ func (f folder) saveKept(credential api.Credential, kept handshake.Kept) error {
 	if kept.Directory != nil {
 		record.Directory = kept.Directory.Signed
 	}
-	text, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return f.write(keysFile, text)
+	return f.writeJSON(keysFile, record)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	_ "embed"
@@ -11,9 +12,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"prearm/api"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -47,25 +53,39 @@ func loopback(hostPort string) bool {
 var pageText string
 
 var pageTemplate = sync.OnceValue(func() *template.Template {
-	kw := func(w unit.Watts) string { return fmt.Sprintf("%.2f kW", float64(w)/float64(unit.Kilowatt)) }
-	return template.Must(template.New("page").Funcs(template.FuncMap{"kw": kw}).Parse(pageText))
+	return template.Must(template.New("page").Funcs(template.FuncMap{
+		"kw":     func(w unit.Watts) string { return fmt.Sprintf("%.2f kW", float64(w)/float64(unit.Kilowatt)) },
+		"length": func(s api.Seconds) time.Duration { return s.Duration().Round(time.Second) },
+	}).Parse(pageText))
 })
 
 type page struct {
-	agent    *agent
-	running  context.Context // ends once the agent takes no more events
+	running  context.Context // ends once the agents take no more events
 	password string
-	// choosing is a lock. It is held while the opt-out is changed, so that memory and disk end up agreeing.
+	// choosing is a lock. It is held while the owner's choices are changed, so that memory and disk end up agreeing.
 	choosing chan struct{}
 }
 
-func newPage(running context.Context, a *agent, password string) http.Handler {
-	p := &page{agent: a, running: running, password: password, choosing: make(chan struct{}, 1)}
+func newPage(running context.Context, password string, agents ...*agent) http.Handler {
+	p := &page{running: running, password: password, choosing: make(chan struct{}, 1)}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", p.show)
-	mux.HandleFunc("GET /status.json", p.show)
-	mux.HandleFunc("POST /opt-out", func(w http.ResponseWriter, r *http.Request) { p.choose(w, r, true) })
-	mux.HandleFunc("POST /opt-in", func(w http.ResponseWriter, r *http.Request) { p.choose(w, r, false) })
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, []*agent){
+		"GET /{$}":         p.show,
+		"GET /status.json": p.show,
+		"GET /limits":      p.show,
+		"POST /limits":     p.setLimits,
+		"POST /opt-out":    p.choose,
+		"POST /opt-in":     p.choose,
+	} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			name := r.URL.Query().Get("device")
+			if meant := slices.DeleteFunc(slices.Clone(agents), func(a *agent) bool { return name != "" && a.credential.Name != name }); len(meant) > 0 {
+				serve(w, r, meant)
+			} else {
+				http.Error(w, "no device here has that name", http.StatusNotFound)
+			}
+		})
+	}
 	return p.guard(http.NewCrossOriginProtection().Handler(mux))
 }
 
@@ -86,39 +106,125 @@ func (p *page) guard(next http.Handler) http.Handler {
 	})
 }
 
-func (p *page) show(w http.ResponseWriter, r *http.Request) {
-	status, err := p.agent.ask(r.Context(), func(unit.Instant) {})
+// SiteStatus is what the owner of several devices is shown.
+type SiteStatus struct {
+	Devices []Status      `json:"devices"`
+	Export  *ExportStatus `json:"export,omitempty"`
+}
+
+// A view is what a page is made from.
+type view struct {
+	SiteStatus
+	// Refusal is why the owner's last change was not made.
+	Refusal error
+}
+
+func (p *page) show(w http.ResponseWriter, r *http.Request, agents []*agent) {
+	p.render(w, r, agents, nil)
+}
+
+func (p *page) render(w http.ResponseWriter, r *http.Request, agents []*agent, refusal error) {
+	v := view{Refusal: refusal}
+	for _, a := range agents {
+		status, err := a.ask(r.Context(), func(unit.Instant) {})
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if v.Devices = append(v.Devices, status); a.tap != nil {
+			v.Export = a.tap.status()
+		}
+	}
+	if refusal != nil {
+		w.WriteHeader(http.StatusUnprocessableEntity)
+	}
+	if name := r.URL.Path; refusal != nil || r.Method != http.MethodPost && name != "/status.json" {
+		_ = pageTemplate().ExecuteTemplate(w, name, v) // fails only if the browser has gone
+		return
+	}
+	var answer any = v.SiteStatus
+	if len(agents) == 1 {
+		answer = struct {
+			Status
+			Export *ExportStatus `json:"export,omitempty"`
+		}{v.Devices[0], v.Export}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func fromBrowser(r *http.Request) bool { return strings.Contains(r.Header.Get("Accept"), "text/html") }
+
+// answerChange answers a change that was made, or has failed on its way.
+func (p *page) answerChange(w http.ResponseWriter, r *http.Request, agents []*agent, failed, unsaved error) {
 	switch {
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case r.URL.Path == "/":
-		_ = pageTemplate().Execute(w, status) // fails only if the browser has gone
+	case failed != nil:
+		http.Error(w, failed.Error(), http.StatusInternalServerError)
+	case unsaved != nil:
+		http.Error(w, "done, but only until the agent restarts: "+unsaved.Error(), http.StatusInternalServerError)
+	case fromBrowser(r):
+		http.Redirect(w, r, "/", http.StatusSeeOther)
 	default:
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(status)
+		p.show(w, r, agents)
 	}
 }
 
-func (p *page) choose(w http.ResponseWriter, r *http.Request, out bool) {
+func (p *page) choose(w http.ResponseWriter, r *http.Request, agents []*agent) {
 	// A choice that has come stands, though its sender hangs up or the agent is stopping.
-	// An opt-out must not wait behind a write to a disk that has hung.
+	out := r.URL.Path == "/opt-out"
+	var failed, unsaved error
+	tell := func() {
+		for _, a := range agents {
+			_, err := a.ask(p.running, a.opt(out))
+			failed = cmp.Or(failed, err)
+		}
+	}
 	if out {
-		_, _ = p.agent.ask(p.running, p.agent.opt(true))
+		tell() // an opt-out must not wait behind a write to a disk that has hung
 	}
 	p.choosing <- struct{}{}
-	_, err := p.agent.ask(p.running, p.agent.opt(out))
-	if unsaved := p.agent.saveOptOut(out); unsaved != nil && err == nil {
-		err = fmt.Errorf("done, but only until the agent restarts: %w", unsaved)
+	tell()
+	for _, a := range agents {
+		unsaved = errors.Join(unsaved, a.saveOptOut(out))
+	}
+	<-p.choosing
+	p.answerChange(w, r, agents, failed, unsaved)
+}
+
+func (p *page) setLimits(w http.ResponseWriter, r *http.Request, agents []*agent) {
+	r.Body = http.MaxBytesReader(w, r.Body, 1<<10)
+	if r.ParseForm() != nil || len(r.PostForm) == 0 || len(agents) > 1 {
+		http.Error(w, "post the limits as a form, and if there are several devices, name one with ?device=NAME", http.StatusBadRequest)
+		return
+	}
+	a := agents[0]
+	var refusal, unsaved error
+	p.choosing <- struct{}{}
+	after, failed := a.ask(p.running, func(now unit.Instant) { refusal = a.changeLimits(now, r.PostForm) })
+	if failed == nil && refusal == nil {
+		unsaved = a.saveLimits(after.Limits)
 	}
 	<-p.choosing
 	switch {
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-	case strings.Contains(r.Header.Get("Accept"), "text/html"):
-		http.Redirect(w, r, "/", http.StatusSeeOther)
+	case refusal == nil:
+		p.answerChange(w, r, agents, failed, unsaved)
+	case fromBrowser(r):
+		p.render(w, r, agents, refusal)
 	default:
-		p.show(w, r)
+		http.Error(w, refusal.Error(), http.StatusUnprocessableEntity)
 	}
+}
+
+func (a *agent) changeLimits(now unit.Instant, form url.Values) error {
+	limits, err := a.limits.with(form)
+	if kind := a.credential.Kind; err == nil {
+		err = limits.checkFor(kind == checkin.Battery, a.thermometer, kind == checkin.EVCharger)
+	}
+	if err == nil {
+		a.limits, a.limitsFault = limits, nil
+		a.updateEquipment(now)
+	}
+	return err
 }
 
 func (a *agent) opt(out bool) func(unit.Instant) {

@@ -14,7 +14,7 @@ func (h *home) browse(password, method, url string, header ...string) *httptest.
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
-	newPage(h.t.Context(), h.agent, password).ServeHTTP(response, request)
+	newPage(h.t.Context(), password, h.agent).ServeHTTP(response, request)
 	return response
 }
 
@@ -64,7 +64,7 @@ func TestThePage(t *testing.T) {
 		for i := range 40 {
 			path, out := []string{"/opt-out", "/opt-in"}[i%2], i%2 == 0
 			request := httptest.NewRequestWithContext(gone, "POST", "http://localhost"+path, nil)
-			newPage(t.Context(), h.agent, "").ServeHTTP(httptest.NewRecorder(), request)
+			newPage(t.Context(), "", h.agent).ServeHTTP(httptest.NewRecorder(), request)
 			if mode := h.status().Mode; (mode == OptedOut) != out || h.now().optedOut != out {
 				t.Fatalf("after %s it is %v, and the disk says %v", path, mode, h.now().optedOut)
 			}

@@ -97,11 +97,22 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if dir.optedOut() {
 		return Findings{}, fmt.Errorf("the owner has opted out, and a probe moves the equipment: ask them to opt in, or to remove %s", dir.path(optOutFile))
 	}
+	limits, err := dir.limits(c.Owner)
+	if err != nil {
+		return Findings{}, fmt.Errorf("%w, or remove %s", err, dir.path(limitsFile))
+	}
 	sensor, equipment, err := c.open(credential.Kind)
 	if err != nil {
 		return Findings{}, err
 	}
-	f, err := probe(ctx, sensor, equipment, credential.Applicant, c.Owner)
+	tried, meter := equipment, c.Export.openMeter()
+	if meter != nil {
+		defer meter.Close()
+	}
+	if c.Export != nil {
+		tried = &withinExport{Equipment: equipment, ExportConfig: c.Export, meter: meter}
+	}
+	f, err := probe(ctx, sensor, tried, credential.Applicant, limits)
 	if err := errors.Join(err, sensor.Close(), equipment.Close()); err != nil {
 		return Findings{}, err
 	}

@@ -28,13 +28,13 @@ func documentedFiles(t testing.TB) (files []string) {
 
 func TestTheDocumentedFilesLoad(t *testing.T) {
 	files := documentedFiles(t)
-	if len(files) != 4 {
+	if len(files) != 5 {
 		t.Fatalf("found %d files", len(files))
 	}
 	for _, text := range files {
 		c, err := parseConfig([]byte(text))
 		if err == nil {
-			_, err = c.OpenSensor()
+			_, err = c.Each()[0].OpenSensor()
 		}
 		if err != nil {
 			t.Errorf("%v in\n%s", err, text)

@@ -41,12 +41,17 @@ type Status struct {
 	Delivering unit.Watts `json:"delivering_w"`
 	Hz         float64    `json:"hz,omitempty"`
 	Limits     Limits     `json:"limits"`
+	// ChargePercent is a battery's, and Celsius a water tank's, if they are known.
+	ChargePercent *int     `json:"charge_percent,omitempty"`
+	Celsius       *float64 `json:"celsius,omitempty"`
 	// Notes say what is wrong, or why nothing is offered.
 	Notes []string `json:"notes"`
 
 	Heard   time.Time `json:"cluster_heard,omitzero"`
 	HTTPS   bool      `json:"over_https"`
 	Unsaved int       `json:"reports_unsaved"`
+	// Responses are the latest, newest first.
+	Responses []Response `json:"responses"`
 }
 
 func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.Instant) {
@@ -75,9 +80,12 @@ func (a *agent) status(now unit.Instant) Status {
 		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind,
 		Mode: mode, Share: curve.Watts, Version: held.Version,
 		Offer: a.device.Offer(now), Draw: a.seen.Draw, Limits: a.limits, Notes: a.notes(),
-		Heard: a.heard, HTTPS: a.sender.blocked,
+		Heard: a.heard, HTTPS: a.sender.blocked, Responses: append([]Response{}, a.responses.list...),
 	}
 	s.Unsaved = a.device.Backlog()
+	if s.Celsius = a.seen.Celsius; a.seen.Capacity > 0 {
+		s.ChargePercent = new(int(100 * a.seen.Stored / a.seen.Capacity))
+	}
 	if ends != 0 {
 		s.Until = a.clock.Wall().Add(ends.Sub(now))
 	}
@@ -85,7 +93,7 @@ func (a *agent) status(now unit.Instant) Status {
 		s.Threshold = curve.Threshold().Hz()
 	}
 	if mode == Responding {
-		s.Delivering = max(a.device.Baseline()-a.seen.Draw, 0)
+		s.Delivering = a.delivering()
 	}
 	if !a.sensorLate {
 		s.Hz = a.device.Frequency().Hz()
@@ -113,6 +121,7 @@ func (a *agent) notes() []string {
 	if a.car.due != 0 {
 		notes = append(notes, untriedNote)
 	}
+	note("", a.limitsFault)
 	note("equipment: ", a.seen.failure)
 	note("", a.seen.refusal)
 	note("disk, without which no plan can be taken: ", a.diskFault)

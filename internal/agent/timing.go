@@ -61,6 +61,14 @@ const (
 	maxOverrunDelay = revertTimeout + 2*idlePollInterval
 )
 
+// The site's meter, which is read once in idlePollInterval.
+const (
+	// meterLag is by how many of its readings it may be ahead of the devices' own, or behind them.
+	meterLag = 2
+	// siteReadingLife is how long what it showed stands, if it stops answering.
+	siteReadingLife = 5 * time.Second
+)
+
 // Trying each car.
 const (
 	// A car is paused once it has charged for carTrialDelay and a random part of carTrialSpread, since a

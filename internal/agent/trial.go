@@ -35,6 +35,8 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 		return fmt.Errorf("%s: probe again later", why)
 	case t.Asked < enrolled.Rating/4 && state.Note != "":
 		return errors.New(state.Note)
+	case t.Asked < enrolled.Rating/4 && !enrolled.Kind.Switched() && state.MaxExport != nil && *state.MaxExport < enrolled.Rating:
+		return fmt.Errorf("the inverter's or the site's limit lets it export only %d W, which leaves too little to measure: probe again while it is charging", *state.MaxExport)
 	case t.Asked < enrolled.Rating/4:
 		return fmt.Errorf("the equipment draws %d W, which leaves too little to measure: probe again while it is charging or heating", state.Draw)
 	}

@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"reflect"
+	"strconv"
+	"strings"
+)
+
+var errLimitsLost = errors.New("the limits that were set on the owner's page cannot be read, so the equipment is left alone: set them there again")
+
+// chosenLimits are those that the owner has set on the page. They stand until the agent's file gives others than InFile.
+type chosenLimits struct {
+	Chosen Limits `json:"chosen"`
+	InFile Limits `json:"in_file"`
+}
+
+// limits returns whichever were changed last: those of the agent's file, or those of the page.
+func (f folder) limits(inFile Limits) (Limits, error) {
+	var kept chosenLimits
+	switch text, err := os.ReadFile(f.path(limitsFile)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return inFile, nil
+	case err != nil || json.Unmarshal(text, &kept) != nil:
+		return inFile, errLimitsLost
+	case !reflect.DeepEqual(kept.InFile, inFile):
+		_ = os.Remove(f.path(limitsFile)) // or they would come back if the file were changed back
+		return inFile, nil
+	}
+	return kept.Chosen, nil
+}
+
+// with returns the limits with a form's values. An empty value takes a limit away.
+func (l Limits) with(form url.Values) (_ Limits, err error) {
+	for key := range form {
+		text := strings.TrimSpace(form.Get(key))
+		var number float64
+		if key != "departure" && text != "" {
+			number, err = strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+		}
+		switch key {
+		case "reserve_percent":
+			l.ReservePercent, err = strconv.Atoi(text)
+		case "min_celsius":
+			if l.MinCelsius = nil; text != "" {
+				l.MinCelsius = &number
+			}
+		case "departure":
+			l.Departure = text
+		case "need_kwh":
+			l.NeedKWh = number
+		default:
+			return l, fmt.Errorf("there is no limit %q: use reserve_percent, min_celsius, departure or need_kwh", key)
+		}
+		if err != nil {
+			return l, fmt.Errorf("%s %q: give a number with no unit, and a whole one for a percentage", key, text)
+		}
+	}
+	return l, nil
+}

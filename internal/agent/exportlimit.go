@@ -1,0 +1,219 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/regmap"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
+)
+
+// ExportConfig is the limit on what a whole site may send to the grid.
+type ExportConfig struct {
+	Limit *unit.Watts `yaml:"limit_w"`
+	// Solar is the most that the site's other generators can give. They are taken to give that, unless Meter shows otherwise.
+	Solar *unit.Watts         `yaml:"solar_w"`
+	Meter *regmap.MeterConfig `yaml:"meter"`
+}
+
+func (c *ExportConfig) check() error {
+	switch {
+	case c == nil:
+	case c.Limit == nil || c.Solar == nil:
+		return errors.New("export needs limit_w, and solar_w, which is 0 if the site has no solar panels")
+	case !plausibleWatts(*c.Limit) || !plausibleWatts(*c.Solar):
+		return errors.New("export.limit_w and export.solar_w are in watts: give 0, or 100 and more")
+	case c.Meter != nil:
+		if _, err := regmap.NewMeter(*c.Meter); err != nil {
+			return fmt.Errorf("export.meter: %w", err)
+		}
+	}
+	return nil
+}
+
+func plausibleWatts(w unit.Watts) bool { return w == 0 || w >= 100 && w <= device.OffLimits }
+
+// A connection is a site's link to the grid, which its devices share. No load is counted on to absorb power, since it may
+// be shed or stop at any moment. See journal/sites.md.
+type connection struct {
+	limit, solar unit.Watts
+
+	mu   sync.Mutex
+	taps []*tap
+	// others is what the site would export without its devices, as the meter last showed at measured.
+	others   unit.Watts
+	measured time.Time
+	// recent has the last few intervals between readings of the meter, and last the open one.
+	recent [2*meterLag + 1]interval
+}
+
+// An interval is the time up to a reading of the site's meter.
+type interval struct {
+	// The devices' total draw was between least and most.
+	least, most unit.Watts
+	// site is the reading, or nil if it failed.
+	site *unit.Watts
+}
+
+// A tap is one device's part of a connection.
+type tap struct {
+	*connection
+	// battery is its rating, or zero for a load.
+	battery unit.Watts
+	// It draws between what was last read and what it has been asked for.
+	draw, asked, baseline unit.Watts
+}
+
+func (c *connection) addTap(battery unit.Watts) *tap {
+	t := &tap{connection: c, battery: battery}
+	c.taps = append(c.taps, t)
+	return t
+}
+
+// draws returns the bounds on what the devices draw now.
+func (c *connection) draws() (now interval) {
+	for _, t := range c.taps {
+		now.least += min(t.draw, t.asked)
+		now.most += max(t.draw, t.asked)
+	}
+	return now
+}
+
+func (i *interval) widen(to interval) { i.least, i.most = min(i.least, to.least), max(i.most, to.most) }
+
+// watch reads the site's meter until ctx ends.
+func (c *connection) watch(ctx context.Context, read func() (unit.Watts, error)) {
+	for clock.Sleep(ctx, idlePollInterval) {
+		if site, err := read(); err == nil {
+			c.noteMeter(&site)
+		} else {
+			c.noteMeter(nil)
+		}
+	}
+}
+
+// noteMeter moves the figure for the rest of the site only as far as the readings force it to. The meter and the devices
+// are not read at one moment, and a response must not be taken for a burst of sun.
+func (c *connection) noteMeter(site *unit.Watts) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent[len(c.recent)-1].site = site
+	copy(c.recent[:], c.recent[1:])
+	around := c.draws()
+	c.recent[len(c.recent)-1] = around
+	for _, i := range c.recent {
+		around.widen(i)
+	}
+	if middle := c.recent[meterLag-1].site; middle != nil {
+		c.others = max(min(c.otherExport(), around.most-*middle), around.least-*middle, 0)
+		c.measured = time.Now()
+	}
+}
+
+func (c *connection) metered() bool { return time.Since(c.measured) < siteReadingLife }
+
+func (c *connection) otherExport() unit.Watts {
+	if c.metered() {
+		return c.others
+	}
+	return c.solar
+}
+
+// bound takes a device's state, and keeps what may be asked of it within the limit. It says why, if that leaves less.
+func (t *tap) bound(e *device.Equipment, baseline, setpoint unit.Watts) (why string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.draw, t.asked, t.baseline = e.Draw, baseline-setpoint, baseline
+	t.recent[len(t.recent)-1].widen(t.draws())
+
+	var batteries unit.Watts
+	for _, other := range t.taps {
+		batteries += other.battery
+	}
+	room := t.limit - t.otherExport()
+	left := room
+	for _, other := range t.taps {
+		switch {
+		case other == t, other.battery == 0:
+		case t.battery == 0:
+			left -= max(-other.baseline, 0)
+		default:
+			left -= max(-other.baseline, room*other.battery/batteries)
+		}
+	}
+	least := -left
+	if t.battery == 0 && left < 0 {
+		least = device.OffLimits
+	}
+	if least > e.Lasting {
+		why = fmt.Sprintf("the site may export only %d W", t.limit)
+	}
+	e.Least, e.Lasting = max(e.Least, least), max(e.Lasting, least)
+	return why
+}
+
+// ExportStatus is what the owner is shown of the site's limit.
+type ExportStatus struct {
+	Limit unit.Watts `json:"limit_w"`
+	// Others is what is kept for the rest of the site. Unless Metered, it is the most that its generators can give.
+	Others  unit.Watts `json:"others_w"`
+	Metered bool       `json:"metered"`
+}
+
+func (c *connection) status() *ExportStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &ExportStatus{c.limit, c.otherExport(), c.metered()}
+}
+
+// withinExport keeps a probe within the site's limit.
+type withinExport struct {
+	Equipment
+	*ExportConfig
+	meter *regmap.Meter
+	held  bool
+}
+
+// openMeter returns the site's meter, or nil if it has none.
+func (c *ExportConfig) openMeter() *regmap.Meter {
+	if c == nil || c.Meter == nil {
+		return nil
+	}
+	meter, _ := regmap.NewMeter(*c.Meter) // checked when it was loaded
+	return meter
+}
+
+func (w *withinExport) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
+	w.held = true
+	return w.Equipment.Hold(ctx, draw, revert)
+}
+
+// Read adds the limit to the readings that the probe chooses its command by.
+func (w *withinExport) Read(ctx context.Context) (driver.State, error) {
+	s, err := w.Equipment.Read(ctx)
+	if err != nil || w.held {
+		return s, err
+	}
+	others := *w.Solar
+	if w.meter != nil {
+		site, err := w.meter.Draw()
+		if err != nil {
+			return s, fmt.Errorf("export.meter: %w", err)
+		}
+		others = max(s.Draw-site, 0)
+	}
+	room := *w.Limit - others
+	if room < 0 {
+		return s, fmt.Errorf("the rest of the site may be exporting %d W, which is over its limit: probe after dark, with export.meter set", others)
+	}
+	if s.MaxExport == nil || room < *s.MaxExport {
+		s.MaxExport = &room
+	}
+	return s, nil
+}
