@@ -237,6 +237,11 @@ var forgeries = []forgery{
 			}
 		}
 	}},
+	{107, "the totals leave out what was assumed", func(f forger) {
+		for _, c := range f.calls {
+			f.copies[c].Answer = bytes.ReplaceAll(c.Answer, []byte("assumed_j"), []byte("other_j"))
+		}
+	}},
 	{95, "the pages of strays leave one out", func(f forger) {
 		for _, c := range f.confirmed("GET strays") {
 			if c.query("limit") == "" {

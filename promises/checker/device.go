@@ -39,7 +39,7 @@ type activation struct {
 // A given is a stretch of steady delivery.
 type given struct {
 	span
-	watts int64
+	watts, baseline int64
 }
 
 // joulesIn returns what the home delivered in a part of the activation.
@@ -60,6 +60,30 @@ func (a *activation) checkpointed(lag int64) int64 {
 		return a.began
 	}
 	return a.until
+}
+
+// falseNotes says what is wrong with the baseline or the assumed energy of a record that holds only this activation.
+func (a *activation) falseNotes(r row, lag int64) string {
+	if r[notedField] == 0 {
+		return "its record has no notes"
+	}
+	if len(a.gave) == 0 || a.misread || a.diskAt != never || a.ended == never {
+		return ""
+	}
+	var assumed, steps float64 // no meter sees the draw that was stopped
+	var last int64
+	for _, g := range a.gave {
+		assumed += float64(min(g.watts, max(g.baseline, 0))) * seconds(g.to-g.from)
+		steps, last = steps+math.Abs(float64(g.watts-last)), g.watts
+	}
+	assumed = min(assumed, float64(r[2])/1000) // the rule energy judges a record that is short
+	if stated := float64(r[assumedField]) / 1000; math.Abs(stated-assumed) > 0.02*assumed+steps*seconds(100*ms+lag) {
+		return fmt.Sprintf("%.0f J are called assumed, and %.0f J were", stated, assumed)
+	}
+	if a.started && !slices.ContainsFunc(a.gave, func(g given) bool { return g.baseline == r[baselineField] }) {
+		return fmt.Sprintf("its baseline is given as %d W, and was %d W", r[baselineField], a.gave[0].baseline)
+	}
+	return ""
 }
 
 // A report is a number, and the activation that it stood for at that time.
@@ -83,6 +107,7 @@ func (w *world) replay(records []record) {
 		carried, called                    = map[int64][]report{}, map[int64]bool{}
 		heard                              = []int64{-never}
 		eye                                = sensor{failed: never}
+		baseline                           int64
 		rolled, onPlan                     bool
 		booted                             = records[0].at
 		asked, delivered, canHold, limits  int64
@@ -181,7 +206,7 @@ func (w *world) replay(records []record) {
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
 				if delivered != 0 {
-					open.gave = append(open.gave, given{span{now, t}, delivered})
+					open.gave = append(open.gave, given{span{now, t}, delivered, baseline})
 				}
 			}
 			if now = t; t == held.expires && open != nil && !open.started {
@@ -343,6 +368,8 @@ func (w *world) replay(records []record) {
 					w.locked(func() { w.actTimes = append(w.actTimes, now-crossed) })
 				}
 			}
+		case drew:
+			baseline = f[0]
 		case stops:
 			running = 0
 		case able:
@@ -469,6 +496,11 @@ func (w *world) replay(records []record) {
 		case n < least-doubtful || n > most || (n == 0) != (outcome == missing || outcome == unplaced) || n == 0 && claim != 0:
 			fail("settlement", "its record does not fold its saved activations: "+record)
 		case n > 0:
+			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); w.noted && most == 1 && i >= 0 {
+				if why := acts[i].falseNotes(rows[0], w.lag); why != "" {
+					fail("baseline", why+": "+record)
+				}
+			}
 			if rows[0][2] > max(claims, 0)+n {
 				fail("settlement", "is settled for more than it reported: "+record)
 			}

@@ -67,7 +67,8 @@ type world struct {
 	requests   series
 	disks      map[[2]int64]int
 	syncs      map[[2]int64][]int64 // when each node first synced a report; nil if nobody watched
-	statements []map[int64][][3]int64
+	statements []map[int64][]row
+	noted      bool    // the homes give notes, and their true baselines are known
 	clueless   bool    // nodes lost their monotonic clocks, in a run in which the meter failed too
 	largest    []int64 // each region's highest rating
 
@@ -261,10 +262,11 @@ func main() {
 	}
 	for _, name := range glob("host-*.json") {
 		var host struct {
-			Lag int64 `json:"lag_ns"`
+			Lag   int64 `json:"lag_ns"`
+			Notes bool  `json:"gives_notes"`
 		}
 		readJSON(name, &host)
-		w.lag = max(w.lag, host.Lag)
+		w.lag, w.noted = max(w.lag, host.Lag), host.Notes
 	}
 	w.largest = make([]int64, len(w.Regions))
 	for _, f := range w.Faults {
@@ -317,10 +319,10 @@ func main() {
 					seconds(event.Start*ms-w.Zero), seconds(event.End*ms-w.Zero), seconds(truth.from), seconds(truth.to))
 			}
 		}
-		statement := map[int64][][3]int64{}
-		readTable(path("statement-%03d.bin", e), 4, func(r []int64) {
+		statement := map[int64][]row{}
+		readTable(path("statement-%03d.bin", e), 1+len(row{}), func(r []int64) {
 			must(r[1] >= 0 && r[1] <= excluded, "outcome", r[1])
-			statement[r[0]], rows = append(statement[r[0]], [3]int64(r[1:])), rows+1
+			statement[r[0]], rows = append(statement[r[0]], row(r[1:])), rows+1
 			outcomes[r[1]]++
 		})
 		w.statements = append(w.statements, statement)
