@@ -18,12 +18,12 @@ const prefix = "prearm/"
 // cores are pure, and so is every package of ours that they import.
 var cores = []string{
 	"device", "api/topology",
-	"internal/core/fleet", "internal/core/settlement", "internal/core/shard", "internal/core/storm",
+	"internal/core/fleet", "internal/core/health", "internal/core/reserve", "internal/core/settlement", "internal/core/shard", "internal/core/storm",
 }
 
 // harmless are the other packages that a core may import. Think before adding one.
 var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/ed25519 crypto/sha256 crypto/subtle encoding/base64
-	encoding/binary encoding/csv encoding/hex encoding/json errors hash/crc32 io iter maps math math/bits
+	encoding/binary encoding/csv encoding/hex encoding/json errors hash/crc32 io iter maps math math/bits net/netip
 	reflect regexp slices sort strconv strings unicode unicode/utf8 github.com/parquet-go/parquet-go`)
 
 // mixed packages may be imported, but not for the names that match.
@@ -31,6 +31,7 @@ var mixed = map[string]func(name string) bool{
 	"time":         matches(`Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer|Local|LoadLocation`),
 	"fmt":          matches(`Print.*|Scan.*`),
 	"math/rand/v2": allBut(`New|NewPCG|PCG|Rand`),
+	prefix + "api": matches(`NewSecret`),
 	"net":          allBut(`SplitHostPort|JoinHostPort|ParseIP`),
 }
 
@@ -58,10 +59,10 @@ func inspect(name string, source any) (faults, ours []string, err error) {
 	for _, spec := range file.Imports {
 		imported := strings.Trim(spec.Path.Value, `"`)
 		switch own, isOurs := strings.CutPrefix(imported, prefix); {
-		case isOurs:
-			ours = append(ours, own)
 		case mixed[imported] != nil && spec.Name == nil:
 			forbidden[path.Base(strings.TrimSuffix(imported, "/v2"))] = mixed[imported]
+		case isOurs:
+			ours = append(ours, own)
 		case !slices.Contains(harmless, imported):
 			fault(spec, "imports "+imported)
 		}

@@ -9,7 +9,6 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/fleetserver"
-	"prearm/protocol/unit"
 )
 
 func (s *Server) accessRoutes() {
@@ -67,20 +66,6 @@ func (s *Server) newToken(name string, role fleet.Role, secret string, life time
 	shown = tokenOf(kept)
 	shown.Secret = secret
 	return kept, shown
-}
-
-// tokenWarnings tells of the tokens that will soon expire, and of those that have.
-func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w warnings) {
-	const remedy = "If it is still needed, give its user a new one from prearm token create. Then revoke it."
-	for _, t := range tokens {
-		switch {
-		case now >= t.Expires:
-			w.add("token_expired", api.Notice, "", remedy, "Token %s expired at %v.", t.Name, t.Expires)
-		case t.EndsSoon(now):
-			w.add("token_expiring", api.Notice, "", remedy, "Token %s expires at %v.", t.Name, t.Expires)
-		}
-	}
-	return w
 }
 
 func (m metricWriter) access(s *Server) {

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 
-	"prearm/api"
 	"prearm/internal/core/fleet"
 )
 
@@ -17,12 +16,4 @@ func (s *Server) barRoutes() {
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
 			return nil, s.doOnce(ctx, fleet.Command{Bar: &fleet.Bar{Device: in.id(), Lift: true}})
 		})
-}
-
-func barWarnings(c *fleet.Config) (w warnings) {
-	if len(c.Barred) > 0 {
-		w.add("barred_devices", api.Notice, "", "Once the bug is mended, run prearm device unbar for each.",
-			"Barred devices get no plan and save no report: %v.", c.Barred)
-	}
-	return w
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"prearm/api"
@@ -80,30 +79,6 @@ func wallAhead(c mesh.Clocks) api.Seconds {
 		return 0
 	}
 	return api.InSeconds(c.Wall.Sub(c.Cluster))
-}
-
-func (w *warnings) clocks(c *api.Cluster) {
-	var wrong []string
-	var worst time.Duration
-	for _, n := range c.Nodes {
-		if ahead := n.ClockAhead.Duration(); ahead.Abs() > unit.StepTolerance {
-			wrong = append(wrong, n.Name)
-			worst = max(worst, ahead.Abs())
-		}
-	}
-	if len(wrong) > 0 {
-		w.add("clock_wrong", api.Degraded, "", "Check NTP on those machines. Cluster time does not follow them unless the meter does, or an hour passes without it.",
-			"The clocks of %s are up to %v from cluster time.", strings.Join(wrong, ", "), worst.Round(time.Second))
-	}
-	if stepped := c.Clock.Stepped.Duration(); stepped != 0 {
-		w.add("time_stepped", api.Degraded, "", "Check NTP on every node. If the new time is right, this ends when the meter posts, or in an hour.",
-			"Cluster time has leapt by %v, and no meter confirms it.", stepped.Round(time.Second))
-	}
-	if ahead := c.Clock.MeterAhead; ahead != nil && ahead.Duration().Abs() > unit.MeterTolerance {
-		w.add("meter_clock_differs", api.Degraded, "", "Find which is wrong, and set it. If it was the meter, replace its recording with prearm meter import --replace. "+
-			"Blocks go by the lesser of the two times' contracts until an hour after the meter's last post, or a replacement with --forged.",
-			"The reference meter's clock is %v ahead of cluster time.", ahead.Duration().Round(time.Second))
-	}
 }
 
 func (m metricWriter) clock(c api.Clock) {

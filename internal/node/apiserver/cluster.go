@@ -12,13 +12,11 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/health"
 	"prearm/internal/core/shard"
 )
 
-const (
-	majority              = topology.Voters/2 + 1
-	readinessCacheTimeout = 100 * time.Millisecond
-)
+const readinessCacheTimeout = 100 * time.Millisecond
 
 func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
@@ -27,7 +25,7 @@ func (s *Server) clusterRoutes() {
 				return reply(s.whyItWaits(ctx), nil)
 			}
 			c := s.cluster(ctx)
-			c.Warnings = append(warnings(c.Warnings), s.meterWarnings(ctx, &c)...).worstFirst()
+			c.Warnings = append(health.Warnings(c.Warnings), s.meterWarnings(ctx, &c)...).WorstFirst()
 			return reply(c, nil)
 		})
 
@@ -70,7 +68,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	config := s.cfg.FleetConfig()
 	c := api.Cluster{
 		Name: config.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
-		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch, CanLose: topology.Voters - majority,
+		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch,
 	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
 	for _, n := range config.Topology.Members() {
@@ -88,24 +86,25 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs))
 	}
 	for id := range config.Topology.Groups {
-		g := describeGroup(config.Topology, topology.GroupID(id), statuses)
-		c.Groups = append(c.Groups, g)
-		c.CanLose = min(c.CanLose, g.CaughtUp()-majority)
+		c.Groups = append(c.Groups, describeGroup(config.Topology, topology.GroupID(id), statuses))
 	}
-	for i, n := range c.Nodes {
-		c.Nodes[i].RestartWaitsFor = restartWaitsFor(&c, n.ID)
+	health.Assess(&c, config.Topology.Zones())
+	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, LowDisk: lowDisk, Oversized: oversizedSnapshot(config, statuses)}
+	for id, status := range statuses {
+		facts.Nodes[id] = health.Node{Homes: status.Homes, DiskFree: status.DiskFree, Empty: status.Empty}
 	}
-	c.Zones = describeZones(&c, config.Topology.Zones())
-	c.Warnings = append(s.standingWarnings(), clusterWarnings(&c)...)
-	c.Warnings = append(c.Warnings, homeWarnings(config, statuses, s.now())...)
-	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
-	c.Warnings = append(c.Warnings, emptyDiskWarnings(config, statuses)...)
-	c.Warnings = append(c.Warnings, roomWarnings(config, statuses)...)
-	c.Warnings = append(c.Warnings, barWarnings(config)...)
-	c.Warnings = append(c.Warnings, unconfirmedWarnings(config)...)
-	c.Warnings = append(c.Warnings, tokenWarnings(config.Tokens, s.now())...)
-	c.Warnings = warnings(c.Warnings).worstFirst()
+	c.Warnings = append(s.standingWarnings(), facts.Warnings()...)
 	return c
+}
+
+func (s *Server) meterWarnings(ctx context.Context, c *api.Cluster) health.Warnings {
+	if c.Groups[topology.Fleet].Leader == nil {
+		return nil // no meter can post, and no_leader gives the remedy
+	}
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	meter, err := s.cfg.Fleet.MeterState(ctx)
+	return health.OfMeter(meter, err, s.now())
 }
 
 // enrolled returns how many devices each shard last said that it has. known is false if one has never been heard.

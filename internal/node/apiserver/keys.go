@@ -71,25 +71,3 @@ func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[
 	}
 	return reply(s.keys())
 }
-
-// directoryWarnings warns if the signed directory does not match the topology. That happens if adding
-// or removing a node was cut short before the authority signed.
-func directoryWarnings(c *fleet.Config) []api.Warning {
-	const ifStolen = " If the node that was replaced is stolen, give --stolen again: until then its secrets are good, and homes know of no theft."
-	var w warnings
-	listed, err := c.Keys.OpenDirectory()
-	if err != nil {
-		return nil
-	}
-	for _, n := range c.Topology.Nodes {
-		switch removed, signed := n.State == topology.Removed, listed.Node(uint16(n.ID)) != nil; {
-		case removed && signed:
-			w.add("directory_stale", api.Degraded, "", "Repeat prearm cluster remove, or prearm cluster replace."+ifStolen,
-				"Homes still believe node %d (%s), which has been removed.", n.ID, n.Name)
-		case !removed && !signed:
-			w.add("directory_stale", api.Degraded, "", "Repeat prearm cluster add or replace, with the same name and addresses."+ifStolen,
-				"The authority has not signed for node %s, so it serves no home.", n.Name)
-		}
-	}
-	return w
-}

@@ -186,20 +186,9 @@ func (s *Server) fillEmptyDisk(ctx context.Context, d api.Decision) error {
 	return s.cfg.Admin.TakeSurvivorsConfig(ctx, members)
 }
 
-// emptyDiskWarnings names the nodes that run with no fleet config. To the others' seats they seem not to answer.
-func emptyDiskWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) (w warnings) {
-	for _, n := range c.Topology.Members() {
-		if statuses[n.ID].Empty {
-			w.add("empty_disk", api.Degraded, "", "Start three nodes that have their disks. If only two are left, see prearm cluster decide --accept-loss.",
-				"Node %s has an empty disk, and waits for three others to give it the fleet config.", n.Name)
-		}
-	}
-	return w
-}
-
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
 	for _, r := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
-		if !r.heard {
+		if !r.Heard {
 			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"prearm/api"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/reserve"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/contract"
@@ -48,7 +48,7 @@ func (s *Server) retract(ctx context.Context, schedule contract.Schedule) {
 
 // checkInTouch fails unless the given shards were heard, and those that have borrowed from them. It spares
 // the others from coming down to a proposal that could not be recorded.
-func checkInTouch(ids []shard.ID, readings []reading) error {
+func checkInTouch(ids []shard.ID, readings []reserve.Reading) error {
 	needed := slices.Clone(ids)
 	for _, r := range readings {
 		if slices.Contains(ids, r.Shard) {
@@ -56,7 +56,7 @@ func checkInTouch(ids []shard.ID, readings []reading) error {
 		}
 	}
 	for _, r := range readings {
-		if !r.heard && slices.Contains(needed, r.Shard) {
+		if !r.Heard && slices.Contains(needed, r.Shard) {
 			return fmt.Errorf("the contract is not changed: shard %d would have to give something up, but does not answer: bring back its nodes, and repeat this", r.Shard)
 		}
 	}
@@ -115,26 +115,4 @@ func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.
 				"Shards that are cut off may hold it all the same, until one lease after they are back: bring back their nodes, and repeat this", id)
 		}
 	}
-}
-
-// showProposal adds to a reading whose shares are those that are held. sold is the fleet config with the recorded ones.
-// This node cannot tell whether the proposal has been recorded since, so shortfalls count from the larger.
-func showProposal(c *api.Capacity, sold *fleet.Config) {
-	due := sold.Rollout.Due
-	c.Fleet.Shortfall = max(due.Total()-c.Fleet.Armed, 0)
-	for i := range c.Regions {
-		r := &c.Regions[i]
-		r.Shortfall = max(due.Shares[r.Name]-r.Armed, 0)
-	}
-	severity, remedy := api.Notice, "Nothing: it is recorded once its shards hold it."
-	if sold.ProposalInDoubt() {
-		severity, remedy = api.Critical, "A restore or an accepted loss may have forgotten which is sold: set that one with prearm contract set."
-	} else if c.Time.Sub(sold.Proposal.Since.Time()) > defaultTimeout {
-		severity, remedy = api.Critical, "Bring this node and the fleet group back in touch, and see what is sold in prearm contract show."
-	}
-	w := warnings(c.Warnings)
-	w.add("contract_proposed", severity, "", remedy,
-		"Shards keep within a proposed contract, of %.2f MW now, that this node has not seen recorded. The last that it saw recorded has %.2f MW.",
-		c.Fleet.Share.MW(), due.Total().MW())
-	c.Warnings = w.worstFirst()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
@@ -45,19 +44,4 @@ func oversizedSnapshot(c *fleet.Config, statuses map[topology.NodeID]NodeStatus)
 		}
 	}
 	return ""
-}
-
-// roomWarnings warns of disks that are nearly full, and of a group that has outgrown a message.
-func roomWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) (w warnings) {
-	for _, n := range c.Topology.Members() {
-		if free := statuses[n.ID].DiskFree; free != nil && *free < lowDisk {
-			w.add("disk_low", api.Degraded, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
-				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
-		}
-	}
-	if group := oversizedSnapshot(c, statuses); group != "" {
-		w.add("snapshot_too_large", api.Critical, "", "Empty, drain and replace no node. In place of a backup, stop one node at a time and copy its data folder, for prearm recover.",
-			"No backup can be taken, and an empty seat cannot be refilled: %s.", group)
-	}
-	return w
 }

@@ -4,17 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 )
-
-// divergenceWarningTimeout is how long the warning stays up after a seat's state has differed from the majority's.
-const divergenceWarningTimeout = 24 * time.Hour
 
 func (s *Server) skipRoute() {
 	serve(s, route{
@@ -49,43 +44,6 @@ func describeState(seat *api.Seat, status multiraft.Status) {
 	}
 	if status.Divergence.Count > 0 {
 		seat.Divergence = new(api.Divergence(status.Divergence))
-	}
-}
-
-// states warns of the seats of one group that have halted, or whose states differ.
-func (w *warnings) states(c *api.Cluster, g api.Group) {
-	id := topology.GroupID(g.ID)
-	name := func(seat api.Seat) string {
-		return c.Nodes[slices.IndexFunc(c.Nodes, func(n api.Node) bool { return n.ID == seat.Node })].Name
-	}
-	var halt *api.Halt
-	var halted []string
-	var agreed, disputed uint64
-	for _, seat := range g.Seats {
-		agreed = max(agreed, seat.Agreed)
-		disputed = max(disputed, seat.Disputed)
-		if seat.Halt != nil {
-			halted = append(halted, name(seat))
-			if halt == nil || seat.Halt.Index > halt.Index {
-				halt = seat.Halt
-			}
-		}
-		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningTimeout {
-			w.add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Unless it was given up with --accept-loss, test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",
-				"The state of %v on node %s differed from the majority's at entry %d, and was thrown away.", id, name(seat), d.Index)
-		}
-	}
-	if halt != nil {
-		severity := api.Degraded
-		if g.Leader == nil {
-			severity = api.Critical
-		}
-		w.add("seat_halted", severity, g.Region, multiraft.Halt(*halt).Remedy(id),
-			"On nodes %v, %v cannot apply entry %d: %s.", halted, id, halt.Index, halt.Cause)
-	}
-	if disputed > agreed {
-		w.add("states_disputed", api.Critical, g.Region, "Start any node that is down, to break the tie. Otherwise see PrearmStatesDisputed in operating.md.",
-			"The seats of %v differ at entry %d, and no three agree. Nothing has been thrown away, and its answers may be wrong.", id, disputed)
 	}
 }
 

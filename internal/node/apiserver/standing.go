@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/health"
 	"prearm/internal/sys/clock"
 )
 
@@ -38,13 +39,14 @@ func (r route) servedEarly(toAuthority bool) bool {
 func (s *Server) whyItWaits(ctx context.Context) api.Cluster {
 	c := s.cluster(ctx)
 	c.ExpectedStorm = 0
-	c.Warnings = append(s.standingWarnings(), clusterWarnings(&c)...).worstFirst()
+	c.Warnings = append(s.standingWarnings(), health.OfGroups(&c)...).WorstFirst()
 	return c
 }
 
-func (s *Server) standingWarnings() (w warnings) {
+func (s *Server) standingWarnings() health.Warnings {
+	w := health.Warnings{} // never null in JSON
 	if caughtUp, unheard := s.cfg.CaughtUp(); !caughtUp {
-		w.add("node_waiting", api.Critical, "", "Ask another node, or start those that are down. If one cannot start, see prearm cluster decide.",
+		w.Add("node_waiting", api.Critical, "", "Ask another node, or start those that are down. If one cannot start, see prearm cluster decide.",
 			"This node has restarted, and its disk may be old, so it tells tokens only why it waits: %s.", awaited(unheard))
 	}
 	return w

@@ -94,27 +94,3 @@ func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.D
 	c.Orders = []fleet.Order{{Shard: id.Shard(), Seen: progress[id.Shard()].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
 	return s.order(ctx, c)
 }
-
-// suspects warns of the devices that have broken a bound, and names a few.
-func (w *warnings) suspects(fleet api.Headcount, readings []reading) {
-	const mostNamed = 5
-	var named []string
-	for i := range readings {
-		for _, suspect := range readings[i].NamedSuspects {
-			if readings[i].heard && len(named) < mostNamed {
-				named = append(named, fmt.Sprintf("%s (%s)", suspect.Name, strings.Join(suspect.Breaches.Names(), ", ")))
-			}
-		}
-	}
-	if more := fleet.Suspect - len(named); more > 0 {
-		named = append(named, fmt.Sprintf("and %d more", more))
-	}
-	if fleet.Suspect > 0 {
-		w.add("suspect_devices", api.Notice, "", "See prearm device suspects. Suspend a device until its sensor is mended, or revoke it if it is stolen.",
-			"Devices have broken a bound in the last hour, and were not believed: %s.", strings.Join(named, ", "))
-	}
-	if fleet.Suspended > 0 {
-		w.add("suspended_devices", api.Notice, "", "Bring them back with prearm device resume.",
-			"Suspended devices get no share, and there are %d.", fleet.Suspended)
-	}
-}

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/reserve"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -21,9 +22,9 @@ func TestAShareFallsOnlyIfItsShardAndItsBorrowersAreHeard(t *testing.T) {
 		5: {{Lender: 5, Borrower: 4, Lent: 100}},
 	}
 	for unheard, refused := range map[shard.ID]bool{1: true, 2: true, 3: false, 4: false, 5: false} {
-		var readings []reading
+		var readings []reserve.Reading
 		for id := shard.ID(1); id <= 5; id++ {
-			readings = append(readings, reading{Summary: shard.Summary{Shard: id, Loans: loans[id]}, heard: id != unheard, known: true})
+			readings = append(readings, reserve.Reading{Summary: shard.Summary{Shard: id, Loans: loans[id]}, Heard: id != unheard, Known: true})
 		}
 		if err := checkInTouch([]shard.ID{1}, readings); (err != nil) != refused {
 			t.Errorf("with shard %d unheard, the answer is %v", unheard, err)

@@ -33,20 +33,3 @@ func (s *Server) commitUpgrade(ctx context.Context, in *body[api.Upgrade]) (*str
 	}
 	return nil, s.do(ctx, fleet.Command{Upgrade: format.Number(to)})
 }
-
-func (w *warnings) upgrade(c *api.Cluster) {
-	upgraded := 0
-	for _, n := range c.Nodes {
-		if n.NewestFormat > c.Format {
-			upgraded++
-		}
-	}
-	switch {
-	case upgraded == len(c.Nodes):
-		w.add("upgrade_uncommitted", api.Notice, "", "Run prearm cluster commit-upgrade once you trust the new version. Until then you can go back to the old one.",
-			"Every node could run format %d, and the cluster is still in format %d.", c.CommonFormat(), c.Format)
-	case upgraded > 0:
-		w.add("upgrade_unfinished", api.Notice, "", "Upgrade the other nodes, or take these back, one at a time.",
-			"%d of the %d nodes could run a newer format than the cluster's, which is %d.", upgraded, len(c.Nodes), c.Format)
-	}
-}

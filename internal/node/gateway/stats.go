@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"net/netip"
 	"sync/atomic"
 
+	"prearm/internal/core/health"
 	"prearm/protocol/unit"
 )
 
@@ -54,18 +54,8 @@ func (g *Gateway) Stats() (s Stats) {
 // ForgottenSerial returns the highest serial that a hello has named, of those that an accepted loss may have taken back.
 func (g *Gateway) ForgottenSerial() uint64 { return g.forgottenSerial.Load() }
 
-// Homes is what a gateway has noticed about the homes that use it.
-type Homes struct {
-	// Active homes were heard in the last few minutes. OldKeys are those of them that last used a
-	// secret older than the newest. Both are counted once a minute.
-	Active, OldKeys int
-	// Impersonated homes have had requests sent in their names by someone else.
-	Impersonated int
-	// Impersonator is the address from which most of those came, if any came through this gateway.
-	Impersonator netip.AddrPort
-	// Superseded says that a hello has lately named a newer directory than this node has. Anyone can send one.
-	Superseded bool
-}
+// Homes is what a gateway has noticed about the homes.
+type Homes = health.Homes
 
 // Homes returns what the gateway has noticed.
 func (g *Gateway) Homes() Homes {

@@ -1,4 +1,4 @@
-package apiserver
+package reserve
 
 import (
 	"slices"
@@ -19,14 +19,14 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}},
 	}}}
 	config.Rollout.Limit = map[string]unit.Watts{"north": 1000}
-	readings := []reading{
-		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{0: 500, plan.Deepest: 500}, Loans: []shard.Loan{
+	readings := []Reading{
+		{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{0: 500, plan.Deepest: 500}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 1, Lent: 70}, {Lender: 2, Borrower: 1, Lent: 9},
 		}}},
-		{region: "north", known: true, Summary: shard.Summary{Shard: 2, Floor: shard.Profile{0: 400, plan.Deepest: 400}, Loans: []shard.Loan{
+		{Region: "north", Known: true, Summary: shard.Summary{Shard: 2, Floor: shard.Profile{0: 400, plan.Deepest: 400}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 2, Lent: 30},
 		}}},
-		{region: "coast", heard: true, known: true, Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{
+		{Region: "coast", Heard: true, Known: true, Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 1, Lent: 100, Returned: 20}, {Lender: 3, Borrower: 2, Lent: 30, Returned: 30},
 		}}},
 	}
@@ -63,7 +63,7 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 			[]api.Loan{{Lender: "north", Borrower: "coast", Watts: 120}},
 		},
 	} {
-		got := capacityOf(config, []reading{
+		got := capacityOf(config, []Reading{
 			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 3, Loans: c.coast}},
@@ -90,7 +90,7 @@ func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHear
 		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800}, 20, 150},
 		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
 	} {
-		south := capacityOf(config, []reading{
+		south := capacityOf(config, []Reading{
 			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, c.held)}}}},
 			{Summary: shard.Summary{Shard: 2, Assignment: c.assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: c.held}}}},
 			{Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: 2, Lent: 90}}}},
@@ -106,7 +106,7 @@ func TestOnlyWhatIsArmedForTheProductThatIsSoldCoversIt(t *testing.T) {
 		config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
 		config.Rollout.Due = contract.Contract{Terms: contract.Terms{Product: product}, Shares: map[string]unit.Watts{"north": 1000}}
 		floor := shard.Profile{0: 120, plan.Deepest: 1000}
-		c := capacityOf(config, []reading{{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: floor}}}, 1)
+		c := capacityOf(config, []Reading{{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Floor: floor}}}, 1)
 		short := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "contract_short" && w.Severity != api.Notice })
 		if c.Product != product || c.Fleet.Armed != want || c.Regions[0].Armed != want || c.Shards[0].Armed != want || short != (want < 1000) {
 			t.Errorf("under %v, want %d W armed, not %+v", product, want, c)
@@ -118,9 +118,9 @@ func TestTheShardThatHoldsARestoredFleetIsNamed(t *testing.T) {
 	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
 		{Name: "north", Shards: []shard.ID{1}}, {Name: "hill", Shards: []shard.ID{2}},
 	}}}
-	c := capacityOf(config, []reading{
-		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Learning: true, Shrunk: true}},
-		{region: "hill", heard: true, known: true, Summary: shard.Summary{Shard: 2, Learning: true}},
+	c := capacityOf(config, []Reading{
+		{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Learning: true, Shrunk: true}},
+		{Region: "hill", Heard: true, Known: true, Summary: shard.Summary{Shard: 2, Learning: true}},
 	}, 1)
 	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool {
 		return w.Code == "restored" && strings.Contains(w.Message, "shards 2 (hill).") && strings.Contains(w.Remedy, "Bring back")
@@ -136,11 +136,11 @@ func TestAnUnheardBorrowersOldLoanIsNotPublishedOverItsCover(t *testing.T) {
 		{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}},
 	}}}
 	config.Rollout = fleet.Rollout{Revision: 2, Limit: map[string]unit.Watts{"south": 800}, CoverLimit: map[string]int{"south": 5}}
-	south := capacityOf(config, []reading{
-		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{
+	south := capacityOf(config, []Reading{
+		{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200, Returned: 200},
 		}}},
-		{region: "south", known: true, Summary: shard.Summary{Shard: 2, Assignment: shard.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
+		{Region: "south", Known: true, Summary: shard.Summary{Shard: 2, Assignment: shard.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200},
 		}}},
 	}, 1).Regions[1]

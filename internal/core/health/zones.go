@@ -1,4 +1,4 @@
-package apiserver
+package health
 
 import (
 	"slices"
@@ -7,6 +7,20 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 )
+
+const majority = topology.Voters/2 + 1
+
+// Assess works out, from a cluster's nodes and groups, what more it could lose.
+func Assess(c *api.Cluster, zones []string) {
+	c.CanLose = topology.Voters - majority
+	for _, g := range c.Groups {
+		c.CanLose = min(c.CanLose, g.CaughtUp()-majority)
+	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].RestartWaitsFor = restartWaitsFor(c, n.ID)
+	}
+	c.Zones = describeZones(c, zones)
+}
 
 // describeZones says what the loss of each zone would stop, going by the seats that have caught up.
 func describeZones(c *api.Cluster, names []string) []api.Zone {
@@ -90,7 +104,7 @@ func nodeNames(c *api.Cluster, ids []int) string {
 	return strings.Join(names, ", ")
 }
 
-func (w *warnings) restarts(c *api.Cluster) {
+func (w *Warnings) restarts(c *api.Cluster) {
 	var needed, awaited, absent []int
 	for _, n := range c.Nodes {
 		if len(n.RestartWaitsFor) > 0 {
@@ -106,18 +120,18 @@ func (w *warnings) restarts(c *api.Cluster) {
 	const remedy = "Restart nothing until the absent nodes are back or replaced. If it happens, make sure that they are off, and use prearm cluster decide --stopped."
 	switch {
 	case len(needed) > 0:
-		w.add("restart_would_wait", api.Critical, "", remedy,
+		w.Add("restart_would_wait", api.Critical, "", remedy,
 			"If any of %s restarts, its groups stay stopped, even once it is back, and wait for %s.", nodeNames(c, needed), nodeNames(c, awaited))
 	case len(absent) > 0:
-		w.add("power_cut_would_wait", api.Notice, "", remedy,
+		w.Add("power_cut_would_wait", api.Notice, "", remedy,
 			"If two more nodes of a group restart together, as in a power cut, it stays stopped and waits for %s.", nodeNames(c, absent))
 	}
 }
 
-func (w *warnings) zones(c *api.Cluster) {
+func (w *Warnings) zones(c *api.Cluster) {
 	for _, z := range c.Zones {
 		if len(z.Groups) > 0 {
-			w.add("zone_needed", api.Notice, "",
+			w.Add("zone_needed", api.Notice, "",
 				"Bring back the nodes that are down, and let moving seats settle. With all up, it takes five nodes of which no more than two share a zone.",
 				"Losing zone %s would stop %s.", z.Label(), z.Stops())
 		}

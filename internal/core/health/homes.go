@@ -1,4 +1,4 @@
-package apiserver
+package health
 
 import (
 	"fmt"
@@ -23,13 +23,26 @@ const (
 	oldKeyPercent = 5
 )
 
+// Homes is what a gateway has noticed about the homes that use it.
+type Homes struct {
+	// Active homes were heard in the last few minutes. OldKeys are those of them that last used a
+	// secret older than the newest. Both are counted once a minute.
+	Active, OldKeys int
+	// Impersonated homes have had requests sent in their names by someone else.
+	Impersonated int
+	// Impersonator is the address from which most of those came, if any came through this gateway.
+	Impersonator netip.AddrPort
+	// Superseded says that a hello has lately named a newer directory than this node has. Anyone can send one.
+	Superseded bool
+}
+
 // homeWarnings warns of what the nodes' gateways have noticed about the homes.
-func homeWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus, now unit.UTC) []api.Warning {
-	var w warnings
+func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
+	var w Warnings
 	var active, oldKeys, impersonated, superseded, planned int
 	var source string
 	for _, n := range c.Topology.Members() {
-		homes := statuses[n.ID].Homes
+		homes := nodes[n.ID].Homes
 		active += homes.Active
 		oldKeys += homes.OldKeys
 		impersonated += homes.Impersonated
@@ -45,16 +58,16 @@ func homeWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus, now 
 	}
 	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
 	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < planned {
-		w.add("directory_superseded", api.Critical, "", "If a later restore has been run, stop these nodes, and restore this cluster's backup again.",
+		w.Add("directory_superseded", api.Critical, "", "If a later restore has been run, stop these nodes, and restore this cluster's backup again.",
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
 	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
-		w.add("homes_impersonated", api.Critical, "", `Follow "When a node is stolen" in operating.md.`,
+		w.Add("homes_impersonated", api.Critical, "", `Follow "When a node is stolen" in operating.md.`,
 			"Someone has sent requests in the names of at least %d homes, which takes a node's secrets.%s", impersonated, source)
 	}
 	if secrets := c.Keys.Secrets; len(secrets) > 1 && oldKeys*100 > active*oldKeyPercent {
 		if age := now.Sub(secrets[len(secrets)-1].Made); age > renewalTime {
-			w.add("keys_not_renewed", api.Degraded, "", "Look for a flood of packets at the gateways, or for a network that drops hellos of 600 bytes.",
+			w.Add("keys_not_renewed", api.Degraded, "", "Look for a flood of packets at the gateways, or for a network that drops hellos of 600 bytes.",
 				"%d%% of homes still use an old secret, which may be destroyed in %v. They would then get no plan without a handshake.",
 				oldKeys*100/active, max(fleet.RetirementDelay-age, 0).Round(time.Minute))
 		}

@@ -1,0 +1,32 @@
+package health
+
+import (
+	"prearm/api"
+	"prearm/internal/core/fleet"
+)
+
+// emptyDiskWarnings names the nodes that run with no fleet config. To the others' seats they seem not to answer.
+func emptyDiskWarnings(c *fleet.Config, nodes Nodes) (w Warnings) {
+	for _, n := range c.Topology.Members() {
+		if nodes[n.ID].Empty {
+			w.Add("empty_disk", api.Degraded, "", "Start three nodes that have their disks. If only two are left, see prearm cluster decide --accept-loss.",
+				"Node %s has an empty disk, and waits for three others to give it the fleet config.", n.Name)
+		}
+	}
+	return w
+}
+
+// roomWarnings warns of disks that are nearly full, and of a group that has outgrown a message.
+func roomWarnings(f Facts) (w Warnings) {
+	for _, n := range f.Config.Topology.Members() {
+		if free := f.Nodes[n.ID].DiskFree; free != nil && *free < f.LowDisk {
+			w.Add("disk_low", api.Degraded, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
+				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
+		}
+	}
+	if f.Oversized != "" {
+		w.Add("snapshot_too_large", api.Critical, "", "Empty, drain and replace no node. In place of a backup, stop one node at a time and copy its data folder, for prearm recover.",
+			"No backup can be taken, and an empty seat cannot be refilled: %s.", f.Oversized)
+	}
+	return w
+}

@@ -1,0 +1,139 @@
+// Package reserve adds up what the shards say into the reserve of each region and of the fleet, and warns of what is wrong with it.
+package reserve
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A Reading is a shard's summary. Heard says that the shard answered just now. If it did not, the
+// summary is the last known one, or empty if Known is false.
+type Reading struct {
+	shard.Summary
+	Region       string
+	Heard, Known bool
+}
+
+// mayBeLearning reports whether the shard may have forgotten loans on which plans still rest.
+func (r *Reading) mayBeLearning(config *fleet.Config) bool {
+	return r.Learning || !r.Heard && config.Rollout.Relearning
+}
+
+// Read sums the shards' readings, which were asked for at began. A shard that did not answer adds nothing to the floor (promise 2).
+func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.Now) api.Capacity {
+	c := capacityOf(config.HeldAt(now), readings, began)
+	if config.Proposal != nil {
+		showProposal(&c, config.At(now))
+	}
+	return c
+}
+
+func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capacity {
+	rollout := config.Rollout
+	c := api.Capacity{Time: now.Time(), Product: rollout.Due.Product, Loans: loans(config, readings)}
+	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
+	for _, name := range config.Regions() {
+		region := api.Region{Name: name, Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		c.Regions = append(c.Regions, region)
+	}
+	if rollout.Shrinking {
+		c.Change = &api.Change{Since: rollout.Since.Time(), Waiting: []shard.ID{}}
+	}
+	for i := range readings {
+		r := &readings[i]
+		var own api.Reserve
+		addReading(&own, r, rollout.Due.Product, now)
+		c.Shards = append(c.Shards, api.ShardReading{
+			ID: r.Shard, Region: r.Region, Heard: r.Heard, Learning: r.Learning, Ordered: config.Assignment(r.Shard).Share,
+			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
+		})
+		if until := now.Add(r.LearningFor).Time(); r.Heard && r.LearningFor > 0 && until.After(c.RelearningUntil) {
+			c.RelearningUntil = until
+		}
+		if c.Change != nil && (!r.Heard || !config.Shrunk(&r.Summary)) {
+			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
+		}
+	}
+	c.Warnings = reserveWarnings(&c, readings, rollout.Ordered.Lease)
+	return c
+}
+
+// reserve sums the regions for which in returns true.
+func reserve(config *fleet.Config, readings []Reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
+	sum := api.Reserve{ArmedCurve: make([]unit.Watts, plan.Deepest+1), CeilingCurve: make([]unit.Watts, plan.Deepest+1)}
+	for _, name := range config.Regions() {
+		if rollout := &config.Rollout; in(name) {
+			sum.Share += rollout.Due.Shares[name]
+			sum.Ordered += rollout.Ordered.Shares[name]
+			sum.ShareLimit += rollout.Limit[name]
+			sum.BorrowLimit += rollout.BorrowLimit(name)
+		}
+	}
+	for i := range readings {
+		if in(readings[i].Region) {
+			addReading(&sum, &readings[i], config.Rollout.Due.Product, now)
+		}
+	}
+	for _, loan := range loans {
+		if in(loan.Lender) {
+			sum.Lent += loan.Watts
+		}
+		if in(loan.Borrower) {
+			sum.Borrowed += loan.Watts
+		}
+	}
+	if sum.LoansUnknown = slices.ContainsFunc(readings, func(r Reading) bool { return in(r.Region) && r.mayBeLearning(config) }); sum.LoansUnknown {
+		sum.Lent, sum.Borrowed = 0, 0
+	}
+	sum.Shortfall = max(sum.Share-sum.Armed, 0)
+	return sum
+}
+
+func addReading(sum *api.Reserve, r *Reading, sold contract.Product, now unit.UTC) {
+	if !r.Heard {
+		sum.Unknown++
+		if r.Known {
+			old := cmp.Or(sum.LastKnown, &api.LastKnown{})
+			old.Age = max(old.Age, api.InSeconds(now.Sub(r.Time)))
+			old.Armed += shard.Armed(r.Floor, sold)
+			old.Ceiling += r.Ceiling[plan.Deepest]
+			addHeadcount(&old.Devices, &r.Summary)
+			sum.LastKnown = old
+		}
+		return
+	}
+	sum.Armed += shard.Armed(r.Floor, sold)
+	sum.Ceiling += r.Ceiling[plan.Deepest]
+	for level := range sum.ArmedCurve {
+		sum.ArmedCurve[level] += r.Floor[level]
+		sum.CeilingCurve[level] += r.Ceiling[level]
+	}
+	sum.Planned += r.Planned
+	sum.Offered += r.Offered
+	sum.Fallbacks += r.Fallbacks
+	sum.Exposed += r.Exposed
+	sum.Overdue += r.Overdue
+	sum.Reports += r.Reports
+	if r.CutOff() {
+		sum.Silent++
+	}
+	addHeadcount(&sum.Devices, &r.Summary)
+}
+
+func addHeadcount(h *api.Headcount, s *shard.Summary) {
+	h.Enrolled += s.Enrolled
+	h.Leased += s.Leased
+	h.Armed += s.Armed
+	h.Fallback += max(s.Enrolled-s.Leased, 0)
+	h.Pending += s.Pending
+	h.Responding += s.Responding
+	h.Suspect += s.Suspects
+	h.Suspended += s.Suspended
+}

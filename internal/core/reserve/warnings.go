@@ -1,0 +1,149 @@
+package reserve
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/health"
+)
+
+const (
+	// coveredPercent is how much of a share must be armed for the contract to count as met.
+	coveredPercent = 97
+	// fallbackPercent is how many of a region's devices may be without a plan before there is a
+	// warning. Fewer is normal churn.
+	fallbackPercent = 5
+	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
+	overduePercent = 20
+	// proposalPatience is how long a proposal may wait to be recorded. It outlasts an election or two.
+	proposalPatience = 10 * time.Second
+)
+
+func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) []api.Warning {
+	w := health.Warnings{}
+	if f := c.Fleet; f.Armed < f.Share.Percent(coveredPercent) {
+		w.Add("contract_short", api.Critical, "",
+			"The regions' warnings give the cause. If it will last, lower the contract and tell the buyer.",
+			"%.2f MW is surely armed, of %.2f MW sold.", f.Armed.MW(), f.Share.MW())
+	}
+	for _, r := range c.Regions {
+		warnOfRegion(&w, r)
+	}
+	warnOfSuspects(&w, c.Fleet.Devices, readings)
+	if c.Change != nil {
+		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
+		if c.Time.Sub(c.Change.Since) > 2*lease {
+			severity = api.Degraded
+			remedy = "Bring back those shards or their devices, or wait for their responses to end. Until then, shares grow only by what those responses leave."
+		}
+		w.Add("contract_changing", severity, "", remedy, "The contract is changing, and waits for shards %v.", c.Change.Waiting)
+	}
+	if slices.ContainsFunc(c.Shards, func(s api.ShardReading) bool { return s.Learning }) {
+		warnOfRestore(&w, c.RelearningUntil, readings)
+	}
+	return w.WorstFirst()
+}
+
+// warnOfRestore names the shards that have not relearnt their plans, since any one of them holds the whole fleet.
+func warnOfRestore(w *health.Warnings, until time.Time, readings []Reading) {
+	message := "The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans."
+	if !until.IsZero() {
+		message += " Forgotten plans may last until " + until.UTC().Format(time.RFC3339) + "."
+	}
+	var waiting []string
+	for i := range readings {
+		if r := &readings[i]; !r.Heard || r.Learning && !r.Shrunk {
+			waiting = append(waiting, fmt.Sprintf("%d (%s)", r.Shard, r.Region))
+		}
+	}
+	if len(waiting) > 0 {
+		message += " It waits for shards " + strings.Join(waiting, ", ") + "."
+	}
+	w.Add("restored", api.Notice, "",
+		"Nothing: shares rise once forgotten plans have ended, and the grid is calm. Bring back any shard that is not heard.",
+		"%s", message)
+}
+
+// warnOfRegion gives the first cause that explains a region's state.
+func warnOfRegion(w *health.Warnings, r api.Region) {
+	short := r.Armed < r.Ordered.Percent(coveredPercent)
+	switch d := r.Devices; {
+	case r.Unknown > 0:
+		w.Add("region_unheard", api.Critical, r.Name,
+			"See which nodes are down in prearm status, and start them. Its devices keep their plans for one lease, then fall back.",
+			"%d of the shards of %s did not answer, so what they have armed counts as nothing.", r.Unknown, r.Name)
+	case d.Enrolled == 0 && r.Share > 0:
+		w.Add("region_empty", api.Degraded, r.Name, "Enrol its devices with prearm device enroll.", "%s has no devices.", r.Name)
+	case r.Silent > 0:
+		w.Add("region_silent", api.Critical, r.Name,
+			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
+			"%d of the shards of %s have stopped hearing their devices, or are not heard by them.", r.Silent, r.Name)
+	case d.Fallback*100 > d.Enrolled*fallbackPercent:
+		w.Add("devices_on_fallback", api.Degraded, r.Name,
+			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",
+			"%d of the %d devices in %s may have no plan, and would use their fallback.", d.Fallback, d.Enrolled, r.Name)
+	case r.Overdue > r.Ceiling.Percent(overduePercent):
+		w.Add("devices_overdue", api.Degraded, r.Name, "Check the region's network and power.",
+			"%.2f MW in %s is with devices that have missed two check-ins. If they have lost power, it is not there.", r.Overdue.MW(), r.Name)
+	case short && r.Offered < r.Ordered:
+		w.Add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",
+			"The devices in %s can deliver %.2f MW, of a share of %.2f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
+	case short:
+		w.Add("region_arming", api.Notice, r.Name, "Nothing, unless it outlasts a lease: devices take up shares as they check in.",
+			"%s has armed %.2f MW of %.2f MW, and has power to spare.", r.Name, r.Armed.MW(), r.Ordered.MW())
+	}
+	if r.Lent > 0 {
+		w.Add("region_covered", api.Notice, r.Name, "Nothing: it takes its share back when it can fill it.",
+			"Other regions have taken on %.2f MW of the share of %s.", r.Lent.MW(), r.Name)
+	}
+}
+
+// warnOfSuspects warns of the devices that have broken a bound, and names a few.
+func warnOfSuspects(w *health.Warnings, fleet api.Headcount, readings []Reading) {
+	const mostNamed = 5
+	var named []string
+	for i := range readings {
+		for _, suspect := range readings[i].NamedSuspects {
+			if readings[i].Heard && len(named) < mostNamed {
+				named = append(named, fmt.Sprintf("%s (%s)", suspect.Name, strings.Join(suspect.Breaches.Names(), ", ")))
+			}
+		}
+	}
+	if more := fleet.Suspect - len(named); more > 0 {
+		named = append(named, fmt.Sprintf("and %d more", more))
+	}
+	if fleet.Suspect > 0 {
+		w.Add("suspect_devices", api.Notice, "", "See prearm device suspects. Suspend a device until its sensor is mended, or revoke it if it is stolen.",
+			"Devices have broken a bound in the last hour, and were not believed: %s.", strings.Join(named, ", "))
+	}
+	if fleet.Suspended > 0 {
+		w.Add("suspended_devices", api.Notice, "", "Bring them back with prearm device resume.",
+			"Suspended devices get no share, and there are %d.", fleet.Suspended)
+	}
+}
+
+// showProposal adds to a reading whose shares are those that are held. sold is the fleet config with the recorded ones.
+// This node cannot tell whether the proposal has been recorded since, so shortfalls count from the larger.
+func showProposal(c *api.Capacity, sold *fleet.Config) {
+	due := sold.Rollout.Due
+	c.Fleet.Shortfall = max(due.Total()-c.Fleet.Armed, 0)
+	for i := range c.Regions {
+		r := &c.Regions[i]
+		r.Shortfall = max(due.Shares[r.Name]-r.Armed, 0)
+	}
+	severity, remedy := api.Notice, "Nothing: it is recorded once its shards hold it."
+	if sold.ProposalInDoubt() {
+		severity, remedy = api.Critical, "A restore or an accepted loss may have forgotten which is sold: set that one with prearm contract set."
+	} else if c.Time.Sub(sold.Proposal.Since.Time()) > proposalPatience {
+		severity, remedy = api.Critical, "Bring this node and the fleet group back in touch, and see what is sold in prearm contract show."
+	}
+	w := health.Warnings(c.Warnings)
+	w.Add("contract_proposed", severity, "", remedy,
+		"Shards keep within a proposed contract, of %.2f MW now, that this node has not seen recorded. The last that it saw recorded has %.2f MW.",
+		c.Fleet.Share.MW(), due.Total().MW())
+	c.Warnings = w.WorstFirst()
+}
