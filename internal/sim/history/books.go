@@ -48,32 +48,6 @@ type Row struct {
 	Notes       Notes
 }
 
-// Notes are a record's columns for what was assumed, was not measured, or came after the release, and its caveats.
-type Notes struct {
-	Given, CutShort, Unsettled bool
-	Assumed, WayBackEnergy     unit.Millijoules
-	Unmeasured, WayBack        time.Duration
-}
-
-const rowCells = 12
-
-func (r Row) appendCells(cells []uint64) []uint64 {
-	n := &r.Notes
-	return append(cells, r.Device, uint64(r.Outcome), uint64(r.Activations), uint64(r.Energy), uint64(r.Baseline),
-		uint64(flag(n.Given)), uint64(flag(n.CutShort)), uint64(flag(n.Unsettled)),
-		uint64(n.Assumed), uint64(n.WayBackEnergy), uint64(n.Unmeasured), uint64(n.WayBack))
-}
-
-func rowOf(c []uint64) Row {
-	return Row{
-		Device: c[0], Outcome: Outcome(c[1]), Activations: int(c[2]), Energy: unit.Millijoules(c[3]), Baseline: unit.Watts(c[4]),
-		Notes: Notes{
-			Given: c[5] != 0, CutShort: c[6] != 0, Unsettled: c[7] != 0,
-			Assumed: unit.Millijoules(c[8]), WayBackEnergy: unit.Millijoules(c[9]), Unmeasured: time.Duration(c[10]), WayBack: time.Duration(c[11]),
-		},
-	}
-}
-
 // Outcome is what a row says of its device.
 type Outcome uint8
 
@@ -114,7 +88,10 @@ func statementName(event int) string { return fmt.Sprintf("statement-%03d.bin", 
 // WriteSettlement writes settlement.json, and a file of rows for each event.
 func WriteSettlement(folder Folder, s Settlement) error {
 	for i, event := range s.Events {
-		if err := writeTable(folder, statementName(i), event.Rows, Row.appendCells); err != nil {
+		err := writeTable(folder, statementName(i), event.Rows, func(r Row, cells []uint64) []uint64 {
+			return append(cells, r.Device, uint64(r.Outcome), uint64(r.Activations), uint64(r.Energy))
+		})
+		if err := errors.Join(err, writeNotes(folder, i, event.Rows)); err != nil {
 			return err
 		}
 	}
@@ -125,7 +102,12 @@ func WriteSettlement(folder Folder, s Settlement) error {
 func ReadSettlement(folder Folder) (Settlement, error) {
 	s, err := readJSON[Settlement](folder, "settlement.json")
 	for i := 0; i < len(s.Events) && err == nil; i++ {
-		s.Events[i].Rows, err = readTable(folder, statementName(i), rowCells, rowOf)
+		s.Events[i].Rows, err = readTable(folder, statementName(i), 4, func(c []uint64) Row {
+			return Row{Device: c[0], Outcome: Outcome(c[1]), Activations: int(c[2]), Energy: unit.Millijoules(c[3])}
+		})
+		if err == nil {
+			err = readNotes(folder, i, s.Events[i].Rows)
+		}
 	}
 	return s, err
 }
