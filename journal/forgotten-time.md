@@ -20,10 +20,10 @@ An accepted loss has no such flag. `TestTheDrillForAStolenBackup`, which restore
 
 The narrower default also narrows a thief: the drills' hour-long lease was refused, and a stolen node's hour-long plans would have been too. Those tests now name an envelope of an hour.
 
-**Open: `TestTheDrillForAStolenNode` fails since this change.** Two leases after the last step the fleet is armed, at 101%, but the change back to the true contract still waits for one shard, which fits some 10 s later.
-That shard has plans for 101% of its share, and allows for another 6% of hidden power until the loads of the last dip are back. So it rightly does not say that it fits.
-We suppose that it passed because the thief's longer lease was held back, which was O64, but did not show that. Two attempts failed: counting hidden power when the planner decides to cut, and the default envelope with a thief that keeps to it.
-To fit sooner the plans would have to fall to 99%. Promise 5 lets a change last until earlier responses end, so the drill may ask too much. It has not been changed.
+**`TestTheDrillForAStolenNode` then failed, under 8 orders of 12.** Two leases after the last step the fleet was armed, at 101%, but the change back to the true contract still waited for one shard.
+That shard allowed for another 6% of hidden power until the loads of the last dip were back, so it rightly did not say that it fitted. Nothing made it cut, since the plans alone were within their marks.
+Two attempts failed: counting hidden power when the planner decides to cut, and the default envelope with a thief that keeps to it. We then guessed, wrongly, that the drill asked too much.
+A shard that is over its budget already lowers all three marks for responses that exceed their plans. Hidden power is the same thing, and with it counted there all 12 orders pass.
 
 **A plan rose all the same.** Once the checker judged valid plans apart from responses, `TestARestorePublishesALoanThatResponsesStillHold` had 105,591 W against a limit of 96,610 W.
 We first suspected the unknown loans below, but it failed with the same figures without them. A responding home's plan is renewed at its response's watts, unless the shard is over its budget, and a learning shard never calls itself over.
