@@ -150,6 +150,10 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 	case lasted > 0 && (a.powerLost <= ends || last.limits != 0 || last.able == 0):
 		most = longestWayBack // nothing could know at the release that it would end early
 	}
+	if next := r.activation + 1; next < len(d.activations) {
+		// A crossing that came just after the hand-back may be dated just before it.
+		least = min(least, d.activations[next].from-a.to-late-2*d.scoreUncertainty)
+	}
 	if a.recorded < a.to || len(d.rollbacks) > 0 || !r.timed || d.nextIsUndated(r) {
 		least = 0
 	}
