@@ -138,6 +138,10 @@ type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
 	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
+	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended" doc:"Why it adds nothing to the offer, if it does not."`
+	Why      string    `json:"why,omitempty" doc:"The cause, in words."`
+	Program  string    `json:"program,omitempty" doc:"The software that it says it runs, with its version."`
+	Tags     []string  `json:"tags,omitempty" doc:"The operator's own, to search by."`
 	Fallback Curve     `json:"fallback"`
 	Enrolled time.Time `json:"enrolled"`
 	Revoked  time.Time `json:"revoked,omitzero"`
@@ -168,6 +172,11 @@ type Plan struct {
 type DevicePage struct {
 	Devices []Device `json:"devices"`
 	Next    string   `json:"next,omitempty" doc:"Pass as after for the next page."`
+	Matches int      `json:"matches" doc:"On all pages."`
+	Skipped int      `json:"skipped" doc:"On the pages before this one."`
+
+	States map[string]int `json:"states,omitempty" doc:"How many devices are in each state, of those that match all but the state and the cause."`
+	Causes []CauseTotal   `json:"causes,omitempty" doc:"Why some of those offer nothing, the largest first."`
 }
 
 // An Activation is one saved report.
@@ -236,7 +245,7 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 		case keyOwners[key] != "":
 			fault("%q has the same public key as %q: each device makes its own, with prearm device keygen", a.Name, keyOwners[key])
 		case a.Rating < MinRating:
-			fault("%q has a rating of %d W, which could never be changed: if %[2]d kW was meant, write %[2]d000", a.Name, a.Rating)
+			fault("%q has a rating of %d W, which is too little: if %[2]d kW was meant, write %[2]d000", a.Name, a.Rating)
 		default:
 			seen[a.Name] = true
 			keyOwners[key] = a.Name

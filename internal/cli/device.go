@@ -30,6 +30,7 @@ import (
 func deviceCommand() *cobra.Command {
 	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
+		deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
 
@@ -255,6 +256,11 @@ func deviceShowCommand() *cobra.Command {
 		return s.show(map[string]any{"device": d, "activations": activations}, func(t table) {
 			t.row("device", fmt.Sprintf("%s (%v), a %v of %d W in %s", d.Name, d.ID, d.Kind, d.Rating, d.Region))
 			t.row("state", d.State)
+			for _, row := range [][2]string{{"offers nothing", d.Why}, {"program", d.Program}, {"tags", strings.Join(d.Tags, " ")}} {
+				if row[1] != "" {
+					t.row(row[0], row[1])
+				}
+			}
 			if len(d.Breaches) > 0 {
 				t.row("breaches", strings.Join(d.Breaches, ", "))
 			}

@@ -8,45 +8,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"prearm/api"
-	"prearm/api/client"
 	"prearm/protocol/checkin"
 )
 
 const (
-	rosterPage = 10_000
 	// revocationsInFlight is how many revocations are sent at once, so that several can share one Raft commit.
 	revocationsInFlight = 8
 )
-
-func deviceListCommand() *cobra.Command {
-	var since timeFlag
-	cmd := remote(&cobra.Command{Use: "list", Short: "List the devices, one to a line: id, name, region, state, and when enrolled"}, func(s session, _ []string) error {
-		devices := []api.Device{}
-		for filter := (client.DeviceFilter{Limit: rosterPage}); ; {
-			page, err := s.Devices(s.ctx, filter)
-			if err != nil {
-				return err
-			}
-			for _, d := range page.Devices {
-				if !d.Enrolled.Before(since.Time) {
-					devices = append(devices, d)
-				}
-			}
-			if page.Next == "" {
-				break
-			}
-			filter.After = page.Next
-		}
-		return s.show(devices, func(t table) {
-			for _, d := range devices {
-				t.row(d.ID, d.Name, d.Region, d.State, when(d.Enrolled))
-			}
-		})
-	})
-	cmd.Flags().Var(&since, "enrolled-since", "leave out the devices enrolled before this time")
-	return cmd
-}
 
 func deviceRevokeListCommand() *cobra.Command {
 	var disown bool

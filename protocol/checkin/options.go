@@ -105,7 +105,8 @@ func (q *Request) appendOptions(b []byte) []byte {
 	if q.Part != nil {
 		b = appendOption(b, optionPart, q.Part.appendFigures(nil, false))
 	}
-	return append(q.appendNotes(appendHorizon(b, optionKeptHorizon, q.Horizon)), endOfOptions)
+	b = q.appendNotes(appendHorizon(b, optionKeptHorizon, q.Horizon))
+	return append(q.Status.appendOptions(b), endOfOptions)
 }
 
 func appendHorizon(b []byte, tag optionTag, horizon time.Duration) []byte {
@@ -125,6 +126,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 	q.HeldFor = 0
 	q.Part = nil
 	q.Horizon = 0
+	q.Status = Status{}
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {
@@ -140,7 +142,8 @@ func (q *Request) readOptions(r *wire.Reader) {
 			for i := range q.Reports {
 				q.Reports[i].Notes.read(&options.value)
 			}
-		default: // skipped
+		default:
+			q.Status.readOption(options.tag, &options.value)
 		}
 	}
 }

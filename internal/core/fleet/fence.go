@@ -65,6 +65,8 @@ func (c *Command) subject() string {
 		return "retention/"
 	case c.Bar != nil:
 		return fmt.Sprintf("bars/%v/", c.Bar.Device)
+	case len(c.Orders) > 0 && c.Orders[0].Edit != nil:
+		return "edits/"
 	case len(c.Orders) == 0 || c.Orders[0].Suspension.Action == 0:
 		return ""
 	case c.Orders[0].Suspension.Action == shard.ResumeAll:

@@ -29,6 +29,7 @@ type Order struct {
 	Revocation *Revocation `json:",omitempty"`
 
 	Suspension Suspension `json:",omitzero"`
+	Edit       *Edit      `json:",omitempty"`
 }
 
 // A Place puts a shard's orders in sequence. The Number alone would not do: it can go back when an epoch
@@ -59,6 +60,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		s.roster.revocations.keep(o.Revoke, o.Revocation)
 	case o.Suspension.Action != 0:
 		return nil, s.applySuspension(o.Suspension)
+	case o.Edit != nil:
+		s.edit(o.Edit)
 	}
 	return nil, nil
 }
@@ -78,7 +81,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	}
 	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
 	b = appendRevocation(wire.Flags(wire.Uint(b, o.Revoke), o.Disown), o.Revocation)
-	return wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device)
+	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
 
 func readOrder(r *wire.Reader) *Order {
@@ -91,6 +94,7 @@ func readOrder(r *wire.Reader) *Order {
 	r.Flags(&o.Disown)
 	o.Revocation = readRevocation(r)
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
+	o.Edit = readEdit(r)
 	return o
 }
 

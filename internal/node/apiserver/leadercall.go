@@ -57,6 +57,7 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 func (s *Server) HandleRelayed() {
 	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
+	handleRelayed(s, editCall, s.editDevices, nil)
 }
 
 // handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.

@@ -26,6 +26,7 @@ var (
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
 	enrolmentsCall   = newCall[[]checkin.DeviceID, []shard.Member]("shard/enrolments")
 	membersCall      = newCall[page, []shard.Device]("shard/members")
+	searchCall       = newCall[shard.Search, shard.Found]("shard/search")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
 
@@ -76,6 +77,10 @@ func (s *Server) handleCalls() {
 	})
 	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
 		return state.Availability(q), nil
+	})
+	handleQuery(s, searchCall, func(state *shard.Shard, q shard.Search) (shard.Found, error) {
+		q.Limit = min(q.Limit, MaxPage)
+		return state.Search(q), nil
 	})
 	handleQuery(s, membersCall, func(state *shard.Shard, p page) ([]shard.Device, error) {
 		return state.Devices(p.After, p.Limit), nil

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// A CauseTotal is the devices that offer nothing for one cause.
+type CauseTotal struct {
+	Cause   string     `json:"cause"`
+	Words   string     `json:"words"`
+	Devices int        `json:"devices"`
+	Rating  unit.Watts `json:"rating_w" doc:"The sum of their ratings."`
+}
+
+// CauseWords says each of a Device's causes as people would.
+var CauseWords = map[string]string{
+	"opted_out":       "opted out",
+	"empty":           "battery or tank too low",
+	"idle":            "drawing nothing",
+	"needed":          "car must charge",
+	"equipment_fault": "equipment silent or slow",
+	"no_readings":     "no frequency readings",
+	"export_limit":    "at its export limit",
+	"over_rating":     "draws more than its rating",
+	"unstated":        "no reason given",
+	"never_heard":     "never checked in",
+	"unheard":         "stopped checking in",
+	"deaf":            "our replies do not reach it",
+	"restarting":      "restarted, or just back",
+	"false_response":  "sees a dip that is not there",
+	"suspended":       "suspended by an operator",
+}
+
+// MaxEdited is the most devices in one DeviceEdit.
+const MaxEdited = 1000
+
+// A DeviceEdit changes what the roster says of some devices.
+type DeviceEdit struct {
+	Devices []checkin.DeviceID `json:"devices" doc:"Up to 1,000; with a rating, just one."`
+	Tags    *[]string          `json:"tags,omitempty" doc:"To replace their tags. They are kept in lower case."`
+	Rating  unit.Watts         `json:"rating_w,omitempty" doc:"At most the highest that the device has had."`
+}
+
+// A Rating is the most that a device may be asked for.
+type Rating struct {
+	Rating unit.Watts `json:"rating_w"`
+}
+
+// validTag starts with a letter or a digit, for the same reason as validDeviceName.
+var validTag = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_.:/@=-]*$`)
+
+// Check says what is wrong with an edit, whatever the roster holds.
+func (e DeviceEdit) Check() error {
+	switch {
+	case len(e.Devices) == 0 || len(e.Devices) > MaxEdited:
+		return fmt.Errorf("%d devices: edit 1 to %d at a time", len(e.Devices), MaxEdited)
+	case e.Tags == nil && e.Rating == 0:
+		return errors.New("that changes nothing: give tags, or a rating")
+	case e.Rating != 0 && (e.Rating < MinRating || e.Rating > checkin.MaxWatts):
+		return fmt.Errorf("a rating of %d W: use %d to %d", e.Rating, MinRating, checkin.MaxWatts)
+	case e.Rating != 0 && len(e.Devices) > 1:
+		return errors.New("rerate one device at a time")
+	case e.Tags == nil:
+		return nil
+	}
+	for _, tag := range *e.Tags {
+		if !validTag.MatchString(tag) {
+			return fmt.Errorf("tag %.64q: use letters, digits and _ . : / @ = -, starting with a letter or digit", tag)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// about is what a contact holds for the operator. It goes wherever the contact goes.
+type about struct {
+	// limit, unless zero, is the rating that the operator has given the device since. It is below the member's, and bounds only the offer.
+	limit   unit.Watts
+	reason  checkin.Reason
+	program string
+	tags    string // in lower case, with spaces between them
+}
+
+func (a *about) note(q *checkin.Request) {
+	if !q.HasReports() { // a request with reports has no status
+		a.reason = q.Status.Reason
+	}
+	if q.Status.Program != "" {
+		a.program = q.Status.Program
+	}
+}
+
+// allowed returns how much of an offer may be planned. A switched load can shed only all that it draws (promise 5).
+func (a *about) allowed(offer unit.Watts, switched bool) unit.Watts {
+	switch {
+	case a.limit == 0 || offer <= a.limit:
+		return offer
+	case switched:
+		a.reason = checkin.Reason(CauseOverRating)
+		return 0
+	}
+	return a.limit
+}
+
+func (a *about) append(b []byte) []byte {
+	return wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags)
+}
+
+func readAbout(r *wire.Reader) about {
+	return about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating))), program: string(r.Bytes()), tags: string(r.Bytes())}
+}
+
+// An Edit changes what the roster says of some devices. It passes over those that it cannot change.
+type Edit struct {
+	Devices []checkin.DeviceID
+	// Retag replaces their tags with Tags.
+	Retag bool   `json:",omitempty"`
+	Tags  string `json:",omitempty"`
+	// Rating, unless zero, is their new rating. Only with MayRaise can it be above the highest that a device has had,
+	// since that bounds the harm which the device can do (promise 8), and never falls.
+	Rating   unit.Watts `json:",omitempty"`
+	MayRaise bool       `json:",omitempty"`
+	// Forget erases the names and the tags of devices that are revoked.
+	Forget bool `json:",omitempty"`
+}
+
+// MaxTagBytes bounds one device's tags, with the spaces between them.
+const MaxTagBytes = 128
+
+// A raise is a rise of a member's rating. Statements are bounded by ratings, so one that was made before it goes by the old one.
+type raise struct {
+	position int
+	index    uint64
+	from     unit.Watts
+}
+
+func (s *Shard) edit(e *Edit) {
+	for _, id := range e.Devices {
+		i, ok := s.roster.positions.Find(id)
+		if !ok {
+			continue
+		}
+		m, c := &s.roster.members[i], &s.contacts[i]
+		if e.Retag && m.Name != "" && len(e.Tags) <= MaxTagBytes {
+			c.about.tags = e.Tags
+		}
+		if e.Rating > 0 && e.Rating <= checkin.MaxWatts && c.rating != 0 && (e.MayRaise || e.Rating <= m.Rating) {
+			s.rerate(i, e.Rating)
+		}
+		if e.Forget && c.rating == 0 {
+			m.Name, c.about = "", about{}
+		}
+	}
+}
+
+// rerate never lowers the member's own rating, by which its plan in force and its unsent reports are still believed.
+func (s *Shard) rerate(position int, rating unit.Watts) {
+	r := &s.roster
+	m, c := &r.members[position], &s.contacts[position]
+	c.about.limit = 0
+	switch {
+	case rating < m.Rating:
+		c.about.limit = rating
+	case rating > m.Rating:
+		r.raises = append(r.raises, raise{position, s.index, m.Rating})
+		r.uncount(m.Rating)
+		r.ratings[rating]++
+		r.largest = max(r.largest, rating)
+		m.Rating, c.rating = rating, rating
+	}
+}
+
+// rated returns a member with the rating that the operator last gave it.
+func (s *Shard) rated(position int) Member {
+	m := s.roster.members[position]
+	m.Rating = cmp.Or(s.contacts[position].about.limit, m.Rating)
+	return m
+}
+
+// undoRaises gives copies of the members from a position on the ratings that they had after a log entry.
+func (r *roster) undoRaises(members []Member, first int, through uint64) {
+	for _, raise := range slices.Backward(r.raises) {
+		if i := raise.position - first; raise.index > through && 0 <= i && i < len(members) {
+			members[i].Rating = raise.from
+		}
+	}
+}
+
+func appendRaise(b []byte, r raise) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, r.position), r.index), r.from)
+}
+
+func (s *Shard) readRaises(r *wire.Reader) {
+	s.roster.raises = wire.ReadList(r, func(r *wire.Reader) raise {
+		return raise{readPosition(r, len(s.contacts)), r.Uint(), unit.Watts(r.Uint())}
+	})
+}
+
+// appendEdit appends an edit, or nil.
+func appendEdit(b []byte, e *Edit) []byte {
+	if b = wire.Flags(b, e != nil); e == nil {
+		return b
+	}
+	b = wire.Flags(wire.List(b, e.Devices, wire.Fixed), e.Retag, e.MayRaise, e.Forget)
+	return wire.Int(wire.Bytes(b, e.Tags), e.Rating)
+}
+
+func readEdit(r *wire.Reader) *Edit {
+	var present bool
+	if r.Flags(&present); !present {
+		return nil
+	}
+	e := &Edit{Devices: wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })}
+	r.Flags(&e.Retag, &e.MayRaise, &e.Forget)
+	e.Tags, e.Rating = string(r.Bytes()), unit.Watts(r.Int())
+	return e
+}
+
+// Undoable returns the edit without what could not be undone, and so needs the authority (promise 9). That of nil is nil.
+func (e *Edit) Undoable() *Edit {
+	if e == nil {
+		return nil
+	}
+	return &Edit{Devices: e.Devices, Retag: e.Retag, Tags: e.Tags, Rating: e.Rating}
+}

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strings"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// A State says in one word how a device stands.
+type State uint8
+
+// The states.
+const (
+	StateNew State = iota + 1
+	StateArmed
+	StateStandby // it holds a plan with no share
+	StateResponding
+	StateFallback
+	StateSuspended
+	StateRevoked
+)
+
+// StateNames are the API's words for the states.
+var StateNames = [...]string{"", "new", "armed", "standby", "responding", "fallback", "suspended", "revoked"}
+
+// A Cause is why a device adds nothing to the offer. Up to checkin.MaxReason it is the
+// [checkin.Reason] that the device gave. The rest are what its shard has noticed.
+type Cause uint8
+
+// The causes that a shard notices.
+const (
+	CauseOverRating Cause = Cause(checkin.MaxReason) + 1 + iota
+	CauseUnstated
+	CauseNeverHeard
+	CauseUnheard
+	CauseDeaf
+	CauseRestarting
+	CauseFalseResponse
+	CauseSuspended
+)
+
+// CauseNames are the API's words for the causes.
+var CauseNames = [...]string{
+	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit",
+	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended",
+}
+
+// standing returns a member's state and, if it is not revoked and adds nothing to the offer, the cause.
+func (s *Shard) standing(position int) (State, Cause) {
+	c, a := &s.contacts[position], s.ledger.Account(position)
+	switch {
+	case c.rating == 0:
+		return StateRevoked, 0
+	case c.suspended:
+		return StateSuspended, CauseSuspended
+	case c.heard == 0:
+		return StateNew, CauseNeverHeard
+	case s.ledger.SureFor(a) > 0:
+	case s.timeline.Now.Sub(c.heard) > 2*s.assignment.Terms.CheckIn:
+		return StateFallback, CauseUnheard
+	case a.MissedPlan():
+		return StateFallback, CauseDeaf
+	default:
+		return StateFallback, CauseRestarting
+	}
+	state := StateStandby
+	if a.Frozen {
+		state = StateResponding
+	} else if a.Held.Curve.Watts > 0 {
+		state = StateArmed
+	}
+	switch {
+	case a.Offer > 0:
+		return state, 0
+	case a.FalseResponse:
+		return state, CauseFalseResponse
+	case c.about.reason == 0:
+		return state, CauseUnstated
+	}
+	return state, Cause(c.about.reason)
+}
+
+// A Search asks for the members that match all of its parts. A part that is zero matches every member.
+type Search struct {
+	// Text, in lower case, is part of a name, of an id, of a tag or of the name of a program.
+	Text string
+	// Since is the earliest time of enrolment.
+	Since unit.UTC
+	State State
+	Cause Cause
+	// From is the position in the roster at which the page starts, and Limit its length.
+	From, Limit int
+}
+
+// A Tally counts the members that match a search's text and time, whatever their state.
+type Tally struct {
+	States [len(StateNames)]int
+	Causes [len(CauseNames)]CauseTally
+}
+
+// A CauseTally counts the devices with one cause, and sums their ratings.
+type CauseTally struct {
+	Devices int
+	Rating  unit.Watts
+}
+
+// Add adds another tally.
+func (t *Tally) Add(other *Tally) {
+	for i, n := range other.States {
+		t.States[i] += n
+	}
+	for i, cause := range other.Causes {
+		t.Causes[i].Devices += cause.Devices
+		t.Causes[i].Rating += cause.Rating
+	}
+}
+
+// Found answers a Search.
+type Found struct {
+	Devices []Device
+	// Next is the position after the last of Devices.
+	Next int
+	// Before and Onward count the matches before the search's From, and from there on.
+	Before, Onward int
+	Tally          Tally
+}
+
+// leastIDDigits keeps a short number, meant for a name, from matching many ids by chance.
+const leastIDDigits = 6
+
+// Search makes one pass over the roster, which takes a millisecond or two.
+func (s *Shard) Search(q Search) (found Found) {
+	mayBeID := len(q.Text) >= leastIDDigits && strings.Trim(q.Text, "0123456789abcdef") == ""
+	for i := range s.contacts {
+		if q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
+			continue
+		}
+		state, cause := s.standing(i)
+		found.Tally.States[state]++
+		found.Tally.Causes[cause].Devices++
+		found.Tally.Causes[cause].Rating += s.contacts[i].rating
+		switch {
+		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause:
+		case i < q.From:
+			found.Before++
+		default:
+			found.Onward++
+			if len(found.Devices) < q.Limit {
+				found.Devices = append(found.Devices, s.device(i))
+				found.Next = i + 1
+			}
+		}
+	}
+	return found
+}
+
+func (s *Shard) matches(position int, text string, mayBeID bool) bool {
+	m, about := &s.roster.members[position], &s.contacts[position].about
+	if strings.Contains(about.tags, text) || strings.Contains(strings.ToLower(m.Name), text) || strings.Contains(strings.ToLower(about.program), text) {
+		return true
+	}
+	if !mayBeID {
+		return false
+	}
+	var id [8]byte
+	var digits [16]byte
+	binary.BigEndian.PutUint64(id[:], uint64(m.ID))
+	hex.Encode(digits[:], id[:])
+	return strings.Contains(string(digits[:]), text)
+}

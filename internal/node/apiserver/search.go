@@ -1,0 +1,158 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+type deviceQuery struct {
+	Region string    `query:"region"`
+	Name   string    `query:"name" doc:"The whole name. It is found at once, and the filters below are not used."`
+	Search string    `query:"search" maxLength:"64" doc:"Part of a name, of a tag or of a program, or six or more digits of an id, in either case."`
+	State  string    `query:"state" doc:"As in a Device."`
+	Cause  string    `query:"cause" doc:"As in a Device."`
+	Since  time.Time `query:"enrolled_since"`
+	After  string    `query:"after" doc:"The last page's next."`
+	Limit  int       `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+}
+
+const cursorFormat = "%d-%d" // a shard, and a position in its roster
+
+func (q *deviceQuery) search() (shard.Search, error) {
+	state, cause := slices.Index(shard.StateNames[:], q.State), slices.Index(shard.CauseNames[:], q.Cause)
+	switch {
+	case state < 0:
+		return shard.Search{}, invalid("unknown state %q: use one of %s", q.State, strings.Join(shard.StateNames[1:], ", "))
+	case cause < 0:
+		return shard.Search{}, invalid("unknown cause %q: use one of %s", q.Cause, strings.Join(shard.CauseNames[1:], ", "))
+	}
+	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause)}
+	if !q.Since.IsZero() {
+		search.Since = unit.FromTime(q.Since)
+	}
+	return search, nil
+}
+
+// regions returns the region with a name or, if the name is empty, all of them.
+func (s *Server) regions(name string) ([]topology.Region, error) {
+	config := s.cfg.FleetConfig()
+	if name == "" {
+		return config.Topology.Regions, nil
+	}
+	region, ok := config.Topology.Region(name)
+	if !ok {
+		return nil, invalid("unknown region %q: use one of %v", name, config.Regions())
+	}
+	return []topology.Region{region}, nil
+}
+
+// listDevices has every shard count its matches, and the page's first shard list them too. Only if that
+// has too few does it ask again, of the shards that have the rest.
+func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.DevicePage], error) {
+	regions, err := s.regions(in.Region)
+	if err != nil {
+		return nil, err
+	}
+	if in.Name != "" {
+		page, err := s.findDevice(ctx, in.Name, regions)
+		page.Matches = len(page.Devices)
+		return reply(page, err)
+	}
+	search, err := in.search()
+	if err != nil {
+		return nil, err
+	}
+	ids := slices.Concat(each(regions, func(r topology.Region) []shard.ID { return r.Shards })...)
+	first, position := 0, 0
+	if in.After != "" {
+		var start shard.ID
+		_, err = fmt.Sscanf(in.After, cursorFormat, &start, &position)
+		if first = slices.Index(ids, start); err != nil || first < 0 || position < 0 {
+			return nil, invalid("after %q: pass the last page's next", in.After)
+		}
+	}
+	found := make([]shard.Found, len(ids))
+	var asking errgroup.Group
+	ask := func(i, from, limit int) {
+		own := search
+		own.From, own.Limit = from, limit
+		asking.Go(func() (err error) {
+			found[i], err = s.cfg.Shards.Search(ctx, ids[i], own)
+			return err
+		})
+	}
+	for i := range ids {
+		if i == first {
+			ask(i, position, in.Limit)
+		} else {
+			ask(i, 0, 0)
+		}
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	for i, wanted := first, in.Limit; i < len(ids); i++ {
+		n := min(wanted, found[i].Onward)
+		if wanted -= n; i > first && n > 0 {
+			ask(i, 0, n)
+		}
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return reply(s.pageOf(ids, found, first), nil)
+}
+
+// pageOf joins the shards' answers. The page begins in the shard at index first.
+func (s *Server) pageOf(ids []shard.ID, found []shard.Found, first int) api.DevicePage {
+	page := api.DevicePage{Devices: []api.Device{}}
+	var tally shard.Tally
+	for i := range found {
+		f := &found[i]
+		tally.Add(&f.Tally)
+		page.Matches += f.Before + f.Onward
+		page.Skipped += f.Before
+		if i < first {
+			page.Skipped += f.Onward
+		}
+		region, _ := s.cfg.FleetConfig().Topology.RegionOf(ids[i])
+		for _, d := range f.Devices {
+			page.Devices = append(page.Devices, s.deviceOf(d, region.Name))
+		}
+		if len(f.Devices) > 0 {
+			page.Next = fmt.Sprintf(cursorFormat, ids[i], f.Next)
+		}
+	}
+	if page.Skipped+len(page.Devices) >= page.Matches {
+		page.Next = ""
+	}
+	page.States, page.Causes = describeTally(&tally)
+	return page
+}
+
+func describeTally(t *shard.Tally) (states map[string]int, causes []api.CauseTotal) {
+	states = make(map[string]int)
+	for state, n := range t.States {
+		if n > 0 {
+			states[shard.StateNames[state]] = n
+		}
+	}
+	for cause, total := range t.Causes {
+		if name := shard.CauseNames[cause]; name != "" && total.Devices > 0 {
+			causes = append(causes, api.CauseTotal{Cause: name, Words: api.CauseWords[name], Devices: total.Devices, Rating: total.Rating})
+		}
+	}
+	slices.SortStableFunc(causes, func(a, b api.CauseTotal) int { return cmp.Compare(b.Rating, a.Rating) })
+	return states, causes
+}

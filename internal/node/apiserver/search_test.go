@@ -1,0 +1,164 @@
+package apiserver_test
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/checkin"
+)
+
+// names returns those of every page of a search, and checks the pages' counts.
+func (w *world) names(filter client.DeviceFilter) (names []string) {
+	w.Helper()
+	for {
+		page := must(w.Devices(w.ctx, filter))
+		if page.Skipped != len(names) || page.Next != "" && len(page.Devices) != filter.Limit {
+			w.Fatalf("after %d devices, a page has %d and says that it skipped %d", len(names), len(page.Devices), page.Skipped)
+		}
+		for _, d := range page.Devices {
+			names = append(names, d.Name)
+		}
+		if filter.After = page.Next; page.Next == "" {
+			if page.Matches != len(names) {
+				w.Errorf("%d devices came, of %d matches", len(names), page.Matches)
+			}
+			return names
+		}
+	}
+}
+
+func TestDevicesAreFoundByPartOfANameAnIDOrATag(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		list := slices.Concat(applicants("north", 120), applicants("coast", 5))
+		credentials := must(w.Enroll(w.ctx, list, nil))
+		var pilot []checkin.DeviceID
+		for i := 0; i < len(list); i += 4 {
+			pilot = append(pilot, credentials[i].ID)
+		}
+		w.ok(w.Tag(w.ctx, pilot, []string{"installer=SunCo", "pilot"}))
+		for search, want := range map[string]int{"": 125, "SUNCO": 32, "th-11": 11, "coast": 5, credentials[7].ID.String()[5:]: 1, "nobody": 0} {
+			for _, limit := range []int{7, 1000} {
+				got := w.names(client.DeviceFilter{Search: search, Limit: limit})
+				if slices.Sort(got); len(got) != want || len(slices.Compact(got)) != want {
+					w.Errorf("in pages of %d, %q finds %d devices, want %d", limit, search, len(got), want)
+				}
+			}
+		}
+
+		w.ok(w.Tag(w.ctx, pilot[:1], nil))
+		if got := w.names(client.DeviceFilter{Search: "pilot", Region: "north", Limit: 100}); len(got) != 29 {
+			w.Errorf("with one untagged, the pilot has %d devices", len(got))
+		}
+		time.Sleep(time.Minute)
+		since := time.Now().Add(-time.Second)
+		must(w.Enroll(w.ctx, applicants("north", 123), nil))
+		if got := w.names(client.DeviceFilter{EnrolledSince: since, Limit: 2}); len(got) != 3 {
+			w.Errorf("the newest devices are %v", got)
+		}
+		w.refused(w.Tag(w.ctx, pilot, []string{"=cmd()"}), 422, "starting with a letter")
+		w.refused(w.Tag(w.ctx, []checkin.DeviceID{pilot[0] + 1}, nil), 404, "no such device")
+		_, err := w.Devices(w.ctx, client.DeviceFilter{State: "asleep"})
+		w.refused(err, 422, "use one of new, armed")
+	})
+}
+
+func TestAHomeOnItsFallbackIsFoundWithItsCause(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.ok(w.Suspend(w.ctx, homes[7].ID))
+		w.live(homes[:8], lease+2*time.Second)
+		page := must(w.Devices(w.ctx, client.DeviceFilter{Region: "coast", State: "fallback"}))
+		want := []api.CauseTotal{
+			{Cause: "unheard", Words: "stopped checking in", Devices: 1, Rating: share},
+			{Cause: "suspended", Words: "suspended by an operator", Devices: 1, Rating: share},
+		}
+		if len(page.Devices) != 1 || page.Devices[0].ID != homes[8].ID || page.Devices[0].Cause != "unheard" || !slices.Equal(page.Causes, want) {
+			w.Errorf("the page is %+v", page)
+		}
+	})
+}
+
+func TestAForgottenHomeLeavesNoNameAndChangesNoAmount(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		leaver := homes[0]
+		w.ok(w.Tag(w.ctx, []checkin.DeviceID{leaver.ID}, []string{"high-street-7"}))
+		crossing := w.dip()
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		before := must(w.Settle(w.ctx, 1))
+		records, series := w.export(w.Client, 1, client.RecordsCSV), w.export(w.Client, 1, client.SeriesCSV)
+		w.refused(w.authority.Forget(w.ctx, leaver.ID), 409, "revoke it first")
+		w.ok(w.authority.Revoke(w.ctx, leaver.ID))
+
+		w.refused(w.Forget(w.ctx, leaver.ID), 403, "authority")
+		w.ok(w.authority.Forget(w.ctx, leaver.ID))
+		w.ok(w.authority.Forget(w.ctx, leaver.ID))
+		if after := must(w.Settle(w.ctx, 1)); after.Totals != before.Totals || w.export(w.At(2), 1, client.SeriesCSV) != series {
+			w.Errorf("the statement was %+v, and is now %+v", before, after)
+		}
+		if got, want := w.export(w.At(2), 1, client.RecordsCSV), strings.Replace(records, leaver.Name, "", 1); got != want || want == records {
+			w.Errorf("the records were\n%s\nand are now\n%s", records, got)
+		}
+		everything := must(json.Marshal(must(w.Devices(w.ctx, client.DeviceFilter{}))))
+		for _, trace := range []string{leaver.Name, "high-street"} {
+			if strings.Contains(string(everything), trace) {
+				w.Errorf("%s is still in %s", trace, everything)
+			}
+		}
+	})
+}
+
+func TestAHomeSaysWhyItOffersNothingAndWhatItRuns(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("coast", 2)[0]
+		w.checkIn(h)
+		h.Rating = 0 // and so is its offer
+		w.exchange(h, checkin.Request{Status: checkin.Status{Reason: checkin.OptedOut, Program: "Maker/1.2"}})
+		page := must(w.Devices(w.ctx, client.DeviceFilter{Search: "maker/1", Cause: "opted_out"}))
+		if len(page.Devices) != 1 || page.Devices[0].Why != "opted out" || page.Devices[0].Program != "Maker/1.2" {
+			w.Errorf("the page is %+v", page)
+		}
+	})
+}
+
+func TestRerating(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 1)
+		h := homes[0]
+		w.live(homes, 6*time.Second)
+		// Reports that overlap, and together claim more than the rating allows.
+		crossing := w.dip()
+		var lies []checkin.Report
+		for n := range 4 {
+			r := h.report(checkin.ReportNumber(n+1), crossing)
+			r.Energy = 1 << 39
+			lies = append(lies, r)
+		}
+		w.checkIn(h, lies...)
+		before := w.exportAll(w.Client, must(w.Settle(w.ctx, 1)).Revision)
+
+		w.ok(w.Rerate(w.ctx, h.ID, share/2))
+		w.live(homes, 6*time.Second)
+		if d := must(w.Device(w.ctx, h.ID)); d.Rating != share/2 || h.plan.Curve.Watts != share/2 || slices.Contains(d.Breaches, "never_granted") {
+			w.Errorf("rated down, it is %+v, and holds %v", d, h.plan.Curve)
+		}
+		w.refused(w.Rerate(w.ctx, h.ID, 2*share), 403, "authority")
+		w.ok(w.authority.Rerate(w.ctx, h.ID, 2*share))
+		h.Rating = 2 * share
+		must(w.Enroll(w.ctx, []api.Applicant{h.Applicant}, nil))
+		w.live(homes, 6*time.Second)
+		if d := must(w.Device(w.ctx, h.ID)); d.Rating != 2*share || d.Offer != 2*share {
+			w.Errorf("rated up, it is %+v", d)
+		}
+		if after := w.exportAll(w.At(2), 1); after != before {
+			w.Errorf("the revision was\n%s\nand is now\n%s", before, after)
+		}
+	})
+}
