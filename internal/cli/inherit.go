@@ -13,6 +13,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/shardserver"
+	"prearm/protocol/checkin"
 )
 
 // inheritCommand is what the bridge runs for each group before it commits an upgrade, and again before it switches.
@@ -38,5 +39,5 @@ func emptyMachine(id topology.GroupID) multiraft.Machine {
 	if id == topology.Fleet {
 		return fleetserver.NewMachine(func(*fleet.Config) {})
 	}
-	return shardserver.NewMachine(shard.ID(id))
+	return shardserver.NewMachine(shard.ID(id), checkin.PublicKey{}) // it applies no entry
 }

@@ -18,6 +18,9 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/node/notary"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
 	"prearm/protocol/handshake"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
@@ -158,6 +161,14 @@ func (k *secretStore) fetch() (offered []seal.Secret) {
 		offered = append(offered, secrets...)
 	}
 	return offered
+}
+
+func (n *Node) notaryKeys() notary.Keys {
+	return notary.Keys{
+		Own:       n.cfg.Identity.SigningKey,
+		Authority: func() checkin.PublicKey { return n.fleetConfig.Load().Keys.Authority },
+		Directory: func() *directory.Directory { return n.gatewayKeys.Load().Directory },
+	}
 }
 
 // giveSecrets returns this node's secrets to a peer that is a member and is in the signed directory.

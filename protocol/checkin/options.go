@@ -22,31 +22,11 @@ const (
 	optionPart        optionTag = 6
 	optionKeptHorizon optionTag = 7
 	optionNotes       optionTag = 8
+	// optionTags comes just before the signature, and covers the request as it is without either.
+	optionTags optionTag = 126
 	// optionSignature is always the last, and covers the request as it is without it.
 	optionSignature optionTag = 127
 )
-
-const signatureSize = 64
-
-// SignatureBytes is what a signature adds to a request. It counts towards MaxBody.
-const SignatureBytes = 2 + signatureSize
-
-// HasReports reports whether the request carries a report or a part, and so must be signed.
-func (q *Request) HasReports() bool { return len(q.Reports) > 0 || q.Part != nil }
-
-// WithSignature adds a signature to an encoded request, whose memory it may reuse.
-func WithSignature(body, signature []byte) []byte {
-	return append(appendOption(body[:len(body)-1], optionSignature, signature), endOfOptions)
-}
-
-// CutSignature undoes WithSignature, in new memory. It returns nil if there is no signature.
-func CutSignature(signed []byte) (body, signature []byte) {
-	at := len(signed) - SignatureBytes - 1
-	if at < 0 || optionTag(signed[at]) != optionSignature || signed[at+1] != signatureSize || signed[len(signed)-1] != endOfOptions {
-		return nil, nil
-	}
-	return append(signed[:at:at], endOfOptions), signed[at+2 : len(signed)-1]
-}
 
 // HeldForUnit is the unit in which Request.HeldFor is sent.
 const HeldForUnit = 10 * time.Millisecond
@@ -60,6 +40,7 @@ const (
 	optionLastReport optionTag = 9
 	optionEpochMark  optionTag = 10
 	optionHorizon    optionTag = 11
+	optionSeats      optionTag = 12
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -180,7 +161,11 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.EpochMark != 0 {
 		b = appendOption(b, optionEpochMark, wire.Uint(make([]byte, 0, 8), a.EpochMark))
 	}
-	return append(appendHorizon(b, optionHorizon, a.Horizon), endOfOptions)
+	b = appendHorizon(b, optionHorizon, a.Horizon)
+	if a.Seats != (Seats{}) {
+		b = appendOption(b, optionSeats, appendGateways(make([]byte, 0, 16), Gateways(a.Seats)))
+	}
+	return append(b, endOfOptions)
 }
 
 func (a *Reply) readOptions(r *wire.Reader) {
@@ -199,6 +184,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.EpochMark = uint32(options.value.UpTo(math.MaxUint32))
 		case optionHorizon:
 			a.Horizon = readHorizon(&options.value)
+		case optionSeats:
+			a.Seats = Seats(readGateways(&options.value))
 		default: // skipped
 		}
 	}

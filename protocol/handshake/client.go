@@ -69,6 +69,7 @@ type Client struct {
 
 	sent       bool             // iv has been used
 	waiting    bool             // for the open request's reply
+	renewing   bool             // the open request neither reports nor acknowledges
 	protocol   checkin.Protocol // not kept on disk: each boot begins with the first
 	unanswered int
 	gateways   [len(checkin.Gateways{})]*directory.Node
@@ -77,6 +78,8 @@ type Client struct {
 
 	kept   Kept
 	config *Config
+	pen    pen
+	pairs  pairs
 	// nonce goes in every hello until the next welcome. It is zero while no handshake is under way.
 	nonce Nonce
 	// asked is the nonce of the last hello to each gateway. A piece may bear any of them, so a stolen
@@ -119,8 +122,9 @@ func (c *Client) Open(q *checkin.Request) {
 	}
 	c.body = q.Append(c.body[:0])
 	if q.HasReports() {
-		c.body = c.config.Key.Sign(c.config.Device, c.body)
+		c.body = c.pen.sign(c.config.Key, c.config.Device, c.pairs.tag(c.config.Device, c.body))
 	}
+	c.renewing = !q.HasReports() && !q.AckOnly
 	c.sent = false
 	c.waiting = true
 }
@@ -242,6 +246,9 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	c.waiting = false
 	c.unanswered = 0
 	c.givenUp = nil
+	if first && c.renewing {
+		c.prepareToReport(reply.Seats, message)
+	}
 	switch {
 	case first && reply.Renew:
 		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
@@ -249,6 +256,14 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 		return Result{Replied: true, Redirected: true, Preferred: c.useGateways(reply.Gateways)}
 	}
 	return Result{Replied: true}
+}
+
+// prepareToReport does the next report's public-key arithmetic ahead of the dip.
+func (c *Client) prepareToReport(seats checkin.Seats, reply []byte) {
+	c.pen.fill(c.config.Key, c.body, reply)
+	if seats != (checkin.Seats{}) && c.kept.Directory != nil {
+		c.pairs.follow(c.config.Key, seats, c.kept.Directory)
+	}
 }
 
 func (c *Client) answersGivenUp(message []byte) bool {

@@ -22,21 +22,50 @@ func signedMessage(id checkin.DeviceID, body []byte) []byte {
 }
 
 // Sign adds the device's signature to an encoded request, whose memory it may reuse.
-func (k DeviceKey) Sign(id checkin.DeviceID, body []byte) []byte {
-	message := signedMessage(id, body)
-	private, _ := edwards25519.NewScalar().SetBytesWithClamping(k[:]) // it has 32 bytes
-	public := new(edwards25519.Point).ScalarBaseMult(private).Bytes()
+func (k DeviceKey) Sign(id checkin.DeviceID, body []byte) []byte { return new(pen).sign(k, id, body) }
+
+// A pen signs with one key. Nearly all the work of a signature is its nonce, which need not depend on the
+// message. So the pen is filled with one in calm, and a report then costs a hash.
+//
+// Two signatures with one nonce would give the key away. So a filled pen is never copied, and never kept on disk.
+type pen struct {
+	private, nonce     edwards25519.Scalar
+	public, commitment [32]byte
+	filled             bool
+}
+
+func (p *pen) load(k DeviceKey) {
+	_, _ = p.private.SetBytesWithClamping(k[:]) // it has 32 bytes
+	p.public = [32]byte(new(edwards25519.Point).ScalarBaseMult(&p.private).Bytes())
 	// An X25519 public key does not tell a point from its negative, so the one whose sign is 0 is used.
-	if public[31]&0x80 != 0 {
-		private.Negate(private)
-		public[31] &^= 0x80
+	if p.public[31]&0x80 != 0 {
+		p.private.Negate(&p.private)
+		p.public[31] &^= 0x80
+	}
+}
+
+// fill makes the next signature's nonce, unless there is one. The news is any bytes that differ each time: they
+// keep the nonce new even if the device's random numbers repeat after a boot.
+func (p *pen) fill(k DeviceKey, news ...[]byte) {
+	if p.filled {
+		return
+	}
+	if p.public == [32]byte{} {
+		p.load(k)
 	}
 	var random [64]byte
 	rand.Read(random[:])
-	r := hashToScalar([]byte{0xfe}, bytes.Repeat([]byte{0xff}, 31), private.Bytes(), message, random[:])
-	commitment := new(edwards25519.Point).ScalarBaseMult(r).Bytes()
-	s := edwards25519.NewScalar().MultiplyAdd(hashToScalar(commitment, public, message), private, r)
-	return checkin.WithSignature(body, append(commitment, s.Bytes()...))
+	p.nonce.Set(hashToScalar([]byte{0xfe}, bytes.Repeat([]byte{0xff}, 31), p.private.Bytes(), bytes.Join(news, nil), random[:]))
+	p.commitment = [32]byte(new(edwards25519.Point).ScalarBaseMult(&p.nonce).Bytes())
+	p.filled = true
+}
+
+func (p *pen) sign(k DeviceKey, id checkin.DeviceID, body []byte) []byte {
+	message := signedMessage(id, body)
+	p.fill(k, message)
+	s := edwards25519.NewScalar().MultiplyAdd(hashToScalar(p.commitment[:], p.public[:], message), &p.private, &p.nonce)
+	p.nonce, p.filled = edwards25519.Scalar{}, false
+	return checkin.WithSignature(body, append(p.commitment[:], s.Bytes()...))
 }
 
 func hashToScalar(parts ...[]byte) *edwards25519.Scalar {

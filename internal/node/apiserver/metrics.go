@@ -104,7 +104,8 @@ func (m metricWriter) traffic(s *Server) {
 	m.counter("shard_entries_total", "Log entries committed by the shards that this node led.", stats.Entries)
 	m.counter("shard_checkins_total", "Check-ins in those entries.", stats.CheckIns)
 	const full = "Calls that found a queue full."
-	m.counter("unsigned_reports_total", "Requests whose reports were dropped, since no enrolled device had signed them.", stats.Unsigned)
+	m.counter("unsigned_reports_total", "Requests whose reports were dropped, since no enrolled device had signed them.", stats.Proofs.Forged)
+	m.counter("signature_checks_total", "Devices' signatures that were checked, since their requests had no good tag.", stats.Proofs.Signatures)
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
 	m.counter("queue_refusals_total", full, s.ordersTurnedAway.Load(), "queue", "orders")
 	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {

@@ -59,6 +59,7 @@ type replier struct {
 	// These are looked up for the first reply of a batch, and used for all of them.
 	keys           *Keys
 	plan           *balance.Plan
+	layout         topology.Topology
 	peers          []topology.NodeID
 	node           storm.Node
 	commonProtocol checkin.Protocol
@@ -78,6 +79,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	if r.keys == nil {
 		r.keys = r.gateway.cfg.Keys()
 		r.plan = r.gateway.cfg.Plan()
+		r.layout = r.gateway.cfg.Topology()
 		r.peers = r.gateway.cfg.Peers()
 		if len(r.gateway.cfg.Protocols) > 0 {
 			r.commonProtocol = r.gateway.cfg.CommonProtocol()
@@ -88,6 +90,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
+	reply.Seats = r.seats(to)
 	r.body = reply.Append(r.body[:0])
 	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.gateway.cfg.Protocols.Encode(r.body, to.protocol))
 	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
@@ -124,6 +127,16 @@ func (r *replier) redirection(to *request) checkin.Gateways {
 		return checkin.Gateways{}
 	}
 	return gateways
+}
+
+// seats returns the nodes for which a home is to tag its reports. It is not told in a storm.
+func (r *replier) seats(to *request) (seats checkin.Seats) {
+	if !to.reporting && !to.acknowledging {
+		for i, node := range r.layout.Seats(topology.GroupID(to.sender.Device.Shard())) {
+			seats[i] = uint16(node)
+		}
+	}
+	return seats
 }
 
 // describe returns what the storm policy needs to know of this node.

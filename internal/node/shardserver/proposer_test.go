@@ -29,6 +29,8 @@ type cluster struct {
 	nodes   []*Server
 	gateway *Server
 	sync    atomic.Int64
+	// starved makes each reading of a server's clock take a second.
+	starved atomic.Bool
 }
 
 // startCluster opens the shard, and waits for its leader.
@@ -59,7 +61,7 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	mesh, clock := meshes.Mesh(id), meshes.Clock(id)
 	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
-		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
+		Mesh: mesh, Host: host, Archive: history, Clock: &starvedClock{Clock: clock, starved: &c.starved}, Topology: layout, Keys: keysOf(id),
 		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
 		Build:      format.Shipped, Format: format.Shipped.Newest,
 	})

@@ -14,6 +14,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/notary"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
 )
@@ -24,6 +25,7 @@ type Config struct {
 	Host    *multiraft.Host
 	Archive *archive.Archive
 	Clock   clock.Clock
+	Keys    notary.Keys
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
 	Assignment func(shard.ID) shard.Assignment
@@ -38,10 +40,11 @@ type Config struct {
 
 // A Server serves one node. It is safe for concurrent use.
 type Server struct {
-	cfg  Config
-	news news
+	cfg    Config
+	news   news
+	notary *notary.Notary
 
-	entries, checkIns, turnedAway, unsigned atomic.Uint64
+	entries, checkIns, turnedAway atomic.Uint64
 
 	mu        sync.Mutex
 	proposers map[shard.ID]*proposer
@@ -57,14 +60,15 @@ type Stats struct {
 	CheckIns uint64 // in those entries
 	// TurnedAway counts calls that found a shard's queue full.
 	TurnedAway uint64
-	// Unsigned counts requests whose reports were dropped, for want of their device's signature.
-	Unsigned uint64
+	Proofs     notary.Stats
 }
 
 // New returns a shard server that holds no seats yet.
 func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
+	k.notary = notary.New(notary.Config{Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip})
+	k.tasks.Go(func() { k.notary.Pair(k.ctx) })
 	k.handleCalls()
 	mesh.Handle(cfg.Mesh, newsMethod, k.serveNews)
 	k.tasks.Go(k.gatherNews)
@@ -77,7 +81,11 @@ func New(cfg Config) *Server {
 // Open takes up this node's seat in a shard's group.
 func (s *Server) Open(id shard.ID) error {
 	shelf, leads := s.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
-	empty := func() multiraft.Machine { return newMachine(id, s.cfg.Build, leads) }
+	empty := func() multiraft.Machine {
+		m := newMachine(id, s.cfg.Keys.Authority(), s.cfg.Build, leads)
+		m.verify, m.noteRoster = s.notary.Verify, func() { s.notary.NoteRoster(id) }
+		return m
+	}
 	group, err := s.cfg.Host.Open(topology.GroupID(id), empty, shelf)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", id, err)
@@ -117,7 +125,19 @@ func (s *Server) Close() {
 
 // Stats returns the counts so far.
 func (s *Server) Stats() Stats {
-	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load(), Unsigned: s.unsigned.Load()}
+	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load(), Proofs: s.notary.Stats()}
+}
+
+// Pairing is [notary.Notary.Pairing].
+func (s *Server) Pairing() bool { return s.notary.Pairing() }
+
+// readSeat runs f on this node's replica of a shard, which may be behind.
+func (s *Server) readSeat(ctx context.Context, id shard.ID, f func(*shard.Shard)) error {
+	p := s.proposer(id)
+	if p == nil {
+		return multiraft.ErrNotLeader
+	}
+	return p.read(ctx, f)
 }
 
 func (s *Server) held() []*proposer {
