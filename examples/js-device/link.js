@@ -3,6 +3,7 @@
 const { randomBytes } = require('node:crypto');
 const { Gateways } = require('./gateways');
 const protocol = require('./protocol');
+const { pairsFor } = require('./tags');
 
 const { Kind } = protocol;
 const LAST_ATTEMPT = 255;
@@ -31,6 +32,7 @@ class Link {
   #downloads = new Map(); // from a gateway's address to the start of a directory that it is sending in pieces
   #greeted = new Set(); // the addresses whose notices have drawn a hello since the last turn
   #nextGateway; // overrides the next turn, after a theft
+  #seats; // the numbers of the nodes that hold our shard, once a reply has named them
 
   constructor({ now, credential, deviceKey, disk, transport, log }) {
     this.#now = now;
@@ -53,7 +55,9 @@ class Link {
 
   // ask gives up any open request for this one. The urgency is { plain, rearming }, as in rule 3.
   ask(request, urgency) {
-    const body = protocol.signRequest(this.#credential.id, this.#deviceKey, request);
+    const tagging = this.#seats && (request.reports.length > 0 || request.part);
+    const pairs = tagging && pairsFor(this.#deviceKey, this.#seats, this.#trust.directory.nodes);
+    const body = protocol.signRequest(this.#credential.id, this.#deviceKey, request, pairs);
     this.#open = { request, urgency, body, attempt: 0, keys: new Set() };
     this.#newest = this.#open;
     this.#takeTurn();
@@ -137,6 +141,7 @@ class Link {
     if (reply.restart === undefined) {
       this.gateways.answered(gateway, reply.resend);
       if (reply.gateways) this.gateways.useNumbers(reply.gateways);
+      this.#seats = reply.seats ?? this.#seats;
       if (reply.renew) this.#sayHello(gateway); // step 4
     } else {
       this.gateways.answered(gateway);

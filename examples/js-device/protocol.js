@@ -3,6 +3,7 @@
 const crypto = require('node:crypto');
 const { Aes256Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } = require('@hpke/core');
 const cose = require('cose-js');
+const { encodeTags } = require('./tags');
 const { Reader, curve, flags, int, join, option, uint } = require('./wire');
 const xeddsa = require('./xeddsa');
 
@@ -41,10 +42,14 @@ function encodeRequest(request) {
   );
 }
 
-// signRequest is encodeRequest, with the device's signature if there is a report or a part.
-function signRequest(id, deviceKey, request) {
-  const body = encodeRequest(request);
+const roomToSign = (body) => body.length + 2 + SIGNATURE_BYTES <= MAX_REQUEST_BYTES;
+
+// signRequest is encodeRequest, with the device's proof if there is a report or a part: tags for the given pairs, if they fit, and its signature.
+function signRequest(id, deviceKey, request, pairs) {
+  let body = encodeRequest(request);
   if (request.reports.length === 0 && !request.part) return body;
+  const tagged = pairs && join(body.subarray(0, -1), option(126, encodeTags(hex(id), body, pairs)), 0);
+  if (tagged && roomToSign(tagged)) body = tagged;
   const signature = xeddsa.sign(hex(deviceKey), join(Buffer.from('prearm reports'), hex(id), body));
   return join(body.subarray(0, -1), option(127, signature), 0);
 }
@@ -70,7 +75,7 @@ function encodeReport(report) {
   ];
 }
 
-const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && encodeRequest(request).length + 2 + SIGNATURE_BYTES <= MAX_REQUEST_BYTES;
+const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && roomToSign(encodeRequest(request));
 
 function decodeReply(body) {
   const read = new Reader(body);
@@ -99,6 +104,7 @@ function decodeReply(body) {
   if (options.has(9)) reply.lastReport = options.get(9).uint(MAX_LAST_REPORT);
   if (options.has(10)) reply.epochMark = options.get(10).uint(MAX_COUNTER);
   if (options.has(11)) reply.horizon = options.get(11).uint(MAX_HORIZON);
+  if (options.has(12)) reply.seats = Array.from({ length: 5 }, () => options.get(12).uint());
   read.end();
   return reply;
 }

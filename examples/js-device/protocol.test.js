@@ -3,6 +3,7 @@ const assert = require('node:assert/strict');
 const crypto = require('node:crypto');
 const { test } = require('node:test');
 const protocol = require('./protocol');
+const { pairsFor } = require('./tags');
 const { decodeAck, encodePost } = require('./transport');
 const { ID, hex, privateKey, unusedVectors, vector } = require('./testing');
 const { join } = require('./wire');
@@ -67,6 +68,13 @@ test('the request', async () => {
   assert.equal(sealed.toString('hex'), vector('sealed_request'));
   assert.equal(encodePost(0x1234, hex('aabb'), sealed).toString('hex'), vector('post_header') + vector('sealed_request'));
   assert.equal((await protocol.seal(ID, trafficKey, requestId, 1, body)).length, 160);
+});
+
+test('the tags', () => {
+  const pairs = pairsFor(vector('device_key'), [1, 2, 0, 0, 0], openDirectory().nodes);
+  assert.equal(pairs[0].key.toString('hex'), vector('pair_key'));
+  const signed = protocol.signRequest(ID, vector('device_key'), request, pairs);
+  assert.deepEqual(signed.subarray(0, -65), join(hex(vector('request')).subarray(0, -1), 126, 50, 0, 1, hex(vector('tag')), Buffer.alloc(40), 127, 64));
 });
 
 test('the reply', async () => {

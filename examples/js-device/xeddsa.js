@@ -56,4 +56,10 @@ function edwardsKey(publicKey) {
   return toBytes(divide(u - 1n, u + 1n));
 }
 
-module.exports = { edwardsKey, sign };
+// montgomeryKey returns the X25519 form of an Ed25519 public key.
+function montgomeryKey(publicKey) {
+  const y = toNumber(publicKey) % SIGN;
+  return toBytes(divide(1n + y, 1n - y));
+}
+
+module.exports = { edwardsKey, montgomeryKey, sign };

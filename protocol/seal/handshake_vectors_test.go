@@ -23,7 +23,10 @@ func TestTheHandshakeVectorsOfTheProtocolDocument(t *testing.T) {
 	}}.Sign(authority.Private())
 	hello := handshake.Hello{Device: 0x0003a1b2c3d4e5f6, Nonce: handshake.Nonce(v["nonce"]), Serial: listed.Serial}
 	authorityKey, ownKey := authority.Public(), own.Public()
+	pair := node.Pairing()(ownKey)
+	tag := pair.Tag(hello.Device, v["request"])
 	want := map[string][]byte{
+		"pair_key": pair[:], "tag": tag[:],
 		"authority": authorityKey[:], "public_key": ownKey[:], "directory": listed.Signed,
 		"hello_start": hello.Append(nil)[:32], "piece": hello.AppendPiece(nil, listed),
 	}
