@@ -116,8 +116,8 @@ func readSigners(r *wire.Reader) Signers {
 	})}
 }
 
-// A Tally adds up the vouchers for one batch.
-type Tally struct {
+// A VoucherTally adds up the vouchers for one batch.
+type VoucherTally struct {
 	Signers Signers
 	Batch   BatchHash
 	Verify  Verifier
@@ -129,7 +129,7 @@ type Tally struct {
 }
 
 // Add counts a voucher, and reports whether it was good, for this batch, and its node's first.
-func (t *Tally) Add(v Voucher) bool {
+func (t *VoucherTally) Add(v Voucher) bool {
 	at := slices.IndexFunc(t.Signers.nodes, func(n signer) bool { return n.id == v.Node })
 	again := slices.ContainsFunc(t.Counted, func(counted Voucher) bool { return counted.Node == v.Node })
 	if at < 0 || again || !bytes.Contains(v.Findings, t.Batch.Finding(v.Genuine)) || !t.Verify(&v, t.Signers.nodes[at].key) {
@@ -150,7 +150,7 @@ func (s *Shard) Prove(e *Entry, authority checkin.PublicKey, verify Verifier) {
 	if d, err := directory.Open(authority, e.Directory); err == nil && d.Serial > s.signers.Serial {
 		s.signers = SignersOf(d)
 	}
-	t := Tally{Signers: s.signers, Verify: verify}
+	t := VoucherTally{Signers: s.signers, Verify: verify}
 	if len(e.Vouchers) > 0 {
 		t.Batch = e.CheckIns.Hash(s.id)
 	}

@@ -32,7 +32,7 @@ type Case struct {
 // Prove makes the case for a batch, for as long as this node leads its shard. It reuses the batch's memory.
 // A request that gets too few vouchers is served without its reports, so its device keeps them and sends them again.
 func (n *Notary) Prove(ctx context.Context, id shard.ID, sent shard.Batch, leading func() bool) (Case, error) {
-	g := gathering{Notary: n, id: id, docket: n.open(sent), leading: leading, tally: shard.Tally{Verify: n.Verify}}
+	g := gathering{Notary: n, id: id, docket: n.open(sent), leading: leading, tally: shard.VoucherTally{Verify: n.Verify}}
 	defer dockets.Put(g.docket)
 	if err := n.cfg.Read(ctx, id, func(state *shard.Shard) { g.tally.Signers = state.Signers() }); err != nil {
 		return Case{}, err
@@ -56,7 +56,7 @@ type gathering struct {
 	id      shard.ID
 	docket  *docket
 	leading func() bool
-	tally   shard.Tally
+	tally   shard.VoucherTally
 
 	seats           []topology.NodeID // the others, in the order in which to ask them
 	asked, answered int
