@@ -181,6 +181,9 @@ func (w *onlooker) checkResponse() {
 	b := &w.boot
 	if b.activated && !w.Activated() {
 		restored := w.now.Add(plan.RestoreWindow)
+		if b.answered && w.now > w.response.firstRamp { // the fleet is already returning, over the longer window
+			restored = w.now.Add(plan.ReturnWindow)
+		}
 		b.answered, b.awaitsFresh = false, true
 		if w.now <= b.mustEnd {
 			b.mustEnd = min(b.longest, restored)
@@ -219,7 +222,7 @@ func (w *onlooker) checkResponse() {
 func (w *onlooker) mustRecover() {
 	w.diskDead = false
 	w.serve()
-	for range time.Minute / (200 * time.Millisecond) {
+	for range (plan.ReturnWindow + 15*time.Second) / (200 * time.Millisecond) {
 		w.run(200*time.Millisecond, plan.Nominal)
 		a := checkin.Reply{Number: w.newest, Recorded: w.request.Version, Saved: w.lastReport(), Time: epoch, Next: 20 * time.Second}
 		w.granted++
@@ -230,7 +233,7 @@ func (w *onlooker) mustRecover() {
 	}
 	filed := w.stored().Filed
 	if unsaved := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(w.reported) != int(filed) || w.now >= w.boot.expires {
-		w.t.Fatalf("a minute later: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(w.reported), filed)
+		w.t.Fatalf("after the time to return: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(w.reported), filed)
 	}
 }
 
