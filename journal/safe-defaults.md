@@ -14,5 +14,8 @@
 **A wrong guess.** An inverter whose `ConnSt` is 0 was taken to be off the grid, as the published model says. That refused a mock which leaves its status points at zero, and which the first release accepted.
 Zeros are now believed only from an inverter that has shown another status, in its probe or since the agent started.
 
+**Other instances.** With the reported cases mended, 23 more of the same kinds were tried, and 10 failed: a server that is busy, or deaf for 5 s, after it is dialled; one that confirms a write under another address; zeros in place of an end marker;
+and four loose ways to write a sample. All now pass. A garbled confirmation is not trusted: the registers are read back. A charger that is turned away, or whose sample cannot be read, is now blamed for just that.
+
 **Recordings.** A time with no zone needs `--zone`, and `01/02/2027` needs `--dates`. Taking the order from a day above 12 was not built: it would read one month's file and refuse the next day's.
 The hour that autumn repeats is placed by the step back in the file, and refused if the file does not show one.

@@ -178,12 +178,14 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 	driver.Watch(ctx, sensor.Frequency, func(f unit.Millihertz, err error) {
 		failure = err
 		if err == nil {
-			if n := len(readings); n > 0 && readings[n-1].f != f {
+			if n := len(readings); n == 0 {
+				start = time.Now()
+			} else if readings[n-1].f != f {
 				changes++
 			}
 			readings = append(readings, reading{time.Now(), f})
 		}
-		if time.Since(start) >= minSensorWait && (changes >= minSensorChanges || len(readings) == 0) {
+		if time.Since(start) >= minSensorWait && changes >= minSensorChanges || time.Since(start) >= firstReadingWait && len(readings) == 0 {
 			stop()
 		}
 	})

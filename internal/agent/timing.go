@@ -96,6 +96,8 @@ const (
 	minSensorWait    = 4 * time.Second
 	maxSensorWait    = time.Minute
 	minSensorChanges = 10
+	// firstReadingWait allows for a server that is slow to wake.
+	firstReadingWait = 12 * time.Second
 
 	// The trial response sends a command with a revert timer of trialRevertTimeout, sends it again
 	// after trialRenewDelay, and then sends nothing. Sound equipment lets go 5 s after the start.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,8 +17,8 @@ import (
 // timeout is short because a response must reach full power within 1 s, so a later answer is of no use.
 const timeout = 400 * time.Millisecond
 
-// wakeTimeout is how long some servers ignore the requests on a new connection.
-const wakeTimeout = 3 * time.Second
+// wakeTimeout is how long some servers ignore or refuse the requests on a new connection.
+const wakeTimeout = 10 * time.Second
 
 // An Address says where a Modbus server is.
 type Address struct {
@@ -88,14 +89,32 @@ func (l *Link) Read(table Table, address, count uint16) (registers []uint16, err
 
 // Write sets consecutive holding registers in one request.
 func (l *Link) Write(address uint16, registers ...uint16) error {
-	if err := l.use(func() error { return l.client.WriteRegisters(address, registers) }); err != nil {
+	if err := l.use(func() error { return l.write(address, registers) }); err != nil {
 		return fmt.Errorf("write register %d at %s: %w", address, l.url, err)
 	}
 	return nil
 }
 
+// write reads the registers back if the confirmation is garbled: some servers name another address in it.
+func (l *Link) write(address uint16, registers []uint16) error {
+	err := l.client.WriteRegisters(address, registers)
+	if errors.Is(err, modbus.ErrProtocolError) {
+		if shown, unread := l.client.ReadRegisters(address, uint16(len(registers)), Holding); unread == nil && slices.Equal(shown, registers) {
+			return nil
+		}
+	}
+	return err
+}
+
 // NoSuchRegister reports whether err is the server's answer that an address does not exist.
 func NoSuchRegister(err error) bool { return errors.Is(err, modbus.ErrIllegalDataAddress) }
+
+// refused reports whether err is the server's answer that it cannot serve a request just now.
+func refused(err error) bool {
+	return slices.ContainsFunc([]error{
+		modbus.ErrServerDeviceBusy, modbus.ErrServerDeviceFailure, modbus.ErrAcknowledge, modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond,
+	}, func(exception error) bool { return errors.Is(err, exception) })
+}
 
 // Close hangs up.
 func (l *Link) Close() error {
@@ -122,6 +141,7 @@ func (l *Link) use(request func() error) error {
 	switch {
 	case err == nil, NoSuchRegister(err):
 		l.waking, l.prompt = time.Time{}, l.prompt || first
+	case refused(err) && time.Now().Before(l.waking):
 	case l.tcp && !l.prompt && errors.Is(err, modbus.ErrRequestTimedOut) && time.Now().Before(l.waking):
 	default:
 		// A late answer must not be taken for the next request's.

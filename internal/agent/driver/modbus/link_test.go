@@ -10,6 +10,16 @@ import (
 
 // serveUnit starts a server whose every register holds the unit id that was asked for. It ignores the first requests on each connection.
 func serveUnit(t *testing.T, ignored int) (url string) {
+	return serve(t, func(n int, q []byte) []byte {
+		if n < ignored {
+			return nil
+		}
+		return []byte{q[0], q[1], 2, 0, q[0]}
+	})
+}
+
+// serve starts a server that passes answer each request, from its unit id on, and its number on that connection.
+func serve(t *testing.T, answer func(n int, request []byte) []byte) (url string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -17,9 +27,10 @@ func serveUnit(t *testing.T, ignored int) (url string) {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			for n, q := 0, make([]byte, 12); err == nil; n++ {
-				if _, err = io.ReadFull(conn, q); err == nil && n >= ignored {
-					_, err = conn.Write([]byte{q[0], q[1], 0, 0, 0, 5, q[6], q[7], 2, 0, q[6]})
+			for n, q := 0, make([]byte, 260); err == nil; n++ {
+				if _, err = io.ReadAtLeast(conn, q, 12); err == nil && answer(n, q[6:]) != nil {
+					a := answer(n, q[6:])
+					_, err = conn.Write(append([]byte{q[0], q[1], 0, 0, 0, byte(len(a))}, a...))
 				}
 			}
 			conn.Close()
@@ -69,5 +80,30 @@ func TestAMeterMayHaveItsLowWordFirst(t *testing.T) {
 		if hz := formats[name].value(registers); hz != 50 {
 			t.Errorf("%s gives %g Hz", name, hz)
 		}
+	}
+}
+
+func TestAServerThatIsBusyJustAfterItIsDialledIsRead(t *testing.T) {
+	url := serve(t, func(n int, q []byte) []byte {
+		if n < 3 {
+			return []byte{q[0], q[1] | 0x80, []byte{6, 4, 11}[n]}
+		}
+		return []byte{q[0], q[1], 2, 0, 7}
+	})
+	if got, err := readPatiently(t, Address{URL: url}); got != 7 {
+		t.Error(got, err)
+	}
+}
+
+func TestAWriteThatIsConfirmedUnderAnotherAddressIsReadBack(t *testing.T) {
+	link, _ := NewLink(Address{URL: serve(t, func(_ int, q []byte) []byte {
+		if q[1] == 16 {
+			return []byte{q[0], q[1], 0, 0, 0, 1}
+		}
+		return []byte{q[0], q[1], 2, 0, 7}
+	})})
+	defer link.Close()
+	if taken, lost := link.Write(40_000, 7), link.Write(40_000, 8); taken != nil || lost == nil {
+		t.Errorf("a write that took gives %v, and one that did not %v", taken, lost)
 	}
 }

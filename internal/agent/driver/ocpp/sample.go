@@ -3,6 +3,7 @@ package ocpp
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -53,15 +54,17 @@ type sampledValue struct {
 // A timestamp may leave out its zone, and is then UTC. A charger that means local time is refused for its skew.
 type timestamp time.Time
 
-func (t *timestamp) UnmarshalText(text []byte) (err error) {
-	for _, zone := range []string{"", "Z07", "Z0700", "Z07:00"} {
-		var at time.Time
-		if at, err = time.Parse("2006-01-02T15:04:05"+zone, string(text)); err == nil {
-			*t = timestamp(at)
-			break
+func (t *timestamp) UnmarshalText(text []byte) error {
+	written := strings.ToUpper(strings.Replace(string(text), " ", "T", 1))
+	for _, layout := range []string{"2006-01-02T15:04:05", "20060102T150405"} {
+		for _, zone := range []string{"Z07:00", "", "Z07", "Z0700"} {
+			if at, err := time.Parse(layout+zone, written); err == nil {
+				*t = timestamp(at)
+				return nil
+			}
 		}
 	}
-	return err
+	return fmt.Errorf("its time %.40q is not in ISO 8601, to the second", text)
 }
 
 func parseSample(payload []byte, connector int) (sample, error) {
@@ -146,13 +149,13 @@ func busiest(byPhase map[string]measurement) (most measurement, found bool) {
 
 // of returns the value in W, Wh or A, if it is a live one of the measurand.
 func (v sampledValue) of(measurand string) (float64, bool) {
-	x, err := strconv.ParseFloat(strings.Trim(string(v.Value), `"`), 64)
+	x, err := strconv.ParseFloat(strings.Trim(string(v.Value), `" `), 64)
 	switch {
 	case cmp.Or(v.Measurand, measureEnergy) != measurand, v.Format == "SignedData", err != nil, math.IsNaN(x):
 		return 0, false
 	case measurand == measurePower && strings.HasPrefix(v.Context, "Transaction."):
 		return 0, false // it is from the session's start or end
-	case strings.HasPrefix(v.Unit, "k"):
+	case strings.HasPrefix(strings.ToLower(v.Unit), "k"):
 		x *= 1000
 	}
 	return max(x, 0), true

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,7 @@ func TestOnlyTheCarsNewestPowerIsRead(t *testing.T) {
 		"beside an older whole":    {[]object{entry(0, "7000"), entry(1, "2000", "phase", "L1")}, 2000},
 		"beside another measurand": {[]object{entry(0, "2000"), entry(1, "9", "measurand", "Current.Import")}, 2000},
 		"beside a signature":       {[]object{entry(0, "2000"), entry(0, "3045", "format", "SignedData")}, 2000},
+		"loosely":                  {[]object{entry(0, " 2.0", "unit", "KW")}, 2000},
 		"as a number":              {[]object{entry(0, 2, "unit", "kW")}, 2000},
 	} {
 		for range 2 {
@@ -104,6 +106,39 @@ func TestAChargerWithThePasswordMaySendAnyOrigin(t *testing.T) {
 		}
 		if err == nil {
 			_ = socket.CloseNow()
+		}
+	}
+}
+
+func TestALooseTimeIsReadOrNamedAsTheFault(t *testing.T) {
+	for _, text := range []string{"2027-01-01 00:00:05", "20270101T010005+0100", "2027-01-01t00:00:05z"} {
+		var at timestamp
+		if err := at.UnmarshalText([]byte(text)); err != nil || !time.Time(at).Equal(time.Date(2027, 1, 1, 0, 0, 5, 0, time.UTC)) {
+			t.Errorf("%s gives %v, %v", text, time.Time(at), err)
+		}
+	}
+	central := listen(t)
+	_, _ = central.answer("MeterValues", []byte(`{"connectorId": 1, "meterValue": [{"timestamp": "noon"}]}`))
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := central.awaitSample(over); !strings.Contains(fmt.Sprint(err), `its time "noon"`) {
+		t.Errorf("the reason is %v", err)
+	}
+}
+
+func TestTheInstallerIsToldWhyAChargerWasTurnedAway(t *testing.T) {
+	central := listen(t)
+	for url, want := range map[string]string{
+		"http://garage:guess@%v/garage": "did not give the password",
+		"http://garage:secret@%v/CP001": `gave the identity "CP001"`,
+	} {
+		response, err := http.Get(fmt.Sprintf(url, central.Addr()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if _, err := central.Read(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("after %s: %v", url, err)
 		}
 	}
 }
