@@ -27,8 +27,9 @@ type Applicant struct {
 
 // Applications is a request to enrol devices.
 type Applications struct {
-	Devices []Applicant      `json:"devices"`
-	Held    map[string]Curve `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
+	Devices []Applicant                 `json:"devices"`
+	Held    map[string]Curve            `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
+	HeldIDs map[string]checkin.DeviceID `json:"held_ids,omitempty" doc:"By name, the ids in those credentials. Without them, a device in a region that has split may be given another."`
 }
 
 // An Enrolment answers Applications, in their order.

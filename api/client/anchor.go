@@ -19,8 +19,8 @@ type Anchor struct {
 	Authority checkin.PublicKey `json:"authority"`
 	// Envelope is the same for every device, except for its Fallback.
 	Envelope api.Envelope `json:"envelope"`
-	// Shards are each region's. They and a device's name give its id.
-	Shards map[string][]checkin.ShardID `json:"shards"`
+	// Shards is not used: regions and shards are added while a cluster runs.
+	Shards map[string][]checkin.ShardID `json:"shards,omitempty"`
 }
 
 // checkCredentials checks the credentials that the node at an address has issued. A client
@@ -39,12 +39,8 @@ func (c *Client) checkCredentials(ctx context.Context, issuer string, applicants
 		return err
 	}
 	var asked api.TermsRequest
-	for _, a := range applicants {
-		shards := c.anchor.Shards[a.Region]
-		if len(shards) == 0 {
-			return untrusted(issuer, fmt.Errorf("there is no region %q", a.Region))
-		}
-		asked.Devices = append(asked.Devices, checkin.Place(a.Name, shards))
+	for i, a := range applicants { // the issuer chooses only the shard, and the second node says whose that is
+		asked.Devices = append(asked.Devices, checkin.Place(a.Name, []checkin.ShardID{credentials[i].ID.Shard()}))
 	}
 	terms, err := fetch[api.DeviceTerms](ctx, second, request{method: http.MethodPost, path: "/v1/devices/terms", body: asked})
 	if err != nil {

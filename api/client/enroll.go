@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
+	"prearm/protocol/checkin"
 )
 
 // enrolmentsAtOnce is how many requests are in flight, so that the node has work while the client
@@ -25,12 +26,21 @@ func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress f
 
 // EnrollHolding is Enroll for devices of which some already hold credentials, with the fallbacks that held gives by name.
 func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, held map[string]api.Curve, progress func(done int)) ([]api.Credential, error) {
+	return c.EnrollAgain(ctx, api.Applications{Devices: devices, Held: held}, progress)
+}
+
+// EnrollAgain is EnrollHolding for devices that must also keep their ids.
+func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
+	devices, held := all.Devices, all.Held
 	credentials := make([]api.Credential, len(devices))
 	err := inBatches(ctx, devices, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
-		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}}
+		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 		for _, a := range batch {
 			if fallback, ok := held[a.Name]; ok {
 				in.Held[a.Name] = fallback
+			}
+			if id, ok := all.HeldIDs[a.Name]; ok {
+				in.HeldIDs[a.Name] = id
 			}
 		}
 		var issuer string
@@ -44,6 +54,9 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 		for i, a := range batch {
 			if fallback, ok := held[a.Name]; ok && out.Devices[i].Fallback != fallback {
 				return untrusted(issuer, fmt.Errorf("%q has been given another fallback than it holds", a.Name))
+			}
+			if id, ok := all.HeldIDs[a.Name]; ok && out.Devices[i].ID != id {
+				return fmt.Errorf("%q is already enrolled with another id than it holds; give it its new credential", a.Name)
 			}
 		}
 		copy(credentials[first:], out.Devices)

@@ -16,7 +16,7 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// ShardSize is the number of devices that a shard is planned for.
+// ShardSize is the number of devices beyond which a region is given another shard.
 const ShardSize = 50_000
 
 // A NodeID names a node. Ids count from 1 and are never used again.
@@ -80,9 +80,13 @@ type Node struct {
 // A Region is a part of the grid with its own share of the contract.
 type Region struct {
 	Name string `json:"name"`
-	// Devices is how many are expected. It fixes the number of shards.
+	// Devices, unless zero, is how many were expected when the cluster was founded. The region began with shards for them.
 	Devices int               `json:"devices"`
-	Shards  []checkin.ShardID `json:"shards"`
+	Shards  []checkin.ShardID `json:"shards"` // oldest first
+	// Splits is how many of those it has gained since it began.
+	Splits int `json:"splits,omitempty"`
+	// Reserved are the numbers of shards that are to join it.
+	Reserved []checkin.ShardID `json:"reserved,omitempty"`
 }
 
 // A Topology is the shape of a cluster.
@@ -99,36 +103,35 @@ type Topology struct {
 
 // New lays out a cluster. It ignores the regions' Shards, and numbers its own.
 func New(sites []Site, regions []Region) (Topology, error) {
-	return Topology{Regions: regions}.Refound(sites)
+	t := Topology{Groups: make([]Seats, 1)}
+	for _, r := range regions {
+		if err := t.addRegion(r.Name, r.Devices); err != nil {
+			return Topology{}, err
+		}
+	}
+	return t.Refound(sites)
 }
 
-// Refound lays out a new cluster with the same regions. A node that had no zone may stay without.
+// Refound lays out a new cluster with the same regions and shards. A node that had no zone may stay without.
 func (t Topology) Refound(sites []Site) (Topology, error) {
 	for _, site := range sites {
 		if err := t.checkZone(site, site.Name, sites); err != nil {
 			return Topology{}, err
 		}
 	}
-	return layOut(sites, t.Regions)
+	return Topology{Regions: t.Regions, Groups: make([]Seats, len(t.Groups))}.layOut(sites)
 }
 
-func layOut(sites []Site, regions []Region) (Topology, error) {
-	var t Topology
+func (t Topology) layOut(sites []Site) (Topology, error) {
 	if len(sites) < Voters {
 		return t, fmt.Errorf("%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
 	}
-	if len(regions) == 0 {
+	if len(t.Regions) == 0 {
 		return t, errors.New("there are no regions: list at least one")
 	}
 	var err error
 	for _, site := range sites {
 		if t, err = t.add(site); err != nil {
-			return Topology{}, err
-		}
-	}
-	t.Groups = make([]Seats, 1)
-	for _, r := range regions {
-		if err := t.addRegion(r.Name, r.Devices); err != nil {
 			return Topology{}, err
 		}
 	}
@@ -152,8 +155,8 @@ func (t *Topology) addRegion(name string, devices int) error {
 		return fmt.Errorf("region %q is listed twice: give each its own name", name)
 	}
 	shards := (devices-1)/ShardSize + 1
-	if devices < 1 || len(t.Groups)+shards > math.MaxUint16 {
-		return fmt.Errorf("region %q cannot have %d devices: give the number that you expect to enrol", name, devices)
+	if devices < 0 || len(t.Groups)+shards > math.MaxUint16 {
+		return fmt.Errorf("region %q cannot have %d devices: give the number that you expect to enrol, or leave it out", name, devices)
 	}
 	r := Region{Name: name, Devices: devices}
 	for range shards {
@@ -301,6 +304,7 @@ func (t Topology) Shards() []checkin.ShardID {
 	for _, r := range t.Regions {
 		all = append(all, r.Shards...)
 	}
+	slices.Sort(all)
 	return all
 }
 

@@ -106,7 +106,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"too few":        func() (Topology, error) { return New(sites(4), north) },
 		"no regions":     func() (Topology, error) { return New(sites(5), nil) },
 		"listed twice":   func() (Topology, error) { return New(sites(5), append(north, north...)) },
-		"cannot have 0":  func() (Topology, error) { return New(sites(5), []Region{{Name: "north"}}) },
+		"cannot have -1": func() (Topology, error) { return New(sites(5), []Region{{Name: "north", Devices: -1}}) },
 		"already a node": func() (Topology, error) { return five.Add(site(1)) },
 		"an address of node": func() (Topology, error) {
 			return five.Add(Site{Name: "x", Mesh: "node1:1", Gateway: "x:2", API: "x:3"})

@@ -48,7 +48,7 @@ order. A line on its own is the credential file of prearm-agent. Enrolling again
 gives the same credentials, so after a failure just repeat the command. Each public
 key is the 64 hex digits that prearm device keygen printed on that device.
 
-A restore forgets the fallbacks that were given since the backup. So when you enrol
+A restore forgets the ids and fallbacks that were given since the backup. So when you enrol
 those devices again, give the credentials that they hold, with --held. They then have
 records in the events since the backup.
 
@@ -61,7 +61,7 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		if err != nil {
 			return err
 		}
-		held, err := readHeldFallbacks(heldPath)
+		held, err := readHeld(heldPath)
 		if err != nil {
 			return err
 		}
@@ -73,30 +73,30 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
-	cmd.Flags().StringVar(&heldPath, "held", "", "keep the fallbacks in this `FILE` of credentials, from before a restore")
+	cmd.Flags().StringVar(&heldPath, "held", "", "keep the ids and fallbacks in this `FILE` of credentials, from before a restore")
 	return command.MustGive(cmd, "out")
 }
 
-// readHeldFallbacks returns, by name, the fallbacks in a file of credentials. With no path there are none.
-func readHeldFallbacks(path string) (map[string]api.Curve, error) {
-	held := make(map[string]api.Curve)
+// readHeld returns the fallbacks and the ids in a file of credentials. With no path there are none.
+func readHeld(path string) (api.Applications, error) {
+	held := api.Applications{Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 	if path == "" {
 		return held, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return held, err
 	}
 	defer file.Close()
 	for decoder := json.NewDecoder(file); ; {
 		var c api.Credential
 		switch err := decoder.Decode(&c); {
-		case errors.Is(err, io.EOF) && len(held) > 0:
+		case errors.Is(err, io.EOF) && len(held.Held) > 0:
 			return held, nil
 		case err != nil || c.Name == "" || c.Fallback.Shape == "":
-			return nil, fmt.Errorf("%s: credential %d cannot be read: give a file that prearm device enroll wrote", path, len(held)+1)
+			return held, fmt.Errorf("%s: credential %d cannot be read: give a file that prearm device enroll wrote", path, len(held.Held)+1)
 		}
-		held[c.Name] = c.Fallback
+		held.Held[c.Name], held.HeldIDs[c.Name] = c.Fallback, c.ID
 	}
 }
 
@@ -170,7 +170,7 @@ func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
 	}
 }
 
-func (s session) enroll(applicants []api.Applicant, held map[string]api.Curve, input *csvInput, w io.Writer) error {
+func (s session) enroll(applicants []api.Applicant, held api.Applications, input *csvInput, w io.Writer) error {
 	explain := func(err error, first int, consequence string) error {
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
 			input.addDeviceFaults(problem.Errors, first)
@@ -187,8 +187,8 @@ func (s session) enroll(applicants []api.Applicant, held map[string]api.Curve, i
 	buffer := bufio.NewWriter(w)
 	encoder, enrolled := json.NewEncoder(buffer), s.progress("enrolled %d of %d")
 	for first := 0; first < len(applicants); first += enrolmentRound {
-		round := applicants[first:min(first+enrolmentRound, len(applicants))]
-		credentials, err := s.EnrollHolding(s.ctx, round, held, func(done int) { enrolled(first+done, len(applicants)) })
+		held.Devices = applicants[first:min(first+enrolmentRound, len(applicants))]
+		credentials, err := s.EnrollAgain(s.ctx, held, func(done int) { enrolled(first+done, len(applicants)) })
 		if err != nil {
 			return explain(err, first, "enrolment stopped")
 		}

@@ -20,14 +20,15 @@ nodes:          # five or more; mesh is for nodes, gateway for devices, api for 
   - {name: c, mesh: "10.0.0.3:7001", gateway: "10.0.0.3:5683", api: "10.0.0.3:8443", zone: west}
   - {name: d, mesh: "10.0.0.4:7001", gateway: "10.0.0.4:5683", api: "10.0.0.4:8443", zone: west}
   - {name: e, mesh: "10.0.0.5:7001", gateway: "10.0.0.5:5683", api: "10.0.0.5:8443", zone: hill}
-regions:        # fixed for good; devices is how many you expect, mw the share
-  - {name: north, devices: 96000, mw: 72}
-  - {name: coast, devices: 4000, mw: 3, cover_percent: 100}    # it may double for others
+regions:        # mw is the share. A region grows as devices enrol, and prearm region add adds one
+  - {name: north, mw: 72}
+  - {name: coast, mw: 3, cover_percent: 100}    # it may double for others
 contract:       # these are the defaults
   {product: static, lease: 120s, check_in: 20s, sustain: 15m, fallback_percent: 10, cover_percent: 25}
 envelope:       # fixed for good: the most that any server can ask of a home
   {lease: 4m, sustain: 4h, least_sustain: 15m, silence: 40s}    # the defaults; all but sustain follow the contract
-  # slow_restore: true brings load back over 75 s, and not 45. It is the default for under 1,000 devices
+  # slow_restore: true brings load back over 75 s, and not 45. It is the default, unless the regions
+  # say that they expect 1,000 devices or more, as in {name: north, mw: 72, devices: 96000}
 `
 
 func initCommand() *cobra.Command {

@@ -48,12 +48,18 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 			err = n.dropSeat(g)
 		}
 		if err == nil && has >= 0 && had != has {
+			err = n.seedSpare(c, g)
+		}
+		if err == nil && has >= 0 && had != has {
 			err = n.openSeat(g)
 		}
 		// A seat cannot be opened once a newer fleet config has taken it away.
 		if err != nil && (has < 0 || n.topology().Seats(g).Has(n.self.ID)) {
 			return fmt.Errorf("%v: %w", g, err)
 		}
+	}
+	for g := len(c.Topology.Groups); g < len(before.Topology.Groups); g++ {
+		n.shardServer.Release(shard.ID(g)) // an accepted loss has forgotten it
 	}
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
@@ -139,9 +145,8 @@ func (n *Node) moveSeats() {
 	}
 }
 
-func (n *Node) step(c *fleet.Config) error {
-	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
-	defer cancel()
+// surveySeats asks the nodes that have taken a fleet config's seats which of those have caught up.
+func (n *Node) surveySeats(ctx context.Context, c *fleet.Config) topology.Survey {
 	survey := make(topology.Survey)
 	for id, r := range n.statuses(ctx) {
 		if r.Seated < c.Version {
@@ -154,7 +159,13 @@ func (n *Node) step(c *fleet.Config) error {
 			}
 		}
 	}
-	steps := c.Topology.Steps(survey)
+	return survey
+}
+
+func (n *Node) step(c *fleet.Config) error {
+	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
+	defer cancel()
+	steps := c.Topology.Steps(n.surveySeats(ctx, c))
 	next, err := c.Topology.Take(steps...)
 	if err != nil || len(steps) == 0 {
 		return err

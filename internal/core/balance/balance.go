@@ -58,7 +58,7 @@ func New(t topology.Topology, costs Costs) *Plan {
 	var total float64
 	for _, region := range t.Regions {
 		for _, id := range region.Shards {
-			d := &division{gateways: t.Gateways(id), total: float64(region.Devices) / float64(len(region.Shards))}
+			d := &division{gateways: t.Gateways(id), total: float64(max(region.Devices, 1)) / float64(len(region.Shards))}
 			for i, node := range d.gateways {
 				if node != topology.Nobody {
 					d.homes[i] = 1

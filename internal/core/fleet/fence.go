@@ -41,6 +41,8 @@ func (c *Command) subject() string {
 	switch {
 	case c.Reshape != nil:
 		return "nodes/"
+	case c.Extend != nil && c.Extend.Regions != nil:
+		return "regions/"
 	case c.Amend != nil, c.Propose != nil, c.NoBlock:
 		return "contract/"
 	case c.Grant != nil:

@@ -68,16 +68,17 @@ func (b *Books) Taken(claim Names) map[NameKey]string {
 	return taken
 }
 
-// anyClaimed reports whether one of a claim's names belongs to its region already.
-func (b *Books) anyClaimed(claim Names) bool {
+// Claimed returns those of a claim's names that belong to their regions already.
+func (b *Books) Claimed(claim Names) (claimed NameKeys) {
 	for region, keys := range claim {
 		for _, key := range keys {
 			if _, found := slices.BinarySearch(b.Names[region], key); found {
-				return true
+				claimed = append(claimed, key)
 			}
 		}
 	}
-	return false
+	slices.Sort(claimed)
+	return slices.Compact(claimed)
 }
 
 // claim gives names to regions, and public keys to names, for good: all of them, or none.

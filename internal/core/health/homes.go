@@ -57,7 +57,7 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 		planned += region.Devices
 	}
 	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
-	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < planned {
+	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < max(planned, 1) {
 		w.Add("directory_superseded", api.Critical, "", "If a later restore has been run, stop these nodes, and restore this cluster's backup again.",
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}

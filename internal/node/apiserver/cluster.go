@@ -85,8 +85,8 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	if enrolled, known := s.enrolled(config.Topology); known {
 		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs))
 	}
-	for id := range config.Topology.Groups {
-		c.Groups = append(c.Groups, describeGroup(config.Topology, topology.GroupID(id), statuses))
+	for _, id := range config.Topology.InUse() {
+		c.Groups = append(c.Groups, describeGroup(config.Topology, id, statuses))
 	}
 	health.Assess(&c, config.Topology.Zones())
 	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, LowDisk: lowDisk, Oversized: oversizedSnapshot(config, statuses)}

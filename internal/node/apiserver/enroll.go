@@ -20,6 +20,7 @@ import (
 	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
 )
@@ -99,23 +100,28 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	if faults := checkApplicants(applicants, config); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
-	batches := sortIntoShards(in.Body, config.Topology)
+	if in.DryRun {
+		in.Body.HeldIDs = nil // their shards may have to be made
+	}
+	if err := s.awaitRoom(ctx, in.Body); err != nil {
+		return nil, err
+	}
 	for {
-		orders, newcomers, err := s.vet(ctx, applicants, batches)
+		c, batches, newcomers, err := s.prepareEnrolment(ctx, in.Body)
 		if err != nil {
 			return nil, err
 		}
 		if in.DryRun {
 			return nil, s.vetNames(ctx, applicants)
 		}
-		err = s.order(ctx, fleet.Command{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(applicants, len(newcomers))})
+		err = s.order(ctx, c)
 		switch {
 		case err == nil:
-			return s.readAdmitted(ctx, applicants, batches, len(newcomers))
+			return s.readAdmitted(ctx, applicants, batches, newcomers)
 		case isConflict(err):
 			return nil, cmp.Or(s.vetNames(ctx, applicants), err) // the first names the rows
 		case refusedAs(err, fleet.Stale):
-			err = s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: slices.Collect(maps.Keys(batches))})
+			err = s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: slices.AppendSeq(slices.Collect(maps.Keys(batches)), maps.Keys(c.Sought.Seen))})
 		}
 		if err != nil {
 			return nil, err
@@ -123,12 +129,25 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	}
 }
 
-// vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
-func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch) (orders []fleet.Order, newcomers []api.Applicant, _ error) {
+// prepareEnrolment places and checks the applicants. It returns the command that enrols those that are new, and how many they are.
+func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (c fleet.Command, _ map[shard.ID]*shardBatch, count int, _ error) {
 	progress, err := s.cfg.Fleet.Progress(ctx)
 	if err != nil {
-		return nil, nil, err
+		return c, nil, 0, err
 	}
+	placed, err := s.place(ctx, in)
+	if err != nil {
+		return c, nil, 0, err
+	}
+	batches := sortIntoShards(in, placed.ids, s.cfg.FleetConfig().Topology)
+	orders, newcomers, err := s.vet(ctx, in.Devices, batches, progress)
+	c = fleet.Command{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(in.Devices, len(newcomers))}
+	c.Sought = placed.search(newcomers, progress)
+	return c, batches, len(newcomers), err
+}
+
+// vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
+func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch, progress fleetserver.Progress) (orders []fleet.Order, newcomers []api.Applicant, err error) {
 	var mu sync.Mutex
 	config := s.cfg.FleetConfig()
 	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
@@ -145,7 +164,7 @@ func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches ma
 			}
 		}
 		orders = append(orders, order)
-		return checkRosterRoom(ctx, id, v)
+		return s.checkRosterRoom(ctx, id, v)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -221,15 +240,14 @@ func firstAndLast(applicants []api.Applicant) string {
 	return fmt.Sprintf("from %q to %q", applicants[0].Name, applicants[len(applicants)-1].Name)
 }
 
-func sortIntoShards(in api.Applications, t topology.Topology) map[shard.ID]*shardBatch {
+func sortIntoShards(in api.Applications, ids []checkin.DeviceID, t topology.Topology) map[shard.ID]*shardBatch {
 	batches := make(map[shard.ID]*shardBatch)
 	for row, a := range in.Devices {
-		region, _ := t.Region(a.Region)
-		id := checkin.Place(a.Name, region.Shards)
-		own := batches[id.Shard()]
+		id := ids[row]
+		own := batches[t.ShardOf(id)]
 		if own == nil {
 			own = &shardBatch{}
-			batches[id.Shard()] = own
+			batches[t.ShardOf(id)] = own
 		}
 		applicant := shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey}
 		if held, ok := in.Held[a.Name]; ok {

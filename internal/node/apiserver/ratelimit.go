@@ -60,11 +60,20 @@ func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sen
 	return s.relistLimits.wait(ctx, role, len(schedule.Blocks)-sent)
 }
 
-// checkRosterRoom refuses a token that would take a shard past tokenRosterLimit.
-func checkRosterRoom(ctx context.Context, id shard.ID, v shard.Vetting) error {
-	if caller(ctx).Role == fleet.Authority || len(v.Newcomers) == 0 || v.Members+len(v.Newcomers) <= tokenRosterLimit {
+// checkRosterRoom refuses a token that would take a region past tokenRosterLimit for each shard that it had a day ago.
+// So tokens can double a region each day, and a stolen one cannot fill the nodes' memory (promise 8).
+func (s *Server) checkRosterRoom(ctx context.Context, id shard.ID, v shard.Vetting) error {
+	config := s.cfg.FleetConfig()
+	region, _ := config.Topology.RegionOf(id)
+	members, limit := v.Members+len(v.Newcomers), tokenRosterLimit*config.SettledShards(region, s.now())
+	for _, other := range region.Shards {
+		if other != id {
+			members += s.members(other)
+		}
+	}
+	if caller(ctx).Role == fleet.Authority || len(v.Newcomers) == 0 || members <= limit {
 		return nil
 	}
-	return huma.Error403Forbidden(fmt.Sprintf("shard %d would have over %d devices, counting those revoked, which is twice its planned size: "+
-		"no token may do that, so use --authority", id, tokenRosterLimit))
+	return huma.Error403Forbidden(fmt.Sprintf("region %q would have over %d devices, counting those revoked, which is twice its planned size of a day ago: "+
+		"no token may do that, so use --authority, or wait a day", region.Name, limit))
 }

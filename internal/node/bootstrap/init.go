@@ -23,7 +23,6 @@ import (
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
-	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
 
@@ -145,10 +144,6 @@ func checkAbsent(disk vfs.FS, dir string, names ...string) error {
 func (f founding) writeOperator() error {
 	profile := client.Profile{Cluster: f.config.Name, CA: f.authority.Root.Certificate, Token: f.token}
 	profile.Anchor = &client.Anchor{Authority: f.config.Keys.Authority, Envelope: api.EnvelopeOf(f.config.Envelope, plan.Curve{})}
-	profile.Anchor.Shards = make(map[string][]checkin.ShardID)
-	for _, r := range f.config.Topology.Regions {
-		profile.Anchor.Shards[r.Name] = r.Shards
-	}
 	for _, n := range f.config.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}
@@ -176,7 +171,7 @@ func (f founding) writeNode(n topology.Node, seed seeder) error {
 	if err != nil {
 		return err
 	}
-	err = seed(data, f.config.Topology.Held(n.ID))
+	err = seed(data, slices.DeleteFunc(f.config.Topology.Held(n.ID), f.config.Topology.Spare))
 	if err == nil {
 		err = data.SaveFleetConfig(f.config)
 	}

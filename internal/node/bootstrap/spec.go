@@ -22,9 +22,11 @@ type Spec struct {
 	Regions  []RegionSpec    `yaml:"regions"`
 	Contract ContractSpec    `yaml:"contract"`
 	Envelope EnvelopeSpec    `yaml:"envelope"`
+	// ShardSize, unless zero, takes the place of [topology.ShardSize], so that a small trial can see a region split.
+	ShardSize int `yaml:"shard_size"`
 }
 
-// A RegionSpec is a region, the devices expected in it, and its share.
+// A RegionSpec is a region, its share, and how many devices it is expected to have, if that is known.
 type RegionSpec struct {
 	Name    string  `yaml:"name"`
 	Devices int     `yaml:"devices"`
@@ -131,6 +133,9 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	config, err := fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
 	if err != nil {
 		return nil, err
+	}
+	if config.ShardSize = s.ShardSize; s.ShardSize < 0 || s.ShardSize > topology.ShardSize {
+		return nil, fmt.Errorf("a shard_size of %d is out of range: use 1 to %d, or leave it out", s.ShardSize, topology.ShardSize)
 	}
 	config.Envelope, err = s.Envelope.apply(config.Envelope, sold.Terms, devices)
 	return config, err

@@ -58,7 +58,9 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 			return nil
 		}
 	default:
-		return nil
+		if c.Divide = config.NextDivision(fleet.NowBy(clocks.Cluster, clocks.MeterHeld), s.cfg.Shards.LastKnown); c.Divide == nil {
+			return nil
+		}
 	}
 	_, err := s.propose(c)
 	return err

@@ -18,6 +18,7 @@ var (
 	caseCall         = newCall[settlement.EventID, fleet.Case]("fleet.case")
 	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
 	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
+	claimedCall      = newCall[fleet.Names, fleet.NameKeys]("fleet.claimed")
 	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
 	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
 	closedCall       = newCall[settlement.Span, []settlement.Revision]("fleet.closed")
@@ -31,6 +32,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, caseCall, (*fleet.Books).Case)
 	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
 	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
+	handleQuery(s, claimedCall, neverRefused((*fleet.Books).Claimed))
 	handleQuery(s, keysTakenCall, neverRefused((*fleet.Books).KeysTaken))
 	handleQuery(s, surroundingsCall, neverRefused((*fleet.Books).Surroundings))
 	handleQuery(s, closedCall, neverRefused((*fleet.Books).Closed))
@@ -94,6 +96,11 @@ func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 // Taken is [fleet.Books.Taken].
 func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
 	return takenCall.Ask(ctx, s.cfg.Host, topology.Fleet, claim)
+}
+
+// Claimed is [fleet.Books.Claimed].
+func (s *Server) Claimed(ctx context.Context, claim fleet.Names) (fleet.NameKeys, error) {
+	return claimedCall.Ask(ctx, s.cfg.Host, topology.Fleet, claim)
 }
 
 // KeysTaken is [fleet.Books.KeysTaken].

@@ -1,0 +1,118 @@
+package topology
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"prearm/protocol/checkin"
+)
+
+// A new shard begins as a spare: an empty group that is in no region. Nothing is saved in a spare, so its nodes may
+// start it from empty disks, which no other group ever does (promise 6). It joins a region once all five hold it.
+
+const (
+	// MaxRegions bounds the regions that may be added, counting those retired.
+	MaxRegions = 1000
+	// maxSkipped bounds the spares that are made only to reach a reserved number.
+	maxSkipped = 500
+)
+
+// Spare reports whether a group exists, and has yet to join a region.
+func (t Topology) Spare(g GroupID) bool {
+	_, used := t.RegionOf(checkin.ShardID(g))
+	return !used && g != Fleet && int(g) < len(t.Groups)
+}
+
+// InUse returns the fleet group and every region's shards, in order.
+func (t Topology) InUse() []GroupID {
+	groups := []GroupID{Fleet}
+	for _, id := range t.Shards() {
+		groups = append(groups, GroupID(id))
+	}
+	return groups
+}
+
+// Founded returns the shards that the region began with.
+func (r Region) Founded() []checkin.ShardID { return r.Shards[:len(r.Shards)-r.Splits] }
+
+// Open returns the shards that take the region's new devices.
+func (r Region) Open() []checkin.ShardID {
+	if r.Splits > 0 {
+		return r.Shards[len(r.Shards)-1:]
+	}
+	return r.Shards
+}
+
+// AddRegion returns t with a region that has no shard yet.
+func (t Topology) AddRegion(name string) (Topology, error) {
+	if _, exists := t.Region(name); exists {
+		return t, nil
+	}
+	if len(t.Regions) >= MaxRegions {
+		return t, fmt.Errorf("there are %d regions already, which is the most: use one of them", len(t.Regions))
+	}
+	t.Regions = append(slices.Clip(t.Regions), Region{Name: name})
+	return t, checkName("region", name)
+}
+
+// Reserve returns t with a region that is to have the shard of a given number. That is for a shard which a restore
+// has forgotten, and which the ids of its devices still name.
+func (t Topology) Reserve(name string, id checkin.ShardID) (Topology, error) {
+	for _, r := range t.Regions {
+		if !slices.Contains(r.Shards, id) && !slices.Contains(r.Reserved, id) {
+			continue
+		} else if r.Name != name {
+			return t, fmt.Errorf("shard %d is in region %q, not %q", id, r.Name, name)
+		}
+		return t, nil
+	}
+	if _, exists := t.Region(name); !exists || id == 0 || int(id) > len(t.Groups)+maxSkipped {
+		return t, fmt.Errorf("this cluster cannot have had a shard %d in region %q", id, name)
+	}
+	return t.withRegion(name, func(r *Region) { r.Reserved = append(slices.Clip(r.Reserved), id) }), nil
+}
+
+// AddSpare returns t with one more spare, on the least loaded of the nodes in a survey. It reports false if those cannot fill its seats.
+func (t Topology) AddSpare(survey Survey) (_ Topology, added bool) {
+	var seats Seats
+	m := t.newMover(survey)
+	for seat := range seats {
+		seats[seat] = m.nextHolder(seats, seat)
+	}
+	if seats.vacant() > 0 || len(t.Groups) == math.MaxUint16 {
+		return t, false
+	}
+	t.Groups = append(slices.Clip(t.Groups), seats)
+	return t, true
+}
+
+// CaughtUp reports whether all five seats of a group have caught up.
+func (s Survey) CaughtUp(t Topology, g GroupID) bool {
+	seats := t.Seats(g)
+	return !slices.ContainsFunc(seats[:], func(n NodeID) bool { return !slices.Contains(s[n], g) })
+}
+
+// Join returns t with a spare as a region's newest shard.
+func (t Topology) Join(name string, spare GroupID) Topology {
+	id := checkin.ShardID(spare)
+	return t.withRegion(name, func(r *Region) {
+		r.Splits += min(len(r.Shards), 1)
+		r.Shards = append(slices.Clip(r.Shards), id)
+		// An empty list must be nil, as it is when read back: topologies are compared.
+		r.Reserved = append([]checkin.ShardID(nil), slices.DeleteFunc(slices.Clone(r.Reserved), func(other checkin.ShardID) bool { return other == id })...)
+	})
+}
+
+func (t Topology) withRegion(name string, change func(*Region)) Topology {
+	t.Regions = slices.Clone(t.Regions)
+	for i := range t.Regions {
+		if t.Regions[i].Name == name {
+			change(&t.Regions[i])
+		}
+	}
+	return t
+}
+
+// ShardOf returns the shard that serves a device.
+func (t Topology) ShardOf(id checkin.DeviceID) checkin.ShardID { return id.Shard() }

@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// A region splits by giving its new devices to a new shard, so that no home has to move. See journal/growth.md.
+
+// shardYouth is how long a shard that came of a split counts as new.
+const shardYouth = 24 * time.Hour
+
+// An Extension adds regions, each with a share of nothing. One that exists is left as it is.
+type Extension struct {
+	Regions []string `json:",omitempty"`
+	// Shards gives regions the shards of these numbers, which a restore has forgotten.
+	Shards map[shard.ID]string `json:",omitempty"`
+}
+
+func (s *State) extend(x *Extension) (string, *Refusal) {
+	c := s.Config.next()
+	var done []string
+	var err error
+	for _, name := range x.Regions {
+		if slices.Contains(c.Regions(), name) {
+			continue
+		}
+		if c.Proposal != nil {
+			return "", refuse(Conflict, "a change of the contract waits for its shards: try again")
+		}
+		if c.Topology, err = c.Topology.AddRegion(name); err != nil {
+			return "", refuse(Invalid, "%v", err)
+		}
+		c.editShares(func(shares map[string]unit.Watts) { shares[name] = 0 })
+		done = append(done, fmt.Sprintf("added region %q", name))
+	}
+	for _, id := range slices.Sorted(maps.Keys(x.Shards)) {
+		if c.Topology, err = c.Topology.Reserve(x.Shards[id], id); err != nil {
+			return "", refuse(Invalid, "%v", err)
+		}
+		done = append(done, fmt.Sprintf("reserved shard %d for region %q", id, x.Shards[id]))
+	}
+	if done != nil {
+		s.Config = c
+	}
+	return strings.Join(done, ", "), nil
+}
+
+// editShares changes a copy of each map that lists every region.
+func (c *Config) editShares(edit func(map[string]unit.Watts)) {
+	r := &c.Rollout
+	for _, shares := range []*map[string]unit.Watts{&c.Schedule.Standing.Shares, &r.Due.Shares, &r.Ordered.Shares, &r.Limit} {
+		*shares = maps.Clone(*shares)
+		edit(*shares)
+	}
+}
+
+// Full reports whether a region needs a new shard, given how many members each shard has.
+func (c *Config) Full(r topology.Region, members func(shard.ID) int) bool {
+	sum := 0
+	for _, id := range r.Open() {
+		sum += members(id)
+	}
+	return len(r.Shards) == 0 || sum > len(r.Open())*c.SplitSize()
+}
+
+// SplitSize returns how many members fill a shard.
+func (c *Config) SplitSize() int { return cmp.Or(c.ShardSize, topology.ShardSize) }
+
+// WantsShards reports whether [Config.NextSplit] may have something to do.
+func (c *Config) WantsShards(members func(shard.ID) int) bool {
+	return slices.ContainsFunc(c.Topology.Regions, func(r topology.Region) bool { return r.Reserved != nil || c.Full(r, members) })
+}
+
+// NextSplit gives the spares that are ready to the regions that need them, and makes as many more as are lacking.
+// It returns nil if there is nothing to do yet.
+func (c *Config) NextSplit(survey topology.Survey, members func(shard.ID) int) *Reshape {
+	t, spares := c.Topology, c.freeSpares(survey, members)
+	var done []string
+	addSpare := func() (added bool) {
+		if t, added = t.AddSpare(survey); added {
+			done = append(done, fmt.Sprintf("made %v", topology.GroupID(len(t.Groups)-1)))
+		}
+		return added
+	}
+	join := func(region string, g topology.GroupID) {
+		if survey.CaughtUp(t, g) {
+			t, done = t.Join(region, g), append(done, fmt.Sprintf("gave %v to region %q", g, region))
+		}
+	}
+	for _, r := range c.Topology.Regions {
+		for _, id := range r.Reserved {
+			for added := true; added && int(id) >= len(t.Groups); {
+				added = addSpare()
+			}
+			join(r.Name, topology.GroupID(id))
+		}
+		switch {
+		case r.Reserved != nil || !c.Full(r, members):
+		case len(spares) == 0:
+			addSpare()
+		default:
+			join(r.Name, spares[0])
+			spares = spares[1:]
+		}
+	}
+	if done == nil {
+		return nil
+	}
+	return &Reshape{From: c.Topology, To: t, Why: strings.Join(done, ", ")}
+}
+
+// freeSpares returns those that no region has reserved, and whose nodes are all up. One that has members is a
+// shard whose joining was forgotten in an accepted loss. It is kept for its own region to reserve.
+func (c *Config) freeSpares(survey topology.Survey, members func(shard.ID) int) (free []topology.GroupID) {
+	for i, seats := range c.Topology.Groups {
+		reserved := slices.ContainsFunc(c.Topology.Regions, func(r topology.Region) bool { return slices.Contains(r.Reserved, shard.ID(i)) })
+		down := slices.ContainsFunc(seats[:], func(n topology.NodeID) bool { _, up := survey[n]; return !up })
+		if g := topology.GroupID(i); c.Topology.Spare(g) && !reserved && !down && members(shard.ID(i)) == 0 {
+			free = append(free, g)
+		}
+	}
+	return free
+}
+
+// noteSplits dates the shards that regions have gained by splitting, since they had an older topology.
+func (c *Config) noteSplits(old topology.Topology, now unit.UTC) {
+	young := make(map[shard.ID]unit.UTC)
+	for _, r := range c.Topology.Regions {
+		for _, id := range r.Shards[len(r.Founded()):] {
+			if old.Spare(topology.GroupID(id)) {
+				young[id] = now
+			} else if c.isYoung(id, now) {
+				young[id] = c.Young[id]
+			}
+		}
+	}
+	if c.Young = nil; len(young) > 0 {
+		c.Young = young
+	}
+}
+
+func (c *Config) isYoung(id shard.ID, now unit.UTC) bool {
+	since, listed := c.Young[id]
+	return listed && now.Sub(since).Abs() < shardYouth
+}
+
+// SettledShards counts a region's shards, but for those that came of a split in the last day.
+func (c *Config) SettledShards(r topology.Region, now unit.UTC) int {
+	return len(slices.DeleteFunc(slices.Clone(r.Shards), func(id shard.ID) bool { return c.isYoung(id, now) }))
+}

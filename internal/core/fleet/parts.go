@@ -1,0 +1,162 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/core/handover"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// A region's share is divided among its shards by what their homes offer. Like a contract, a division changes by
+// shrinking first: a part is given to one shard only once another has come down by it (promise 5).
+// Nobody holds it meanwhile, so it moves in small steps.
+const (
+	// allParts is a region's share, in the unit of Parts.
+	allParts = 1_000_000
+	// partStep is the most that is on its way at once, besides what no home could fill.
+	partStep = allParts * 2 / 100
+	// A shard gives some up only if it has over unevenPercent of its due, and over leastUneven too much.
+	unevenPercent = 105
+	leastUneven   = 20 * unit.Kilowatt
+)
+
+// Parts are the millionths of a region's share that its shards have, in their order. A shard beyond the last has none.
+type Parts []int
+
+// A Division changes some regions' Parts, unless the rollout has gone beyond the revision that it was worked out from.
+type Division struct {
+	Revision uint64
+	Parts    map[string]Parts
+}
+
+// partOf returns a shard's part of some watts of its region's.
+func (c *Config) partOf(r topology.Region, id shard.ID, watts unit.Watts) unit.Watts {
+	i, equals := slices.Index(r.Shards, id), unit.Watts(len(r.Founded()))
+	if c.Parts[r.Name] == nil && unit.Watts(i) < equals {
+		return (watts + equals - 1 - unit.Watts(i)) / equals
+	}
+	return handover.Portion(watts, unit.Watts(c.parts(r)[i]), allParts)
+}
+
+// parts returns a copy of a region's, with one for each shard. Those that it was founded with begin as equals.
+func (c *Config) parts(r topology.Region) Parts {
+	parts := make(Parts, len(r.Shards))
+	if copy(parts, c.Parts[r.Name]) == 0 {
+		for i := range r.Founded() {
+			parts[i] = allParts / len(r.Founded())
+		}
+	}
+	return parts
+}
+
+// NextDivision returns the next step towards even loads that the shards' summaries allow, or nil. They may be of any
+// age, since a shard that has come within an assignment stays within it.
+func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bool)) *Division {
+	if !c.steady(now) {
+		return nil
+	}
+	d := Division{Revision: c.Rollout.Revision, Parts: make(map[string]Parts)}
+	for _, r := range c.Topology.Regions {
+		if len(r.Shards) < 2 {
+			continue
+		}
+		var heard []shard.Summary
+		for _, id := range r.Shards {
+			if s, known := summary(id); known && c.Shrunk(&s) && s.Assignment.Share == c.partOf(r, id, c.Rollout.Ordered.Shares[r.Name]) {
+				heard = append(heard, s)
+			}
+		}
+		if len(heard) < len(r.Shards) {
+			continue
+		}
+		if next := c.parts(r).towards(heard, c.Rollout.Ordered.Shares[r.Name]); !slices.Equal(next, c.parts(r)) {
+			d.Parts[r.Name] = next
+		}
+	}
+	if len(d.Parts) == 0 {
+		return nil
+	}
+	return &d
+}
+
+// steady reports whether no change of contract is under way.
+func (c *Config) steady(now Now) bool {
+	return !c.Rollout.AwaitsShards() && c.Proposal == nil && !c.ChangeDue(now)
+}
+
+// towards gives out what the last step freed, and frees some more. Every shard must be within its part.
+func (p Parts) towards(shards []shard.Summary, share unit.Watts) Parts {
+	due, calm := dueParts(shards)
+	free, lacking := allParts, 0
+	for i := range p {
+		free, lacking = free-p[i], lacking+max(due[i]-p[i], 0)
+	}
+	if free >= len(p) { // less is only what rounding left
+		for i := range p {
+			if lacks := due[i] - p[i]; lacks > 0 {
+				given := portion(free, lacks, lacking)
+				p[i], free, lacking = p[i]+given, free-given, lacking-lacks
+			}
+		}
+	}
+	if calm {
+		p.shed(due, shards, share)
+	}
+	return p
+}
+
+// shed takes one step's worth from the shards that have too much.
+func (p Parts) shed(due Parts, shards []shard.Summary, share unit.Watts) {
+	excess, sum := make(Parts, len(p)), 0
+	for i := range p {
+		if over := p[i] - due[i]; p[i]*100 > due[i]*unevenPercent && (share == 0 || handover.Portion(share, unit.Watts(over), allParts) > leastUneven) {
+			excess[i], sum = over, sum+over
+		}
+	}
+	for i, over := range excess {
+		step := over
+		if s := &shards[i]; share > 0 && over > 0 {
+			unfillable := min(max(s.Assignment.Share-s.Lent-s.Offered, 0), share)
+			step = portion(partStep, over, sum) + int(handover.Portion(allParts, unfillable, share))
+		}
+		p[i] -= min(over, step)
+	}
+}
+
+// dueParts returns the parts that would load a region's shards evenly, which add up to the whole.
+// calm is false if a dip or a cut distorts the offers.
+func dueParts(shards []shard.Summary) (due Parts, calm bool) {
+	var offered unit.Watts
+	calm = true
+	for i := range shards {
+		s := &shards[i]
+		offered += max(s.Offered, 0)
+		calm = calm && !s.HandingOver && s.Responding*100 <= s.Enrolled && !handover.UnderWay(s.Overdue, s.Assignment.Share)
+	}
+	due, calm = make(Parts, len(shards)), calm && offered > 0
+	due[0] = allParts
+	for i := 1; i < len(due) && offered > 0; i++ {
+		due[i] = min(int(handover.Portion(allParts, min(max(shards[i].Offered, 0), offered), offered)), due[0])
+		due[0] -= due[i]
+	}
+	return due, calm
+}
+
+func portion(amount, part, of int) int {
+	return int(handover.Portion(unit.Watts(amount), unit.Watts(part), unit.Watts(of)))
+}
+
+func (s *State) divide(d *Division, now Now) {
+	if d.Revision != s.Config.Rollout.Revision || !s.Config.steady(now) {
+		return
+	}
+	parts := make(map[string]Parts)
+	maps.Copy(parts, s.Config.Parts)
+	maps.Copy(parts, d.Parts)
+	s.Config = s.Config.next()
+	s.Config.Parts = parts
+	s.Config.Rollout.Revision++
+}

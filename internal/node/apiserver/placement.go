@@ -1,0 +1,190 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+)
+
+const (
+	// splitTimeout is how long a large enrolment waits for a full region's new shard. After that the old one takes it.
+	splitTimeout = 5 * time.Second
+	// A request is large if it has over this percentage of a shard.
+	largePercent = 2
+	// growthPoll is how often a request looks whether the fleet config has what it waits for.
+	growthPoll = 50 * time.Millisecond
+)
+
+// awaitConfig reports whether this node's fleet config has passed a test before the context ends.
+func (s *Server) awaitConfig(ctx context.Context, passes func(*fleet.Config) bool) bool {
+	for !passes(s.cfg.FleetConfig()) {
+		if !clock.Sleep(ctx, growthPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// members returns the size of a shard's roster, as it was last heard.
+func (s *Server) members(id shard.ID) int {
+	summary, _ := s.cfg.Shards.LastKnown(id)
+	return summary.Members
+}
+
+// awaitRoom waits for the shards that an enrolment needs.
+func (s *Server) awaitRoom(ctx context.Context, in api.Applications) error {
+	regions, forgotten := make(map[string]bool), make(map[shard.ID]string)
+	shards := s.cfg.FleetConfig().Topology.Shards()
+	for _, a := range in.Devices {
+		regions[a.Region] = true
+		if id, held := in.HeldIDs[a.Name]; held && !slices.Contains(shards, id.Shard()) {
+			forgotten[id.Shard()] = a.Region
+		}
+	}
+	if len(forgotten) > 0 {
+		if caller(ctx).Role != fleet.Authority {
+			return huma.Error403Forbidden(fmt.Sprintf("the credentials name shards %v, which this cluster lacks: use --authority to make them again", slices.Sorted(maps.Keys(forgotten))))
+		}
+		if err := s.do(ctx, fleet.Command{Extend: &fleet.Extension{Shards: forgotten}}); err != nil {
+			return err
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, splitTimeout)
+	defer cancel()
+	s.awaitConfig(brief, func(c *fleet.Config) bool {
+		return len(in.Devices)*100 <= c.SplitSize()*largePercent ||
+			!slices.ContainsFunc(c.Topology.Regions, func(r topology.Region) bool { return regions[r.Name] && c.Full(r, s.members) })
+	})
+	return s.awaitRegions(ctx, slices.Sorted(maps.Keys(regions)))
+}
+
+// awaitRegions waits until some regions each have a shard, and all that they have reserved.
+func (s *Server) awaitRegions(ctx context.Context, regions []string) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*splitTimeout)
+	defer cancel()
+	for _, name := range regions {
+		if !s.awaitConfig(ctx, func(c *fleet.Config) bool {
+			r, _ := c.Topology.Region(name)
+			return len(r.Shards) > 0 && r.Reserved == nil
+		}) {
+			return fmt.Errorf("region %q still waits for a new shard, which needs five nodes that are up: see prearm status, and try again", name)
+		}
+	}
+	return nil
+}
+
+// A placement gives each applicant its id.
+type placement struct {
+	ids []checkin.DeviceID
+	// claimed are the names that had been claimed, and sought the rows that were looked for in each shard.
+	claimed fleet.NameKeys
+	sought  map[shard.ID][]int
+}
+
+func (p *placement) isClaimed(name string) bool {
+	if len(p.claimed) == 0 {
+		return false
+	}
+	_, found := slices.BinarySearch(p.claimed, fleet.KeyOf(name))
+	return found
+}
+
+// search says how the newcomers were looked for, by the shards' progress from before that.
+func (p *placement) search(newcomers []api.Applicant, progress fleetserver.Progress) *fleet.Search {
+	search := &fleet.Search{Seen: make(map[shard.ID]uint64)}
+	for id := range p.sought {
+		search.Seen[id] = progress[id].Orders
+	}
+	for _, a := range newcomers {
+		if p.isClaimed(a.Name) {
+			search.Claimed++
+		}
+	}
+	return search
+}
+
+// place lets a name that has been claimed keep the id that it has in any of its region's shards.
+// Other devices keep the ids that they hold, or go to an open shard.
+func (s *Server) place(ctx context.Context, in api.Applications) (*placement, error) {
+	claimed, err := s.cfg.Fleet.Claimed(ctx, namesOf(in.Devices))
+	if err != nil {
+		return nil, err
+	}
+	t := s.cfg.FleetConfig().Topology
+	p := &placement{make([]checkin.DeviceID, len(in.Devices)), claimed, make(map[shard.ID][]int)}
+	for row, a := range in.Devices {
+		region, _ := t.Region(a.Region)
+		p.ids[row] = checkin.Place(a.Name, region.Open())
+		if held, ok := in.HeldIDs[a.Name]; ok {
+			if p.ids[row] = held; held != idIn(held.Shard(), a.Name) || !slices.Contains(region.Shards, t.ShardOf(held)) {
+				fault := api.DeviceFault(row, fmt.Sprintf("%q holds the id %v, which it cannot have in %s: check its region, or give it a new credential", a.Name, held, a.Region))
+				return nil, huma.Error409Conflict("a device cannot keep its credential, so none was enrolled", details([]api.Fault{fault})...)
+			}
+		}
+		if p.isClaimed(a.Name) {
+			for _, id := range region.Shards {
+				p.sought[id] = append(p.sought[id], row)
+			}
+		}
+	}
+	return p, s.findEnrolled(ctx, in.Devices, p.sought, p.ids)
+}
+
+func idIn(home shard.ID, name string) checkin.DeviceID { return checkin.Place(name, []shard.ID{home}) }
+
+// findEnrolled asks each shard for some rows' names, and sets the ids of those that it has.
+func (s *Server) findEnrolled(ctx context.Context, applicants []api.Applicant, sought map[shard.ID][]int, ids []checkin.DeviceID) error {
+	var mu sync.Mutex
+	return inParallel(sought, func(id shard.ID, rows []int) error {
+		found, err := s.cfg.Shards.Named(ctx, id, each(rows, func(row int) string { return applicants[row].Name }))
+		mu.Lock()
+		defer mu.Unlock()
+		for i, device := range found[:min(len(found), len(rows))] {
+			if device != 0 {
+				ids[rows[i]] = device
+			}
+		}
+		return err
+	})
+}
+
+// findDevice asks every shard of some regions for a name. One that is away matters only if no other has it.
+func (s *Server) findDevice(ctx context.Context, name string, regions []topology.Region) (api.DevicePage, error) {
+	page := api.DevicePage{Devices: []api.Device{}}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	shards := make(map[shard.ID]struct{})
+	for _, id := range (topology.Topology{Regions: regions}).Shards() {
+		shards[id] = struct{}{}
+	}
+	var first sync.Once
+	var id checkin.DeviceID
+	err := inParallel(shards, func(home shard.ID, _ struct{}) error {
+		found, err := s.cfg.Shards.Named(asking, home, []string{name})
+		if len(found) == 1 && found[0] != 0 {
+			first.Do(func() { id = found[0]; stop() })
+		}
+		return err
+	})
+	if id == 0 {
+		return page, err
+	}
+	d, err := s.device(ctx, id)
+	if d.Name == name {
+		page.Devices = append(page.Devices, d)
+	}
+	return page, err
+}
