@@ -232,7 +232,7 @@ var forgeries = []forgery{
 	}},
 	{49, "a restarted node refuses the authority", func(f forger) {
 		for _, c := range f.calls {
-			if c.As == authority && c.Path == "capacity" && f.restartedBehindCut(c) {
+			if c.As == authority && c.Path == "capacity" && f.restartedBehindCut(&Call{Node: c.Node, Start: c.Start}) {
 				f.copies[c].Status = http.StatusServiceUnavailable
 			}
 		}

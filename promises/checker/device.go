@@ -205,7 +205,7 @@ func (w *world) replay(records []record) {
 			}
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
-				if delivered != 0 {
+				if delivered != 0 || asked != 0 {
 					open.gave = append(open.gave, given{span{now, t}, delivered, baseline})
 				}
 			}

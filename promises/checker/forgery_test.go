@@ -51,7 +51,11 @@ func (f forger) table(pattern string, width int, edit func([][]int64) [][]int64)
 }
 
 func (f forger) statement(edit func([][]int64) [][]int64) {
-	f.table("statement-000.bin", 1+len(row{}), edit)
+	f.table("statement-000.bin", 4, edit)
+}
+
+func (f forger) notes(field int, change func(int64) int64) {
+	f.table("notes-000.bin", notesWidth, column(1+field-baselineField, change))
 }
 
 // record gives the first home that delivered another outcome, count of reports and energy.
@@ -191,9 +195,9 @@ var forgeries = []struct {
 		})
 	}},
 
-	{"every baseline is a watt up", "baseline:", func(f forger) { f.statement(column(1+baselineField, func(w int64) int64 { return w + 1 })) }},
-	{"a tenth of the assumed energy is called metered", "baseline:", func(f forger) { f.statement(column(1+assumedField, func(j int64) int64 { return j * 9 / 10 })) }},
-	{"the notes are left out", "baseline:", func(f forger) { f.statement(column(1+notedField, func(int64) int64 { return 0 })) }},
+	{"every baseline is a watt up", "baseline:", func(f forger) { f.notes(baselineField, func(w int64) int64 { return w + 1 }) }},
+	{"a tenth of the assumed energy is called metered", "baseline:", func(f forger) { f.notes(assumedField, func(j int64) int64 { return j * 9 / 10 }) }},
+	{"the notes are left out", "baseline:", func(f forger) { f.notes(notedField, func(int64) int64 { return 0 }) }},
 	{"static plans last into a droop contract's first lease", "", func(f forger) { f.contracts(100, false, 0, 200, true) }},
 	{"or pass their own contract, under the larger one's watts", "overshoot: the static plans in force", func(f forger) { f.contracts(95, false, 0, 200, true) }},
 	{"or stay valid after that lease, while responses run", "overshoot: the valid static plans", func(f forger) { f.contracts(100, false, 115*second, 200, true) }},

@@ -81,10 +81,12 @@ var (
 // The outcomes of a statement's records that hold no report.
 const missing, unplaced, excluded = 0, 4, 5
 
-// A row is a record of a statement, without its device: the outcome, the count of reports, millijoules, and then these.
+// A row is a record of a statement, without its device: the outcome, the count of reports, millijoules, and then its notes.
 type row [11]int64
 
 const baselineField, notedField, assumedField = 3, 4, 7
+
+const notesWidth = 9
 
 type record struct {
 	kind byte

@@ -320,11 +320,18 @@ func main() {
 			}
 		}
 		statement := map[int64][]row{}
-		readTable(path("statement-%03d.bin", e), 1+len(row{}), func(r []int64) {
+		readTable(path("statement-%03d.bin", e), 4, func(r []int64) {
 			must(r[1] >= 0 && r[1] <= excluded, "outcome", r[1])
-			statement[r[0]], rows = append(statement[r[0]], row(r[1:])), rows+1
+			statement[r[0]], rows = append(statement[r[0]], row{r[1], r[2], r[3]}), rows+1
 			outcomes[r[1]]++
 		})
+		if w.noted {
+			readTable(path("notes-%03d.bin", e), notesWidth, func(r []int64) {
+				if rows := statement[r[0]]; len(rows) > 0 {
+					copy(rows[0][baselineField:], r[1:])
+				}
+			})
+		}
 		w.statements = append(w.statements, statement)
 	}
 	if len(w.statements) != len(w.events) {
