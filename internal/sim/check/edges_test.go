@@ -45,6 +45,31 @@ func releasedNearTheSustainTime(s *story, h *home, sustain, restored float64) {
 	h.move("restored", restored)
 }
 
+// endedByAPowerCut has a way back of 20 s in the record, and a loss of power at a time. The load came back at 30 s, unless that was first.
+func endedByAPowerCut(off float64) func(*story, *home) {
+	return noted(func(h *home, _ *history.Row) {
+		h.move("restored", 30)
+		h.forget(off, 80)
+		h.facts["off"] = fact{off, (*history.Lane).Off}
+	})
+}
+
+// backJustBeforeTheNextDip hands the first home back at a time, and states a way back that is so many seconds short. It reads the next crossing at 61.1 s.
+func backJustBeforeTheNextDip(restored, short float64) func(*story, *home) {
+	return func(s *story, h *home) {
+		noted(func(h *home, r *history.Row) {
+			h.move("restored", restored)
+			r.Notes.WayBack = after(restored - 19.25 - short)
+			r.Notes.WayBackEnergy = unit.Watts(1000).For(r.Notes.WayBack)
+		})(s, h)
+		secondDip(s, 8)
+		for i := range s.homes {
+			row := &s.books.Events[1].Rows[i]
+			row.Baseline, row.Notes = 400, history.Notes{Given: true, Assumed: 3180 * unit.Joule}
+		}
+	}
+}
+
 // shedBesideAThief has a thief grant the first home's plan, and one of the homes shed too much for its own.
 func shedBesideAThief(s *story, i int) {
 	s.run.Theft = &history.Theft{ShutOut: at(30), Replies: []history.ForgedReply{{Device: 1, Request: 1, Version: 10}}}
@@ -83,6 +108,11 @@ var edges = []doctoring{
 	{"a late response waits 75 s from a release that is past the sustain time", "", "", func(s *story, h *home) { releasedNearTheSustainTime(s, h, 8.1, 95) }},
 	{"but no longer", "owner", "handed back", func(s *story, h *home) { releasedNearTheSustainTime(s, h, 8.1, 95.5) }},
 	{"nor from one that is just within it", "owner", "handed back", func(s *story, h *home) { releasedNearTheSustainTime(s, h, 8.2, 66) }},
+	{"a power cut ends a way back, which is stated as planned", "", "", endedByAPowerCut(25)},
+	{"or comes only after the load is back", "energy", "way back of 20.0 s", endedByAPowerCut(31)},
+	{"a way back ends at a crossing that is dated a moment early", "", "", backJustBeforeTheNextDip(61, 0.4)},
+	{"or a second early", "energy", "way back of", backJustBeforeTheNextDip(61, 1)},
+	{"or is as short with no crossing near", "energy", "way back of", backJustBeforeTheNextDip(59, 0.4)},
 	{"a heater sheds too much for a thief's plan", "", "", func(s *story, _ *home) { shedBesideAThief(s, 0) }},
 	{"or for the cluster's, while there is a thief", "overshoot", "shed 1060 W", func(s *story, _ *home) { shedBesideAThief(s, 1) }},
 	{"a step fills the fleet's line", "", "", func(s *story, h *home) { stepAmongLines(s, h, 190) }},
