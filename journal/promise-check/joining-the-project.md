@@ -49,3 +49,5 @@ So each node is asked five times a second which rules it has, and only the time 
 - **No older token may read once three disks are lost.** 99 reads broke that, all before their node knew of the loss. Reads get the 2 s that a revocation gets. Changes get none, and are sent 40 times a second as the groups go on.
 - **The fleet needs no allowance in the second checker.** It then found 3,570,003 W, where 3,570,000 W are allowed. One home had fallen from an old response of 959 W to a new one of 956 W, and was still counted at 959 W.
   [That miscount was known](second-checker.md), and the allowance had hidden it. It was mended, and the allowance stayed out.
+- **A baseline is what the home drew while it delivered.** In `outage`, a battery's true baseline fell to nothing between its first command and its first watt. Its record was right, and the new rule wrong. The rule counts from the first command.
+- **Half a second's margin at a cut's end costs nothing.** A waiting node takes 2 s to refuse, so with one seed no call was left to judge, and two forgeries were missed. The margin is 0.1 s.

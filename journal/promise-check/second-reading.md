@@ -19,7 +19,8 @@ The doctored histories that were lacking are in `internal/sim/check/edges_test.g
 | f983335c | one load may pass its plan if its draw rose later | looser for one home, stricter for the sums | added: a rise 50 ms before the request |
 | c8b01be8 | 75 s after the sustain time | **too wide**: a fresh response in the next dip could stay off for 59 s after its release. Mended in ea1b5eb5 | added: that one, and both sides of the two other new allowances |
 | bb21ed2e | 75 s after a release, if the fleet chose so | as ruled | had one |
-| 77a10842 | baselines and notes | stricter | had eleven |
+| 77a10842 | baselines and notes | stricter. A way back that a power cut ended may be stated as up to 5 min, which is wider than any plan's 75 s | had eleven. Added: a power cut after the load is back |
+| b5d8fa77 | a way back may end at a crossing that is dated early | sound: it is the dating error, and only beside a crossing | added: a second early; 0.4 s with no crossing near |
 
 **A region during a change** may now hold its new limit *plus* its old responses, up to its old limit. Before, it could hold the greater of the two, and the design's older note still reads so.
 The history that failed with 3 idle homes needs 53. The restated promise 5 allows it, so it stands.
@@ -39,6 +40,9 @@ These demand less than they did. Each follows a ruling or a changed design, and 
 | B74, O151, C220 | no number twice; availability never falls | no *name* twice; it falls only in a new revision |
 | B71's two | a record, or none | `membership_unknown` |
 | `TestTheConsoleLogsIn…AfterABlackout`, renamed | a login | the reason for waiting |
+| three that settle by an untrusted wall clock (23faec3a) | `missing` | `membership_unknown`, or they trust the clock first |
+
+`TestPlannedPowerWouldComeBackEvenly` kept its limit, but [the planner's weighting was chosen on its seeds](../full-pay.md), so its passing shows little.
 
 The tests that were deleted went with their mechanisms: plans at the foot of the line, the shards' own turns and limits on fallbacks, and leases that were held back.
 
@@ -48,4 +52,5 @@ It lists the stretches of the trace that a recording began. A hole just before s
 It is bounded by the known stretches, kept in order, and left out when empty.
 
 - **A fault, since mended.** A live meter that came back 2 s before a dip rightly gave no pay factor. Importing one sample that the trace already had then gave one, though nothing had been learnt of the hole.
-- **A limit, now in the manual.** A recording with a hole is unscored if it is one post, and scored if it is cut at the hole.
+- **A limit, now in the manual.** A recording with a hole is unscored if it is one post, and scored if it is cut at the hole. The Go client never cuts there.
+- **The mend's own field, `Inherited`,** lists format 1's starts that no live meter began, so that importing an old recording again gives its pay factor. It is written once. For those starts alone a repeated sample still counts.
