@@ -27,11 +27,13 @@ func TestNoCommandLosesTheFileThatItWritesOver(t *testing.T) {
 	var credentials, backups []string
 	for _, name := range []string{"a", "b", "c"} {
 		o.writesDevices("homes.csv", "name,region,kind,rating_w\n"+name+",north,battery,5000\n")
-		o.types("device enroll homes.csv --out keys", command.ExitOK)
-		o.types("device enroll homes.csv --out keys", command.ExitOK) // the same bytes need no copy
+		for range 2 { // the same bytes need no copy; they differ only if the gateways were divided again meanwhile
+			o.types("device enroll homes.csv --out keys", command.ExitOK)
+			credentials = slices.Compact(append(credentials, o.reads("keys")))
+			keeps("keys", slices.Clone(credentials[:len(credentials)-1])...)
+		}
 		o.types("backup daily", command.ExitOK)
-		keeps("keys", credentials...)
 		keeps("daily", backups...)
-		credentials, backups = append(credentials, o.reads("keys")), append(backups, o.reads("daily"))
+		backups = append(backups, o.reads("daily"))
 	}
 }
