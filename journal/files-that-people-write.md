@@ -31,3 +31,5 @@ A rating under 100 W is refused by the API, and not only by the command. No home
 even with `--overwrite`. So it cannot undo another operator's change to a part that the file never mentioned.
 
 **CSV.** The header shows the separator. `11000.0` is read, but `11.000` is not, since it has two meanings. A frequency has only one, so it may have a decimal comma.
+
+**A wrong line.** In a list of over 10,000 devices, a clash was blamed on a later row, or crashed the command. The requests that it cancelled carried the same error as their cause, and each added its own offset to it. It is now renumbered once.

@@ -86,7 +86,7 @@ func inBatches(ctx context.Context, devices []api.Applicant, progress func(int),
 		batch := devices[first:min(first+api.MaxEnrolment, len(devices))]
 		group.Go(func() error {
 			if err := send(ctx, first, batch); err != nil {
-				return renumber(err, first)
+				return batchError{err, first}
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -97,7 +97,17 @@ func inBatches(ctx context.Context, devices []api.Applicant, progress func(int),
 			return nil
 		})
 	}
-	return group.Wait()
+	// Only now: the other batches fail with the first one's error as their cause, and would each renumber it.
+	if failed, ok := errors.AsType[batchError](group.Wait()); ok {
+		return renumber(failed.error, failed.first)
+	}
+	return nil
+}
+
+// A batchError is the failure of the batch that starts at the device first.
+type batchError struct {
+	error
+	first int
 }
 
 // renumber makes a problem count devices from the start of the caller's list,
