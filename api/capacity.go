@@ -13,7 +13,7 @@ import (
 type Capacity struct {
 	Time    time.Time        `json:"time" doc:"When the reading began, by the cluster's clock."`
 	Node    int              `json:"node" doc:"The node that read it."`
-	Product contract.Product `json:"product" enum:"static,droop" doc:"The product that is sold now."`
+	Product contract.Product `json:"product" doc:"The product that is sold now, in every region that has no other."`
 	Change  *Change          `json:"change,omitempty" doc:"Present while a change of contract rolls out."`
 
 	RelearningUntil time.Time `json:"relearning_until,omitzero" doc:"After a restore or a loss, no share rises before this time, when the last forgotten plan has ended."`
@@ -27,7 +27,9 @@ type Capacity struct {
 
 // A Region is one region's part of the reserve.
 type Region struct {
-	Name string `json:"name"`
+	Name    string           `json:"name"`
+	Product contract.Product `json:"product"`
+	Curve   Levels           `json:"curve" doc:"That product's frequencies."`
 	Reserve
 }
 
@@ -47,7 +49,7 @@ type Reserve struct {
 	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
 	Overdue   unit.Watts `json:"overdue_w" doc:"The part of the ceiling that is with devices which have missed two check-ins."`
 
-	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz."`
+	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz. Under another product, the 31 levels run from its own trigger to its full power."`
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`
 
 	Lent        unit.Watts `json:"lent_w" nullable:"true" doc:"Budget that other regions cover. It is null with loans_unknown."`
@@ -158,10 +160,12 @@ func (r Reserve) asSent() reserveJSON {
 // MarshalJSON writes null for loans that are unknown.
 func (r Reserve) MarshalJSON() ([]byte, error) { return json.Marshal(r.asSent()) }
 
-// MarshalJSON adds the name, which the embedded Reserve's method would leave out.
+// MarshalJSON adds the fields that the embedded Reserve's method would leave out.
 func (r Region) MarshalJSON() ([]byte, error) {
 	return json.Marshal(struct {
-		Name string `json:"name"`
+		Name    string           `json:"name"`
+		Product contract.Product `json:"product"`
+		Curve   Levels           `json:"curve"`
 		reserveJSON
-	}{r.Name, r.asSent()})
+	}{r.Name, r.Product, r.Curve, r.asSent()})
 }

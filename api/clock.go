@@ -14,7 +14,8 @@ type Reading struct {
 // A NodeClock answers a live meter that reads a node's clock.
 type NodeClock struct {
 	Reading
-	Nodes []string `json:"nodes" doc:"The API address of each node whose clock the meter should read."`
+	Nodes   []string `json:"nodes" doc:"The API address of each node whose clock the meter should read."`
+	Trigger float64  `json:"trigger_hz" doc:"An event is a dip that reaches this."`
 }
 
 // A Trip is a round trip in which a live meter read a node's clock.

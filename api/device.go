@@ -75,13 +75,14 @@ type Envelope struct {
 	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
 
 	LeastSustain Seconds `json:"least_sustain_s" doc:"The shortest sustain time of a plan."`
+	Timed        Seconds `json:"timed_s,omitempty" doc:"The longest that a response may be made to last whatever frequency does."`
 	SlowRestore  bool    `json:"slow_restore,omitempty" doc:"After a release, load comes back over 75 s and not 45."`
 }
 
 // EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
 func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
-		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore,
+		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: InSeconds(e.Timed),
 		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence), LeastSustain: InSeconds(e.LeastSustain),
 	}
 }
@@ -89,7 +90,7 @@ func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 // Plan returns the envelope as a device holds it.
 func (e Envelope) Plan() plan.Envelope {
 	return plan.Envelope{
-		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore,
+		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: e.Timed.Duration(),
 		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
 	}
 }
@@ -115,18 +116,24 @@ func (c *Credential) Addresses() []*directory.Node {
 type Curve struct {
 	Watts unit.Watts `json:"w"`
 	Shape string     `json:"shape" enum:"step,line"`
-	Level plan.Level `json:"level" doc:"Where a step rises, in tens of millihertz below 49.8 Hz."`
+	Level plan.Level `json:"level" doc:"Where a step rises, in tens of millihertz below 49.8 Hz; or, with levels, in thirtieths of the way from its trigger to its full power."`
+
+	Levels Levels `json:"levels,omitzero" doc:"Given unless the product is static or droop."`
 }
 
 // CurveOf returns a curve as the API shows it.
 func CurveOf(c plan.Curve) Curve {
+	shown := Curve{Watts: c.Watts, Shape: "step", Level: c.Level}
 	if c.Shape == plan.Line {
-		return Curve{Watts: c.Watts, Shape: "line"}
+		shown = Curve{Watts: c.Watts, Shape: "line"}
 	}
-	return Curve{Watts: c.Watts, Shape: "step", Level: c.Level}
+	if c.Rules != (plan.Rules{}) {
+		shown.Levels = LevelsOf(c.Sums(), c.Rules)
+	}
+	return shown
 }
 
-// Plan returns the curve as a device holds it.
+// Plan returns a fallback as a device holds it.
 func (c Curve) Plan() plan.Curve {
 	if c.Shape == "line" {
 		return plan.Curve{Shape: plan.Line}.WithWatts(c.Watts)

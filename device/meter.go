@@ -33,12 +33,12 @@ type meter struct {
 	lastLowOrUnknown unit.Instant
 }
 
-func newMeter(now unit.Instant) meter {
-	const f = plan.Nominal
+func newMeter(now unit.Instant, band plan.Band) meter {
+	f := band.Nominal()
 	return meter{recent: [4]unit.Millihertz{f, f, f, f}, frequency: f, staleAt: never, lastLowOrUnknown: now}
 }
 
-func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
+func (m *meter) add(now unit.Instant, reading unit.Millihertz, band plan.Band) {
 	a, b, c, d := m.recent[0], m.recent[1], m.recent[2], m.recent[3]
 	m.recent = [4]unit.Millihertz{b, c, d, reading}
 	// These are the middle two of the four older readings, in either order.
@@ -53,7 +53,7 @@ func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
 	case !m.live(now):
 		m.lastLowOrUnknown = now
 		m.sawCalm = false
-	case m.frequency <= plan.Release:
+	case m.frequency <= band.Release():
 		m.lastLowOrUnknown = now
 	case now.Sub(m.lastLowOrUnknown) >= plan.ReleaseDwell:
 		m.sawCalm = true

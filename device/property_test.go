@@ -240,9 +240,9 @@ func (w *onlooker) mustRecover() {
 func TestMeterIsTheMedianOfFive(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		readings := rapid.SliceOfN(rapid.Int32Range(49_995, 50_005), 5, 20).Draw(t, "readings")
-		m := newMeter(0)
+		m := newMeter(0, 0)
 		for _, f := range readings {
-			m.add(0, unit.Millihertz(f))
+			m.add(0, unit.Millihertz(f), 0)
 		}
 		if want := slices.Sorted(slices.Values(readings[len(readings)-5:]))[2]; int32(m.frequency) != want {
 			t.Fatalf("got %d, want %d", m.frequency, want)

@@ -38,10 +38,13 @@ type response struct {
 	watts   unit.Watts
 	earlier remainder
 
-	followed  unit.Millihertz // the frequency that a battery's power was last set for
-	sheds     int
-	dwell     time.Duration
-	shedUntil unit.Instant // a load on the staircase stays off until then
+	followed unit.Millihertz // the frequency that a battery's power was last set for
+	wanted   unit.Instant    // when frequency last called for all of watts
+	// ownRelease says that the curve's release is below the band's, and so may come long before the activation's end.
+	ownRelease bool
+	sheds      int
+	dwell      time.Duration
+	shedUntil  unit.Instant // a load on the staircase stays off until then
 }
 
 // An ending says when a response hands the equipment back.
@@ -73,12 +76,35 @@ type remainder struct {
 // follow returns the power to deliver at frequency f: what the curve asks for, or the remainder if that is more.
 func (r *response) follow(now unit.Instant, f unit.Millihertz) unit.Watts {
 	if !r.released {
-		r.watts = r.owed(now, f)
+		r.approach(now, f)
 	}
 	if now >= r.earlier.ends || r.watts >= r.earlier.watts {
 		r.earlier = remainder{}
 	}
 	return max(r.watts, r.earlier.watts)
+}
+
+// approach moves the response's power to what the curve asks for: up at once, and down in the curve's manner.
+func (r *response) approach(now unit.Instant, f unit.Millihertz) {
+	owed, wait := r.owed(now, f), time.Duration(0)
+	switch r.curve.Manner() {
+	case plan.Follow:
+	case plan.Ease:
+		wait = r.restoreDelay
+	case plan.Latch, plan.Timed:
+		wait = plan.ReleaseDwell + r.restoreDelay
+		if f <= r.curve.Rules.Release() || !r.ownRelease || r.curve.Manner() == plan.Timed {
+			r.wanted = now
+		}
+	}
+	if owed >= r.watts || now.Sub(r.wanted) >= wait {
+		r.watts, r.wanted = owed, now
+	}
+}
+
+// runsItsTime reports whether the response must go on, whatever frequency does. Its activation then does too, so that all of it is measured.
+func (r *response) runsItsTime(now unit.Instant) bool {
+	return r.curve.Manner() == plan.Timed && now <= r.sustained
 }
 
 // planned returns the response's curve, or the zero curve if it is the fallback's.
@@ -97,12 +123,12 @@ func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
 	case r.curve.Level > 0:
 		return r.onStair(now, f)
 	default:
-		return r.curve.Watts // the static product holds until the release
+		return r.curve.At(f)
 	}
 }
 
 func (r *response) onLine(f unit.Millihertz) unit.Watts {
-	if max(f-r.followed, r.followed-f) >= deadband || f <= plan.Full {
+	if max(f-r.followed, r.followed-f) >= deadband || f <= r.curve.Rules.Full() {
 		r.followed = f
 	}
 	return r.curve.At(r.followed)

@@ -14,7 +14,7 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Trying it", demoCommand(), devCommand(), emulateCommand(), simCommand())
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
 		retentionCommand(), tokenCommand(), auditCommand())
-	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), regionCommand(), deviceCommand(), keysCommand())
+	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
 	root.AddCommand(inheritCommand())
 	return root

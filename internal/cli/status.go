@@ -67,7 +67,7 @@ func (s clusterStatus) print(t table) {
 	if len(s.Capacity.Regions) == 0 {
 		t.line("The reserve is not known; %s", spare)
 	} else {
-		t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
+		t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), productsSold(s.Capacity.Product, s.Capacity.Regions), spare)
 		t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
 		for _, r := range s.Capacity.Regions {
 			printReserve(t, r.Name, r.Reserve)

@@ -194,14 +194,17 @@ func ReadPlan(r *wire.Reader) plan.Plan {
 // AppendCurve appends c to b. The zero Curve takes one byte.
 func AppendCurve(b []byte, c plan.Curve) []byte {
 	b = wire.Uint(b, c.Watts)
-	switch {
-	case c.Watts == 0:
+	if c.Watts == 0 {
 		return b
-	case c.Shape == plan.Line:
-		return wire.Uint(b, lineForm)
-	default:
-		return wire.Uint(b, c.Level)
 	}
+	form := uint64(c.Level)
+	if c.Shape == plan.Line {
+		form = lineForm
+	}
+	if c.Rules == (plan.Rules{}) {
+		return wire.Uint(b, form)
+	}
+	return AppendRules(wire.Uint(b, form+ownRules), c.Rules)
 }
 
 // ReadCurve reads what AppendCurve wrote.
@@ -210,11 +213,16 @@ func ReadCurve(r *wire.Reader) plan.Curve {
 	if watts == 0 {
 		return plan.Curve{}
 	}
-	form := r.UpTo(lineForm)
-	if form == lineForm {
-		return plan.Curve{Watts: watts, Shape: plan.Line}
+	c, form := plan.Curve{Watts: watts}, r.UpTo(ownRules+lineForm)
+	if form >= ownRules {
+		c.Rules, form = ReadRules(r), form-ownRules
 	}
-	return plan.Curve{Watts: watts, Level: plan.Level(form)}
+	if form == lineForm {
+		c.Shape = plan.Line
+	} else {
+		c.Level = plan.Level(form)
+	}
+	return c
 }
 
 func appendNonce(b []byte, n Nonce) []byte { return binary.BigEndian.AppendUint32(b, uint32(n)) }

@@ -87,7 +87,7 @@ func (q *Request) appendOptions(b []byte) []byte {
 		b = appendOption(b, optionPart, q.Part.appendFigures(nil, false))
 	}
 	b = q.appendNotes(appendHorizon(b, optionKeptHorizon, q.Horizon))
-	return append(q.Status.appendOptions(b), endOfOptions)
+	return append(q.Status.appendOptions(q.Telemetry.appendOption(b)), endOfOptions)
 }
 
 func appendHorizon(b []byte, tag optionTag, horizon time.Duration) []byte {
@@ -108,6 +108,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 	q.Part = nil
 	q.Horizon = 0
 	q.Status = Status{}
+	q.Telemetry = Telemetry{}
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {
@@ -119,6 +120,8 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.readPart(&options.value)
 		case optionKeptHorizon:
 			q.Horizon = readHorizon(&options.value)
+		case optionTelemetry:
+			q.Telemetry = readTelemetry(&options.value)
 		case optionNotes:
 			for i := range q.Reports {
 				q.Reports[i].Notes.read(&options.value)
@@ -165,7 +168,7 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.Seats != (Seats{}) {
 		b = appendOption(b, optionSeats, appendGateways(make([]byte, 0, 16), Gateways(a.Seats)))
 	}
-	return append(b, endOfOptions)
+	return append(a.appendWarrants(b), endOfOptions)
 }
 
 func (a *Reply) readOptions(r *wire.Reader) {
@@ -182,6 +185,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
 		case optionEpochMark:
 			a.EpochMark = uint32(options.value.UpTo(math.MaxUint32))
+		case optionWidening:
+			a.Widening = string(options.value.Take(options.value.Len()))
 		case optionHorizon:
 			a.Horizon = readHorizon(&options.value)
 		case optionSeats:

@@ -1,7 +1,7 @@
 package contract
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,8 +41,6 @@ func NewTerms(product Product, lease, sustain time.Duration) Terms {
 // Check says why the terms cannot be safe, if they cannot.
 func (t Terms) Check() error {
 	switch {
-	case t.Product > Droop:
-		return errors.New("unknown product: use static or droop")
 	case t.Lease < MinLease:
 		return fmt.Errorf("a lease of %v could run out during one failover: use %v or more", t.Lease, MinLease)
 	case t.Lease > MaxLease:
@@ -77,7 +75,16 @@ func (c Contract) Check(regions []string) error {
 			return fmt.Errorf("region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
 		}
 	}
-	return checkShares(c.Shares, regions)
+	return cmp.Or(checkShares(c.Shares, regions), checkProducts(c.Products, regions))
+}
+
+func checkProducts(products map[string]Product, regions []string) error {
+	for _, region := range slices.Sorted(maps.Keys(products)) {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("a product is given for the unknown region %q: the regions are %q", region, regions)
+		}
+	}
+	return nil
 }
 
 func checkShares(shares map[string]unit.Watts, regions []string) error {
@@ -108,19 +115,23 @@ func (c Contract) Equal(other Contract) bool {
 			return false
 		}
 	}
-	return c.Terms == other.Terms && maps.Equal(c.Shares, other.Shares)
+	terms := c.Terms
+	terms.Product = other.Product
+	return terms == other.Terms && c.SameProducts(other) && maps.Equal(c.Shares, other.Shares)
 }
 
-// Within returns next, cut down so that at no frequency does it ask any region
-// for more than c does, or let it cover more.
+// Within returns next, cut down so that it asks no region for more watts than c does, and lets none cover more.
+// A region has c's product only if that lies below next's.
 func (c Contract) Within(next Contract) Contract {
 	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares)), Covers: map[string]int{}}
-	if c.Product == Droop {
-		least.Product = Droop
-	}
 	for region, share := range next.Shares {
 		least.Shares[region] = min(share, c.Shares[region])
 		least.Covers[region] = min(next.Cover(region), c.Cover(region))
 	}
-	return least
+	return least.WithProducts(func(region string) Product {
+		if p := c.ProductOf(region); p.Below(next.ProductOf(region)) {
+			return p
+		}
+		return next.ProductOf(region)
+	})
 }

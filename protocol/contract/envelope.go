@@ -2,12 +2,14 @@ package contract
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"prearm/protocol/plan"
 )
 
-// WidestEnvelope returns an envelope that allows any terms, for a fleet whose usual lease is given.
+// WidestEnvelope returns an envelope that allows any terms of static and droop, for a fleet whose usual lease is given.
 // Its Silence is a third of that lease. That is just over the longest check-in interval, and lets a
 // home get away from a stolen node within one lease. It allows no fallback: each device is given its
 // own at enrolment.
@@ -23,7 +25,11 @@ func WidestEnvelope(lease time.Duration) plan.Envelope {
 
 // CheckEnvelope says why devices with the envelope would refuse the terms, if they would.
 func (t Terms) CheckEnvelope(e plan.Envelope) error {
-	switch {
+	switch rules, nominal := t.Product.Rules, e.Band().Nominal(); {
+	case plan.NominalNear(rules.Trigger()) != nominal:
+		return fmt.Errorf("%v is for a grid at %g Hz, and this fleet's is at %g Hz", t.Product, plan.NominalNear(rules.Trigger()).Hz(), nominal.Hz())
+	case t.Product.name != "" && t.Widen(e) != e:
+		return fmt.Errorf("homes would refuse %v, which is outside their envelope: the authority can allow it, with prearm envelope widen", t.Product)
 	case t.Lease > e.Lease:
 		return fmt.Errorf("homes would refuse a lease of %v, which is outside their envelope: use %v or less", t.Lease, e.Lease)
 	case t.Sustain > e.LongestSustain():
@@ -32,4 +38,30 @@ func (t Terms) CheckEnvelope(e plan.Envelope) error {
 		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or more", t.Sustain, e.LeastSustain)
 	}
 	return nil
+}
+
+// CheckEnvelope says why devices with the envelope would refuse a part of the schedule, if they would.
+func (s Schedule) CheckEnvelope(e plan.Envelope) error {
+	contracts := []Contract{s.Standing}
+	for _, block := range s.Blocks {
+		contracts = append(contracts, s.At(block.From))
+	}
+	for _, c := range contracts {
+		for _, region := range slices.Sorted(maps.Keys(c.Shares)) {
+			if err := c.TermsOf(region).CheckEnvelope(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Widen returns the narrowest envelope that allows all that e does, and the terms' product and sustain time.
+func (t Terms) Widen(e plan.Envelope) plan.Envelope {
+	e.Trigger, e.LeastSustain = max(e.Trigger, t.Product.Rules.Reach()), min(e.LeastSustain, t.Sustain)
+	e.Hold = max(e.Hold, t.Sustain+plan.RestoreWindow)
+	if t.Product.Rules.Manner == plan.Timed {
+		e.Timed = max(e.Timed, t.Sustain)
+	}
+	return e
 }

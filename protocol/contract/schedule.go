@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -20,6 +21,8 @@ type Schedule struct {
 type Block struct {
 	From, To unit.UTC
 	Product  Product
+	// Products take the place of Product in the regions that they name.
+	Products map[string]Product `json:",omitempty"`
 	// Shares replace the standing shares of the regions that they name.
 	Shares map[string]unit.Watts
 }
@@ -30,7 +33,7 @@ func (s Schedule) At(t unit.UTC) Contract {
 		if block.From <= t && t < block.To {
 			due := s.Standing
 			due.Shares = maps.Clone(due.Shares)
-			due.Product = block.Product
+			due.Product, due.Products = block.Product, block.Products
 			maps.Copy(due.Shares, block.Shares)
 			return due
 		}
@@ -81,7 +84,7 @@ func (s Schedule) Check(regions []string) error {
 		if i > 0 && block.From < s.Blocks[i-1].To {
 			return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
 		}
-		if err := checkShares(block.Shares, regions); err != nil {
+		if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions)); err != nil {
 			return fmt.Errorf("block %d: %w", i+1, err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// The frequencies of the product.
+// The usual frequencies: those of the zero [Rules] and the zero [Band].
 const (
 	Nominal unit.Millihertz = 50_000
 	// Release is the level above which an activation ends, after ReleaseDwell.

@@ -7,9 +7,9 @@ import (
 )
 
 // An Envelope is what a device's credential allows a server to ask of it,
-// besides its rating. No reply changes it (promise 9).
+// besides its rating. Only the authority can widen it (promise 9).
 type Envelope struct {
-	// Trigger is the highest frequency at which a response may start.
+	// Trigger is the highest frequency at which a response may start. It also sets the fleet's [Band].
 	Trigger unit.Millihertz
 	// Fallback is the most that the device delivers without a valid plan.
 	Fallback unit.Watts
@@ -19,6 +19,8 @@ type Envelope struct {
 	LeastSustain time.Duration
 	// Hold is the longest that a response may keep the equipment: the longest sustain time, and RestoreWindow more.
 	Hold time.Duration
+	// Timed is the longest sustain time of a [Timed] response, which goes on after the dip is over.
+	Timed time.Duration `json:",omitempty"`
 	// Silence is the longest that the device may be told to stay away.
 	Silence time.Duration
 	// Jump is how far a plan's version may be above the one that the device booted with. The limit
@@ -37,11 +39,20 @@ const UsualJump Version = 1 << 32
 
 // Allows reports whether a plan's terms fit the envelope and the rating.
 func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
-	if p.Curve.Watts > 0 && p.Curve.Threshold() > e.Trigger {
+	if p.Curve.Watts > 0 && (p.Curve.Threshold() > e.Trigger || !e.AllowsRules(p.Curve.Rules, p.Sustain)) {
 		return false
 	}
 	return p.Curve.Watts <= rating && p.Lease <= e.Lease && e.LeastSustain <= p.Sustain && p.Sustain <= e.LongestSustain()
 }
+
+// AllowsRules reports whether a response may follow some rules for a sustain time.
+func (e *Envelope) AllowsRules(r Rules, sustain time.Duration) bool {
+	band := e.Band()
+	return r.Reach() <= band.Trigger() && NominalNear(r.Trigger()) == band.Nominal() && (r.Manner != Timed || sustain <= e.Timed)
+}
+
+// Band returns the band of a fleet with this envelope.
+func (e *Envelope) Band() Band { return BandOf(e.Trigger) }
 
 // LongestSustain returns the longest sustain time of a plan.
 func (e *Envelope) LongestSustain() time.Duration { return e.Hold - RestoreWindow }

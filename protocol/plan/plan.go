@@ -39,15 +39,12 @@ const (
 // A Level is a depth below Trigger: 0 is just under it, and Deepest is Full.
 type Level uint8
 
-// Deepest is the last level. Levels are 10 mHz apart.
+// Deepest is the last level. Under the usual rules, levels are 10 mHz apart.
 const Deepest Level = 30
 
-// Frequency returns the highest frequency that lies at the level's depth.
+// Frequency returns the highest frequency that lies at the level's depth, under the usual rules.
 func (l Level) Frequency() unit.Millihertz {
-	if l == 0 {
-		return Trigger - 1
-	}
-	return Trigger - (Trigger-Full)*unit.Millihertz(l)/unit.Millihertz(Deepest)
+	return Rules{}.Frequency(l)
 }
 
 // A Curve gives the power owed at each frequency. The zero Curve owes nothing,
@@ -56,6 +53,23 @@ type Curve struct {
 	Watts unit.Watts // the share: what is owed at Full
 	Shape Shape
 	Level Level // where a Step rises; zero for a Line
+	Rules Rules `json:",omitzero"`
+}
+
+// Sums returns the shape of the product that such curves add up to. Steps below level 0 make a line.
+func (c Curve) Sums() Shape {
+	if c.Level > 0 {
+		return Line
+	}
+	return c.Shape
+}
+
+// Manner returns what a response by the curve does as frequency recovers.
+func (c Curve) Manner() Manner {
+	if c.Sums() == Step {
+		return max(c.Rules.Manner, Latch)
+	}
+	return c.Rules.Manner
 }
 
 // WithWatts returns a curve of the same form with another share.
@@ -68,31 +82,33 @@ func (c Curve) WithWatts(w unit.Watts) Curve {
 }
 
 // Threshold returns the highest frequency at which the curve owes anything.
-func (c Curve) Threshold() unit.Millihertz { return c.Level.Frequency() }
+func (c Curve) Threshold() unit.Millihertz { return c.Rules.Frequency(c.Level) }
 
 // At returns the power owed at frequency f.
 func (c Curve) At(f unit.Millihertz) unit.Watts {
 	switch {
 	case f > c.Threshold():
 		return 0
-	case c.Shape == Line && f > Full:
-		return c.Watts * unit.Watts(Trigger-f) / unit.Watts(Trigger-Full)
+	case c.Shape == Line && f > c.Rules.Full():
+		return c.Watts * unit.Watts(c.Rules.Trigger()-f) / unit.Watts(c.Rules.Trigger()-c.Rules.Full())
 	default:
 		return c.Watts
 	}
 }
 
-// Covers reports whether c owes at least as much as another curve at every frequency, and is either of
+// Covers reports whether c owes at least as much as another curve at every frequency, under the same rules, and is either of
 // the same shape or the static step.
 func (c Curve) Covers(other Curve) bool {
 	static := c.Shape == Step && c.Level == 0
-	return other.Watts == 0 || c.Watts >= other.Watts && (static || c.Shape == other.Shape && c.Level <= other.Level)
+	return other.Watts == 0 || c.Watts >= other.Watts && c.Rules == other.Rules && (static || c.Shape == other.Shape && c.Level <= other.Level)
 }
 
 func (c Curve) String() string {
 	switch {
 	case c.Watts == 0:
 		return "no share"
+	case c.Shape == Line && c.Rules != Rules{}:
+		return fmt.Sprintf("%d W on a line from %v to %v", c.Watts, c.Rules.Trigger(), c.Rules.Full())
 	case c.Shape == Line:
 		return fmt.Sprintf("%d W on the droop line", c.Watts)
 	default:

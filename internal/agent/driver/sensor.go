@@ -9,13 +9,13 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Frequency converts a reading, and refuses one outside 45 to 55 Hz. A meter that has lost its voltage
+// Frequency converts a reading, and refuses one outside 45 to 65 Hz. A meter that has lost its voltage
 // reads 0, which must not be taken for a deep dip.
 func Frequency(hz float64) (unit.Millihertz, error) {
-	if hz >= 45 && hz <= 55 {
+	if hz >= 45 && hz <= 65 {
 		return unit.FromHz(hz), nil
 	}
-	return 0, fmt.Errorf("%g Hz is no reading of a 50 Hz grid: check the sensor's wiring and scale", hz)
+	return 0, fmt.Errorf("%g Hz is no reading of a 50 or 60 Hz grid: check the sensor's wiring and scale", hz)
 }
 
 // PollEvery is the time between two readings of a sensor that has to be asked.

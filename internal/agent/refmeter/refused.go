@@ -50,7 +50,7 @@ func (m *Meter) setAside(runs int) (unrecorded []sample) {
 
 // keepRefused records a stretch, and says so, if it has a dip. It reports whether the stretch may be forgotten.
 func (m *Meter) keepRefused(s stretch) bool {
-	first := slices.IndexFunc(s.samples, sample.isDip)
+	first := slices.IndexFunc(s.samples, m.levels().isDip)
 	if first < 0 {
 		return true
 	}
@@ -73,7 +73,7 @@ type holdUp struct {
 // clearFirstDip is for a refused batch of the boot that the cluster last took, whose dips wait for no better clock.
 // After maxHeld it posts the first dip by itself, and sets that aside if it is refused too. So it holds back no later one.
 func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
-	if !slices.ContainsFunc(batch.samples, sample.isDip) {
+	if !slices.ContainsFunc(batch.samples, m.levels().isDip) {
 		return
 	}
 	var head []sample
@@ -91,7 +91,7 @@ func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
 	if time.Since(m.held.since) < maxHeld {
 		return
 	}
-	alone := stretch{firstBatch(head, len(batch.samples)), batch.trips}
+	alone := stretch{m.levels().firstBatch(head, len(batch.samples)), batch.trips}
 	switch err := m.send(ctx, alone); {
 	case err == nil:
 		m.with(func(b *backlog) { b.posted(alone) })

@@ -35,7 +35,7 @@ const maxProposalAge = 30 * time.Second
 func (c *Config) Proposes(s contract.Schedule) bool {
 	return c.Proposal != nil && c.Proposal.Schedule.Standing.Equal(s.Standing) &&
 		slices.EqualFunc(c.Proposal.Schedule.Blocks, s.Blocks, func(a, b contract.Block) bool {
-			return a.From == b.From && a.To == b.To && a.Product == b.Product && maps.Equal(a.Shares, b.Shares)
+			return a.From == b.From && a.To == b.To && a.Product == b.Product && maps.Equal(a.Products, b.Products) && maps.Equal(a.Shares, b.Shares)
 		})
 }
 
@@ -98,7 +98,7 @@ func (s *State) retract(now Now) string {
 	if c.ChangeDue(now) {
 		c.Rollout = c.begin(now, s.Time)
 	}
-	if held := c.proposed(now); held.Product != c.Rollout.Due.Product { // shards have turned, so to turn back is a change
+	if held := c.proposed(now); !held.SameProducts(c.Rollout.Due) { // shards have turned, so to turn back is a change
 		revision := c.Rollout.Revision
 		c.Rollout = c.beginAfter([]contract.Contract{held}, c.Rollout.Due, s.Time)
 		c.Rollout.Revision, c.Rollout.Lead = revision, now.lead()
@@ -114,7 +114,7 @@ func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refu
 	if version != 0 && version != c.Version {
 		return refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
-	if err := cmp.Or(schedule.Check(c.Regions()), schedule.Standing.CheckEnvelope(c.Envelope), c.checkInTime(schedule, s.Time)); err != nil {
+	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.checkInTime(schedule, s.Time)); err != nil {
 		return refuse(Invalid, "%v", err)
 	}
 	return nil
@@ -140,7 +140,12 @@ func (c *Config) cutsPlans(next contract.Schedule, t unit.UTC) bool {
 		if share < min(next.Standing.Shares[region], booked.Shares[region], r.Limit[region]) {
 			return true
 		}
+		over := func(c contract.Contract) bool {
+			return c.ProductOf(region) != block.ProductOf(region) && !c.ProductOf(region).Below(block.ProductOf(region))
+		}
+		if over(next.Standing) && over(booked) && (over(r.Ordered) || r.Earlier != nil) {
+			return true
+		}
 	}
-	staticPlans := r.Ordered.Product == contract.Static || r.Earlier != nil
-	return block.Product == contract.Droop && next.Standing.Product == contract.Static && booked.Product == contract.Static && staticPlans
+	return false
 }

@@ -37,10 +37,11 @@ func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.No
 
 func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capacity {
 	rollout := config.Rollout
-	c := api.Capacity{Time: now.Time(), Product: rollout.Due.Product, Loans: loans(config, readings)}
+	c := api.Capacity{Time: now.Time(), Product: rollout.Due.WithProducts(rollout.Due.ProductOf).Product, Loans: loans(config, readings)}
 	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range config.Regions() {
-		region := api.Region{Name: name, Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		sold := rollout.Due.ProductOf(name)
+		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Shape, sold.Rules), Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
@@ -49,7 +50,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	for i := range readings {
 		r := &readings[i]
 		var own api.Reserve
-		addReading(&own, r, rollout.Due.Product, now)
+		addReading(&own, r, rollout.Due.ProductOf(r.Region), now)
 		c.Shards = append(c.Shards, api.ShardReading{
 			ID: r.Shard, Region: r.Region, Heard: r.Heard, Learning: r.Learning, Ordered: config.Assignment(r.Shard).Share,
 			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
@@ -78,7 +79,7 @@ func reserve(config *fleet.Config, readings []Reading, now unit.UTC, in func(reg
 	}
 	for i := range readings {
 		if in(readings[i].Region) {
-			addReading(&sum, &readings[i], config.Rollout.Due.Product, now)
+			addReading(&sum, &readings[i], config.Rollout.Due.ProductOf(readings[i].Region), now)
 		}
 	}
 	for _, loan := range loans {
@@ -97,22 +98,23 @@ func reserve(config *fleet.Config, readings []Reading, now unit.UTC, in func(reg
 }
 
 func addReading(sum *api.Reserve, r *Reading, sold contract.Product, now unit.UTC) {
+	floor := r.FloorUnder(sold)
 	if !r.Heard {
 		sum.Unknown++
 		if r.Known {
 			old := cmp.Or(sum.LastKnown, &api.LastKnown{})
 			old.Age = max(old.Age, api.InSeconds(now.Sub(r.Time)))
-			old.Armed += shard.Armed(r.Floor, sold)
+			old.Armed += shard.Armed(floor, sold)
 			old.Ceiling += r.Ceiling[plan.Deepest]
 			addHeadcount(&old.Devices, &r.Summary)
 			sum.LastKnown = old
 		}
 		return
 	}
-	sum.Armed += shard.Armed(r.Floor, sold)
+	sum.Armed += shard.Armed(floor, sold)
 	sum.Ceiling += r.Ceiling[plan.Deepest]
 	for level := range sum.ArmedCurve {
-		sum.ArmedCurve[level] += r.Floor[level]
+		sum.ArmedCurve[level] += floor[level]
 		sum.CeilingCurve[level] += r.Ceiling[level]
 	}
 	sum.Planned += r.Planned

@@ -99,7 +99,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	case !votesCalm:
 		c.poll.against++
 		c.alarms++
-	case a.HeldSince() != 0:
+	case a.HeldSince() != 0 && s.sharesBand(q):
 		// Date the vote from when the device's plan was sent, so that a delayed request cannot seem
 		// fresher than it is.
 		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))

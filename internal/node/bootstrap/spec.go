@@ -3,8 +3,10 @@ package bootstrap
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"prearm/api/topology"
@@ -33,6 +35,8 @@ type RegionSpec struct {
 	MW      float64 `yaml:"mw"`
 	// Cover, if given, takes the place of the contract's for this region.
 	Cover *int `yaml:"cover_percent"`
+	// Product does the same.
+	Product *contract.Product `yaml:"product"`
 }
 
 // A ContractSpec is the first contract's terms. Each has a default.
@@ -56,9 +60,12 @@ type EnvelopeSpec struct {
 	LeastSustain time.Duration `yaml:"least_sustain"`
 	// SlowRestore is by default on for fewer than evenRampDevices.
 	SlowRestore *bool `yaml:"slow_restore"`
+	// Products are allowed besides the first contract's.
+	Products []contract.Product `yaml:"products"`
 }
 
-func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms, devices int) (plan.Envelope, error) {
+func (s EnvelopeSpec) apply(e plan.Envelope, sold contract.Contract, devices int) (plan.Envelope, error) {
+	terms := sold.Terms
 	e.SlowRestore = *cmp.Or(s.SlowRestore, new(devices < evenRampDevices))
 	e.Lease = cmp.Or(s.Lease, min(2*terms.Lease, e.Lease))
 	e.Silence = cmp.Or(s.Silence, e.Silence)
@@ -66,13 +73,18 @@ func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms, devices int) 
 	if s.Sustain != 0 {
 		e.Hold = s.Sustain + plan.RestoreWindow
 	}
+	for _, p := range slices.AppendSeq(append([]contract.Product{sold.Product}, s.Products...), maps.Values(sold.Products)) {
+		if p != contract.Static && p != contract.Droop {
+			e = terms.Under(p).Widen(e)
+		}
+	}
 	if e.Silence < terms.CheckIn {
 		return e, fmt.Errorf("an envelope's silence of %v is shorter than the check-in period: use %v or more", e.Silence, terms.CheckIn)
 	}
 	if longest := max(e.Silence, e.Lease, e.Hold); longest > maxEnvelopeTime {
 		return e, fmt.Errorf("a time of %v in the envelope is out of range: use %v or less", longest, maxEnvelopeTime)
 	}
-	return e, terms.CheckEnvelope(e)
+	return e, contract.Schedule{Standing: sold}.CheckEnvelope(e)
 }
 
 const (
@@ -126,6 +138,10 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 			sold.Covers[r.Name] = *cover
 		}
 	}
+	sold = sold.WithProducts(func(name string) contract.Product {
+		i := slices.IndexFunc(s.Regions, func(r RegionSpec) bool { return r.Name == name })
+		return *cmp.Or(s.Regions[i].Product, &s.Contract.Product)
+	})
 	t, err := topology.New(s.Nodes, regions)
 	if err != nil {
 		return nil, err
@@ -137,6 +153,6 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	if config.ShardSize = s.ShardSize; s.ShardSize < 0 || s.ShardSize > topology.ShardSize {
 		return nil, fmt.Errorf("a shard_size of %d is out of range: use 1 to %d, or leave it out", s.ShardSize, topology.ShardSize)
 	}
-	config.Envelope, err = s.Envelope.apply(config.Envelope, sold.Terms, devices)
+	config.Envelope, err = s.Envelope.apply(config.Envelope, sold, devices)
 	return config, err
 }

@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"fmt"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+// A Widening is one of the homes' envelopes, and the warrant that says so.
+type Widening struct {
+	warrant.Widening
+	Signed warrant.Signed
+}
+
+// Widest returns the envelope of a home that has taken the latest widening.
+func (c *Config) Widest() plan.Envelope {
+	if c.Widening == nil {
+		return c.Envelope
+	}
+	return c.Widening.Apply(c.Envelope)
+}
+
+// Band returns the band of such a home, by which events are found.
+func (c *Config) Band() plan.Band { return plan.BandOf(c.Widest().Trigger) }
+
+func (c *Config) wideningFor(terms contract.Terms) shard.Widening {
+	if c.Widening == nil {
+		return shard.Widening{}
+	}
+	return shard.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope, MovesBand: c.Band() != c.Envelope.Band()}
+}
+
+func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
+	w, err := signed.Widening(s.Config.Keys.Authority)
+	e, last := w.Apply(s.Config.Envelope), s.Config.Widening
+	switch nominal := s.Config.Band().Nominal(); {
+	case err != nil:
+		return "", refuse(Invalid, "the widening is refused: %v", err)
+	case last != nil && last.Signed == signed:
+		return "", nil
+	case w.Issued.Sub(s.Time).Abs() > time.Hour || last != nil && w.Issued <= last.Issued:
+		return "", refuse(Conflict, "it is dated %v, which is far from now, or before the last widening: set this machine's clock, and try again", w.Issued)
+	case last != nil && last.Apply(e) != e:
+		return "", refuse(Conflict, "it leaves out what was allowed at %v, and homes cannot be narrowed: name those products too", last.Issued)
+	case e.Band().Release() >= nominal:
+		return "", refuse(Invalid, "a trigger of %v is no dip on this fleet's %g Hz grid", e.Trigger, nominal.Hz())
+	}
+	s.Config = s.Config.next()
+	s.Config.Widening = &Widening{w, signed}
+	s.Config.Rollout.Revision++
+	s.watch()
+	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Trigger, e.LeastSustain, e.LongestSustain(), e.Timed), nil
+}
+
+// watch tells the books how to find events from now on, by the envelope and the schedule.
+func (s *State) watch() {
+	var watches settlement.Watches
+	for _, from := range append([]unit.UTC{s.Time}, s.Config.Schedule.Edges(s.Time, unit.LastUTC)...) {
+		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.At(from), from))
+	}
+	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
+		watches[0].From = 0 // a recording may be older than the cluster
+	}
+	s.Meter.Watches = s.Meter.Watches.Then(watches)
+}

@@ -1,0 +1,72 @@
+package settlement
+
+import (
+	"sort"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A Watch says how events are found in the trace, from a time on.
+type Watch struct {
+	From unit.UTC
+	Band plan.Band `json:",omitempty"`
+	// Once frequency has been at TimedAt, an event lasts for Timed, as the responses of a timed product do.
+	TimedAt unit.Millihertz `json:",omitempty"`
+	Timed   time.Duration   `json:",omitempty"`
+}
+
+// WatchOf returns the watch that takes in every response under a contract.
+func WatchOf(band plan.Band, c contract.Contract, from unit.UTC) Watch {
+	w := Watch{From: from, Band: band}
+	for region, share := range c.Shares {
+		if t := c.TermsOf(region); t.Product.Rules.Manner == plan.Timed && share > 0 {
+			w.TimedAt, w.Timed = max(w.TimedAt, t.Product.Rules.Trigger()), max(w.Timed, t.Sustain)
+		}
+	}
+	return w
+}
+
+// Watches are in order of time. Before the first, the zero Watch applies.
+type Watches []Watch
+
+func (ws Watches) at(t unit.UTC) Watch {
+	if i := sort.Search(len(ws), func(i int) bool { return ws[i].From > t }); i > 0 {
+		return ws[i-1]
+	}
+	return Watch{}
+}
+
+// Then returns the watches, with next in the place of those that begin no sooner. It leaves out any that changes nothing.
+func (ws Watches) Then(next Watches) Watches {
+	kept := sort.Search(len(ws), func(i int) bool { return ws[i].From >= next[0].From })
+	ws = ws[:kept:kept]
+	for _, w := range next {
+		before := ws.at(w.From)
+		if before.From = w.From; before != w {
+			ws = append(ws, w)
+		}
+	}
+	return ws
+}
+
+// low reports whether a sample is below its band's release.
+func (ws Watches) low(s Sample) bool { return s.Frequency < ws.at(s.At).Band.Release() }
+
+// trigger returns that of a sample's band.
+func (ws Watches) trigger(s Sample) unit.Millihertz { return ws.at(s.At).Band.Trigger() }
+
+// zone counts how many of the levels that bound events a sample is under.
+func (ws Watches) zone(s Sample) int {
+	switch w := ws.at(s.At); {
+	case w.Timed > 0 && s.Frequency <= w.TimedAt:
+		return 3
+	case s.Frequency <= w.Band.Trigger():
+		return 2
+	case s.Frequency < w.Band.Release():
+		return 1
+	}
+	return 0
+}

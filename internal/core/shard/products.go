@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"prearm/internal/core/ledger"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+	"prearm/protocol/wire"
+)
+
+// A Widening is the authority's latest widening of the homes' envelopes. The zero Widening is none.
+type Widening struct {
+	Signed warrant.Signed
+	Issued unit.UTC
+	// Needed says that a home which lacks it would refuse the assignment's terms.
+	Needed bool
+	// MovesBand says that such a home sleeps through the fleet's shallowest dips.
+	MovesBand bool
+}
+
+func (w Widening) append(b []byte) []byte {
+	if b = wire.Uint(b, w.Issued); w.Issued == 0 {
+		return b
+	}
+	return wire.Flags(wire.Bytes(b, w.Signed), w.Needed, w.MovesBand)
+}
+
+func readWidening(r *wire.Reader) (w Widening) {
+	if w.Issued = unit.UTC(r.Uint()); w.Issued != 0 {
+		w.Signed = warrant.Signed(r.Bytes())
+		r.Flags(&w.Needed, &w.MovesBand)
+	}
+	return w
+}
+
+func (s *Shard) lacksWidening(q *checkin.Request) bool {
+	return q.Telemetry.Widened < s.assignment.Widening.Issued
+}
+
+// mayServe reports whether a device can hold a share of the shard's product. If not, its offer counts as zero.
+func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
+	switch product := &s.assignment.Terms.Product; {
+	case product.BatteriesOnly && a.Switched:
+		return false
+	case product.Rules == plan.Rules{} && !s.assignment.Widening.Needed:
+		return true
+	case q.AckOnly: // it has no telemetry, so the last request's verdict stands
+		return a.Offer > 0
+	default:
+		return q.Telemetry.Given && (!s.assignment.Widening.Needed || !s.lacksWidening(q))
+	}
+}
+
+// sharesBand reports whether a device that says that the grid is calm would have seen any dip that other homes did.
+func (s *Shard) sharesBand(q *checkin.Request) bool {
+	return !s.assignment.Widening.MovesBand || !s.lacksWidening(q)
+}
+
+// addWarrants adds to a reply what the authority has signed, and the device lacks.
+func (s *Shard) addWarrants(reply *checkin.Reply) {
+	if q := &s.request; q.Telemetry.Given && s.lacksWidening(q) {
+		reply.Widening = string(s.assignment.Widening.Signed)
+	}
+}
+
+// sellsOther reports whether a neighbour's region has sold another product. Its homes then cannot stand in for this one's.
+func (s *Shard) sellsOther(n Neighbour) bool {
+	return s.assignment.Mixed && n.Product != s.assignment.Terms.Product
+}
+
+// endLoansAcrossProducts recalls what is lent to such neighbours, and gives back what is borrowed from them.
+func (s *Shard) endLoansAcrossProducts(neighbours []Neighbour) {
+	for _, n := range neighbours {
+		if !s.sellsOther(n) {
+			continue
+		}
+		for i := range s.loans.accounts {
+			if l := &s.loans.accounts[i]; l.Lender == n.Shard || l.Borrower == n.Shard {
+				l.recallDownTo(0)
+			}
+		}
+	}
+}
+
+// FloorUnder returns the floor by a product's levels. It is empty if the shard has yet to turn to that product's rules.
+func (m *Summary) FloorUnder(sold contract.Product) Profile {
+	if m.Assignment.Terms.Product.Rules != sold.Rules {
+		return Profile{}
+	}
+	return m.Floor
+}

@@ -1,0 +1,63 @@
+package checkin
+
+import (
+	"math"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// The options for products other than static and droop.
+const (
+	optionTelemetry optionTag = 16 // of a request
+	optionWidening  optionTag = 16 // of a reply
+)
+
+// ownRules, added to a curve's form, says that its rules follow.
+const ownRules = lineForm + 1
+
+// Telemetry is what a device says of itself, besides its plan.
+type Telemetry struct {
+	// Given says that the request has any. Only such a device can read a curve that has rules of its own.
+	Given bool
+	// Widened is when the widening of its envelope was issued, or zero if it has none.
+	Widened unit.UTC
+	// Draw is what its equipment was last read to draw, and Delivered how far that is under its baseline by its response.
+	Draw, Delivered unit.Watts
+}
+
+func (s *Telemetry) appendOption(b []byte) []byte {
+	if !s.Given {
+		return b
+	}
+	return appendOption(b, optionTelemetry, wire.Uint(wire.Int(wire.Uint(make([]byte, 0, 24), s.Widened), s.Draw), s.Delivered))
+}
+
+func readTelemetry(r *wire.Reader) Telemetry {
+	return Telemetry{Given: true, Widened: unit.UTC(r.UpTo(MaxTime)), Draw: unit.Watts(r.Within(int64(MaxWatts))), Delivered: unit.Watts(r.UpTo(uint64(MaxWatts)))}
+}
+
+func (a *Reply) appendWarrants(b []byte) []byte {
+	if a.Widening != "" {
+		b = appendOption(b, optionWidening, []byte(a.Widening))
+	}
+	return b
+}
+
+// AppendRules appends r to b.
+func AppendRules(b []byte, r plan.Rules) []byte {
+	b = wire.Uint(wire.Uint(b, r.Trigger()), r.Trigger()-r.Full())
+	return wire.Uint(wire.Uint(b, r.Release()-r.Trigger()), r.Manner)
+}
+
+// ReadRules reads what AppendRules wrote. It fails at rules that no home could keep.
+func ReadRules(r *wire.Reader) plan.Rules {
+	next := func() unit.Millihertz { return unit.Millihertz(r.UpTo(math.MaxUint16)) }
+	trigger := next()
+	rules, err := plan.NewRules(trigger, trigger-next(), trigger+next(), plan.Manner(r.UpTo(math.MaxUint8)))
+	if err != nil {
+		r.Fail()
+	}
+	return rules
+}

@@ -1,0 +1,156 @@
+package plan
+
+import (
+	"fmt"
+
+	"prearm/protocol/unit"
+)
+
+// Rules are the part of a product that a device needs: the frequencies that a curve's levels stand for, and how
+// its response ends. Every curve carries its own, so it always means what it did when it was granted.
+// The zero Rules are those of the products static and droop.
+type Rules struct {
+	// Each is the difference from its usual value, in millihertz. They are this small to fit in a Curve's padding.
+	trigger, span int16
+	hysteresis    uint8
+	Manner        Manner
+}
+
+// A Manner is what a response does as frequency recovers.
+type Manner uint8
+
+const (
+	// Follow gives less as soon as the curve asks for less. A step at level 0 latches instead.
+	Follow Manner = iota
+	// Ease gives less only after the device's own restore delay, so that the fleet's power falls in a ramp.
+	Ease
+	// Latch gives the most that the curve has asked for, until the release.
+	Latch
+	// Timed is Latch, but lasts for the whole sustain time, whatever frequency does.
+	Timed
+)
+
+// Bounds on the rules that a fleet of homes can keep.
+const (
+	// LeastHysteresis, from the trigger to the release, keeps a noisy sensor from splitting one dip into many.
+	LeastHysteresis = Release - Trigger
+	// MaxHysteresis is the most.
+	MaxHysteresis unit.Millihertz = 300
+	// LeastSpan, from the trigger to full power, keeps a curve's levels 5 mHz apart.
+	LeastSpan unit.Millihertz = 150
+	// MaxDepth is how far under nominal full power may be. Below that, a grid sheds load by itself.
+	MaxDepth unit.Millihertz = 1500
+)
+
+// NewRules returns the rules with the given frequencies, or says why homes could not keep them.
+func NewRules(trigger, full, release unit.Millihertz, manner Manner) (Rules, error) {
+	switch nominal, noise := NominalNear(trigger), Near-Trigger; {
+	case trigger >= nominal || full >= trigger:
+		return Rules{}, fmt.Errorf("it begins at %v and is full at %v, but homes answer only a fall below %v", trigger, full, nominal)
+	case release > nominal-noise:
+		return Rules{}, fmt.Errorf("a release at %v is so near to nominal that a noisy sensor might never see it: use %v or less", release, nominal-noise)
+	case release < trigger+LeastHysteresis:
+		return Rules{}, fmt.Errorf("with a release at %v, noise would split one dip into many: use %v or more", release, trigger+LeastHysteresis)
+	case release > trigger+MaxHysteresis:
+		return Rules{}, fmt.Errorf("with a release at %v, homes would be held long after the dip: use %v or less", release, trigger+MaxHysteresis)
+	case full > trigger-LeastSpan:
+		return Rules{}, fmt.Errorf("a line that is full at %v is too steep for a home's sensor to follow: use %v or less, or a step", full, trigger-LeastSpan)
+	case full < nominal-MaxDepth:
+		return Rules{}, fmt.Errorf("a response from %v comes too late to help, since a grid sheds load by itself at %v", trigger, nominal-MaxDepth)
+	case manner > Timed:
+		return Rules{}, fmt.Errorf("unknown manner %d", manner)
+	}
+	return Rules{int16(trigger - Trigger), int16(trigger - full - (Trigger - Full)), uint8(release - trigger - LeastHysteresis), manner}, nil
+}
+
+// MarshalText writes the trigger, full power and the release in millihertz, and the manner's number.
+func (r Rules) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d %d %d %d", r.Trigger(), r.Full(), r.Release(), r.Manner), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (r *Rules) UnmarshalText(text []byte) error {
+	var trigger, full, release unit.Millihertz
+	_, err := fmt.Sscanf(string(text), "%d %d %d %d", &trigger, &full, &release, &r.Manner)
+	if err == nil {
+		*r, err = NewRules(trigger, full, release, r.Manner)
+	}
+	return err
+}
+
+// MarshalBinary is MarshalText, for encoders that would leave out the private fields. The usual rules take no bytes.
+func (r Rules) MarshalBinary() ([]byte, error) {
+	if r == (Rules{}) {
+		return nil, nil
+	}
+	return r.MarshalText()
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (r *Rules) UnmarshalBinary(b []byte) error {
+	if *r = (Rules{}); len(b) == 0 {
+		return nil
+	}
+	return r.UnmarshalText(b)
+}
+
+// Equal reports whether two sets of rules are the same.
+func (r Rules) Equal(other Rules) bool { return r == other }
+
+// Trigger returns the frequency below which level 0 begins.
+func (r Rules) Trigger() unit.Millihertz { return Trigger + unit.Millihertz(r.trigger) }
+
+// Full returns the frequency of the deepest level.
+func (r Rules) Full() unit.Millihertz {
+	return r.Trigger() - (Trigger - Full) - unit.Millihertz(r.span)
+}
+
+// Release returns the frequency above which a latched response ends.
+func (r Rules) Release() unit.Millihertz {
+	return r.Trigger() + LeastHysteresis + unit.Millihertz(r.hysteresis)
+}
+
+// Frequency returns the highest frequency that lies at a level's depth.
+func (r Rules) Frequency(l Level) unit.Millihertz {
+	const levels = unit.Millihertz(Deepest)
+	return r.Trigger() - max(((r.Trigger()-r.Full())*unit.Millihertz(l)+levels-1)/levels, 1)
+}
+
+// Reach returns the lowest trigger of an envelope whose [Band] takes in the rules.
+func (r Rules) Reach() unit.Millihertz { return r.Release() - LeastHysteresis }
+
+// NominalNear returns the nominal frequency, 50 or 60 Hz, of the grid on which f could be read.
+func NominalNear(f unit.Millihertz) unit.Millihertz {
+	if f > 55_000 {
+		return 60_000
+	}
+	return Nominal
+}
+
+// A Band says at which frequencies a fleet's activations begin and end, as their distance above [Trigger] and [Release].
+// All homes share it, whatever products they hold, so they agree on what is a dip and what is calm.
+// A product that begins deeper waits within the activation, as a step deep in the staircase does.
+type Band int16
+
+// BandOf returns the band of a fleet whose envelope has the given trigger.
+func BandOf(trigger unit.Millihertz) Band {
+	return Band(max(trigger-Trigger, NominalNear(trigger)-Nominal))
+}
+
+// Trigger is [Trigger] in the band.
+func (b Band) Trigger() unit.Millihertz { return Trigger + unit.Millihertz(b) }
+
+// Near is [Near] in the band.
+func (b Band) Near() unit.Millihertz { return Near + unit.Millihertz(b) }
+
+// Release is [Release] in the band.
+func (b Band) Release() unit.Millihertz { return Release + unit.Millihertz(b) }
+
+// Nominal returns the grid's nominal frequency.
+func (b Band) Nominal() unit.Millihertz { return NominalNear(b.Trigger()) }
+
+// Fallback puts a fallback as far under the grid's nominal frequency as it is written under 50 Hz.
+func (b Band) Fallback(c Curve) Curve {
+	c.Rules = Rules{trigger: int16(b.Nominal() - Nominal)}
+	return c.WithWatts(c.Watts)
+}

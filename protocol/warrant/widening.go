@@ -1,0 +1,50 @@
+package warrant
+
+import (
+	"crypto/ed25519"
+	"math"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+const wideningLabel = "prearm widening\x00"
+
+// A Widening lets servers ask more of every home than its credential does. Its fields are as in [plan.Envelope].
+type Widening struct {
+	// Issued orders widenings. A home keeps the latest, which replaces any before it.
+	Issued                    unit.UTC
+	Trigger                   unit.Millihertz
+	LeastSustain, Hold, Timed time.Duration
+}
+
+// WideningTo returns the widening that makes an envelope as wide as e.
+func WideningTo(e plan.Envelope, issued unit.UTC) Widening {
+	return Widening{issued, e.Trigger, e.LeastSustain, e.Hold, e.Timed}
+}
+
+// Apply returns an envelope that allows all that e or the widening does.
+func (w Widening) Apply(e plan.Envelope) plan.Envelope {
+	e.Trigger, e.LeastSustain = max(e.Trigger, w.Trigger), min(e.LeastSustain, w.LeastSustain)
+	e.Hold, e.Timed = max(e.Hold, w.Hold), max(e.Timed, w.Timed)
+	return e
+}
+
+// Sign returns the widening as homes are sent it.
+func (w Widening) Sign(authority ed25519.PrivateKey) Signed {
+	b := wire.Uint(wire.Uint(nil, w.Issued), w.Trigger)
+	return sign(authority, wideningLabel, wire.Millis(wire.Millis(wire.Millis(b, w.LeastSustain), w.Hold), w.Timed))
+}
+
+// Widening checks what [Widening.Sign] wrote, and returns the widening.
+func (s Signed) Widening(authority checkin.PublicKey) (Widening, error) {
+	r, err := s.open(authority, wideningLabel)
+	if err != nil {
+		return Widening{}, err
+	}
+	w := Widening{unit.UTC(r.UpTo(checkin.MaxTime)), unit.Millihertz(r.UpTo(math.MaxUint16)), r.Millis(), r.Millis(), r.Millis()}
+	return w, r.End()
+}
