@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/nodedir"
@@ -30,8 +31,9 @@ func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.D
 		return err
 	}
 	err = f.WithArchive(func(history *archive.Archive) error {
+		logs := f.Storage().Reader()
 		for _, id := range config.Topology.Shards() {
-			if err := inspect(f, build, history, topology.GroupID(id), visit); err != nil {
+			if err := inspect(logs, build, history, topology.GroupID(id), visit); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", id, dir, err)
 			}
 		}
@@ -40,7 +42,7 @@ func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.D
 	return errors.Join(err, f.Close())
 }
 
-func inspect(f *nodedir.Folder, build format.Build, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
+func inspect(logs multiraft.Reader, build format.Build, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
 	var encoded []byte
 	each := func(device checkin.DeviceID, report *checkin.Report) {
 		encoded = report.Append(wire.Fixed(encoded[:0], device))
@@ -53,6 +55,6 @@ func inspect(f *nodedir.Folder, build format.Build, history *archive.Archive, g 
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
 		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
-		f.Storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(build, entry, logged) }),
+		logs.Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(build, entry, logged) }),
 	)
 }

@@ -22,7 +22,7 @@ func (c *cluster) copiesOf(index uint64, entry string) (copies int) {
 		images = append(images, c.image(id))
 	}
 	for _, disk := range images {
-		err := Storage{disk, "raft"}.Entries(group, func(at uint64, data []byte) error {
+		err := Storage{disk, "raft"}.Reader().Entries(group, func(at uint64, data []byte) error {
 			if at == index && string(data) == entry {
 				copies++
 			}

@@ -63,11 +63,11 @@ func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte
 	if _, err := rep.Propose(nil).Wait(); err != nil {
 		return nil, err
 	}
-	if err := rep.raft.Load().Snapshot().Error(); err != nil {
-		return nil, ErrNotLeader // it raced with another snapshot, or is stopping
+	at, state, err := rep.takeSnapshot()
+	if err != nil {
+		return nil, ErrNotLeader // it has halted, or is stopping
 	}
-	at, state, err := rep.store.LoadSnapshot()
-	return encodeHead(id, at, state), err
+	return encodeHead(id, at, state), nil
 }
 
 func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]byte, error) {
@@ -91,7 +91,7 @@ func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]
 // its end. If amend is not nil it may change the snapshot, and must do so alike
 // for all five seats. The seat stays empty unless the whole backup is sound.
 func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, amend func(snapshot []byte) ([]byte, error)) error {
-	return s.folder(id).Fill(shelf, func(st *raftstore.Store) error {
+	return s.fill(id, shelf, func(st *raftstore.Store) error {
 		head, err := readFrame(backup)
 		if err != nil {
 			return err

@@ -4,12 +4,13 @@ import (
 	"context"
 	"sync"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
+	"prearm/protocol/wire"
 )
 
 // A voteTally counts this replica's votes in one term. A voter may lose its disk after
@@ -101,60 +102,67 @@ func (e *elector) lostToRival(s survey, above uint64) bool {
 	return against <= maxFaults && others <= maxFaults
 }
 
-// RequestVote implements [raft.Transport]. It shows the library no vote until the tally says that the election is won.
-func (e *elector) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
-	seat := raftstore.SeatOf(id)
-	tally := e.tallyFor(req.Term)
-	if tally == nil {
-		return errNoVote
+// campaign calls an election, for a term above the given one and its own. A leader does so only if it has resigned.
+func (rep *Replica) campaign(above uint64) {
+	rep.drive(func(node raftNode) {
+		if above > rep.term() { // an answer that nobody asked for carries its term and nothing else
+			node.step((rep.seat+1)%topology.Voters, raftpb.MsgAppResp, above, &raftpb.Message{})
+		}
+		if rep.replaceable() {
+			node.abdicate()
+		}
+		_ = node.Campaign() // always nil
+	})
+}
+
+// solicit asks a seat for its vote. It shows the library no vote until the tally says that the election is won.
+func (e *elector) solicit(seat int, q voteRequest) {
+	rep, tally := e.rep, e.tallyFor(q.term)
+	if tally == nil || !e.barrier.Load().allow(q) {
+		return
 	}
-	q := voteRequest{term: req.Term, last: position{Term: req.LastLogTerm, Index: req.LastLogIndex}, leaderLost: req.LeadershipTransfer}
-	for again := true; again; again = clock.Sleep(tally.ctx, probeInterval) && e.campaigning(req.Term) {
-		asked := e.rep.host.Clock.Now()
-		vote, err := e.requestVote(tally.ctx, seat, q)
+	show := func(v voteReply) {
+		rep.drive(func(node raftNode) {
+			node.step(seat, raftpb.MsgVoteResp, max(v.term, q.term), &raftpb.Message{Reject: new(!v.granted)})
+		})
+	}
+	for again := true; again; again = clock.Sleep(tally.ctx, probeInterval) && rep.state() == raft.StateCandidate && rep.term() == q.term {
+		asked := rep.host.Clock.Now()
+		vote, err := rep.askForVote(tally.ctx, seat, q)
 		if err != nil {
 			continue
 		}
-		if !vote.ok {
+		if !vote.granted {
 			tally.refuse(seat)
-			*resp = raft.RequestVoteResponse{Term: vote.term}
-			return nil
+			show(vote)
+			return
 		}
-		tally.count(seat, asked, e.rep.host.Clock.Now())
+		tally.count(seat, asked, rep.host.Clock.Now())
 	}
-	if !tally.wonWith(seat) {
-		return errNoVote
+	if tally.wonWith(seat) {
+		show(voteReply{q.term, true})
 	}
-	*resp = raft.RequestVoteResponse{Term: req.Term, Granted: true}
-	return nil
 }
 
-func (e *elector) campaigning(term uint64) bool {
-	node := e.rep.raft.Load()
-	return node != nil && node.State() == raft.Candidate && node.CurrentTerm() == term
-}
-
-// RequestPreVote implements [raft.WithPreVote]. Only the library's own elections ask for pre-votes.
-// Its timers know nothing of the disks, so it is held back for twice the time that one of ours may take.
-func (e *elector) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if e.rep.host.Clock.Now().Sub(unit.Instant(e.leaderLostAt.Load())) < 2*e.rep.electionTime() {
-		return errNoVote
-	}
-	q := voteRequest{term: req.Term, last: position{Term: req.LastLogTerm, Index: req.LastLogIndex}, preVote: true}
-	vote, err := e.requestVote(e.rep.ctx, raftstore.SeatOf(id), q)
-	*resp = raft.RequestPreVoteResponse{Term: vote.term, Granted: vote.ok}
-	return err
-}
-
-// requestVote gives no error but errNoVote: the library reads an error's text, and
-// takes certain words in it for a granted pre-vote.
-func (e *elector) requestVote(ctx context.Context, seat int, q voteRequest) (raftReply, error) {
-	if e.rep.raft.Load() == nil || !e.barrier.Load().allow(q) {
-		return raftReply{}, errNoVote
-	}
-	vote, err := e.rep.ask(ctx, seat, methodVote, q.append)
+func (rep *Replica) askForVote(ctx context.Context, seat int, q voteRequest) (voteReply, error) {
+	reply, err := rep.call(ctx, seat, methodVote, q.append)
 	if err != nil {
-		return raftReply{}, errNoVote
+		return voteReply{}, err
 	}
-	return vote, nil
+	return decodeVoteReply(reply)
+}
+
+func (rep *Replica) serveVote(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
+	q := readVoteRequest(r)
+	if err := r.End(); err != nil {
+		return nil, err
+	}
+	if !rep.started() || !rep.elector.barrier.Load().allow(q) || q.term <= rep.store.Loss().Number {
+		return nil, errNoVote
+	}
+	answer := rep.drive(func(node raftNode) {
+		node.step(from, raftpb.MsgVote, q.term, &raftpb.Message{LogTerm: &q.last.Term, Index: &q.last.Index})
+	})
+	vote := voteReply{rep.term(), answer != nil && !answer.GetReject()}
+	return vote.encode(), rep.store.Log.Unsynced().Wait(ctx)
 }

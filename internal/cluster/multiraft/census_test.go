@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
 )
@@ -122,9 +121,7 @@ func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
 					}
 					return apart(m)
 				})
-				rep := c.node(candidate).Replica(group)
-				_, err := rep.deliver(c.t.Context(), &raft.TimeoutNowRequest{RPCHeader: header(rep.seat)}, nil)
-				c.must(err)
+				c.node(candidate).Replica(group).campaign(0)
 				time.Sleep(5 * time.Millisecond)
 
 				c.rollBack(amnesiac, old)
@@ -150,8 +147,8 @@ func TestNoSecondVoteInATermThatTheCensusSaw(t *testing.T) {
 		c.start(f[0])
 		c.settle()
 		rep := c.node(f[1]).Replica(group)
-		q := voteRequest{term: rep.store.Votes.HardState().Term, last: rep.store.Last(), leaderLost: true}
-		if v, err := rep.ask(c.t.Context(), int(f[0]-1), methodVote, q.append); err == nil && v.ok {
+		q := voteRequest{term: rep.term(), last: rep.store.Last()}
+		if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), q); err == nil && v.granted {
 			t.Error("it voted in a term in which it had voted before")
 		}
 	})

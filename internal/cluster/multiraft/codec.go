@@ -1,10 +1,10 @@
 package multiraft
 
 import (
+	"bytes"
 	"math"
-	"slices"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
@@ -29,69 +29,127 @@ func readAddress(r *wire.Reader) address {
 
 func readGroup(r *wire.Reader) GroupID { return GroupID(r.UpTo(math.MaxUint16)) }
 
-func header(seat int) raft.RPCHeader {
-	id := []byte(raftstore.ServerID(seat))
-	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id}
+// An appendRequest carries the entries that follow a position in the leader's log, if any.
+type appendRequest struct {
+	term    uint64
+	after   position
+	commit  uint64
+	entries []*raftpb.Entry
 }
 
-func appendEntries(b []byte, req *raft.AppendEntriesRequest) []byte {
-	size := 50
-	for _, e := range req.Entries {
-		size += len(e.Data) + 16
+// size is at least about the bytes that it takes in a call.
+func (q appendRequest) size() int {
+	size := 4 * entryOverhead
+	for _, e := range q.entries {
+		size += len(e.GetData()) + entryOverhead
 	}
-	b = position{Term: req.PrevLogTerm, Index: req.PrevLogEntry}.Append(wire.Uint(slices.Grow(b, size), req.Term))
-	b = wire.Uint(wire.Uint(b, req.LeaderCommitIndex), len(req.Entries))
-	for _, e := range req.Entries {
-		b = wire.Bytes(wire.Uint(wire.Uint(b, e.Term), e.Type), e.Data)
+	return size
+}
+
+func (q appendRequest) append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(q.after.Append(wire.Uint(b, q.term)), q.commit), len(q.entries))
+	for _, e := range q.entries {
+		b = wire.Bytes(wire.Uint(b, e.GetTerm()), e.GetData())
 	}
 	return b
 }
 
-func readEntries(r *wire.Reader, from int) *raft.AppendEntriesRequest {
-	req := &raft.AppendEntriesRequest{RPCHeader: header(from), Term: r.Uint()}
-	prev := raftstore.ReadPosition(r)
-	req.PrevLogTerm, req.PrevLogEntry, req.LeaderCommitIndex = prev.Term, prev.Index, r.Uint()
-	for i, n := 1, r.Count(); i <= n && !r.Failed(); i++ {
-		entry := &raft.Log{Index: prev.Index + uint64(i), Term: r.Uint()}
-		entry.Type, entry.Data = raft.LogType(r.UpTo(uint64(raft.LogConfiguration))), r.Bytes()
-		req.Entries = append(req.Entries, entry)
+// readAppendRequest refuses terms that no log has, which the library takes on trust.
+func readAppendRequest(r *wire.Reader) appendRequest {
+	q := appendRequest{term: r.Uint(), after: raftstore.ReadPosition(r), commit: r.Uint()}
+	at := q.after
+	for n := r.Count(); n > 0 && !r.Failed(); n-- {
+		term := r.UpTo(q.term)
+		if term < max(at.Term, 1) {
+			r.Fail()
+		}
+		at = position{Term: term, Index: at.Index + 1}
+		// A copy, or one entry that a machine keeps would hold on to the whole call.
+		q.entries = append(q.entries, &raftpb.Entry{Index: new(at.Index), Term: &term, Data: bytes.Clone(r.Bytes())})
 	}
-	return req
+	if q.term == 0 {
+		r.Fail()
+	}
+	return q
 }
 
-// A raftReply answers an append, a snapshot or a request for a vote.
-type raftReply struct {
-	term, last uint64
-	ok         bool
+type appendOutcome uint8
+
+const (
+	refused   appendOutcome = iota // the seat takes no part, or not under this leader
+	postponed                      // it takes no entries just now
+	rejected                       // its log does not lead up to them
+	accepted
+)
+
+// An appendReply answers an append, or the last part of a snapshot.
+type appendReply struct {
+	outcome appendOutcome
+	term    uint64
+	// match is how far the two logs are the same or, after a rejection, may be.
+	match position
 }
 
-func (v raftReply) encode() []byte {
-	return wire.Flags(wire.Uint(wire.Uint(nil, v.term), v.last), v.ok)
+func (a appendReply) append(b []byte) []byte {
+	return a.match.Append(wire.Uint(wire.Uint(b, a.outcome), a.term))
 }
 
-func decodeRaftReply(b []byte) (raftReply, error) {
+func readAppendReply(r *wire.Reader) appendReply {
+	return appendReply{appendOutcome(r.UpTo(uint64(accepted))), r.Uint(), raftstore.ReadPosition(r)}
+}
+
+func decodeAppendReply(b []byte) (appendReply, error) {
 	r := wire.NewReader(b)
-	v := raftReply{term: r.Uint(), last: r.Uint()}
-	r.Flags(&v.ok)
-	return v, r.End()
+	if a := readAppendReply(&r); r.End() == nil {
+		return a, nil
+	}
+	return appendReply{}, r.End()
+}
+
+// A snapshotPart is some of a leader's snapshot.
+type snapshotPart struct {
+	term   uint64 // the leader's
+	at     position
+	offset int
+	data   []byte
+	last   bool
+}
+
+func (p snapshotPart) append(b []byte) []byte {
+	return wire.Bytes(wire.Flags(wire.Uint(p.at.Append(wire.Uint(b, p.term)), p.offset), p.last), p.data)
+}
+
+func readSnapshotPart(r *wire.Reader) snapshotPart {
+	p := snapshotPart{term: r.Uint(), at: raftstore.ReadPosition(r), offset: int(r.UpTo(math.MaxInt))}
+	r.Flags(&p.last)
+	p.data = r.Bytes()
+	return p
 }
 
 // A voteRequest asks for a vote.
 type voteRequest struct {
-	term       uint64
-	last       position
-	preVote    bool // a pre-vote, which changes nothing
-	leaderLost bool // a majority has lost the leader, so none need wait for its own timer
+	term uint64
+	last position
 }
 
-func (q voteRequest) append(b []byte) []byte {
-	return wire.Flags(q.last.Append(wire.Uint(b, q.term)), q.preVote, q.leaderLost)
-}
+func (q voteRequest) append(b []byte) []byte { return q.last.Append(wire.Uint(b, q.term)) }
 
 func readVoteRequest(r *wire.Reader) voteRequest {
-	q := voteRequest{term: r.Uint(), last: raftstore.ReadPosition(r)}
-	r.Flags(&q.preVote, &q.leaderLost)
-	return q
+	return voteRequest{r.Uint(), raftstore.ReadPosition(r)}
+}
+
+type voteReply struct {
+	term    uint64
+	granted bool
+}
+
+func (v voteReply) encode() []byte { return wire.Flags(wire.Uint(nil, v.term), v.granted) }
+
+func decodeVoteReply(b []byte) (voteReply, error) {
+	r := wire.NewReader(b)
+	v := voteReply{term: r.Uint()}
+	r.Flags(&v.granted)
+	return v, r.End()
 }
 
 // A peerStatus is a replica's account of itself, for a census or before an election.

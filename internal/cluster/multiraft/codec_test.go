@@ -5,27 +5,33 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"prearm/internal/cluster/archive"
 	"prearm/protocol/wire"
 )
 
+func sampleAppend() appendRequest {
+	return appendRequest{5, position{Term: 3, Index: 7}, 6, []*raftpb.Entry{{Term: new(uint64(4)), Data: []byte("x")}}}
+}
+
 // Whatever a decoder accepts, it reads alike once encoded again.
 func FuzzDecoders(f *testing.F) {
-	f.Add(appendEntries(nil, &raft.AppendEntriesRequest{Term: 3, PrevLogEntry: 7, PrevLogTerm: 2, Entries: []*raft.Log{{Term: 3, Data: []byte("x")}}}))
+	f.Add(sampleAppend().append(nil))
+	f.Add(snapshotPart{3, position{Term: 2, Index: 7}, 5, []byte("x"), true}.append(nil))
 	f.Add(historyChunk{1, 9, []archive.Block{{Index: 4, Minutes: []int64{-1, 5}, Data: []byte("x")}}}.append(nil))
-	f.Add(voteRequest{term: 3, last: position{Term: 2, Index: 7}, preVote: true}.append(nil))
+	f.Add(voteRequest{term: 3, last: position{Term: 2, Index: 7}}.append(nil))
 	f.Add(peerStatus{term: 3, last: position{Term: 2, Index: 7}, leading: true}.encode())
-	f.Add(raftReply{3, 7, true}.encode())
+	f.Add(appendReply{rejected, 3, position{Term: 2, Index: 7}}.append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		stable(t, b, whole(func(r *wire.Reader) *raft.AppendEntriesRequest { return readEntries(r, 0) }),
-			func(req *raft.AppendEntriesRequest) []byte { return appendEntries(nil, req) })
+		stable(t, b, whole(readAppendRequest), func(q appendRequest) []byte { return q.append(nil) })
+		stable(t, b, whole(readSnapshotPart), func(p snapshotPart) []byte { return p.append(nil) })
 		stable(t, b, whole(readChunk), func(p historyChunk) []byte { return p.append(nil) })
 		stable(t, b, whole(readVoteRequest), func(q voteRequest) []byte { return q.append(nil) })
 		stable(t, b, whole(readAddress), func(e address) []byte { return e.append(nil) })
 		stable(t, b, decodePeerStatus, peerStatus.encode)
-		stable(t, b, decodeRaftReply, raftReply.encode)
+		stable(t, b, decodeVoteReply, voteReply.encode)
+		stable(t, b, decodeAppendReply, func(a appendReply) []byte { return a.append(nil) })
 		_, _, _, _ = decodeHead(b)
 		_, _ = readFrame(bytes.NewReader(b))
 	})

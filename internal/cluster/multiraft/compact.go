@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"sync/atomic"
 
 	"prearm/internal/sys/clock"
@@ -28,8 +29,8 @@ func (g *logGrowth) reset() {
 }
 
 // due reports whether to take a snapshot now. In a storm it would only add to
-// the wait, so it is put off until the log is four times the limit. Cutting the
-// log holds up a replica for two syncs, so each has a limit of its own.
+// the wait, so it is put off until the log is four times the limit. Taking one
+// holds up a replica's machine, so each has a limit of its own.
 func (g *logGrowth) due(l limits, seat int) bool {
 	bytes := g.bytes.Load()
 	storm := bytes > g.seen+l.logBytes/64
@@ -44,11 +45,31 @@ func (h *Host) runSnapshots() {
 		taken := false
 		for _, rep := range h.openReplicas() {
 			if rep.growth.due(h.limits, rep.seat) && !taken && rep.halted.Load() == nil && rep.enter() {
-				// A failure of the disk has stopped the node. Any other can wait.
-				_ = rep.raft.Load().Snapshot().Error()
+				_, _, _ = rep.takeSnapshot() // a failure of the disk has stopped the node, and any other can wait
 				taken = true
 				rep.work.Done()
 			}
 		}
 	}
+}
+
+// takeSnapshot saves the machine's state, cuts the log, and returns that state.
+func (rep *Replica) takeSnapshot() (at position, state []byte, err error) {
+	err = Read(rep.ctx, rep, func(m Machine) { at, state = rep.lastApplied(), m.Snapshot() })
+	// A silenced replica skips entries, so its state is not what the index says.
+	if rep.ctx.Err() != nil {
+		err = context.Cause(rep.ctx)
+	}
+	if err != nil {
+		return at, nil, err
+	}
+	rep.growth.reset()
+	if err := rep.store.SaveSnapshot(at, state); err != nil {
+		return at, nil, err
+	}
+	rep.drive(func(raftNode) { // so that the log does not change under the library
+		last := rep.store.Log.Last().Index
+		rep.store.Log.Cut(min(at.Index, last-min(last, rep.host.limits.trailing)))
+	})
+	return at, state, nil
 }

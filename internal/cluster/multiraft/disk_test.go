@@ -19,11 +19,10 @@ import (
 	"prearm/api/topology"
 )
 
-// The files of a replica's folder, besides the log's segments.
+// The files of a replica's folder.
 const (
 	snapshotFile = "snapshot"
-	votesFile    = "votes"
-	segmentsFile = "segments"
+	originFile   = "origin"
 )
 
 // onSync has a node's disk run f at each sync of a file with part in its path.
@@ -59,6 +58,9 @@ func says(t *testing.T, err error, words ...string) {
 func (c *cluster) corrupt(id NodeID, suffix, text string) {
 	c.t.Helper()
 	f := Storage{c.disks[id], "raft"}.folder(group)
+	if suffix == ".wal" {
+		f = Storage{c.disks[id], "raft"}.logFolder()
+	}
 	names, err := f.FS.List(f.Dir)
 	c.must(err)
 	for _, name := range names {
@@ -77,7 +79,7 @@ func (c *cluster) corrupt(id NodeID, suffix, text string) {
 }
 
 func TestAFullDiskStopsTheNode(t *testing.T) {
-	for _, file := range []string{".wal", snapshotFile, votesFile} {
+	for file, folder := range map[string]string{".wal": "raft/log", snapshotFile: "raft/group-1"} {
 		t.Run(file, func(t *testing.T) {
 			inCluster(t, tiny, func(c *cluster) {
 				leader, f := c.settle()
@@ -86,12 +88,26 @@ func TestAFullDiskStopsTheNode(t *testing.T) {
 				c.net.split(leader) // so that it must learn of a new term
 				c.mustSave(f[0], 1)
 				c.net.heal()
-				c.stops(leader, 5*time.Second, "raft/group-1", "no space left", "make room")
+				c.stops(leader, 5*time.Second, folder, "no space left", "make room")
 				c.kill(leader)
 				c.recover()
 			})
 		})
 	}
+}
+
+func TestNoVoteIsGivenThatIsNotSynced(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.onSync(f[0], ".wal", func() error { return syscall.ENOSPC })
+		rep := c.node(leader).Replica(group)
+		if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), voteRequest{rep.term() + 1, rep.store.Last()}); err == nil && v.granted {
+			t.Error("it voted")
+		}
+		c.stops(f[0], time.Second, "raft/log", "no space left", "make room")
+		c.kill(f[0])
+		c.recover()
+	})
 }
 
 func TestNothingIsSavedOnTwoDisks(t *testing.T) {
@@ -118,7 +134,6 @@ func TestAStalledLeaderStepsAsideAndThenStops(t *testing.T) {
 		if !c.save(f[0], probeInterval) {
 			t.Errorf("a commit waited for it:%s", c)
 		}
-		// The library alone would let it lead for as long as heartbeats flow.
 		c.await("another to lead", (slowWriteTicks+4)*probeInterval, func() bool { return among(c.status(f[0]).Leader, f...) })
 		c.stops(leader, stuckWriteTicks*probeInterval, "has not answered")
 	})
@@ -139,9 +154,9 @@ func TestALostLogIsAnOldDisk(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		c.mustSave(1, 9)
 		c.kill(everyone...)
-		f := Storage{c.disks[2], "raft"}.folder(group)
+		f := Storage{c.disks[2], "raft"}.logFolder()
 		names, _ := f.FS.List(f.Dir)
-		c.must(f.FS.Remove(f.FS.PathJoin(f.Dir, slices.Min(names)))) // the only segment
+		c.must(f.FS.Remove(f.FS.PathJoin(f.Dir, slices.Min(names)))) // the only segment in use
 		c.recover()
 	})
 }
@@ -164,8 +179,7 @@ func TestACorruptEntryIsNeverSent(t *testing.T) {
 func TestADamagedFolderIsRefusedWithTheRemedy(t *testing.T) {
 	damage := map[string]func(*cluster){
 		snapshotFile: func(c *cluster) { c.corrupt(1, snapshotFile, "") },
-		votesFile:    func(c *cluster) { c.corrupt(1, votesFile, "") },
-		segmentsFile: func(c *cluster) { c.corrupt(1, segmentsFile, "") },
+		originFile:   func(c *cluster) { c.corrupt(1, originFile, "") },
 		"history":    func(c *cluster) { c.must(c.disks[1].RemoveAll("history")) },
 	}
 	for name, strike := range damage {
@@ -214,38 +228,31 @@ func TestASlowSnapshotStopsNoNode(t *testing.T) {
 	})
 }
 
-// A write that waits for a new segment waits for four syncs: two of the list of
-// segments, the folder's, and its own.
+// The next file of the log is made in the background, so no commit waits for the sync of its folder.
 func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
 	smallSegments := roomy
 	smallSegments.segment = tiny.segment
 	inCluster(t, smallSegments, func(c *cluster) {
-		if !c.saveEntry(1, strings.Repeat("x", 64<<10), 10*time.Second) {
-			t.Fatal("could not fill the log's first segment, which is larger than the rest")
-		}
-		leader, f := c.settle()
+		leader, _ := c.settle()
 		const delay = (stuckWriteTicks - 10) * probeInterval
-		// raft-wal changes segments under a mutex, which would stop virtual time.
-		// So those syncs take their time in the write that would wait for them.
-		var owed, slowSyncs atomic.Int64
-		c.onSync(f[0], "", func() error {
-			switch stack := debug.Stack(); {
-			case bytes.Contains(stack, []byte("runRotate")):
-				owed.Add(1)
-			case bytes.Contains(stack, []byte("StoreLogs")) && owed.Load() > 0 && slowSyncs.Load() == 0:
-				slowSyncs.Store(owed.Load() + 1)
-				time.Sleep(time.Duration(slowSyncs.Load()) * delay)
-			}
-			return nil
-		})
-		c.mustSave(leader, 200)
-		select {
-		case err := <-c.node(f[0]).fatal:
-			t.Fatal(err)
-		case <-time.After(5 * delay):
+		var slowSyncs atomic.Int64
+		for _, id := range everyone {
+			c.node(id).fault.Store(new(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSync && op.Path == "raft/log" {
+					slowSyncs.Add(1)
+					time.Sleep(delay)
+				}
+				return nil
+			}))
 		}
-		if got := slowSyncs.Load(); got != 4 {
-			t.Errorf("the write waited for %d syncs, want 4", got)
+		for range 200 {
+			if !c.save(leader, probeInterval/10) {
+				t.Fatalf("a commit waited:%s", c)
+			}
+		}
+		time.Sleep(5 * delay) // the harness fails the test if a node stops
+		if got := slowSyncs.Load(); got < int64(len(everyone)) {
+			t.Errorf("only %d files were made", got)
 		}
 	})
 }
@@ -279,13 +286,16 @@ func TestAReadThatFailsAtStartDeletesNoSavedEntry(t *testing.T) {
 				for _, id := range flaky {
 					var reads atomic.Int32
 					c.node(id).fault.Store(new(func(op errorfs.Op) error {
-						if op.Kind == errorfs.OpFileReadAt && bytes.Contains(debug.Stack(), []byte("dropDamaged")) && reads.Add(1) == 6 {
+						if op.Kind == errorfs.OpFileRead && strings.HasSuffix(op.Path, ".wal") && reads.Add(1) == 1 {
 							return syscall.EIO
 						}
 						return nil
 					}))
 					if _, err := c.open(c.node(id)); err != nil {
 						c.kill(id)
+					}
+					if reads.Load() == 0 {
+						t.Error("no read failed")
 					}
 				}
 				c.start(everyone...)

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -9,37 +10,60 @@ import (
 	"prearm/internal/sys/clock"
 )
 
-// hashicorp/raft has one timeout, which sets both how often leaders send heartbeats
-// and how soon they are replaced. We leave it at 2 s, and start elections ourselves.
 // When the node's probes show that the leader is gone, each replica surveys the others,
 // and the best placed campaigns at once. The survey does the work of a pre-vote.
+// Should that elect nobody, as when all are halted, any that could win campaigns after a random wait.
 // Safety rests on none of this.
 
 // runElection works for an election for as long as the replica knows of no leader.
 // After losing to a rival it campaigns again at once, within the first 300 ms.
-// Otherwise it backs off, from 300 ms and doubling up to raftTimeout.
+// Otherwise it backs off, from 300 ms and doubling up to leaderTimeout.
 func (e *elector) runElection() {
 	rep := e.rep
 	began := time.Now()
-	e.leaderLostAt.Store(int64(rep.host.Clock.Now()))
+	lastResort := rep.nextResort()
 	var backOffUntil time.Time
 	var surveyedTerm uint64 // the highest that any replica had before our last campaign
 	backOff := yieldDelay
 	for pause := probeInterval / 10; e.needsLeader(); pause = min(pause*3/2, probeInterval) {
 		e.reviewBarrier()
-		s := e.surveyPeers(surveyTimeout, func(survey) bool { return false })
+		overdue, timeout := time.Now().After(lastResort), surveyTimeout
+		if overdue {
+			lastResort, timeout = rep.nextResort(), voteTimeout
+		}
+		s := e.surveyPeers(timeout, func(survey) bool { return false })
 		early := time.Since(began) < yieldDelay
 		due := time.Since(backOffUntil) >= rep.electionTime() || early && e.lostToRival(s, surveyedTerm)
-		if s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) && e.needsLeader() && due {
+		if (s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) || overdue && s.couldWin()) && e.needsLeader() && due {
 			surveyedTerm = s.voteBarrier().term
 			rep.campaign(surveyedTerm)
 			backOffUntil = time.Now().Add(backOff)
-			backOff = min(2*backOff, raftTimeout)
+			backOff = min(2*backOff, leaderTimeout)
 		}
 		if !clock.Sleep(rep.ctx, pause) {
 			return
 		}
 	}
+}
+
+// nextResort returns when the replica will campaign, if nobody has been elected, though it is not the best placed.
+func (rep *Replica) nextResort() time.Time {
+	return time.Now().Add(leaderTimeout + rand.N(leaderTimeout) + 2*rep.electionTime())
+}
+
+// couldWin reports whether nobody leads, and a majority would vote for the asker.
+func (s survey) couldWin() bool {
+	own, backers := s.answers[s.self], 0
+	for _, a := range s.answers {
+		switch {
+		case a == nil:
+		case a.leading:
+			return false
+		case a.passedCensus && a.leaderless && !own.last.Before(a.last):
+			backers++
+		}
+	}
+	return own.last.Index > 0 && backers > maxFaults
 }
 
 // reviewBarrier takes the census again if the replica's own log does not pass the

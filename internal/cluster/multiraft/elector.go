@@ -24,9 +24,8 @@ type elector struct {
 	decided atomic.Pointer[Decision]
 	// waiting says why the census is not over.
 	waiting atomic.Pointer[waitReason]
-	// leaderLost wakes runElection, and leaderLostAt is when that last began.
-	leaderLost   chan struct{}
-	leaderLostAt atomic.Int64
+	// leaderLost wakes runElection.
+	leaderLost chan struct{}
 
 	mu    sync.Mutex
 	tally *voteTally // of the newest campaign
@@ -99,13 +98,13 @@ func (e *elector) ownStatus() peerStatus {
 	rep := e.rep
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
-	s := peerStatus{last: rep.store.Last(), term: rep.store.Votes.HardState().Term, seats: rep.seats(), loss: rep.store.Loss()}
+	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss()}
 	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.standsAside()
 	s.resigned = rep.replaceable()
 	s.badlyConnected = rep.host.badlyConnected()
 	s.leaderless = e.needsLeader()
 	s.electable = s.last.Index > 0 && !rep.standsAside() && rep.halted.Load() == nil
-	if rep.raft.Load() != nil {
+	if rep.started() {
 		required := e.barrier.Load().last
 		s.passedCensus = true
 		s.electable = s.electable && !s.last.Before(required)

@@ -280,7 +280,7 @@ func TestLeadersAreSpreadOverAnyNumberOfNodes(t *testing.T) {
 	}
 }
 
-// By then every seat is in one of the library's own slow campaigns.
+// By then every seat is ready to campaign as a last resort.
 func TestAGroupLongWithoutAMajoritySoonResumes(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		c.net.jitter.Store(int64(10 * time.Millisecond))
@@ -310,7 +310,7 @@ func TestALeaderThatIsCutOffStepsDownInTime(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
 		c.net.split(leader)
-		c.await("it to resign", raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
+		c.await("it to resign", leaderTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
 	})
 }
 

@@ -2,12 +2,10 @@ package multiraft
 
 import (
 	"fmt"
-
-	"github.com/hashicorp/raft"
 )
 
 // A replica whose machine fails on an entry, or takes too long over it, halts. It
-// applies nothing more and never campaigns, but it still copies the log
+// applies nothing more and campaigns only as a last resort, but it still copies the log
 // and votes, so a replica that can apply the entry will lead. If none can, the
 // group waits for a mended program or for a skip. The node's other groups go on.
 
@@ -75,12 +73,12 @@ func (rep *Replica) replaceable() bool {
 // A lateResult is what came of a slow entry, after the replica had halted at it.
 type lateResult struct {
 	halt  *Halt
-	entry *raft.Log
+	entry *logEntry
 	applyResult
 }
 
 // resumeAfter ends a halt if the entry turns out to have been merely slow.
-func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResult) {
+func (rep *Replica) resumeAfter(h *Halt, entry *logEntry, done <-chan applyResult) {
 	var late applyResult
 	select {
 	case late = <-done:
@@ -101,10 +99,9 @@ func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResul
 // replay applies the committed entries from an index on. The caller holds rep.applying.
 func (rep *Replica) replay(from uint64) {
 	for index := from; index <= rep.delivered && rep.halted.Load() == nil && rep.ctx.Err() == nil; index++ {
-		entry := new(raft.Log)
-		if err := rep.store.Log.GetLog(index, entry); err != nil {
+		if entry, err := rep.entry(index); err != nil {
 			rep.halt(index, err)
-		} else if entry.Type == raft.LogCommand {
+		} else if len(entry.Data) > 0 {
 			rep.applyEntry(entry)
 		}
 	}

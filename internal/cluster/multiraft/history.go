@@ -77,7 +77,7 @@ func (rep *Replica) serveHistory(ctx context.Context, _ int, r *wire.Reader) ([]
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	if rep.raft.Load() == nil {
+	if !rep.started() {
 		return nil, errNotReady
 	}
 	held, err := rep.historyHeld()

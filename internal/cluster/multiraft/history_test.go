@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"prearm/internal/cluster/archive"
 )
 
@@ -65,7 +63,6 @@ func TestALongOverruledLogIsMended(t *testing.T) {
 	})
 }
 
-// The library would look for the previous entry in the log, which no longer has it.
 func TestAnAppendThatFollowsASnapshottedEntryIsAccepted(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leaderID, f := c.settle()
@@ -73,12 +70,10 @@ func TestAnAppendThatFollowsASnapshottedEntryIsAccepted(t *testing.T) {
 		previous := leader.store.Last()
 		c.mustSave(leaderID, 40)
 		c.await("the follower's log to be cut", 10*time.Second, func() bool {
-			return rep.store.Log.GetLog(previous.Index, new(raft.Log)) != nil
+			return !rep.store.Holds(previous)
 		})
-		req := &raft.AppendEntriesRequest{Term: previous.Term, PrevLogEntry: previous.Index, PrevLogTerm: previous.Term}
-		answer, err := leader.ask(c.t.Context(), rep.seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
-		if err != nil || !answer.ok {
-			t.Errorf("the answer is %+v, %v", answer, err)
+		if answer := rep.follow(leader.seat, appendRequest{term: previous.Term, after: previous}); answer.outcome != accepted {
+			t.Errorf("the answer is %+v", answer)
 		}
 		c.recover()
 	})
@@ -93,10 +88,9 @@ func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
 		rep.Propose([]byte("never saved"))
 		c.mustSave(f[0], 3)
 		leader := c.node(c.status(f[0]).Leader).Replica(group)
-		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.Index, PrevLogTerm: agreed.Term, LeaderCommitIndex: leader.Status().Applied}
-		body := appendEntries(address{group: group, from: leader.seat, to: rep.seat}.append(nil), req)
-		_, err := c.node(deposed).port.handlers[methodAppend](c.t.Context(), leader.host.self, body)
-		c.must(err)
+		if answer := rep.follow(leader.seat, appendRequest{term: leader.Status().Term, after: agreed, commit: leader.Status().Applied}); answer.outcome != accepted {
+			t.Errorf("the answer is %+v", answer)
+		}
 		c.recover()
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/hashicorp/raft"
-
 	"prearm/api/topology"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
@@ -92,7 +90,7 @@ func (rep *Replica) checkHeld(ctx context.Context, held span, term uint64) error
 }
 
 // endHolds forgets the holds that a committed entry ends. A skip ends its own, as it is carried out.
-func (rep *Replica) endHolds(entry *raft.Log, r record) {
+func (rep *Replica) endHolds(entry *logEntry, r record) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
 	maps.DeleteFunc(rep.skipsAhead, func(s span, term uint64) bool {

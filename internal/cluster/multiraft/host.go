@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/raftstore"
 )
 
 var errClosed = errors.New("the node is stopping")
@@ -30,6 +31,14 @@ type Host struct {
 	disk            diskGauge
 	fatal           sync.Once
 	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time
+	rollCallDue     chan struct{}
+
+	openingWAL chan struct{} // a lock, which guards wal
+	wal        *raftstore.WAL
+	writes     writes // the WAL's
+
+	linesMu sync.Mutex
+	lines   map[NodeID]*line
 
 	mu       sync.Mutex
 	replicas map[GroupID]*Replica
@@ -57,12 +66,13 @@ func newHost(cfg Config, l limits) *Host {
 	}
 	h := &Host{
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
+		rollCallDue: make(chan struct{}, 1), openingWAL: make(chan struct{}, 1), lines: map[NodeID]*line{},
 		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.Mesh.Handle(methodProbe, h.serveProbe)
 	h.Mesh.OnReset(h.probeNow)
-	h.serve(methodAppend, (*Replica).serveAppend)
+	h.Mesh.Handle(methodAppend, h.serveAppends)
 	h.serve(methodVote, (*Replica).serveVote)
 	h.serve(methodInstall, (*Replica).serveInstall)
 	h.serve(methodHistory, (*Replica).serveHistory)
@@ -72,6 +82,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.runTicker)
+	h.work.Go(h.runRollCalls)
 	h.work.Go(h.runSnapshots)
 	h.work.Go(h.proposeComparisons)
 	h.work.Go(h.scrubHistories)
@@ -151,14 +162,25 @@ func (h *Host) Close(id GroupID) {
 // empties its shelf afterwards, never before.
 func (h *Host) Drop(id GroupID) error {
 	h.Close(id)
-	return h.Storage.folder(id).Remove()
+	wal, err := h.openWAL()
+	if err != nil {
+		return err
+	}
+	if err := h.Storage.folder(id).Remove(); err != nil {
+		return err
+	}
+	wal.Forget(id)
+	return nil
 }
 
 // Shutdown closes every replica and stops the host.
 func (h *Host) Shutdown() {
+	h.linesMu.Lock() // so that no more are begun
 	h.stop()
+	h.linesMu.Unlock()
 	for _, rep := range h.openReplicas() {
 		h.Close(rep.id)
 	}
 	h.work.Wait()
+	h.closeWAL()
 }

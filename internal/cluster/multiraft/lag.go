@@ -60,16 +60,16 @@ func (rep *Replica) outreached() bool {
 	return ownSeats == maxFaults && widest > own
 }
 
-// electionTime is how long the disks may hold up one election: the candidate
-// saves two terms and its vote, and then each voter a term and a vote.
-func (rep *Replica) electionTime() time.Duration { return 6 * min(rep.majorityLag(), maxElectionLag) }
+// electionTime is how long the disks may hold up one election. The candidate and its voters each save one vote, at the
+// same time, and may first have to wait for a sync that is under way. The third is slack.
+func (rep *Replica) electionTime() time.Duration { return 3 * min(rep.majorityLag(), maxElectionLag) }
 
 // checkDisk decides, at every tick, which replicas should not lead because of a slow disk.
 func (h *Host) checkDisk() {
-	var stalled time.Duration
+	stalled := diskGuard{h, &h.writes, h.failLog}.check()
 	replicas := h.openReplicas()
 	for _, rep := range replicas {
-		stalled = max(stalled, rep.checkWrites())
+		stalled = max(stalled, rep.guard().check())
 	}
 	h.disk.stalled.Store(int64(stalled))
 	for _, rep := range replicas {
@@ -84,7 +84,7 @@ func (rep *Replica) updateSlow(stalled time.Duration) {
 	ownDiskSlow := stalled >= slowWriteTicks*probeInterval && stalled > slowRatio*lag
 	badlyPlaced := lag >= probeInterval && rep.outreached()
 	slow := ownDiskSlow || badlyPlaced
-	wasSlow := rep.writes.slow.Swap(slow)
+	wasSlow := rep.slow.Swap(slow)
 	if slow && !wasSlow {
 		rep.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
 	}

@@ -12,8 +12,16 @@ const MaxSnapshot = mesh.MaxBody - 1<<10
 // Bounds.
 const (
 	maxPending = 4096    // proposals; more are refused and counted
-	maxAppend  = 2 << 20 // bytes of entries in one message, beyond the first
 	scrubStep  = 1 << 20 // bytes of history that are read in one step of a scrub
+
+	maxAppend     = 2 << 20 // bytes at which an append, or a call of them, takes no more entries
+	entryOverhead = 16      // bytes that are counted for each entry, besides its data
+	// A leader sends a follower no more while so many appends, or bytes, are unanswered.
+	maxAppendsInFlight = 256
+	maxBytesInFlight   = 4 * maxAppend
+	// A line has so many calls in flight, and appends waiting. More of the latter are dropped.
+	maxCallsInFlight = 512
+	maxQueuedAppends = 1 << 15
 )
 
 // limits says when logs are cut, and states compared.
@@ -33,3 +41,6 @@ func limitsFor(entries uint64) limits {
 		compareInterval: max(calmWait, time.Minute*time.Duration(entries)/defaultSnapshotEvery),
 	}
 }
+
+// snapshotPart is the bytes of a snapshot in one message.
+func (l limits) snapshotPart() int { return max(4*l.chunk, 1) }

@@ -71,7 +71,7 @@ func (rep *Replica) makeWay(lead *leadership) {
 		rep.log.Warn("this node has lost its link to a running node, so it makes way for another leader")
 		lead.makingWay.Store(true)
 		rep.host.announce()
-		clock.Sleep(lead.ctx, raftTimeout+2*rep.electionTime())
+		clock.Sleep(lead.ctx, leaderTimeout+2*rep.electionTime())
 		lead.makingWay.Store(false)
 		rep.host.announce()
 		pause = min(4*pause, maxMakeWayInterval)
@@ -88,5 +88,5 @@ func (rep *Replica) hasBetterConnectedSuccessor() bool {
 // standsAside reports whether the replica neither claims to lead, nor campaigns.
 func (rep *Replica) standsAside() bool {
 	lead := rep.leadership.Load()
-	return rep.slow() || lead != nil && lead.makingWay.Load()
+	return rep.slow.Load() || lead != nil && lead.makingWay.Load()
 }

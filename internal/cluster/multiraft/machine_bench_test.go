@@ -3,8 +3,6 @@ package multiraft
 import (
 	"log/slog"
 	"testing"
-
-	"github.com/hashicorp/raft"
 )
 
 // BenchmarkApplyInTime is what it costs, for each entry, to be able to abandon the machine.
@@ -13,7 +11,7 @@ func BenchmarkApplyInTime(b *testing.B) {
 	rep := &Replica{host: host, log: slog.New(slog.DiscardHandler), machine: shelver{}}
 	rep.elector = &elector{rep: rep}
 	rep.elector.barrier.Store(new(voteBarrier))
-	entry := &raft.Log{Index: 2, Term: 1, Data: []byte("entry")}
+	entry := &logEntry{Index: 2, Term: 1, Data: []byte("entry")}
 	for b.Loop() {
 		rep.applyInTime(entry)
 	}

@@ -74,6 +74,7 @@ func (h *Host) runTicker() {
 		h.checkDisk()
 		h.checkLinks()
 		h.probePeers()
+		signal(h.rollCallDue)
 		select {
 		case <-ticker.C:
 			h.ticks.Add(1)
@@ -193,7 +194,7 @@ func (h *Host) announce() {
 }
 
 // ownClaims returns the groups that this node leads. It leaves out one whose leader stands aside
-// or has resigned, so that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
+// or has resigned, so that the others replace it.
 func (h *Host) ownClaims() claims {
 	led := claims{}
 	for id, rep := range h.replicas {

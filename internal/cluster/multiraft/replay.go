@@ -26,9 +26,8 @@ func (rep *Replica) yieldToLeaders() {
 // replayingAsLeader reports whether the replica leads, and is applying entries from
 // before its start. A leader that waits for a commit uses no CPU, so it does not count.
 func (rep *Replica) replayingAsLeader() bool {
-	node := rep.raft.Load()
-	if node == nil || rep.leadership.Load() == nil || rep.halted.Load() != nil {
+	if rep.leadership.Load() == nil || rep.halted.Load() != nil {
 		return false
 	}
-	return !rep.caughtUp() && rep.lastApplied().Index < node.CommitIndex()
+	return !rep.caughtUp() && rep.lastApplied().Index < rep.consensus.commit.Load()
 }

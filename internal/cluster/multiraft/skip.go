@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/hashicorp/raft"
 )
 
 // A skip is the way out for a group whose replicas cannot apply an entry. It is a
@@ -72,14 +70,14 @@ func (rep *Replica) proposeSkip(index uint64) error {
 func (rep *Replica) checkUnconfirmed(from uint64) error {
 	var served, resigned []uint64 // terms
 	for index, last := from, rep.store.Last().Index; index <= last; index++ {
-		var entry raft.Log
-		if rep.store.Log.GetLog(index, &entry) != nil {
+		entry, err := rep.entry(index)
+		if err != nil {
 			return ErrNotLeader // only another leader cuts this part of the log
 		}
-		if entry.Type == raft.LogCommand && !isRecord(entry.Data) {
+		if len(entry.Data) > 0 && !isRecord(entry.Data) {
 			served = slices.Compact(append(served, entry.Term))
 		}
-		if r, _ := recordIn(&entry); r.kind == resignation && r.number <= from {
+		if r, _ := recordIn(entry); r.kind == resignation && r.number <= from {
 			resigned = append(resigned, entry.Term)
 		}
 	}
@@ -118,7 +116,7 @@ func (rep *Replica) rewind(skipped span) (at position, snapshot []byte, err erro
 	if err := rep.store.RemoveHistory(skipped.from-1, skipped.to); err != nil {
 		return at, nil, err
 	}
-	err = diskGuard{rep}.Background("going back to the snapshot", func() (err error) {
+	err = rep.watch("going back to the snapshot", false, func() (err error) {
 		at, snapshot, err = rep.store.ReadSnapshot()
 		return err
 	})
@@ -138,7 +136,7 @@ func (rep *Replica) isSkipped(index uint64) bool {
 const skipAsked = "the operator has asked to skip it"
 
 // watchForSkip notes an entry that is in the log, or about to be, if it is a skip or a hold.
-func (rep *Replica) watchForSkip(entry *raft.Log) {
+func (rep *Replica) watchForSkip(entry *logEntry) {
 	if r, _ := recordIn(entry); r.kind == skip || r.kind == hold {
 		rep.mu.Lock()
 		defer rep.mu.Unlock()

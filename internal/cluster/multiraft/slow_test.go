@@ -15,7 +15,7 @@ func (c *cluster) slowDown(sync time.Duration, ids ...NodeID) {
 	for _, id := range ids {
 		if p := c.node(id); p != nil {
 			p.fault.Store(new(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileSyncData && (strings.HasSuffix(op.Path, ".wal") || strings.HasSuffix(op.Path, votesFile)) {
+				if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".wal") {
 					time.Sleep(sync)
 				}
 				return nil
@@ -189,7 +189,7 @@ func TestALeaderThatMustWaitForASlowDiskStandsAsideForThatReason(t *testing.T) {
 			return m.from == leader && among(m.to, f[0], f[1]) || m.to == leader && among(m.from, f[0], f[1])
 		})
 		go c.save(f[3], 2*time.Second)
-		c.await("the leader to stand aside", 5*time.Second, func() bool { return c.node(leader).Replica(group).writes.slow.Load() })
+		c.await("the leader to stand aside", 5*time.Second, func() bool { return c.node(leader).Replica(group).slow.Load() })
 		c.recover()
 	})
 }

@@ -5,14 +5,14 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3"
 )
 
 // Status describes the replica.
 func (rep *Replica) Status() Status {
 	s := Status{
 		Group: rep.id, Seat: rep.seat, Phase: rep.phase(),
-		Term: rep.store.Votes.HardState().Term, Last: rep.store.Last().Index, Snapshot: rep.store.SnapshotPosition().Index,
+		Term: rep.term(), Last: rep.store.Last().Index, Snapshot: rep.store.SnapshotPosition().Index,
 	}
 	s.SnapshotBytes = rep.store.SnapshotBytes()
 	s.Leader, _ = rep.host.Leader(rep.id)
@@ -51,16 +51,16 @@ func (rep *Replica) Status() Status {
 }
 
 func (rep *Replica) phase() Phase {
-	switch node := rep.raft.Load(); {
+	switch {
 	case rep.ctx.Err() != nil:
 		return Stopped
-	case node == nil:
+	case !rep.started():
 		return Census
 	case rep.halted.Load() != nil:
 		return Halted
-	case node.State() == raft.Leader:
+	case rep.state() == raft.StateLeader:
 		return Leader
-	case node.State() == raft.Candidate:
+	case rep.state() == raft.StateCandidate:
 		return Candidate
 	}
 	return Follower

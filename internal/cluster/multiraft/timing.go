@@ -51,7 +51,7 @@ const (
 	holdTimeout = 2 * applyTimeout
 )
 
-// Our own elections.
+// Elections.
 const (
 	// surveyTimeout bounds the survey before a campaign.
 	surveyTimeout = 200 * time.Millisecond
@@ -62,20 +62,22 @@ const (
 	maxElectionLag = 3 * time.Second
 )
 
-// The library's timers, and calls between replicas.
+// Leaders, and calls between replicas.
 const (
-	// raftTimeout starts the library's own elections, which are only a backstop.
-	// It sends each follower a heartbeat five to ten times in this time.
-	raftTimeout = 2 * time.Second
-	// campaignTimeout is when the library gives up a campaign. We do so sooner,
-	// unless the disks are slow.
-	campaignTimeout = 10 * time.Second
-	// commitNoticeDelay is how long an idle leader may take to tell followers of a commit.
-	commitNoticeDelay = 200 * time.Millisecond
-	callTimeout       = 10 * time.Second
-	// slowestRefill, in bytes a second, lengthens that for a snapshot or a chunk of history. All of
+	// leaderTimeout is how long a leader goes on without a majority.
+	leaderTimeout = 2 * time.Second
+	// rollCallTicks, or 0.5 s, pass between two empty appends to a follower that is in step.
+	rollCallTicks = 5
+	// maxCallGap is the longest that appends gather, while an earlier call to their node is in flight.
+	maxCallGap = 4 * time.Millisecond
+	// reorderTimeout is how long a call of appends waits for the one that was sent before it.
+	reorderTimeout = time.Second
+	callTimeout    = 10 * time.Second
+	// appendTimeout allows for the slowest sync that does not stop the follower's node.
+	appendTimeout = callTimeout + stuckWriteTicks*probeInterval
+	// slowestTransfer, in bytes a second, lengthens those for a large request. All of
 	// a node's groups share its line, and the mesh notices by itself if the node has gone.
-	slowestRefill = 16 << 10
+	slowestTransfer = 16 << 10
 )
 
 // Upkeep.

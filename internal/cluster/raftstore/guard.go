@@ -1,30 +1,20 @@
 package raftstore
 
-// A Guard runs a store's every use of the disk, so that its owner can time them
-// and stop at the first failure. After a failure it must run nothing more.
+// A Guard runs every use of the disk, so that its owner can time them and stop at the first failure.
 type Guard interface {
-	// Foreground runs a write that the group's commits or elections wait for.
-	Foreground(what string, syncs SyncCount, write func() error) error
-	// Background runs a read or write that they do not wait for. It has at most three syncs.
+	// Background runs a read or write that commits do not wait for. It has at most three syncs.
 	Background(what string, write func() error) error
-	// Fail reports a failure that was found outside those.
-	Fail(error)
 }
 
-// A SyncCount returns how many syncs a write waits for, as far as is known yet.
-type SyncCount func() uint64
+// A WALGuard is the Guard of a [WAL].
+type WALGuard interface {
+	Guard
+	// Foreground runs a write with one sync, which commits and elections wait for. It must run it in any case.
+	Foreground(what string, write func() error) error
+}
 
-// OneSync is the SyncCount of a plain write.
-func OneSync() uint64 { return 1 }
-
-// Unguarded is the Guard of a store that no replica is running on.
+// Unguarded is the Guard of files that no replica is running on.
 type Unguarded struct{}
-
-// Foreground implements [Guard].
-func (Unguarded) Foreground(_ string, _ SyncCount, write func() error) error { return write() }
 
 // Background implements [Guard].
 func (Unguarded) Background(_ string, write func() error) error { return write() }
-
-// Fail implements [Guard].
-func (Unguarded) Fail(error) {}

@@ -1,241 +1,262 @@
 package raftstore
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
-	"syscall"
+	"slices"
 
-	"github.com/hashicorp/raft"
-	wal "github.com/hashicorp/raft-wal"
-
-	"prearm/protocol/wire"
+	"prearm/api/topology"
 )
 
-const (
-	// maxCached is how many bytes of the newest entries are kept in memory.
-	maxCached = 2 << 20
-	// entryOverhead is counted for each entry in memory, so that small ones add up.
-	entryOverhead = 1 << 10
-)
+// maxCached is how many bytes of a log's synced entries are kept in memory until they are applied.
+const maxCached = 8 << 20
 
-// A logStore is raft-wal with a checksum on each entry and the newest in memory.
-type logStore struct {
-	wal     *wal.WAL
-	guard   Guard
-	writing chan struct{} // held for a write: snapshots cut the log while it grows
+// ErrNoEntry says that an entry has been cut from the log, or is beyond its end.
+var ErrNoEntry = errors.New("the log does not hold that entry")
 
-	// segmentSyncs counts the syncs that changes of segments have begun, and
-	// syncsAtLastWrite is that count as the last write began.
-	segmentSyncs     atomic.Uint64
-	syncsAtLastWrite uint64
-
-	mu          sync.Mutex
-	first       uint64     // zero if the log is empty
-	end         Position   // likewise
-	recent      []raft.Log // ends at end
-	recentBytes int
+// An Entry is one entry of a group's log. One with no data is Raft's own.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
 }
 
-func (l *logStore) FirstIndex() (uint64, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.first, nil
+// Barrier is the data of an entry that a leader commits only to prove that it leads.
+const Barrier = "\x00"
+
+// A Vote is what a replica must remember of elections.
+type Vote struct {
+	Term uint64
+	For  uint64 // one more than the seat, or zero
 }
 
-func (l *logStore) last() Position {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.end
+// A Log is one group's entries and vote. A change shows at once, and is on disk only
+// when [Log.Unsynced] has been waited for.
+type Log struct {
+	wal   *WAL
+	group topology.GroupID
+	life  uint64
+
+	// The WAL's lock guards the rest.
+	base      Position // of the entry before the first
+	slots     []slot
+	vote      Vote
+	votePlace place
+	newest    *Batch
+
+	evicted  uint64 // entries up to this index are only on disk
+	released uint64 // and up to this one, are not needed in memory
+	cached   int    // bytes
 }
 
-func (l *logStore) has(index uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return index != 0 && l.first <= index && index <= l.end.Index
+type slot struct {
+	place // zero for a group's first entry, which its origin stands for
+	term  uint64
+	data  []byte
 }
 
-func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
-	if l.readCached(index, entry) {
-		return nil
+// openLog returns a group's log, which goes on from its snapshot. That takes the entries of which each
+// names the term of the one before. Others were overruled or follow a damaged one, and without them the disk is merely old.
+func (w *WAL) openLog(group topology.GroupID, o origin, snapshot Position) (l *Log, dropped uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l := w.logs[group]; l != nil && l.life == o.life {
+		return l, 0
 	}
-	if !l.has(index) {
-		return raft.ErrLogNotFound
+	records := w.unopened[group][o.life]
+	delete(w.unopened, group)
+	vote := records[0]
+	l = &Log{wal: w, group: group, life: o.life, base: snapshot, vote: Vote{vote.term, vote.link}, votePlace: vote.place}
+	w.logs[group] = l
+	if o.seeded && snapshot.Index == 0 {
+		l.slots = []slot{{term: 1}}
 	}
-	if l.read(index, entry) == nil {
-		return nil
-	}
-	// It may have been cut meanwhile. Look again, with no write under way.
-	l.writing <- struct{}{}
-	defer func() { <-l.writing }()
-	if !l.has(index) {
-		return raft.ErrLogNotFound
-	}
-	if err := l.read(index, entry); err != nil {
-		// The library would panic on an error. The replica is silenced instead, so
-		// this blank is never sent or applied.
-		l.guard.Fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
-		*entry = raft.Log{Index: index, Type: raft.LogNoop}
-	}
-	return nil
-}
-
-func (l *logStore) readCached(index uint64, entry *raft.Log) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if index > l.end.Index || l.end.Index-index >= uint64(len(l.recent)) {
-		return false
-	}
-	*entry = l.recent[len(l.recent)-1-int(l.end.Index-index)]
-	return true
-}
-
-// read takes an entry from disk. raft-wal checks only its last batch, and only
-// at start, and its decoder can panic on damaged bytes.
-func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
-	defer func() {
-		if recover() != nil {
-			err = errCorrupt
-		}
-	}()
-	if err := l.wal.GetLog(index, entry); err != nil {
-		return err
-	}
-	if entry.Index != index || !bytes.Equal(entry.Extensions, entryChecksum(entry)) {
-		return errCorrupt
-	}
-	entry.Extensions = nil
-	return nil
-}
-
-func entryChecksum(e *raft.Log) []byte {
-	head := append(wire.Fixed(wire.Fixed(nil, e.Index), e.Term), byte(e.Type))
-	return binary.BigEndian.AppendUint32(nil, checksum(head, e.Data))
-}
-
-func (l *logStore) StoreLogs(entries []*raft.Log) error {
-	summed := make([]*raft.Log, len(entries))
-	for i, e := range entries {
-		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entryChecksum(e)}
-	}
-	return l.write("writing the log", func() error {
-		if err := l.wal.StoreLogs(summed); err != nil {
-			return err
-		}
-		l.cache(entries)
-		return nil
-	})
-}
-
-func (l *logStore) cache(entries []*raft.Log) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, e := range entries {
-		l.first = cmp.Or(l.first, e.Index)
-		l.end = Position{e.Term, e.Index}
-		l.recent = append(l.recent, raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data})
-		l.recentBytes += len(e.Data) + entryOverhead
-	}
-	for l.recentBytes > maxCached && len(l.recent) > len(entries) {
-		l.recentBytes -= len(l.recent[0].Data) + entryOverhead
-		l.recent[0] = raft.Log{} // so that its data can be freed
-		l.recent = l.recent[1:]
-	}
-}
-
-// DeleteRange cuts entries from the start or the end of the log.
-func (l *logStore) DeleteRange(from, to uint64) error {
-	return l.write("cutting the log", func() error {
-		if err := l.wal.DeleteRange(from, to); err != nil {
-			return err
-		}
-		return l.readEnds()
-	})
-}
-
-// readEnds finds the log's ends on disk.
-func (l *logStore) readEnds() error {
-	var end raft.Log
-	first, last, err := l.span()
-	if err == nil && last > 0 {
-		err = l.read(last, &end)
-	}
-	if err != nil {
-		return err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.first = first
-	l.end = Position{end.Term, end.Index}
-	l.recent = nil
-	l.recentBytes = 0
-	return nil
-}
-
-// span returns zeros if the log is empty.
-func (l *logStore) span() (first, last uint64, err error) {
-	first, errFirst := l.wal.FirstIndex()
-	last, errLast := l.wal.LastIndex()
-	if first == 0 || last < first {
-		first = 0
-		last = 0
-	}
-	return first, last, errors.Join(errFirst, errLast)
-}
-
-func (l *logStore) write(what string, f func() error) error {
-	l.writing <- struct{}{}
-	defer func() { <-l.writing }()
-	// raft-wal changes segments in the background, and this write may have to wait for it.
-	before := l.syncsAtLastWrite
-	l.syncsAtLastWrite = l.segmentSyncs.Load()
-	syncs := func() uint64 { return 1 + l.segmentSyncs.Load() - before }
-	return l.guard.Foreground(what, syncs, f)
-}
-
-// dropDamaged drops the entries that cannot be trusted, at start, and returns how
-// many came after the snapshot. Without them the disk is merely old.
-func (l *logStore) dropDamaged(snapshot Position) (lost uint64, err error) {
-	first, last, err := l.span()
-	if err != nil || last == 0 {
-		return 0, err
-	}
-	// Entries before the snapshot's own are only for followers. Checking them
-	// would slow every start, so they go.
-	if first < snapshot.Index {
-		if err := l.wal.DeleteRange(first, snapshot.Index-1); err != nil {
-			return 0, err
-		}
-		first = snapshot.Index
-	}
-	sound := first
-	for ; first <= snapshot.Index+1 && sound <= last; sound++ {
-		if valid, err := l.isValid(sound, snapshot); err != nil {
-			return 0, fmt.Errorf("reading entry %d of the log: %w", sound, err)
-		} else if !valid {
+	for {
+		r, ok := records[l.last().Index+1]
+		if !ok || r.link != l.last().Term {
 			break
 		}
+		l.slots = append(l.slots, slot{place: r.place, term: r.term})
 	}
-	if sound <= last {
-		lost = last + 1 - max(sound, snapshot.Index+1)
-		if err := l.wal.DeleteRange(sound, last); err != nil {
-			return 0, err
+	last := l.last()
+	l.evicted = last.Index
+	for index, r := range records {
+		if index > last.Index && r.term >= last.Term {
+			dropped++
 		}
 	}
-	return lost, l.readEnds()
+	return l, dropped
 }
 
-// isValid reports whether an entry is intact, and not of a log that the snapshot overruled.
-// It fails if the disk does: that says nothing of the entry, which may be a saved report's last copy.
-func (l *logStore) isValid(index uint64, snapshot Position) (bool, error) {
-	var entry raft.Log
-	err := l.read(index, &entry)
-	if _, failed := errors.AsType[syscall.Errno](err); failed {
-		return false, err
+func (l *Log) slot(index uint64) *slot {
+	if i := index - l.base.Index - 1; i < uint64(len(l.slots)) {
+		return &l.slots[i]
 	}
-	return err == nil && (entry.Term == snapshot.Term || entry.Term > snapshot.Term && index > snapshot.Index), nil
+	return nil
+}
+
+func (l *Log) last() Position { return l.positionAfter(len(l.slots)) }
+
+func (l *Log) positionAfter(slots int) Position {
+	if slots == 0 {
+		return l.base
+	}
+	return Position{l.slots[slots-1].term, l.base.Index + uint64(slots)}
+}
+
+// Base returns the position that the first entry follows.
+func (l *Log) Base() Position {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	return l.base
+}
+
+// Last returns the end of the log, synced or not.
+func (l *Log) Last() Position {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	return l.last()
+}
+
+func (l *Log) lastSynced() Position {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	n := len(l.slots)
+	for n > 0 && !l.slots[n-1].batch.synced() {
+		n--
+	}
+	return l.positionAfter(n)
+}
+
+// Term returns the term of an entry, or of the base.
+func (l *Log) Term(index uint64) (term uint64, ok bool) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	if s := l.slot(index); s != nil {
+		return s.term, true
+	}
+	return l.base.Term, index == l.base.Index
+}
+
+// Vote returns the newest vote, synced or not.
+func (l *Log) Vote() Vote {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	return l.vote
+}
+
+// SetVote replaces the vote.
+func (l *Log) SetVote(v Vote) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	if v != l.vote {
+		l.vote = v
+		l.addVote()
+	}
+}
+
+func (l *Log) addVote() { l.votePlace = l.add(Entry{Term: l.vote.Term}, l.vote.For) }
+
+func (l *Log) add(e Entry, link uint64) place {
+	at := l.wal.add(record{l.group, l.life, e, link})
+	l.newest = at.batch
+	return at
+}
+
+// Append adds an entry, in place of any from its index on. The one before it must be in the log, or be its base.
+func (l *Log) Append(e Entry) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	l.remove(int(e.Index-l.base.Index-1), len(l.slots))
+	l.evicted = min(l.evicted, e.Index-1)
+	l.slots = append(l.slots, slot{l.add(e, l.last().Term), e.Term, e.Data})
+	l.cached += len(e.Data)
+	l.evict()
+}
+
+func (l *Log) remove(from, to int) {
+	for _, s := range l.slots[from:to] {
+		l.cached -= len(s.data)
+	}
+	l.slots = slices.Delete(l.slots, from, to)
+}
+
+// Unsynced returns the batch that has the log's newest change.
+func (l *Log) Unsynced() *Batch {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	return l.newest
+}
+
+// Cut drops the entries up to an index, which a saved snapshot must cover.
+func (l *Log) Cut(through uint64) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	if l.slot(through) != nil {
+		n := int(through - l.base.Index)
+		l.base = l.positionAfter(n)
+		l.remove(0, n)
+		l.evicted = max(l.evicted, through)
+	}
+}
+
+// Reset empties the log, to go on from a saved snapshot that it does not lead up to.
+func (l *Log) Reset(snapshot Position) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	l.remove(0, len(l.slots))
+	l.base, l.evicted = snapshot, snapshot.Index
+}
+
+// Release says that the entries up to an index are unlikely to be read again.
+func (l *Log) Release(through uint64) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	l.released = through
+	l.evict()
+}
+
+func (l *Log) evict() {
+	for l.evicted < l.released || l.cached > maxCached {
+		s := l.slot(l.evicted + 1)
+		if s == nil || !s.batch.synced() {
+			return
+		}
+		l.cached -= len(s.data)
+		s.data = nil
+		l.evicted++
+	}
+}
+
+// find returns an entry's slot, and whether its data must be read from the disk.
+func (l *Log) find(index uint64) (found slot, onDisk bool, err error) {
+	l.wal.mu.Lock()
+	defer l.wal.mu.Unlock()
+	s := l.slot(index)
+	if s == nil {
+		return found, false, ErrNoEntry
+	}
+	return *s, index <= l.evicted && s.batch != nil, nil
+}
+
+func (l *Log) read(index uint64, reader *recordReader, guard Guard) (Entry, error) {
+	s, onDisk, missing := l.find(index)
+	for onDisk {
+		err := guard.Background(fmt.Sprintf("reading entry %d of the log", index), func() error {
+			at := s.place
+			r, err := reader.read(at)
+			if err == nil && (r.life != l.life || r.Index != index || r.Term != s.term) {
+				err = errCorrupt
+			}
+			if err == nil {
+				s.data, onDisk = r.Data, false
+			} else if s, onDisk, missing = l.find(index); s.place != at {
+				return nil // it was moved or cut meanwhile
+			}
+			return err
+		})
+		if err != nil {
+			return Entry{}, err
+		}
+	}
+	return Entry{index, s.term, s.data}, missing
 }

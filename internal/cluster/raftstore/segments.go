@@ -1,98 +1,143 @@
 package raftstore
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
-	"sync/atomic"
+	"slices"
 
-	"github.com/hashicorp/go-hclog"
-	wal "github.com/hashicorp/raft-wal"
-	"github.com/hashicorp/raft-wal/segment"
-	"github.com/hashicorp/raft-wal/types"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const segmentsFile = "segments"
+const segmentName = "%012d.wal"
 
-func openWAL(f Folder, size int, syncs *atomic.Uint64) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.Dir, segmentFiles{f, syncs}), size, syncs}
-	return wal.Open(f.Dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
-		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
+// A segment is one file of the [WAL]. Only the process that made it writes to it.
+type segment struct {
+	number uint64
+	size   int
+	file   vfs.File // while it is written
 }
 
-// segmentList keeps raft-wal's list of segments in one small file.
-type segmentList struct {
-	Folder
-	filer *segment.Filer
-	size  int
-	syncs *atomic.Uint64
+func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number) }
+
+func (s *segment) sync() error { return s.file.SyncData() }
+
+// scanned is the last record that was written for each index of one log. Its vote is at zero.
+type scanned map[uint64]scannedRecord
+
+type scannedRecord struct {
+	place
+	term, link uint64
 }
 
-func (l segmentList) Load(string) (state types.PersistentState, err error) {
-	b, err := l.read(segmentsFile)
-	if err != nil || b == nil {
-		return state, err
-	}
-	if err := json.Unmarshal(b, &state); err != nil {
-		return state, err
-	}
-	if n := len(state.Segments); n > 0 { // init's is small, and alike for all replicas
-		state.Segments[n-1].SizeLimit = max(state.Segments[n-1].SizeLimit, uint32(l.size))
-	}
-	return state, l.unseal(&state)
-}
-
-func (l segmentList) CommitState(state types.PersistentState) error {
-	b, err := json.Marshal(state)
-	if err != nil {
+// scan notes where every record is. It fails if the disk does: that says nothing
+// of the records, one of which may be a saved report's last copy.
+func (w *WAL) scan() error {
+	names, err := w.folder.FS.List(w.folder.Dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	l.syncs.Add(2) // the file's and the folder's
-	return l.replace(segmentsFile, b)
-}
-
-// unseal repairs a log that stopped between filling its last segment and
-// listing the next. raft-wal opens such a log and then refuses every append.
-// The cure is to copy that segment into one with room to spare.
-func (l segmentList) unseal(state *types.PersistentState) error {
-	if len(state.Segments) == 0 {
-		return nil
-	}
-	info := &state.Segments[len(state.Segments)-1]
-	tail, err := l.filer.RecoverTail(*info)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer tail.Close()
-	if sealed, _, err := tail.Sealed(); err != nil || !sealed {
-		return err
-	}
-	info.ID = state.NextSegmentID
-	state.NextSegmentID++
-	info.BaseIndex = info.MinIndex
-	var entries []types.LogEntry
-	for index := info.MinIndex; index <= tail.LastIndex(); index++ {
-		raw, err := tail.GetLog(index)
+	slices.Sort(names)
+	for _, name := range names {
+		s := new(segment)
+		if _, err := fmt.Sscanf(name, segmentName, &s.number); err != nil || name != s.name() {
+			continue
+		}
+		b, err := w.folder.readRaw(name)
+		if err == nil {
+			err = w.scanSegment(s, b)
+		}
 		if err != nil {
+			return fmt.Errorf("reading %s of the log: %w", name, err)
+		}
+		w.sealed = append(w.sealed, s)
+	}
+	return nil
+}
+
+func (w *WAL) scanSegment(s *segment, b []byte) error {
+	for whole := (&Batch{segment: s}); s.size < len(b); {
+		r, size, err := readRecord(b[s.size:])
+		at := place{whole, s.size, size}
+		s.size += size
+		if errors.Is(err, errCorrupt) {
+			w.Damaged++
+			continue
+		} else if err != nil {
 			return err
 		}
-		entries = append(entries, types.LogEntry{Index: index, Data: bytes.Clone(raw.Bs)})
-		info.SizeLimit += uint32(len(raw.Bs)) + 32 // and its frame
+		if w.unopened[r.group] == nil {
+			w.unopened[r.group] = map[uint64]scanned{}
+		}
+		lives := w.unopened[r.group]
+		if lives[r.life] == nil {
+			lives[r.life] = scanned{}
+		}
+		lives[r.life][r.Index] = scannedRecord{at, r.Term, r.link}
 	}
-	roomy, err := l.filer.Create(*info)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(roomy.Append(entries), roomy.Close()); err != nil {
-		return err
-	}
-	return l.CommitState(*state)
+	return nil
 }
 
-// Votes have a file of their own.
-func (segmentList) GetStable([]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
-func (segmentList) SetStable(_, _ []byte) error      { return errors.ErrUnsupported }
-func (segmentList) Close() error                     { return nil }
+// resume starts a new segment. A killed process may have left writes in the page cache, which are
+// about to be taken for acknowledged entries. So it first syncs the two segments that can have any.
+func (w *WAL) resume() (err error) {
+	var last uint64
+	synced := 0
+	for _, s := range slices.Backward(w.sealed) {
+		last = max(last, s.number)
+		if s.size == 0 || synced == 2 {
+			continue
+		}
+		synced++
+		if s.file, err = w.folder.FS.OpenReadWrite(w.folder.path(s.name()), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		if err := errors.Join(s.sync(), s.file.Close()); err != nil {
+			return err
+		}
+	}
+	w.current, err = w.createSegment(last + 1)
+	return err
+}
+
+func (w *WAL) createSegment(number uint64) (s *segment, err error) {
+	s = &segment{number: number}
+	if s.file, err = w.folder.FS.Create(w.folder.path(s.name()), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err := w.folder.sync(); err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	return s, nil
+}
+
+// A recordReader reads synced records, and keeps the last one's file open.
+type recordReader struct {
+	folder  Folder
+	segment *segment
+	file    vfs.File
+}
+
+func (r *recordReader) read(at place) (record, error) {
+	if s := at.batch.segment; s != r.segment {
+		r.close()
+		file, err := r.folder.FS.Open(r.folder.path(s.name()))
+		if err != nil {
+			return record{}, err
+		}
+		r.segment, r.file = s, file
+	}
+	b := make([]byte, at.size)
+	if n, err := r.file.ReadAt(b, int64(at.batch.offset+at.offset)); n < len(b) {
+		return record{}, err
+	}
+	rec, _, err := readRecord(b)
+	return rec, err
+}
+
+func (r *recordReader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // it was only read
+		r.segment, r.file = nil, nil
+	}
+}

@@ -78,7 +78,7 @@ func TestACorruptDisk(test *testing.T) {
 	t.employ(t.registrar(), t.accountant())
 	t.meanwhile = append(t.meanwhile, func(context.Context) {
 		t.until(10 * time.Second)
-		for i, pattern := range []string{`group-1/.*\.wal$`, `archive/.*\.(sst|log)$`, `votes$`, `fleet-config\.json$`, `group-0/.*\.wal$`, `segments$`, `MANIFEST`, `owner\.json$`} {
+		for i, pattern := range []string{`\.wal$`, `archive/.*\.(sst|log)$`, `group-1/origin$`, `fleet-config\.json$`, `\.wal$`, `origin$`, `MANIFEST`, `owner\.json$`} {
 			n := t.cluster.Nodes[i%2]
 			n.Kill()
 			if t.corrupt(n.Data(), regexp.MustCompile(pattern)) == 0 {

@@ -77,9 +77,8 @@ type life struct {
 
 	mu     sync.Mutex
 	cables []interface{ Close() error }
-	left   *vfs.MemFS     // the disk as of its death
-	awake  chan struct{}  // nil unless it is paused
-	owed   map[string]int // syncs, by group: see linger
+	left   *vfs.MemFS    // the disk as of its death
+	awake  chan struct{} // nil unless it is paused
 }
 
 func (m *machine) Start() (err error) {
@@ -87,7 +86,7 @@ func (m *machine) Start() (err error) {
 	if m.booted.born.IsZero() || m.death.silent { // a silent death is a loss of power
 		m.booted = fresh
 	}
-	l := &life{machine: m, disk: m.disk, boot: m.booted, dead: make(chan struct{}), owed: map[string]int{}}
+	l := &life{machine: m, disk: m.disk, boot: m.booted, dead: make(chan struct{})}
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP}

@@ -1,10 +1,8 @@
 package virtual
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -34,25 +32,17 @@ func stalling(seed uint64, zero time.Time) drag {
 	}
 }
 
-// linger makes a sync take its time. Virtual time stands still while anyone
-// waits for a mutex, and Pebble syncs under one, as raft-wal does to change
-// segments. So those syncs are charged to the write that would wait for them.
+// linger makes a sync take its time. Virtual time stands still while anyone waits for a mutex,
+// and Pebble syncs under one. So that sync is charged to the snapshot that would wait for it.
 func (l *life) linger(file string) {
 	slow, syncs := l.drag.Load(), 1
 	if slow != nil && l.allSlow.Load() && l.isNodesOwn(file) {
 		time.Sleep((*slow)())
 	}
-	if slow == nil || !strings.Contains(file, "group-") {
+	if slow == nil || !strings.Contains(file, "/raft/") {
 		return
 	}
-	group, _, _ := strings.Cut(file[strings.Index(file, "group-"):], "/")
-	switch {
-	case bytes.Contains(debug.Stack(), []byte("runRotate")):
-		l.owe(group, 1)
-		return
-	case strings.HasSuffix(file, ".wal"):
-		syncs += l.owe(group, 0)
-	case strings.Contains(file, "snapshot"):
+	if strings.Contains(file, "snapshot") {
 		syncs++ // the archive's
 	}
 	for range syncs {
@@ -74,17 +64,6 @@ func slowEverySync(d time.Duration) func(*machine) error {
 		m.drag.Store(new(steady(d)))
 		return nil
 	}
-}
-
-// owe adds to a group's debt of syncs or, given none, collects it.
-func (l *life) owe(group string, more int) (debt int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	debt, l.owed[group] = l.owed[group], 0
-	if more > 0 {
-		l.owed[group] = debt + more
-	}
-	return debt
 }
 
 // The storm breaks as the stalling disks stop.

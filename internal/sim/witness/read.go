@@ -4,25 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
-
-	"github.com/hashicorp/raft"
-	wal "github.com/hashicorp/raft-wal"
-	"github.com/hashicorp/raft-wal/segment"
 
 	"prearm/internal/node/shardserver"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/next"
 	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
 )
 
-// The layout of raft-wal's segment files: a header that starts with a magic
-// number, and then frames that are padded to 8 bytes.
-const (
-	segmentMagic  = 0x58eb6b0d
-	segmentHeader = 32
-	frameHeader   = 8
-)
+// A segment of the log is a series of records. Each begins with the length of its body, and that body's CRC-32C.
+const recordHeader = 8
 
 // Read returns the reports in a sync log, each with the time of its sync. A last
 // block that is cut short is ignored: its sync never returned to the node.
@@ -42,42 +35,28 @@ func Read(log io.Reader) ([]history.Sync, error) {
 			return nil, err
 		}
 		at := history.Time(binary.BigEndian.Uint64(header[:]))
-		for _, frame := range entryFrames(written.Bytes()) {
-			reportsIn(frame, func(device checkin.DeviceID, number checkin.ReportNumber) {
+		for _, entry := range shardEntries(written.Bytes()) {
+			_ = shardserver.ReportsIn(next.Build, entry, func(device checkin.DeviceID, number checkin.ReportNumber) {
 				syncs = append(syncs, history.Sync{ReportID: history.ReportID{Device: uint64(device), Number: uint64(number)}, At: at})
 			})
 		}
 	}
 }
 
-// entryFrames returns the entries in a piece of a segment, up to the first torn frame.
-func entryFrames(b []byte) (frames [][]byte) {
-	if len(b) >= segmentHeader && binary.LittleEndian.Uint32(b) == segmentMagic {
-		b = b[segmentHeader:]
-	}
-	for len(b) >= frameHeader {
-		kind, size := b[0], int(binary.LittleEndian.Uint32(b[4:]))
-		b = b[frameHeader:]
-		if kind == segment.FrameCommit {
-			continue // has a checksum in place of a size
-		}
-		if kind != segment.FrameEntry && kind != segment.FrameIndex || size > len(b) {
+// shardEntries returns the shards' entries in a piece of a segment, but for any that are torn.
+func shardEntries(b []byte) (entries [][]byte) {
+	for len(b) >= recordHeader {
+		size, sum := int(binary.BigEndian.Uint32(b)), binary.BigEndian.Uint32(b[4:])
+		if b = b[recordHeader:]; size <= 0 || size > len(b) {
 			break
 		}
-		if kind == segment.FrameEntry {
-			frames = append(frames, b[:size])
+		r := wire.NewReader(b[:size])
+		// A vote has no index. Group 0 is the fleet's, and holds no reports.
+		group, _, index, _, _ := r.Uint(), r.Fixed(), r.Uint(), r.Uint(), r.Uint()
+		if group != 0 && index != 0 && r.Len() > 0 && crc32.Checksum(b[:size], crc32.MakeTable(crc32.Castagnoli)) == sum {
+			entries = append(entries, r.Take(r.Len()))
 		}
-		b = b[min((size+7)&^7, len(b)):]
+		b = b[size:]
 	}
-	return frames
-}
-
-// reportsIn visits the reports in one entry. It ignores an entry that a power cut tore, on which
-// raft-wal's decoder may panic.
-func reportsIn(frame []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) {
-	defer func() { _ = recover() }()
-	var entry raft.Log
-	if new(wal.BinaryCodec).Decode(frame, &entry) == nil && entry.Type == raft.LogCommand {
-		_ = shardserver.ReportsIn(next.Build, entry.Data, visit)
-	}
+	return entries
 }

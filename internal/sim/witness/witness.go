@@ -10,7 +10,6 @@ package witness
 import (
 	"encoding/binary"
 	"io"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -45,14 +44,11 @@ type watchedFS struct {
 	log *syncLog
 }
 
-// isShardLog reports whether a file is a segment of a shard's log. Group 0 is the fleet's, and holds no reports.
-func isShardLog(name string) bool {
-	return strings.HasSuffix(name, ".wal") && filepath.Base(filepath.Dir(name)) != "group-0"
-}
+func isSegment(name string) bool { return strings.HasSuffix(name, ".wal") }
 
 func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !isShardLog(name) {
+	if err != nil || !isSegment(name) {
 		return file, err
 	}
 	return &watchedFile{File: file, log: fs.log, block: make([]byte, blockHeader)}, nil
@@ -62,7 +58,7 @@ func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // because a process that was killed leaves its writes in the page cache.
 func (fs watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.OpenReadWrite(name, category, opts...)
-	if err != nil || !isShardLog(name) {
+	if err != nil || !isSegment(name) {
 		return file, err
 	}
 	held, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
@@ -77,8 +73,9 @@ type watchedFile struct {
 	vfs.File
 	log *syncLog
 
-	mu    sync.Mutex
-	block []byte // room for the header, and then what is not yet synced
+	mu     sync.Mutex
+	block  []byte // room for the header, and then what is not yet synced
+	logged int    // bytes that have left the block
 }
 
 func (f *watchedFile) WriteAt(p []byte, offset int64) (int, error) {
@@ -95,17 +92,18 @@ func (f *watchedFile) SyncData() error { return f.witness(f.File.SyncData) }
 // witness logs the bytes that were written before the sync began.
 func (f *watchedFile) witness(sync func() error) error {
 	f.mu.Lock()
-	end := len(f.block)
+	written := f.logged + len(f.block)
 	f.mu.Unlock()
 	if err := sync(); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	end = min(end, len(f.block)) // another sync may have taken them
-	if end == blockHeader {
+	end := written - f.logged // another sync may have taken them
+	if end <= blockHeader {
 		return nil
 	}
+	f.logged += end - blockHeader
 	binary.BigEndian.PutUint64(f.block, uint64(f.log.now()))
 	binary.BigEndian.PutUint64(f.block[8:], uint64(end-blockHeader))
 	_, err := f.log.Write(f.block[:end])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"path/filepath"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const segmentName = "group-1/1.wal"
+const segmentName = "log/1.wal"
 
 func must(tb testing.TB, errs ...error) {
 	tb.Helper()
@@ -39,7 +40,7 @@ func synced(log []byte) (text string) {
 func TestOnlyWhatASyncCoveredIsWitnessed(t *testing.T) {
 	var log bytes.Buffer
 	disk, broken := vfs.NewMem(), false
-	must(t, disk.MkdirAll("group-1", 0o700))
+	must(t, disk.MkdirAll("log", 0o700))
 	fs := Watch(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if broken && op.Kind == errorfs.OpFileSyncData {
 			return errorfs.ErrInjected
@@ -65,12 +66,30 @@ func TestOnlyWhatASyncCoveredIsWitnessed(t *testing.T) {
 	}
 }
 
+func TestASyncThatOverlapsAnotherCoversNoLaterWrite(t *testing.T) {
+	var log bytes.Buffer
+	file, err := Watch(vfs.NewMem(), &log).Create("1.wal", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	write(t, file, "one", 0)
+	must(t, file.(*watchedFile).witness(func() error {
+		defer write(t, file, "two", 3)
+		return file.SyncData()
+	}))
+	if got := synced(log.Bytes()); got != "one|" {
+		t.Errorf("the log has %q", got)
+	}
+}
+
 func TestATornLogIsReadAsFarAsItGoes(t *testing.T) {
-	entry := append([]byte{1, 0, 0, 0, 3, 0, 0, 0}, "abc\x00\x00\x00\x00\x00"...)
-	commit := []byte{3, 0, 0, 0, 0xff, 0xff, 0xff, 0xff}
-	written := bytes.Join([][]byte{entry, commit, entry, entry[:9]}, nil)
-	if frames := entryFrames(written); len(frames) != 2 || string(frames[1]) != "abc" {
-		t.Errorf("the entries are %q", frames)
+	record := func(group, index byte) []byte {
+		body := []byte{group, 1, 2, 3, 4, 5, 6, 7, 8, index, 1, 1, 'a', 'b', 'c'}
+		header := binary.BigEndian.AppendUint32([]byte{0, 0, 0, byte(len(body))}, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
+		return append(header, body...)
+	}
+	torn := bytes.Replace(record(1, 3), []byte("abc"), []byte("ab\x00"), 1)
+	written := bytes.Join([][]byte{record(1, 2), record(1, 0), record(0, 2), torn, record(2, 2), record(2, 3)[:12]}, nil)
+	if entries := shardEntries(written); len(entries) != 2 || string(entries[1]) != "abc" {
+		t.Errorf("the entries are %q", entries)
 	}
 	log := append(binary.BigEndian.AppendUint64(make([]byte, 8), uint64(len(written))), written...)
 	if syncs, err := Read(bytes.NewReader(append(log, log[:20]...))); len(syncs) > 0 || err != nil {
@@ -84,7 +103,7 @@ func BenchmarkSync(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			dir, fs := b.TempDir(), vfs.Default
 			log, err := CreateLog(dir)
-			must(b, err, fs.MkdirAll(filepath.Join(dir, "group-1"), 0o700))
+			must(b, err, fs.MkdirAll(filepath.Join(dir, "log"), 0o700))
 			if name == "watched" {
 				fs = Watch(fs, log)
 			}

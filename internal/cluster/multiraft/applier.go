@@ -1,0 +1,91 @@
+package multiraft
+
+// runApplier applies entries as they are committed. Each replica has its own, so groups use all cores.
+func (rep *Replica) runApplier() {
+	for {
+		select {
+		case <-rep.consensus.committed:
+		case <-rep.ctx.Done():
+			return
+		}
+		for more := true; more; {
+			rep.yieldToLeaders()
+			more = rep.applyNext()
+		}
+	}
+}
+
+// applyNext applies one entry, and reports whether another is committed.
+func (rep *Replica) applyNext() bool {
+	if rep.acquire(rep.ctx, rep.applying) != nil {
+		return false
+	}
+	defer func() { <-rep.applying }()
+	next := rep.delivered + 1
+	if rep.ctx.Err() != nil || next > rep.consensus.commit.Load() {
+		return false
+	}
+	entry, err := rep.entry(next)
+	if err != nil {
+		rep.fail(err)
+		return false
+	}
+	if len(entry.Data) > 0 {
+		rep.deliver(entry)
+	}
+	rep.delivered = next
+	rep.store.Log.Release(next)
+	return next < rep.consensus.commit.Load()
+}
+
+func (rep *Replica) entry(index uint64) (entry *logEntry, err error) {
+	err = rep.store.Read(index, index, func(e *logEntry) bool {
+		entry = e
+		return false
+	})
+	return entry, err
+}
+
+// deliver takes a committed entry, also on a halted replica. The caller holds rep.applying.
+func (rep *Replica) deliver(entry *logEntry) {
+	r, _ := recordIn(entry) // applyRecord halts at one that is unreadable
+	rep.endHolds(entry, r)
+	rep.resumeIfNotSkipped()
+	rep.delivered = entry.Index
+	rep.growth.add(len(entry.Data))
+	switch r.kind {
+	case skip:
+		rep.carryOutSkip(span{r.number, entry.Index})
+	case hold:
+		rep.answer(entry, entry.Index) // which the leader needs, to ask who has it
+		fallthrough
+	default:
+		rep.applyEntry(entry)
+	}
+	if r.kind != 0 {
+		rep.answer(entry, nil) // also on a halted replica
+	}
+}
+
+// restoreOwnSnapshot gives the machine the state that the log goes on from, at the start.
+func (rep *Replica) restoreOwnSnapshot() error {
+	if rep.store.SnapshotPosition().Index == 0 {
+		return nil
+	}
+	if err := rep.acquire(rep.ctx, rep.applying); err != nil {
+		return err
+	}
+	defer func() { <-rep.applying }()
+	at, state, err := rep.store.LoadSnapshot()
+	if err != nil {
+		return err
+	}
+	return rep.restore(at, state)
+}
+
+// restore goes on from a snapshot. The caller holds rep.applying.
+func (rep *Replica) restore(at position, state []byte) error {
+	rep.delivered = at.Index
+	rep.growth.reset()
+	return rep.replaceMachine(at, state)
+}
