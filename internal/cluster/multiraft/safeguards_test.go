@@ -41,7 +41,7 @@ var safeguards = []safeguard{
 	without("the second census", "TestABarrierThatNoLogPasses", here("elector.reviewBarrier", "!= nil {", "!= nil && false {")),
 	without("the fence", "TestASeatsFormerHolder", here("Replica.checkFence", " || seats[seat] != node", "")),
 	without("history before a snapshot", "TestAWipedNodeGetsAll",
-		here("Replica.sendHistory", "held >= through", "true"), here("Replica.serveInstall", "held < at.Index", "false")),
+		here("Replica.sendHistory", "held >= through", "true"), here("Replica.serveInstall", "held < part.at.Index", "false")),
 	without("the sync of history", "TestTheClusterComesBack",
 		inStore("Store.SaveSnapshot", "s.Shelf != nil", "false"), inStore("WAL.Open", "held < s.snapshot.Index", "false")),
 	without("the check for lost history", "TestADamagedFolder/history", inStore("WAL.Open", "held < s.snapshot.Index", "false")),
