@@ -1,6 +1,6 @@
 # Failover
 
-**Today** each node probes every other ten times a second, and replicas start elections themselves. Raft's own timeout, of 2 s, is only a backstop. In virtual time
+**Today** each node probes every other ten times a second, and replicas start elections themselves. After 2 to 4 s any replica that could win campaigns, as a backstop. "The library" below is hashicorp/raft, which [has since been replaced](one-log.md). In virtual time
 a killed leader is replaced in about 50 ms, and one that is cut off or paused in about 0.5 s.
 
 **The problem.** A node killed at the peak may add one second to the storm, and the whole cluster must idle in under one core.

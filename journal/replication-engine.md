@@ -1,7 +1,7 @@
 # The replication engine
 
-**Today** each group is a hashicorp/raft v1.7.3 instance, whose entries are whole batches of check-ins. Its log is raft-wal v0.4.2, **which calls itself experimental**, so we
-checksum each entry and test it under power loss. [`multiraft`](../internal/cluster/multiraft) and [`raftstore`](../internal/cluster/raftstore) hold the workarounds that are listed below.
+**Today** the engine is etcd's Raft library over [one log for each node](one-log.md), and its entries are whole batches of check-ins. This page is about the engine of release 7561ec7a:
+a hashicorp/raft v1.7.3 instance for each group, each with its own raft-wal v0.4.2. That suited twelve groups, and not a hundred.
 
 **The problem.** A report is saved once three nodes have synced it, and 240,000 arrive at once. Versions and the ledger need one
 order of events for each shard.

@@ -45,7 +45,7 @@ to 0.9. On a quick disk, 48,000 devices took 695 and 745 ms before, and 585 and 
 | 1.5 s | Every leader stepped aside, for disks as slow as its own | Only for three that are four times quicker |
 | 2 s | Heartbeats queued behind a follower's sync, and the leader resigned | They are answered at once. They acknowledge no entry |
 
-**Why the leader may run ahead** (`internal/cluster/multiraft/ahead.go`). The library counts the leader's copy as soon as the store returns, and commits on two more.
+**Why the leader may run ahead** (under hashicorp/raft; [today's library](one-log.md) counts the leader's copy only once it is synced). The library counts the leader's copy as soon as the store returns, and commits on two more.
 So the transport keeps a follower's acknowledgement from it until the leader's sync is done, or three followers have theirs. Either way three disks hold the
 entry. A leader that dies with entries unsynced comes back as a follower that lags, and was never counted. Every other write waits for those entries.
 
