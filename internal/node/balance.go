@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/netip"
 	"runtime"
-	"slices"
 	"time"
 
 	"prearm/internal/node/gateway"
@@ -27,28 +26,54 @@ const (
 	leastCosts = 3
 	// moveHomesInterval is the least time between two moves: about what homes take to hear of one.
 	moveHomesInterval = 20 * time.Second
+	// recountInterval is how often a node adds up the homes by which it paces a storm.
+	recountInterval = time.Second
 )
 
-// A homePlan is the division of the homes that follows from a fleet config.
+// A homePlan is the division of the homes that follows from a fleet config, and the load that it gives each node.
 type homePlan struct {
-	config *fleet.Config
-	*balance.Plan
+	config        *fleet.Config
+	divided, live *balance.Plan
+	counted       unit.Instant
 }
 
-// homePlan returns which gateway each home is to use.
+// homePlan returns which gateway each home is to use, and how many of the enrolled homes that gives each node.
 func (n *Node) homePlan() *balance.Plan {
-	c := n.fleetConfig.Load()
-	cached := n.cachedHomePlan.Load()
-	if cached == nil || cached.config != c {
-		cached = &homePlan{c, balance.New(c.Topology, c.Costs)}
-		n.cachedHomePlan.Store(cached)
+	c, now := n.fleetConfig.Load(), n.cfg.World.Clock.Now()
+	var divided *balance.Plan
+	switch cached := n.cachedHomePlan.Load(); {
+	case cached == nil || cached.config != c:
+		divided = balance.New(c.Topology, c.Basis)
+	case now.Sub(cached.counted) < recountInterval:
+		return cached.live
+	default:
+		divided = cached.divided
 	}
-	return cached.Plan
+	live := divided.With(n.shardSizes())
+	n.cachedHomePlan.Store(&homePlan{config: c, divided: divided, live: live, counted: now})
+	return live
+}
+
+// shardSizes returns how many homes each shard last said that it has.
+func (n *Node) shardSizes() balance.Sizes {
+	sizes := make(balance.Sizes)
+	for _, id := range n.topology().Shards() {
+		summary, _ := n.shardServer.LastKnown(id)
+		sizes[id] = summary.Enrolled
+	}
+	return sizes
+}
+
+// tooBusyToMeasure reports whether other work would make the machine seem slower than it is.
+func (n *Node) tooBusyToMeasure() bool {
+	g := n.openedGateway.Load()
+	return n.shardServer.InDip() || n.shardServer.Pairing() || g != nil && g.Welcoming()
 }
 
 // machine returns what this node has measured of its machine.
 func (n *Node) machine() storm.Machine {
-	m := storm.Machine{Packets: n.prober.Rate(), Cores: float64(usableCores())}
+	m := n.prober.Machine()
+	m.Cores = float64(usableCores())
 	if spare := n.cfg.World.SpareCores; spare != nil {
 		m.Cores = min(m.Cores, spare())
 	}
@@ -71,7 +96,7 @@ func (n *Node) probePeers() (peers []netip.AddrPort) {
 
 // balanceHomes moves homes to suit the nodes' machines, while this node leads the fleet group.
 func (n *Node) balanceHomes() {
-	history := make(map[topology.NodeID][]time.Duration)
+	history := make(map[topology.NodeID][]storm.Machine)
 	var nextMove unit.Instant
 	for clock.Sleep(n.ctx, balanceInterval) {
 		if n.fleetServer.Leader() != n.self.ID {
@@ -81,16 +106,17 @@ func (n *Node) balanceHomes() {
 		if n.shardServer.InDip() {
 			continue // a storm would distort the measurements
 		}
-		measured := make(balance.Costs)
 		for id, status := range n.statuses(n.ctx) {
-			costs := append(history[id], status.Machine.HomeCost())
-			history[id] = costs[max(len(costs)-costsKept, 0):]
+			machines := append(history[id], status.Machine)
+			history[id] = machines[max(len(machines)-costsKept, 0):]
 		}
+		findings := make(map[topology.NodeID]balance.Finding)
 		for _, member := range n.topology().Members() {
-			if costs := history[member.ID]; len(costs) >= leastCosts {
-				measured[member.ID] = slices.Sorted(slices.Values(costs))[len(costs)/2]
+			if machines := history[member.ID]; len(machines) >= leastCosts {
+				findings[member.ID] = balance.FindingOf(machines)
 			}
 		}
+		measured := balance.Basis{Costs: balance.Credible(findings), Sizes: n.shardSizes()}
 		if now := n.cfg.World.Clock.Now(); now >= nextMove && n.homePlan().WorthMoving(n.topology(), measured) {
 			nextMove = now.Add(moveHomesInterval)
 			n.moveHomes(measured)
@@ -98,11 +124,11 @@ func (n *Node) balanceHomes() {
 	}
 }
 
-func (n *Node) moveHomes(costs balance.Costs) {
+func (n *Node) moveHomes(basis balance.Basis) {
 	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
 	defer cancel()
-	n.log.Info("moving homes to suit the machines", "costs", costs)
-	if err := n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Balance: costs}); err != nil && n.ctx.Err() == nil {
+	n.log.Info("moving homes to suit the machines", "costs", basis.Costs)
+	if err := n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Balance: &basis}); err != nil && n.ctx.Err() == nil {
 		n.log.Warn("could not move homes, and will try again", "why", err)
 	}
 }

@@ -35,9 +35,18 @@ const (
 // not listed is taken to be like the median of the rest.
 type Costs map[topology.NodeID]time.Duration
 
+// Sizes are how many homes each shard has.
+type Sizes map[checkin.ShardID]int
+
+// A Basis is the measurements by which homes are divided.
+type Basis struct {
+	Costs Costs `json:",omitempty"`
+	Sizes Sizes `json:",omitempty"`
+}
+
 // A Plan divides the homes among the nodes. It is never changed once it is made.
 type Plan struct {
-	// Homes is how many of the expected devices prefer each node. Mean is the equal part.
+	// Homes is how many homes prefer each node. Mean is the equal part.
 	Homes map[topology.NodeID]float64
 	Mean  float64
 
@@ -52,13 +61,18 @@ type division struct {
 }
 
 // New returns the plan for a topology. Every node works out the same from the same fleet config.
-func New(t topology.Topology, costs Costs) *Plan {
+// Until the shards have been measured, it goes by what the regions were founded for.
+func New(t topology.Topology, basis Basis) *Plan {
 	p := &Plan{Homes: map[topology.NodeID]float64{}, shards: map[checkin.ShardID]*division{}}
 	var divisions []*division
 	var total float64
 	for _, region := range t.Regions {
 		for _, id := range region.Shards {
-			d := &division{gateways: t.Gateways(id), total: float64(max(region.Devices, 1)) / float64(len(region.Shards))}
+			size := region.Devices / len(region.Shards)
+			if len(basis.Sizes) > 0 {
+				size = basis.Sizes[id]
+			}
+			d := &division{gateways: t.Gateways(id), total: float64(max(size, 1))} // homes may come to an empty shard
 			for i, node := range d.gateways {
 				if node != topology.Nobody {
 					d.homes[i] = 1
@@ -75,7 +89,7 @@ func New(t topology.Topology, costs Costs) *Plan {
 		return p
 	}
 	p.Mean = total / float64(len(nodes))
-	p.fit(divisions, wantedHomes(nodes, costs, p.Mean))
+	p.fit(divisions, wantedHomes(nodes, basis.Costs, p.Mean))
 	return p
 }
 
@@ -171,8 +185,8 @@ func (p *Plan) Part(n topology.NodeID) float64 {
 	return p.Homes[n] / max(p.Mean*float64(len(p.Homes)), 1)
 }
 
-// With returns the nodes' loads under this plan if the shards have so many homes, and not those that were expected.
-func (p *Plan) With(homes map[checkin.ShardID]int) *Plan {
+// With returns the nodes' loads under this plan if the shards have so many homes, and not those that it was made for.
+func (p *Plan) With(homes Sizes) *Plan {
 	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards}
 	for _, id := range slices.Sorted(maps.Keys(p.shards)) {
 		d := p.shards[id]
@@ -194,10 +208,13 @@ func (p *Plan) Storm(costs Costs) (longest time.Duration) {
 	return longest
 }
 
-// WorthMoving reports whether homes should be moved from this plan to one for newly measured costs.
-func (p *Plan) WorthMoving(t topology.Topology, measured Costs) bool {
+// WorthMoving reports whether homes should be moved from this plan to one for new measurements.
+func (p *Plan) WorthMoving(t topology.Topology, measured Basis) bool {
 	next := New(t, measured)
-	now, then := p.Storm(measured), next.Storm(measured)
+	if len(measured.Sizes) > 0 {
+		p, next = p.With(measured.Sizes), next.With(measured.Sizes)
+	}
+	now, then := p.Storm(measured.Costs), next.Storm(measured.Costs)
 	if now <= storm.MinResendDelay {
 		return false
 	}

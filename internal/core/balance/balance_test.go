@@ -2,6 +2,7 @@ package balance
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -47,7 +48,7 @@ func TestUnlikeMachinesAreDoneTogether(t *testing.T) {
 		for _, n := range layout.Nodes {
 			costs[n.ID] = time.Duration(15_000 + random.IntN(20_000))
 		}
-		plan, homes := New(layout, costs), map[topology.NodeID]float64{}
+		plan, homes := New(layout, Basis{Costs: costs}), map[topology.NodeID]float64{}
 		sample(layout, func(id checkin.DeviceID) { homes[topology.NodeID(plan.Gateways(id, allUp)[0])] += 20 })
 		for n, cost := range costs {
 			if got := homes[n] / plan.Homes[n]; math.Abs(got-1) > 0.06 {
@@ -65,7 +66,7 @@ func TestNoClaimTakesANodeBeyondAThirdOrThreeTimesTheEqualPart(t *testing.T) {
 	layout := cluster(t, 15, 3, 2_400_000)
 	for _, claim := range []time.Duration{math.MinInt64, 0, 1, time.Second, math.MaxInt64} {
 		costs := Costs{1: claim, 2: 20_000, 3: 20_000, 4: 25_000}
-		plan := New(layout, costs)
+		plan := New(layout, Basis{Costs: costs})
 		for n, homes := range plan.Homes {
 			if ratio := homes / plan.Mean; !(ratio > 0.99/MaxRatio && ratio < 1.01*MaxRatio) {
 				t.Errorf("with a claim of %v, node %d has %.2f of the equal part", claim, n, ratio)
@@ -76,7 +77,7 @@ func TestNoClaimTakesANodeBeyondAThirdOrThreeTimesTheEqualPart(t *testing.T) {
 
 func TestAHomesGatewaysSpanZonesAndADeadNodesHomesSpread(t *testing.T) {
 	layout := cluster(t, 15, 3, 2_400_000)
-	plan, heirs, orphans := New(layout, nil), map[uint16]int{}, 0
+	plan, heirs, orphans := New(layout, Basis{}), map[uint16]int{}, 0
 	sample(layout, func(id checkin.DeviceID) {
 		gateways, zones := plan.Gateways(id, allUp), map[string]bool{}
 		for _, gateway := range gateways {
@@ -102,17 +103,47 @@ func TestAHomesGatewaysSpanZonesAndADeadNodesHomesSpread(t *testing.T) {
 
 func TestHomesMoveOnlyForAGain(t *testing.T) {
 	large, small := cluster(t, 5, 1, 240_000), cluster(t, 5, 1, 1000)
-	noisy := Costs{1: 21_000, 2: 20_000, 3: 20_000, 4: 19_000, 5: 20_000}
-	uneven := Costs{1: 30_000, 2: 20_000, 3: 20_000, 4: 20_000, 5: 20_000}
+	noisy := Basis{Costs: Costs{1: 21_000, 2: 20_000, 3: 20_000, 4: 19_000, 5: 20_000}}
+	uneven := Basis{Costs: Costs{1: 30_000, 2: 20_000, 3: 20_000, 4: 20_000, 5: 20_000}}
 	for why, holds := range map[string]bool{
-		"noise moves nobody":                      !New(large, nil).WorthMoving(large, noisy),
-		"a slow machine loses homes":              New(large, nil).WorthMoving(large, uneven),
+		"noise moves nobody":                      !New(large, Basis{}).WorthMoving(large, noisy),
+		"a slow machine loses homes":              New(large, Basis{}).WorthMoving(large, uneven),
 		"they then stay":                          !New(large, uneven).WorthMoving(large, uneven),
 		"it gets them back once it is well":       New(large, uneven).WorthMoving(large, noisy),
-		"a fleet too small for a storm stays put": !New(small, nil).WorthMoving(small, uneven),
+		"a fleet too small for a storm stays put": !New(small, Basis{}).WorthMoving(small, uneven),
 	} {
 		if !holds {
 			t.Errorf("it is no longer so that %s", why)
 		}
+	}
+}
+
+func TestTheLiveHomesAreDividedAndNotThoseThatWereExpected(t *testing.T) {
+	layout := cluster(t, 9, 3, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+	live := Basis{Sizes: Sizes{1: 50_000, 2: 50_000, 3: 40_000, 4: 0, 6: 50_000, 7: 30_000}}
+	if founded := New(layout, Basis{}); !founded.WorthMoving(layout, live) {
+		t.Errorf("homes stay at %v", founded.With(live.Sizes).Homes)
+	}
+	plan := New(layout, live)
+	for n := range plan.Homes {
+		if part := plan.With(live.Sizes).Part(n); math.Abs(part*9-1) > 0.03 {
+			t.Errorf("node %d has %.3f of the homes", n, part)
+		}
+	}
+	if plan.WorthMoving(layout, live) {
+		t.Error("they are moved again")
+	}
+}
+
+func TestNoiseMakesNoMachineUnlikeTheRest(t *testing.T) {
+	got := Credible(map[topology.NodeID]Finding{
+		1: {Least: 30, Likeliest: 32, Most: 60},
+		2: {Least: 35, Likeliest: 43, Most: 50},
+		3: {Least: 40, Likeliest: 69, Most: 90},
+		4: {Least: 85, Likeliest: 86, Most: 88},
+		5: {Least: 19, Likeliest: 20, Most: 21},
+	})
+	if want := (Costs{1: 43, 2: 43, 3: 43, 4: 85, 5: 21}); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

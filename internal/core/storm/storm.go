@@ -27,6 +27,8 @@ type PacketRate int64
 type Machine struct {
 	// Packets is how many it can carry, or zero if that is not known.
 	Packets PacketRate
+	// Slowest and Fastest are the range of its recent measurements of that.
+	Slowest, Fastest PacketRate
 	// Cores is how many cores other programs leave to the node.
 	Cores float64
 }
@@ -47,6 +49,12 @@ func (m Machine) cores() float64 { return max(m.Cores, 1) }
 // HomeCost returns how much longer a storm keeps the machine busy for each home that it serves.
 func (m Machine) HomeCost() time.Duration {
 	return time.Duration(packetsPerHome*float64(time.Second)/float64(cmp.Or(m.Packets, usualRate)) + float64(workPerHome)/m.cores())
+}
+
+// HomeCostAt is HomeCost if the machine carried packets at another rate.
+func (m Machine) HomeCostAt(rate PacketRate) time.Duration {
+	m.Packets = rate
+	return m.HomeCost()
 }
 
 // Length returns how long a storm keeps a node busy, given its cost for each home, its homes, and the mean node's.

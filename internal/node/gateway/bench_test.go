@@ -61,7 +61,7 @@ func BenchmarkCrowd(b *testing.B) {
 	const devices, perRead = 48_000, 128
 	c := crowd{in: make(chan []udp.Packet, devices), answered: make(chan int, devices)}
 	keys := &gateway.Keys{Secrets: []seal.Secret{cluster.Secret}}
-	homes := balance.New(topology.Topology{}, nil)
+	homes := balance.New(topology.Topology{}, balance.Basis{})
 	g := gateway.Open(gateway.Config{
 		Conn: c, Shards: c, Clock: clock.NewRuntime(),
 		Topology: func() topology.Topology { return topology.Topology{} },

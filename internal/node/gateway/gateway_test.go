@@ -69,7 +69,7 @@ func withGateway(t *testing.T, test func(*bench)) {
 		for _, id := range []topology.NodeID{self, wellNode, deadNode} {
 			layout.Nodes = append(layout.Nodes, topology.Node{ID: id, State: topology.Active})
 		}
-		homes := balance.New(layout, nil)
+		homes := balance.New(layout, balance.Basis{})
 		p.Gateway = gateway.Open(gateway.Config{
 			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },

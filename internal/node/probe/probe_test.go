@@ -31,8 +31,8 @@ func TestTrainsThatJoiningHomesSlowedAreSoonForgotten(t *testing.T) {
 			}
 			return 6000
 		})
-		if p.Rate() != 6000 {
-			t.Fatalf("a machine that carries 6,000 packets a second is still taken for one of %v", p.Rate())
+		if p.Machine().Packets != 6000 {
+			t.Fatalf("a machine that carries 6,000 packets a second is still taken for one of %v", p.Machine().Packets)
 		}
 	}
 }
