@@ -80,6 +80,14 @@ func (n *Node) machine() storm.Machine {
 	return m
 }
 
+// stormBeat returns the time between the beats of a storm, and whether there is one.
+func (n *Node) stormBeat() (time.Duration, bool) {
+	if g := n.openedGateway.Load(); g != nil && g.InStorm() {
+		return storm.Node{Machine: n.machine(), Mean: n.homePlan().Mean}.ForwardInterval(), true
+	}
+	return 0, false
+}
+
 // probePeers returns where the other nodes' probers are: at their mesh addresses, over UDP.
 func (n *Node) probePeers() (peers []netip.AddrPort) {
 	resolve := n.cfg.World.ResolveUDP

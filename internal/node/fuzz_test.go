@@ -68,10 +68,10 @@ func FuzzPeer(f *testing.F) {
 			seats := caughtUp(nodes...)
 			ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
 			defer cancel()
-			for _, method := range []string{node.OfferMethod.Name, node.SurveyMethod.Name, node.SecretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader.api.enrol"} {
+			for _, method := range []string{node.OfferMethod.Name, node.SurveyMethod.Name, node.SecretsMethod.Name, "shard/news", "replica.probe", "shard/summary", "shard/checkin", "leader.api.enrol"} {
 				_, _ = nodes[0].Mesh().Call(ctx, 2, method, message)
 			}
-			for _, method := range []string{"checkin", "extract", "order", "vet", "device", "members"} {
+			for _, method := range []string{"extract", "order", "vet", "device", "members"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 1, "shard/"+method, message)
 			}
 			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.await-orders", "fleet.edition", "fleet.case", "fleet.events", "fleet.availability", "fleet.audit", "fleet.frequency"} {

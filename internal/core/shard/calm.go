@@ -108,13 +108,17 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	}
 }
 
-// countVotes runs at the end of every entry. It notes a silence, restarts the counts that are too old,
+// noteSilence runs before an entry's votes, which may end a silence in which the shard made no entries.
+func (s *Shard) noteSilence() {
+	if s.silent() {
+		s.calm.returnBy = s.ledger.Now.Slow.Add(handover.ReturnWindow)
+	}
+}
+
+// countVotes runs at the end of every entry. It restarts the counts that are too old,
 // and tries to close the poll.
 func (s *Shard) countVotes() {
 	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
-	if s.silent() {
-		c.returnBy = now.Add(handover.ReturnWindow)
-	}
 	if now.Sub(c.votesSince) > s.assignment.Terms.CheckIn {
 		c.votes = 0
 		c.votesSince = now

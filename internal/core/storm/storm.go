@@ -116,11 +116,31 @@ func ForwardDelay(now unit.UTC, age, interval time.Duration) time.Duration {
 	return interval - sinceBeat
 }
 
-// BatchLimit returns the most requests for a gateway's next batch, given how many of its other batches
+// BatchLimit returns the most requests for a gateway's next batch, given how many of its calls
 // have replies to send. Together they then hold about MaxBatch, and the rest of a storm stays in the
 // queue, where a newer request can overtake it.
 func BatchLimit(replying int) int {
 	return max(MaxBatch/(1+replying), MinBatch)
+}
+
+// A Round is a moment at which a node's leaders all begin their entries.
+type Round struct {
+	// Last is when the one before began.
+	Last unit.UTC
+	// Beat is the time between the gateways' calls, and Farthest how long the slowest of those takes to arrive.
+	Beat, Farthest time.Duration
+	Storm          bool
+}
+
+// Delay returns how long a round is put off, once a leader wants one: until the calls of this beat are all in.
+// Gateways that are short of CPU miss the beat, and each would get entries of its own. So in a storm a crowded node has one round a beat.
+func (r Round) Delay(now unit.UTC) time.Duration {
+	sinceBeat := now.Sub(0) % r.Beat
+	untilAllIn := min(r.Farthest, UrgentInterval/2) - sinceBeat
+	if since := now.Sub(r.Last); r.Storm && r.Beat > UrgentInterval && since >= 0 && since <= sinceBeat {
+		untilAllIn += r.Beat
+	}
+	return max(untilAllIn, 0) + GatherWait
 }
 
 // CommitDelay returns how long a leader pauses after a commit, given how long the commit took. Entries are at

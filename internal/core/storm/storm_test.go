@@ -89,3 +89,25 @@ func TestOnlyACrowdedNodeSkipsBeats(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundWaitsForTheBeatsCalls(t *testing.T) {
+	const ms, crowded = time.Millisecond, 2 * UrgentInterval
+	beat := unit.UTC(0).Add(1000 * crowded)
+	for why, c := range map[string]struct {
+		round       Round
+		after, want time.Duration
+	}{
+		"gateways are near":            {Round{Beat: UrgentInterval}, 0, 0},
+		"one is far":                   {Round{Beat: UrgentInterval, Farthest: 15 * ms}, 2 * ms, 13 * ms},
+		"its call is in already":       {Round{Beat: UrgentInterval, Farthest: 15 * ms}, 30 * ms, 0},
+		"one is too far to wait for":   {Round{Beat: UrgentInterval, Farthest: time.Hour}, 0, UrgentInterval / 2},
+		"a second round in a beat":     {Round{Beat: UrgentInterval, Storm: true, Last: beat.Add(3 * ms)}, 30 * ms, 0},
+		"the same, on a crowded node":  {Round{Beat: crowded, Storm: true, Last: beat.Add(3 * ms)}, 30 * ms, crowded - 30*ms},
+		"a crowded node's first, late": {Round{Beat: crowded, Storm: true, Last: beat.Add(-3 * ms)}, 30 * ms, 0},
+		"time has gone back":           {Round{Beat: crowded, Storm: true, Last: beat.Add(time.Hour)}, 30 * ms, 0},
+	} {
+		if got := c.round.Delay(beat.Add(c.after)); got != c.want+GatherWait {
+			t.Errorf("%s: it waits %v", why, got)
+		}
+	}
+}

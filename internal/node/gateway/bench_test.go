@@ -44,15 +44,17 @@ func (c crowd) Close() error            { close(c.in); return nil }
 func (crowd) Time() unit.UTC                { return unit.FromTime(time.Now()) }
 func (crowd) CommitInterval() time.Duration { return 2 * time.Millisecond }
 
-func (crowd) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (answers shard.Answers, _ error) {
+func (crowd) CheckIn(_ context.Context, parcels []shard.Parcel, done func([]shard.Parcel)) {
 	var q checkin.Request
-	for _, body := range b.Bodies {
-		if err := q.Decode(body); err != nil {
-			return nil, err
+	for i := range parcels {
+		p := &parcels[i]
+		for _, body := range p.Batch.Bodies {
+			if q.Decode(body) == nil {
+				p.Answers = p.Answers.Append(shard.Accepted, &checkin.Reply{Number: q.Number, Plan: plan.Plan{Version: 2, Lease: time.Minute}})
+			}
 		}
-		answers = answers.Append(shard.Accepted, &checkin.Reply{Number: q.Number, Plan: plan.Plan{Version: 2, Lease: time.Minute}})
 	}
-	return answers, nil
+	done(parcels)
 }
 
 // BenchmarkCrowd is one request and its reply, among as many devices as a node

@@ -112,14 +112,16 @@ func (p *bench) apply(e shard.Entry) shard.Outcome {
 	return p.shard.Apply(p.entries, 1, &e, true)
 }
 
-func (p *bench) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Answers, error) {
+func (p *bench) CheckIn(_ context.Context, parcels []shard.Parcel, done func([]shard.Parcel)) {
 	time.Sleep(time.Duration(p.commit.Load()))
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.down {
-		return nil, errors.New("no leader")
-	}
-	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
+	p.with(func() {
+		for i := range parcels {
+			if !p.down {
+				parcels[i].Answers = p.apply(shard.Entry{CheckIns: parcels[i].Batch}).Answers
+			}
+		}
+	})
+	done(parcels)
 }
 
 func (p *bench) CommitInterval() time.Duration { return shard.CommitInterval }

@@ -57,6 +57,7 @@ type worker struct {
 	arrivals []arrival
 	request  checkin.Request
 	bodies   []byte
+	answers  []answer
 }
 
 func (g *Gateway) newWorker() *worker {
@@ -75,7 +76,7 @@ func (w *worker) run() {
 	}
 }
 
-// drainInbox handles up to 8 deliveries from the inbox. A batcher calls it before each page of replies,
+// drainInbox handles up to 8 deliveries from the inbox. It is called after each page of replies,
 // so that a storm queues in the batchers, where it is timed, merged and batched. The limit keeps a
 // flood from starving the replies.
 func (w *worker) drainInbox() {

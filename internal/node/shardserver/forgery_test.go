@@ -99,8 +99,7 @@ func (c *cluster) afterLeader(n uint16) uint16 {
 
 // send passes a batch on as a gateway does, and returns the replies to the requests that were served.
 func (c *cluster) send(batch shard.Batch) (replies []checkin.Reply) {
-	answers, err := c.gateway.CheckIn(c.t.Context(), theShard, batch)
-	c.must(err)
+	answers := c.checkIn(batch)
 	for len(answers) > 0 {
 		verdict, body, rest := answers.Next()
 		if answers = rest; verdict == shard.Accepted {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"prearm/api/topology"
@@ -38,11 +39,13 @@ type news struct {
 	handOverUntil unit.Instant
 	// dipUntil is the same for a shard that is in a dip.
 	dipUntil unit.Instant
+
+	latest atomic.Pointer[overview]
 }
 
 type bulletin struct {
 	shard.Summary
-	// stamped is a time on this node's clock, at or before the stamp of the summary's entry.
+	// stamped is a time on this node's clock, at or before the stamp of the summary's entry, or when the shard was last seen at rest.
 	stamped unit.Instant
 	// from is the node that gave it.
 	from topology.NodeID
@@ -79,7 +82,8 @@ func (n *news) note(s shard.Summary, stamped unit.Instant, from topology.NodeID)
 		old = new(bulletin)
 	}
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
-	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
+	order := cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index))
+	if stillAtRest := order == 0 && s.AtRest && stamped > old.stamped; order > 0 || stillAtRest {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped, from: from}
 		if s.HandingOver {
 			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsTimeout))
@@ -97,6 +101,9 @@ func (n *news) dropRemoved(t topology.Topology) {
 	defer n.mu.Unlock()
 	maps.DeleteFunc(n.heard, func(_ shard.ID, b *bulletin) bool {
 		from, _ := t.Node(b.from)
+		if from.State == topology.Removed {
+			n.latest.Store(nil)
+		}
 		return from.State == topology.Removed
 	})
 }
@@ -140,8 +147,9 @@ func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(
 // addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
 func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	p.server.news.dropRemoved(p.server.cfg.Topology())
-	e.Calm = p.server.news.calm(now)
-	interval := newsInterval
+	fleet := p.server.news.overview(now)
+	e.Calm = fleet.calmAt(now)
+	interval := newsInterval * 3 / 4 // which is every second beat
 	if p.server.handingOver() {
 		interval = handOverInterval / 2
 	}
@@ -149,16 +157,12 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 		p.neighboursSentAt = now
 		own, _ := p.server.news.of(p.id)
 		own.Shard = p.id // even before its first summary
-		e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment)
+		if fleet.trades(&own.Summary) {
+			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment)
+		} else {
+			e.Neighbours = fleet.others(&own.Summary)
+		}
 	}
-}
-
-// idleTimeout returns how long the leader may go without proposing an entry.
-func (p *proposer) idleTimeout() time.Duration {
-	if own, _ := p.server.news.of(p.id); own.HandingOver && p.server.handingOver() {
-		return handOverInterval - p.server.Time().Sub(0)%handOverInterval
-	}
-	return idle
 }
 
 // handingOver reports whether budget is moving between any shards.

@@ -38,6 +38,7 @@ func startCluster(t *testing.T) *cluster {
 	c, meshes := &cluster{t: t}, meshtest.NewCluster(t, topology.Voters)
 	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
+	layout.Regions = []topology.Region{{Name: "north", Shards: []shard.ID{theShard}}}
 	for _, node := range meshes.Nodes {
 		c.gateway = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
 		c.nodes = append(c.nodes, c.gateway)
@@ -81,12 +82,19 @@ func (c *cluster) must(err error) {
 	}
 }
 
+// checkIn passes a batch on as a gateway does.
+func (c *cluster) checkIn(batch shard.Batch) (answers shard.Answers) {
+	c.gateway.CheckIn(c.t.Context(), []shard.Parcel{{Shard: theShard, Batch: batch}}, func(done []shard.Parcel) { answers = done[0].Answers })
+	if len(answers) == 0 {
+		c.t.Error("the shard did not answer")
+	}
+	return answers
+}
+
 // ask sends a batch, and returns how long its answer took.
 func (c *cluster) ask() time.Duration {
 	began := time.Now()
-	if _, err := c.gateway.CheckIn(c.t.Context(), theShard, nil); err != nil {
-		c.t.Error(err)
-	}
+	c.checkIn(shard.Batch{}.Append(1, nil))
 	return time.Since(began)
 }
 

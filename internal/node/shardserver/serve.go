@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/shard"
@@ -18,7 +19,6 @@ type call[Q, A any] = rpc.LeaderCall[Q, A, refusal]
 func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, refusal](name) }
 
 var (
-	summaryCall      = newCall[struct{}, shard.Summary]("shard/summary")
 	orderCall        = newCall[shard.Order, struct{}]("shard/order")
 	vetCall          = newCall[shard.Order, shard.Vetting]("shard/vet")
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
@@ -63,11 +63,15 @@ func (r refusal) Unwrap() error {
 }
 
 func (s *Server) handleCalls() {
-	s.cfg.Host.HandleLeader(methodCheckIn, onSeat(s, serveCheckIn))
+	s.checkInCall = fanout.New(fanout.Config{
+		Name: methodCheckIn, Mesh: &courier{server: s}, Leader: s.cfg.Host.Leader, Begin: s.beginCheckIn, Patience: checkInPatience,
+	})
+	s.summaryCall = fanout.New(fanout.Config{
+		Name: methodSummary, Mesh: s.cfg.Mesh, Leader: s.cfg.Host.Leader, Begin: s.beginSummary, Patience: summaryPatience,
+	})
 	s.cfg.Host.HandleLeader(methodExtract, onSeat(s, serveExtract))
 	s.cfg.Host.HandleLeader(methodAdmissions, onSeat(s, serveAdmissions))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
-	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
 	handleQuery(s, deviceCall, (*shard.Shard).Device)
@@ -100,14 +104,20 @@ func onSeat[Q, A any](s *Server, serve func(context.Context, *proposer, Q) (A, e
 	}
 }
 
-func serveSummary(ctx context.Context, p *proposer, _ struct{}) (shard.Summary, error) {
-	return p.barrier(ctx, true)
+// leader returns the proposer of a shard that this node leads.
+func (s *Server) leader(id shard.ID) (*proposer, error) {
+	if p := s.proposer(id); p != nil {
+		if _, leading := p.group.Leading(); leading {
+			return p, nil
+		}
+	}
+	return nil, multiraft.ErrNotLeader
 }
 
 // handleQuery has the leader answer a call from its state, once a commit has shown that it still leads.
 func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*shard.Shard, Q) (A, error)) {
 	c.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, question Q) (answer A, err error) {
-		if _, err := p.barrier(ctx, false); err != nil {
+		if _, err := p.barrier(ctx); err != nil {
 			return answer, err
 		}
 		if unread := p.read(ctx, func(state *shard.Shard) { answer, err = read(state, question) }); unread != nil {

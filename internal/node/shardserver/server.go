@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
@@ -36,6 +38,8 @@ type Config struct {
 	Expiry func(shard.ID) shard.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
 	Barred func() []checkin.DeviceID
+	// StormBeat, unless nil, returns the time between the beats of a storm, and whether there is one.
+	StormBeat func() (time.Duration, bool)
 }
 
 // A Server serves one node. It is safe for concurrent use.
@@ -45,6 +49,9 @@ type Server struct {
 	notary *notary.Notary
 
 	entries, checkIns, turnedAway atomic.Uint64
+
+	rounds                   rounds
+	checkInCall, summaryCall *fanout.Method
 
 	mu        sync.Mutex
 	proposers map[shard.ID]*proposer
@@ -69,9 +76,11 @@ func New(cfg Config) *Server {
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.notary = notary.New(notary.Config{Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip})
 	k.tasks.Go(func() { k.notary.Pair(k.ctx) })
+	k.rounds.transits = make(map[topology.NodeID]transit)
 	k.handleCalls()
 	mesh.Handle(cfg.Mesh, newsMethod, k.serveNews)
 	k.tasks.Go(k.gatherNews)
+	k.tasks.Go(k.keepTime)
 	if cfg.Expiry != nil {
 		k.tasks.Go(k.prune)
 	}

@@ -26,7 +26,7 @@ func (n *news) calm(now unit.Instant) ledger.Calm {
 	for _, b := range n.heard {
 		enrolled += b.Enrolled
 		age := now.Sub(b.stamped)
-		if b.Silent || age > newsTimeout {
+		if b.Silent || b.AtRest || age > newsTimeout {
 			continue
 		}
 		heard += b.Present

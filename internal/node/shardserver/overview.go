@@ -1,0 +1,83 @@
+package shardserver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/shard"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// overviewLife lets the entries of one round share an overview.
+const overviewLife = 10 * time.Millisecond
+
+// An overview is what all the news comes to. It is all that a shard needs of the others, unless
+// it lends or borrows. So neither an entry's cost nor its size grows with the number of shards.
+type overview struct {
+	made unit.Instant
+	calm ledger.Calm
+	// totals has the shares, and what is overdue, of all the shards in each epoch.
+	totals []shard.Neighbour
+	// parties are the shards that some summary has in a loan.
+	parties    map[shard.ID]bool
+	spareCover bool
+}
+
+func (n *news) overview(now unit.Instant) *overview {
+	if o := n.latest.Load(); o != nil && now.Sub(o.made).Abs() < overviewLife {
+		return o
+	}
+	o := &overview{made: now, calm: n.calm(now), parties: make(map[shard.ID]bool)}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, b := range n.heard {
+		epoch := b.Assignment.Epoch
+		i, found := slices.BinarySearchFunc(o.totals, epoch, func(t shard.Neighbour, epoch uint64) int { return cmp.Compare(t.Epoch, epoch) })
+		if !found {
+			o.totals = slices.Insert(o.totals, i, shard.Neighbour{Shard: shard.AllOthers, Epoch: epoch})
+		}
+		o.totals[i].Share += b.Assignment.Share
+		o.totals[i].Overdue += b.Overdue
+		o.spareCover = o.spareCover || b.SpareCover > 0 && now.Sub(b.stamped) <= newsTimeout
+		for _, loan := range b.Loans {
+			if loan.Outstanding() > 0 {
+				o.parties[loan.Lender], o.parties[loan.Borrower] = true, true
+			}
+		}
+	}
+	n.latest.Store(o)
+	return o
+}
+
+// calmAt returns the evidence of calm, with its age at another moment.
+func (o *overview) calmAt(now unit.Instant) ledger.Calm {
+	calm := o.calm
+	if since := now.Sub(o.made); calm.For > 0 && since > 0 {
+		calm.Age += since + plan.Drift(since)
+	}
+	return calm
+}
+
+// trades reports whether a shard needs to hear of each of the others.
+func (o *overview) trades(own *shard.Summary) bool {
+	return own.Short || own.Lent > 0 || own.Borrowed > 0 || o.parties[own.Shard]
+}
+
+// wakes reports whether a shard at rest has a loan to hear of, or could lend its share.
+func (o *overview) wakes(own *shard.Summary) bool {
+	return o.parties[own.Shard] || own.Lendable && o.spareCover
+}
+
+// others returns the totals less one shard's own part.
+func (o *overview) others(own *shard.Summary) []shard.Neighbour {
+	totals := slices.Clone(o.totals)
+	for i := range totals {
+		if t := &totals[i]; t.Epoch == own.Assignment.Epoch {
+			t.Share, t.Overdue = max(t.Share-own.Assignment.Share, 0), max(t.Overdue-own.Overdue, 0)
+		}
+	}
+	return totals
+}
