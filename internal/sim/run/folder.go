@@ -80,8 +80,16 @@ func (f Folder) Judge() (*check.Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	cost, err := os.ReadFile(f.path(costFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	costed := struct {
+		*check.Summary
+		Cost json.RawMessage `json:"cost,omitempty"`
+	}{summary, cost}
 	return summary, errors.Join(
-		f.writeJSON(summaryFile, summary),
+		f.writeJSON(summaryFile, costed),
 		f.write(reportFile, func(w io.Writer) error { return report.Write(w, run, summary) }))
 }
 

@@ -138,8 +138,12 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 		collector.Settle()
 		return nil
 	}
+	began := time.Now()
 	settlement, err := observer.Settle(ctx, settleTimeout)
 	if err != nil && !errors.Is(err, observe.ErrPartial) {
+		return err
+	}
+	if err := r.Out.writeJSON(costFile, Cost{SettleSeconds: time.Since(began).Seconds()}); err != nil {
 		return err
 	}
 	if err := history.WriteSettlement(r.Out.History(), settlement); err != nil || !r.Disks {

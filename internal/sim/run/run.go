@@ -65,6 +65,7 @@ type runner struct {
 	observer  *observe.Observer
 	player    *fault.Player
 	usage     usage
+	settling  time.Duration
 }
 
 // Play plays the scenario and writes its history. No process is left when it returns.
@@ -80,6 +81,7 @@ func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, erro
 		return Result{}, errors.Join(err, mishap)
 	}
 	cost := c.usage.cost(s)
+	cost.SettleSeconds = c.settling.Seconds()
 	return Result{Cost: cost, Mishap: mishap}, errors.Join(c.record(), c.Out.writeJSON(costFile, cost))
 }
 
@@ -186,7 +188,7 @@ func (c *runner) arm(ctx context.Context, background *sync.WaitGroup, fail conte
 }
 
 func (c *runner) settle(ctx context.Context) error {
-	timeout := settleTimeout
+	began, timeout := time.Now(), settleTimeout
 	if c.player.Standing() {
 		timeout = standingTimeout
 	}
@@ -198,6 +200,7 @@ func (c *runner) settle(ctx context.Context) error {
 		}
 		settlement, err = c.observer.Settle(ctx, settleTimeout)
 	}
+	c.settling = time.Since(began)
 	// A settlement that stays partial is for the checker to judge.
 	if err != nil && !errors.Is(err, observe.ErrPartial) {
 		return err

@@ -69,6 +69,8 @@ type Cost struct {
 	CalmSeconds   float64 `json:"calm_s"`
 	CalmCores     float64 `json:"calm_cores"`
 	CalmWrittenMB float64 `json:"calm_written_mb_per_s"`
+	// CalmNodeCores is the busiest node's part of CalmCores.
+	CalmNodeCores float64 `json:"calm_cores_busiest_node"`
 	// The storm is the five seconds after the first release. The work of calm goes on during it:
 	// StormMicros includes that work, and StormNetMicros subtracts it.
 	StormNetMicros float64 `json:"storm_net_cpu_us_per_device"`
@@ -76,6 +78,20 @@ type Cost struct {
 	StormWrittenMB float64 `json:"storm_written_mb"`
 	// Busiest is the most CPU that one node used in the storm, over the median.
 	Busiest   float64 `json:"storm_busiest_over_median"`
+	PeakRSSMB float64 `json:"peak_rss_mb"`
+	// ReportMicros is all the CPU beyond calm's from the first release until the run ends, for each device
+	// and release. So it has whatever the nodes put off, but for settling.
+	ReportMicros float64 `json:"report_cpu_us"`
+	// Storms has one for each release.
+	Storms []StormCost `json:"storms"`
+	// SettleSeconds is how long it took to settle and fetch every statement, once the run was over.
+	SettleSeconds float64 `json:"settle_s"`
+}
+
+// A StormCost is what the nodes used in the five seconds after a release.
+type StormCost struct {
+	Micros float64 `json:"cpu_us_per_device"`
+	// PeakRSSMB is the most that any node had held by then.
 	PeakRSSMB float64 `json:"peak_rss_mb"`
 }
 
@@ -85,6 +101,7 @@ type span struct {
 	cpus    []time.Duration // in order of size
 	cpu     time.Duration
 	written int64
+	peakRSS int64 // of any node, by the span's end
 }
 
 func (u *usage) between(from, to time.Duration) span {
@@ -96,6 +113,7 @@ func (u *usage) between(from, to time.Duration) span {
 	for i, used := range last.nodes {
 		s.cpus = append(s.cpus, used.CPU-first.nodes[i].CPU)
 		s.cpu += s.cpus[i]
+		s.peakRSS = max(s.peakRSS, used.PeakRSS)
 		s.written += used.Written - first.nodes[i].Written
 	}
 	slices.Sort(s.cpus)
@@ -129,6 +147,7 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 	}
 	if calm := u.between(0, calmUntil); calm.length > 0 {
 		c.CalmSeconds = calm.length.Seconds()
+		c.CalmNodeCores = slices.Max(calm.cpus).Seconds() / c.CalmSeconds
 		c.CalmCores, c.CalmWrittenMB = calm.cpu.Seconds()/c.CalmSeconds, megabytes(calm.written)/c.CalmSeconds
 	}
 	if release, ok := firstRelease(s); ok {
@@ -138,8 +157,21 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 		if median := storm.cpus[len(storm.cpus)/2]; median > 0 {
 			c.Busiest = float64(slices.Max(storm.cpus)) / float64(median)
 		}
+		c.Storms = u.storms(s)
+		rest := u.between(release-stormLead, s.Duration)
+		c.ReportMicros = (float64(rest.cpu.Microseconds()) - c.CalmCores*float64(rest.length.Microseconds())) / float64(s.Devices()*len(c.Storms))
 	}
 	return c
+}
+
+func (u *usage) storms(s *scenario.Scenario) (costs []StormCost) {
+	for _, dip := range s.Dips() {
+		if dip.Release != scenario.Never {
+			storm := u.between(dip.Release-stormLead, dip.Release+stormWindow)
+			costs = append(costs, StormCost{Micros: float64(storm.cpu.Microseconds()) / float64(s.Devices()), PeakRSSMB: megabytes(storm.peakRSS)})
+		}
+	}
+	return costs
 }
 
 func (c Cost) String() string {
