@@ -126,6 +126,7 @@ type Warning struct {
 	Code     string `json:"code" doc:"Stable, for programs."`
 	Severity string `json:"severity" enum:"notice,warning,critical"`
 	Region   string `json:"region,omitempty"`
+	Subject  string `json:"subject,omitempty" doc:"The node, group, zone or token, where several can have the same warning."`
 	Message  string `json:"message"`
 	Remedy   string `json:"remedy"`
 }

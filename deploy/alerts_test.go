@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"prearm/internal/core/alarm"
 )
 
 // series maps a metric and its labels to promtool's notation for its samples,
@@ -98,6 +100,8 @@ var troubles = []struct {
 	{"a disk fills", nil, series{`prearm_disk_free_bytes{}`: "4e9"}, "DiskLow"},
 	{"all clocks jumped with no meter", nil, series{`prearm_time_stepped_seconds{}`: "-86400"}, "TimeInDoubt"},
 	{"the meter's clock differs", nil, series{`prearm_meter_clock_offset_seconds{}`: "30"}, "TimeInDoubt"},
+	{"an alarm has no rule of its own", series{`prearm_alarm{alert="PrearmAlarm",code="directory_stale",severity="warning"}`: "1"}, nil, "Alarm"},
+	{name: "a notice", all: series{`prearm_alarm{alert="PrearmAlarm",code="mixed_versions",severity="notice"}`: "1"}},
 	{"a clock is slow", nil, series{`prearm_clock_offset_seconds{}`: "-2"}, "ClockOff"},
 }
 
@@ -154,4 +158,21 @@ func names(pattern, text string) []string {
 	}
 	slices.Sort(found)
 	return slices.Compact(found)
+}
+
+func TestAlarmsAndAlertsAgree(t *testing.T) {
+	file := read(t, "prometheus/alerts.yml")
+	// Only Prometheus can tell that no node answers, or a rate over minutes.
+	tied := []string{alarm.OtherAlert, "PrearmNotScraped", "PrearmGatewayDropping", "PrearmBadPackets", "PrearmUnauthorized"}
+	for code, rule := range alarm.Rules {
+		tied = append(tied, rule.Alert)
+		_, text, _ := strings.Cut(file, "alert: "+rule.Alert+"\n")
+		text, _, _ = strings.Cut(text, "alert:")
+		if rule.Patience != 0 && !strings.Contains(text, fmt.Sprintf("for: %vm\n", rule.Patience.Minutes())) {
+			t.Errorf("%s becomes a warning after %v, and %s does not fire then", code, rule.Patience, rule.Alert)
+		}
+	}
+	if alerts, tied := names(`alert: (\w+)`, file), slices.Compact(slices.Sorted(slices.Values(tied))); !slices.Equal(alerts, tied) {
+		t.Errorf("the alerts are %v, and alarm.Rules has %v", alerts, tied)
+	}
 }

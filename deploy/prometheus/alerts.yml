@@ -212,3 +212,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Someone keeps calling the API with a token that is unknown, expired or too weak.
+
+      # Any alarm that has no rule of its own, as the nodes with the best view see it.
+      - alert: PrearmAlarm
+        expr: |
+          max by (code, severity, region, subject) (
+            prearm_alarm{alert="PrearmAlarm", severity!="notice"} and on (instance) prearm_cluster_spare_nodes == scalar(max(prearm_cluster_spare_nodes)))
+        for: 1m
+        annotations:
+          summary: "The alarm {{ $labels.code }} stands. prearm status gives its cause and its remedy."

@@ -13,8 +13,9 @@ func rootCommand() *cobra.Command {
 	root := command.Root("prearm", "Keep a fleet of home devices armed as fast frequency reserve")
 	command.AddSection(root, "Trying it", demoCommand(), devCommand(), emulateCommand(), simCommand())
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
-		retentionCommand(), tokenCommand(), auditCommand())
-	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
+		retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
+	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
+		contractCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
 	root.AddCommand(inheritCommand())
 	return root

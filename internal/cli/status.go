@@ -33,9 +33,13 @@ One that has restarted shows a token no reserve until it has caught up.`,
 		calls.Go(func() (err error) { status.Cluster, err = s.Cluster(s.ctx); return err })
 		var unread error
 		calls.Go(func() error { status.Capacity, unread = s.Capacity(s.ctx); return nil })
+		var alarms []api.Alarm
+		calls.Go(func() error { alarms, _ = s.Alarms(s.ctx); return nil }) // a node that waits has none
 		if err := calls.Wait(); err != nil {
 			return err
 		}
+		escalate(status.Cluster.Warnings, alarms)
+		escalate(status.Capacity.Warnings, alarms)
 		if unread != nil && !slices.ContainsFunc(status.Cluster.Warnings, func(w api.Warning) bool { return w.Code == "node_waiting" }) {
 			return unread
 		}

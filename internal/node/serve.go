@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"syscall"
 	"time"
 
@@ -65,11 +66,12 @@ func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
 		FleetConfig: n.FleetConfig, HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
-		Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing,
+		Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing, ClientSecret: os.Getenv("PREARM_OIDC_CLIENT_SECRET"),
 	})
 	server.HandleRelayed()
+	n.tasks.Go(func() { server.Record(n.ctx) })
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.gateway)
-	server.Handle("/", console.Handler())
+	server.Handle("/", console.Handler(server.Origins))
 	return server
 }

@@ -19,6 +19,7 @@ type Confirmation struct {
 // doubtRevocations edits a config that is not yet shared.
 func (c *Config) doubtRevocations() {
 	c.RosterUnconfirmed = true
+	c.Provider, c.Sessions = nil, nil // the provider may have been given up too
 	c.Tokens = slices.Clone(c.Tokens)
 	for i := range c.Tokens {
 		c.Tokens[i].Unconfirmed = true

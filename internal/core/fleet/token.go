@@ -116,11 +116,15 @@ func (t Token) EndsSoon(now unit.UTC) bool {
 // Authorize returns the token with the given hash, if it is valid now and has
 // the role that is needed. With a need of zero, any role will do.
 func (c *Config) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusal) {
-	i := slices.IndexFunc(c.Tokens, func(t Token) bool { return subtle.ConstantTimeCompare(t.Hash, hash) == 1 })
+	tokens := c.Tokens
+	if len(c.Sessions) > 0 {
+		tokens = slices.Concat(tokens, c.Sessions)
+	}
+	i := slices.IndexFunc(tokens, func(t Token) bool { return subtle.ConstantTimeCompare(t.Hash, hash) == 1 })
 	if i < 0 {
 		return Token{}, refuse(Unauthenticated, "unknown or revoked token: an administrator can make one with prearm token create")
 	}
-	switch token := c.Tokens[i]; {
+	switch token := tokens[i]; {
 	case token.Unconfirmed:
 		return Token{}, refuse(Unauthenticated, "token %q is from before a restore or an accepted loss, and may have been revoked: "+
 			"if it was not, run prearm token confirm with --authority", token.Name)
@@ -160,22 +164,23 @@ func (s *State) grant(token Token) (string, *Refusal) {
 }
 
 func (s *State) withdraw(name string) (string, *Refusal) {
-	left := slices.DeleteFunc(slices.Clone(s.Config.Tokens), func(t Token) bool { return t.Name == name })
-	if len(left) == len(s.Config.Tokens) {
+	named := func(t Token) bool { return t.Name == name }
+	left, sessions := slices.DeleteFunc(slices.Clone(s.Config.Tokens), named), slices.DeleteFunc(slices.Clone(s.Config.Sessions), named)
+	if len(left) == len(s.Config.Tokens) && len(sessions) == len(s.Config.Sessions) {
 		return "", refuse(Unknown, "there is no token named %q: see prearm token list", name)
 	}
 	if !slices.ContainsFunc(left, func(t Token) bool { return t.Role == Administer }) {
 		return "", refuse(Conflict, "%q is the last token that may administer: make another first", name)
 	}
 	s.Config = s.Config.next()
-	s.Config.Tokens = left
+	s.Config.Tokens, s.Config.Sessions = left, sessions
 	return fmt.Sprintf("revoked token %q", name), nil
 }
 
 // resetTokens is one step, so that a thief cannot make a new token between two revocations.
 func (s *State) resetTokens(only Token) string {
-	revoked := len(s.Config.Tokens)
+	revoked := len(s.Config.Tokens) + len(s.Config.Sessions)
 	s.Config = s.Config.next()
-	s.Config.Tokens = []Token{only}
+	s.Config.Tokens, s.Config.Sessions = []Token{only}, nil
 	return fmt.Sprintf("revoked all %d tokens, and made token %q, with the role %v until %v", revoked, only.Name, only.Role, only.Expires)
 }

@@ -23,9 +23,11 @@ func directoryWarnings(c *fleet.Config) []api.Warning {
 		case removed && signed:
 			w.Add("directory_stale", api.Degraded, "", "Repeat prearm cluster remove, or prearm cluster replace."+ifStolen,
 				"Homes still believe node %d (%s), which has been removed.", n.ID, n.Name)
+			w.About(n.Name)
 		case !removed && !signed:
 			w.Add("directory_stale", api.Degraded, "", "Repeat prearm cluster add or replace, with the same name and addresses."+ifStolen,
 				"The authority has not signed for node %s, so it serves no home.", n.Name)
+			w.About(n.Name)
 		}
 	}
 	return w
@@ -64,8 +66,10 @@ func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w Warnings) {
 		switch {
 		case now >= t.Expires:
 			w.Add("token_expired", api.Notice, "", remedy, "Token %s expired at %v.", t.Name, t.Expires)
+			w.About(t.Name)
 		case t.EndsSoon(now):
 			w.Add("token_expiring", api.Notice, "", remedy, "Token %s expires at %v.", t.Name, t.Expires)
+			w.About(t.Name)
 		}
 	}
 	return w

@@ -11,6 +11,7 @@ func emptyDiskWarnings(c *fleet.Config, nodes Nodes) (w Warnings) {
 		if nodes[n.ID].Empty {
 			w.Add("empty_disk", api.Degraded, "", "Start three nodes that have their disks. If only two are left, see prearm cluster decide --accept-loss.",
 				"Node %s has an empty disk, and waits for three others to give it the fleet config.", n.Name)
+			w.About(n.Name)
 		}
 	}
 	return w
@@ -22,6 +23,7 @@ func roomWarnings(f Facts) (w Warnings) {
 		if free := f.Nodes[n.ID].DiskFree; free != nil && *free < f.LowDisk {
 			w.Add("disk_low", api.Degraded, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
 				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
+			w.About(n.Name)
 		}
 	}
 	if f.Oversized != "" {

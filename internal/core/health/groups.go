@@ -25,6 +25,7 @@ func OfGroups(c *api.Cluster) []api.Warning {
 		}
 		w.Add("node_unreachable", api.Degraded, "", "Start it or mend its network. If the machine is gone for good, use prearm cluster replace.",
 			"Node %s does not answer.", n.Name)
+		w.About(n.Name)
 	}
 	w.clocks(c)
 	var leaderless, behind []int
@@ -82,6 +83,7 @@ func (w *Warnings) states(c *api.Cluster, g api.Group) {
 		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningTimeout {
 			w.Add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Unless it was given up with --accept-loss, test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",
 				"The state of %v on node %s differed from the majority's at entry %d, and was thrown away.", id, name(seat), d.Index)
+			w.About(id.String() + " on " + name(seat))
 		}
 	}
 	if halt != nil {
@@ -92,10 +94,12 @@ func (w *Warnings) states(c *api.Cluster, g api.Group) {
 		w.Add("seat_halted", severity, g.Region, fmt.Sprintf("If the group has a leader, upgrade or restart the halted nodes. If it has none, install a version "+
 			"that can apply the entry, or leave it out with: prearm cluster skip %v %d", id, halt.Index),
 			"On nodes %v, %v cannot apply entry %d: %s.", halted, id, halt.Index, halt.Cause)
+		w.About(id.String())
 	}
 	if disputed > agreed {
 		w.Add("states_disputed", api.Critical, g.Region, "Start any node that is down, to break the tie. Otherwise see PrearmStatesDisputed in operating.md.",
 			"The seats of %v differ at entry %d, and no three agree. Nothing has been thrown away, and its answers may be wrong.", id, disputed)
+		w.About(id.String())
 	}
 }
 

@@ -21,6 +21,9 @@ func (w *Warnings) Add(code, severity, region, remedy, format string, args ...an
 	*w = append(*w, api.Warning{Code: code, Severity: severity, Region: region, Message: fmt.Sprintf(format, args...), Remedy: remedy})
 }
 
+// About names the subject of the warning that was added last. Each subject has an alarm of its own.
+func (w Warnings) About(subject string) { w[len(w)-1].Subject = subject }
+
 // WorstFirst sorts the list, and returns it.
 func (w Warnings) WorstFirst() []api.Warning {
 	order := []string{api.Critical, api.Degraded, api.Notice}

@@ -134,6 +134,7 @@ func (w *Warnings) zones(c *api.Cluster) {
 			w.Add("zone_needed", api.Notice, "",
 				"Bring back the nodes that are down, and let moving seats settle. With all up, it takes five nodes of which no more than two share a zone.",
 				"Losing zone %s would stop %s.", z.Label(), z.Stops())
+			w.About(z.Label())
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"prearm/api"
@@ -16,9 +17,10 @@ func (s *Server) accessRoutes() {
 		func(ctx context.Context, _ *struct{}) (*body[api.Token], error) {
 			return reply(tokenOf(caller(ctx).Token), nil)
 		})
-	serve(s, route{role: fleet.Administer, pattern: "GET /v1/tokens", id: "list-tokens", summary: "List the tokens"},
+	serve(s, route{role: fleet.Administer, pattern: "GET /v1/tokens", id: "list-tokens", summary: "List the tokens, and people's sessions"},
 		func(context.Context, *struct{}) (*body[[]api.Token], error) {
-			return reply(each(s.cfg.FleetConfig().Tokens, tokenOf), nil)
+			config := s.cfg.FleetConfig()
+			return reply(each(slices.Concat(config.Tokens, config.Sessions), tokenOf), nil)
 		})
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -20,13 +21,11 @@ const readinessCacheTimeout = 100 * time.Millisecond
 
 func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
-		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) {
+		func(ctx context.Context, in *freshness) (*body[api.Cluster], error) {
 			if caller(ctx).inDoubt {
 				return reply(s.whyItWaits(ctx), nil)
 			}
-			c := s.cluster(ctx)
-			c.Warnings = append(health.Warnings(c.Warnings), s.meterWarnings(ctx, &c)...).WorstFirst()
-			return reply(c, nil)
+			return reply(s.readCluster(ctx, *in))
 		})
 
 	// These two need no token, since load balancers and init systems have none. They reveal only
@@ -67,7 +66,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	statuses := s.cfg.Survey(ctx)
 	config := s.cfg.FleetConfig()
 	c := api.Cluster{
-		Name: config.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
+		Name: config.Name, TimeZone: cmp.Or(config.TimeZone, "UTC"), Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
 		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch,
 	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)

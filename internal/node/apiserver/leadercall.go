@@ -58,6 +58,7 @@ func (s *Server) HandleRelayed() {
 	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
 	handleRelayed(s, editCall, s.editDevices, nil)
+	signInCall.Handle(s.cfg.Leaders, s.redeem)
 }
 
 // handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.

@@ -47,9 +47,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m.traffic(c.Server)
 	m.access(c.Server)
 	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.FleetConfig().Barred)))
-	m.cluster(c.cluster(ctx))
-	if capacity, err := c.tick(ctx); err == nil {
-		m.capacity(capacity)
+	v := view{cluster: c.clusterAndMeter(ctx), log: c.openAlarms(ctx)}
+	m.cluster(v.cluster)
+	var err error
+	if v.capacity, err = c.tick(ctx); err == nil {
+		m.capacity(v.capacity)
+		m.alarms(c.alarms(&v))
 	}
 	now := c.now()
 	if trace, err := c.cfg.Fleet.Frequency(ctx, 0); err == nil && len(trace) > 0 {

@@ -59,7 +59,7 @@ func awaited(unheard []string) string {
 // restsOnConfig reports whether a route needs a quorum, and yet answers or refuses from this node's fleet config.
 func (r route) restsOnConfig() bool {
 	switch r.id {
-	case "set-contract", "cancel-block", "add-node", "drain-node", "remove-node", "get-retention", "plan-export", "download-export", "confirm-export":
+	case "set-contract", "preview-contract", "cancel-block", "add-node", "drain-node", "remove-node", "get-retention", "plan-export", "download-export", "confirm-export":
 		return true
 	}
 	return false

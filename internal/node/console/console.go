@@ -7,14 +7,15 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"strings"
 )
 
 //go:embed static
 var embedded embed.FS
 
-// policy allows the console's own files and its own API, and nothing else.
+// policy allows the console's own files and the nodes' API, and nothing else.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; " +
-	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 
 // Files returns the console's files, so that other pages can share its look.
 func Files() fs.FS {
@@ -26,12 +27,12 @@ func Files() fs.FS {
 }
 
 // Handler serves the console at the root of a host. Its files hold no data, so
-// they need no token.
-func Handler() http.Handler {
+// they need no token. nodes returns the origins to which it may turn if this node dies.
+func Handler(nodes func() []string) http.Handler {
 	serve := http.FileServerFS(Files())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
+		h.Set("Content-Security-Policy", strings.Join(append([]string{policy}, nodes()...), " "))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		// A rolling upgrade must not leave a browser with a mix of versions.

@@ -13,7 +13,7 @@ import (
 
 func TestThePageNeedsNoTokenAndAllowsOnlyItself(t *testing.T) {
 	answer := httptest.NewRecorder()
-	console.Handler().ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
+	console.Handler(func() []string { return nil }).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
 	if answer.Code != http.StatusOK || !strings.Contains(answer.Body.String(), `id="login"`) {
 		t.Errorf("got %d: %s", answer.Code, answer.Body)
 	}

@@ -41,6 +41,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, frequencyCall, neverRefused((*fleet.Books).Frequency))
 	handleQuery(s, meterStateCall, neverRefused(func(b *fleet.Books, _ struct{}) fleet.MeterState { return b.MeterState() }))
 	auditCall.Handle(s.cfg.Host, s.readAudit)
+	s.handleWatching()
 }
 
 func neverRefused[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {

@@ -60,7 +60,7 @@ func (d *demo) button(press func(*http.Request) error) http.HandlerFunc {
 		var answer any
 		status := http.StatusOK
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+d.cluster.Profile.Token)) != 1 {
-			status = http.StatusUnauthorized
+			status = http.StatusForbidden // a 401 would sign out a visitor who has another token
 			answer = api.Problem{Status: status, Title: "open the address that the demo printed"}
 		} else if err := press(r); err != nil {
 			status = http.StatusConflict

@@ -97,6 +97,12 @@ func (tab *Tab) Visit(url string) {
 	tab.must("visit "+url, err)
 }
 
+// Resize gives the page a screen of another size.
+func (tab *Tab) Resize(width, height int64) {
+	tab.t.Helper()
+	tab.must("resize", chromedp.Do(tab.ctx, chromedp.EmulateViewport(width, height)))
+}
+
 // Await waits until the selector picks something visible whose text matches
 // the pattern, and returns that text.
 func (tab *Tab) Await(selector, pattern string) string {

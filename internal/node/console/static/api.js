@@ -1,6 +1,23 @@
-// Calls to the node that served this page. The token lives as long as the tab.
+// Calls to the node that served this page or, once that has died, to another. The token lives as long as the tab.
 
 const TOKEN = "prearm.token";
+const PROBE_SECONDS = 3;
+
+// base is the node in use: empty for the one that served this page. others are all the nodes.
+let base = "";
+let others = [];
+let moving;
+
+export function knowNodes(addresses) {
+  others = addresses.map((address) => `https://${address}/`);
+}
+
+// moveOn makes the first node to answer the one in use, unless that one still does. It sends no
+// token, so that only the node which is chosen sees it.
+async function moveOn() {
+  const answers = (node) => fetch(`${node}healthz`, { cache: "no-store", signal: AbortSignal.timeout(1000 * PROBE_SECONDS) }).then(() => node);
+  base = await answers(base).catch(() => Promise.any(others.map(answers))).catch(() => base);
+}
 
 export const session = {
   held: () => sessionStorage.getItem(TOKEN) != null,
@@ -8,7 +25,8 @@ export const session = {
   begin: (token) => sessionStorage.setItem(TOKEN, token),
   end() {
     sessionStorage.removeItem(TOKEN);
-    location.reload();
+    if (base) location.assign(base + location.hash);
+    else location.reload();
   },
 };
 
@@ -20,24 +38,33 @@ export class Problem extends Error {
   }
 }
 
-async function send(method, path, seconds, headers = {}) {
+async function send(method, path, seconds, body = undefined, headers = {}) {
+  const ofAnyNode = path.startsWith("v1/") || path === "healthz";
   let response;
   try {
-    response = await fetch(path, {
+    response = await fetch((ofAnyNode ? base : "") + path, {
       method,
-      headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
+      headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
+      body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(1000 * seconds),
     });
   } catch {
-    throw new Problem("This node does not answer.");
+    if (ofAnyNode) moving ??= moveOn().finally(() => (moving = undefined));
+    throw new Problem(method === "GET" ? "This node does not answer." : "This node did not answer. Look whether the change was made, and if not try again.");
   }
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
-  throw new Problem(problem.detail ?? problem.title ?? `The node answered ${response.status}.`, response.status);
+  const faults = problem.errors?.map((fault) => fault.message) ?? [];
+  throw new Problem([problem.detail ?? problem.title ?? `The node answered ${response.status}.`, ...faults].join(": "), response.status);
 }
 
 export async function get(path, seconds = 30) {
   return (await send("GET", path, seconds)).json();
+}
+
+// ask puts a question that has a body, and changes nothing.
+export async function ask(path, body) {
+  return (await send("POST", path, 30, body)).json();
 }
 
 // press presses one of the demo's buttons, which must work with every node down.
@@ -45,21 +72,22 @@ export async function press(path) {
   await send("POST", path, 120);
 }
 
-// post sends a change with a deadline and a turn, so that if it is held up on its way it undoes no later one.
-export async function post(path) {
+// A change is sent with a deadline and a turn, so that if it is held up on its way it undoes no later one.
+const change = (method) => async (path, body = undefined) => {
   const SECONDS = 120, TRIES = 3;
   for (let tried = 1; ; tried++) {
     const { headers } = await send("GET", "healthz", 30);
     const [clock, now] = headers.get("Prearm-Now").split(" ");
     const deadline = BigInt(now) + BigInt(0.95e9 * SECONDS);
     try {
-      await send("POST", path, SECONDS, { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") });
+      await send(method, path, SECONDS, body, { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") });
       return;
     } catch (problem) {
       if (problem.status !== 412 || tried === TRIES) throw problem;
     }
   }
-}
+};
+export const [post, put, remove] = ["POST", "PUT", "DELETE"].map(change);
 
 // download saves a file only once all of it has come, so that a broken export
 // is never mistaken for a short one.

@@ -1,20 +1,52 @@
 // The axes and levels that several plots share.
-import { fixed, timeOfDay } from "./format.js";
+import { fixed } from "./format.js";
 import { covering } from "./plot.js";
+import { ahead, dayOf, minute, timeOfDay } from "./time.js";
 
-export const TRIGGER = 49.8;
-export const RELEASE = 49.85;
-export const FULL = 49.5;
+// The frequencies at which the fleet's events begin and end, and the presets that it may sell. The watch keeps them current.
+export const envelope = { nominal_hz: 50, trigger_hz: 49.8, release_hz: 49.85, presets: ["static", "droop"] };
 
-export const hertz = { text: (hz) => `${fixed(hz, 3)} Hz`, range: covering(49.72, 50.05) };
-export const thresholds = [{ at: RELEASE, label: "release" }, { at: TRIGGER, label: "trigger", below: true }];
+export const hertz = { text: (hz) => `${fixed(hz, 3)} Hz`, range: (min, max) => covering(envelope.trigger_hz - 0.08, envelope.nominal_hz + 0.05)(min, max) };
+export const thresholds = () => [{ at: envelope.release_hz, label: "release" }, { at: envelope.trigger_hz, label: "trigger", below: true }];
 
-// clock is an axis of UTC, in seconds since 1970.
+/** @typedef {{trigger_hz: number, full_hz?: number}} Levels a product's frequencies. A step at the trigger has no full_hz. */
+
+// A curve has this many levels below its trigger.
+export const DEEPEST = 30;
+
+/** Those of static, droop and fallbacks. @returns {Levels} */
+export const usualLevels = () => ({ trigger_hz: envelope.nominal_hz - 0.2, full_hz: envelope.nominal_hz - 0.5 });
+
+/** The part of its share that a product owes at a frequency. @param {Levels} levels @param {number} hz */
+export const owedAt = ({ trigger_hz, full_hz }, hz) => (hz >= trigger_hz ? 0 : full_hz ? Math.min(1, (trigger_hz - hz) / (trigger_hz - full_hz)) : 1);
+
+/** Every millihertz that a plot of some products' curves shows, rising. @param {Levels[]} all */
+export function frequencies(all) {
+  const low = Math.round(1000 * Math.min(...[usualLevels(), ...all].map((levels) => levels.full_hz ?? levels.trigger_hz))) - 50;
+  return Array.from({ length: Math.round(1000 * envelope.release_hz) + 51 - low }, (_, i) => (low + i) / 1000);
+}
+
+// clock is an axis of time, in seconds since 1970.
 export function clock(range) {
   return {
     range,
     steps: [1, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600],
     text: (s) => timeOfDay(1000 * s),
     tick: (s, step) => timeOfDay(1000 * s).slice(0, step < 60 ? 8 : 5),
+  };
+}
+
+// calendar is a clock for periods of up to months. Its marks fall on the market's hours and midnights.
+export function calendar(range) {
+  return {
+    range,
+    steps: [60, 300, 600, 1800, ...[1, 2, 3, 6, 12, 24, 48, 168, 336, 672, 2688].map((hours) => 3600 * hours)],
+    splits(min, max, step) {
+      const marks = [];
+      for (let shown = Math.ceil((min + ahead(min)) / step) * step; shown - ahead(shown) <= max; shown += step) marks.push(shown - ahead(shown));
+      return marks;
+    },
+    text: (s) => minute(1000 * s),
+    tick: (s) => ((s + ahead(s)) % 86400 ? timeOfDay(1000 * s).slice(0, 5) : dayOf(1000 * s)),
   };
 }

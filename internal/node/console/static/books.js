@@ -1,8 +1,9 @@
-// What gets paid for, what was sold, and who changed what.
+// What gets paid for, and who changed what.
 import { get } from "./api.js";
-import { el, figures, panel, table } from "./dom.js";
+import { el, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
-import { dateTime, duration, percent, powerScale } from "./format.js";
+import { percent, powerScale } from "./format.js";
+import { dateTime, minute } from "./time.js";
 import { seconds } from "./watch.js";
 
 const HALF_HOUR = 1800;
@@ -11,7 +12,6 @@ const AUDIT_SHOWN = 500;
 export function booksPage({ watch, follow }) {
   const parts = [
     ["Availability, last day", () => get("v1/availability"), (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w || p.revision), watch.now)],
-    ["Contract", () => get("v1/contract"), terms],
     ["Latest changes", extendAudit, audit],
   ].map(([title, ask, draw]) => {
     const [feed, body] = [follow(ask, 10), el("div.scroll.stack")];
@@ -19,7 +19,7 @@ export function booksPage({ watch, follow }) {
     return { node, update: () => (date(node, feed), show(body, feed, draw)) };
   });
   return {
-    node: el("div.books", parts[0].node, el("div.stack", parts[1].node, parts[2].node)),
+    node: el("div.books", parts.map((part) => part.node)),
     update: () => parts.forEach((part) => part.update()),
   };
 }
@@ -34,26 +34,11 @@ function availability(periods, now) {
     const sold = share_w ? power.text(share_w) : "–";
     const before = earlier_revisions.map((earlier) => `${power.text(earlier.armed_mean_w)} in ${earlier.revision}`).join(", ");
     const revised = cause ? el("span.warning", `${revision}, ${cause}: the mean was ${before}`) : String(revision ?? "–");
-    return [dateTime(from).slice(0, -3), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor, revised];
+    return [minute(from), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor, revised];
   };
   return [
-    table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract", "Revision"], periods.toReversed().map(row)),
+    table(["Half hour from", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract", "Revision"], periods.toReversed().map(row)),
     el("p.note", "Time for which the floor was not recorded counts as zero. A figure falls only in a new revision."),
-  ];
-}
-
-function terms({ contract, changing, unconfirmed }) {
-  const total = (shares) => Object.values({ ...contract.shares_w, ...shares }).reduce((sum, w) => sum + w, 0);
-  const power = powerScale(total());
-  return [
-    unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
-    figures([
-      ["Standing", power.text(total()), power.unit], ["Product", contract.product], ["Lease", duration(contract.lease_s)],
-      ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],
-    ]),
-    changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
-    contract.blocks && table(["Block from, UTC", "To", "Product", power.unit], contract.blocks.map((block) =>
-      [dateTime(block.from), dateTime(block.to), block.product ?? contract.product, power.text(total(block.shares_w))])),
   ];
 }
 
@@ -63,6 +48,6 @@ async function extendAudit(entries = []) {
 
 function audit(entries) {
   if (entries.length === 0) return el("p.quiet", "No changes yet.");
-  return table(["Time, UTC", "<Who", "<What"], entries.toReversed().map((entry) =>
+  return table(["Time", "<Who", "<What"], entries.toReversed().map((entry) =>
     [dateTime(entry.time), entry.actor, el("td.words.wrapped", entry.action)]));
 }

@@ -1,5 +1,5 @@
-// The panels that say how the cluster is, and what to do about it.
-import { el, fill, panel } from "./dom.js";
+// The panel that says how the cluster is.
+import { el, panel } from "./dom.js";
 import { date, show } from "./feed.js";
 import { plural } from "./format.js";
 
@@ -42,28 +42,6 @@ export function clusterPanel({ cluster }) {
     const groups = cluster.value?.groups;
     date(node, cluster, groups && `${groups.filter((group) => group.leader).length} of ${groups.length} groups led`);
     show(body, cluster, draw);
-  }
-  return { node, update };
-}
-
-const SEVERITIES = { critical: "alarm", warning: "warning", notice: "quiet" };
-const rank = (warning) => Object.keys(SEVERITIES).indexOf(warning.severity);
-
-export function warningsPanel({ capacity, cluster }) {
-  const body = el("div.scroll", { id: "warnings", tabindex: 0 });
-  const node = panel(".warnings", "Needs attention", "", body);
-
-  function update() {
-    const all = [cluster, capacity].flatMap((feed) => feed.value?.warnings ?? []);
-    all.sort((a, b) => rank(a) - rank(b));
-    date(node, capacity, all.length ? plural(all.length, "item") : "");
-    // Many regions with one trouble have one remedy, which is said once.
-    const kinds = [...new Set(all.map((warning) => warning.code))].map((code) => all.filter((warning) => warning.code === code));
-    const calm = capacity.old || cluster.old ? el("p.stale", "Not known.") : el("p.quiet", "Nothing.");
-    fill(body, all.length === 0 ? calm : el("ul", kinds.map(([first, ...rest]) =>
-      el(`li.${SEVERITIES[first.severity]}`,
-        el("p", first.message, rest.length > 0 && ` And ${rest.length} more like it.`),
-        el("p.remedy", first.remedy)))));
   }
   return { node, update };
 }

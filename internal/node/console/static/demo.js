@@ -31,7 +31,7 @@ export function demoControls(node) {
   ].map(({ id, label, paths }) => ({ paths, node: button(id, label, paths) }));
 
   function update() {
-    if (world.error?.status === 404) stop.abort();
+    if ([403, 404].includes(world.error?.status)) stop.abort();
     if (!world.value) return;
     if (!buttons.hasChildNodes()) fill(buttons, el("h2", "Demo"), controls.map((control) => control.node));
     for (const control of controls) control.node.disabled = world.old || control.paths().length === 0;

@@ -19,11 +19,21 @@ export function el(spec, ...rest) {
 
 const present = (x) => x != null && x !== false;
 
-// fill replaces a node's children, unless they would look the same: a redraw
-// every second must not take away a selection, the focus or a click.
+// fill gives a node new children, but keeps each old one that differs only in
+// what it holds: a redraw every second must not take away a selection, the
+// focus or a click. So a button that is kept must say in an attribute what it acts on.
 export function fill(node, ...children) {
-  const next = el("div", ...children);
-  if (next.innerHTML !== node.innerHTML) node.replaceChildren(...next.childNodes);
+  adopt(node, el("div", ...children));
+}
+
+function adopt(node, next) {
+  const [had, wanted] = [[...node.childNodes], [...next.childNodes]];
+  wanted.forEach((child, i) => {
+    if (!had[i]) node.append(child);
+    else if (had[i].cloneNode().isEqualNode(child.cloneNode())) adopt(had[i], child);
+    else had[i].replaceWith(child);
+  });
+  for (const child of had.slice(wanted.length)) child.remove();
 }
 
 export function panel(spec, title, aside, ...body) {

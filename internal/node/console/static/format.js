@@ -32,6 +32,7 @@ export function duration(seconds) {
   return seconds < 172800 ? `${fixed(seconds / 3600)} h` : `${fixed(seconds / 86400)} days`;
 }
 
-// Times are in UTC, as statements are.
-export const timeOfDay = (t) => new Date(t).toISOString().slice(11, 19);
-export const dateTime = (t) => new Date(t).toISOString().slice(0, 19).replace("T", " ");
+// A product is a preset's name, or a definition that has a name.
+export const productName = (product) => product.name ?? product;
+// productNames names each product in a list once.
+export const productNames = (products) => [...new Set(products.map(productName))].join(", ");

@@ -3,16 +3,23 @@
 // A page is a function from a context to {node, update}. Its update redraws it
 // from its feeds, and is called on any news and at least once a second, so a
 // figure turns old even when nothing arrives to say so.
+import { alarmBar, alarmsPage } from "./alarms.js";
 import { get, session } from "./api.js";
 import { booksPage } from "./books.js";
+import { contractPage } from "./contract.js";
 import { demoControls } from "./demo.js";
-import { devicePage, devicesPage } from "./devices.js";
+import { devicePage } from "./device.js";
 import { el, fill } from "./dom.js";
 import { eventPage, eventsPage } from "./events.js";
 import { Feed } from "./feed.js";
-import { duration, timeOfDay } from "./format.js";
+import { duration } from "./format.js";
+import { historyPage } from "./history.js";
 import { overviewPage } from "./overview.js";
 import { verdict } from "./reserve.js";
+import { responseLink } from "./response.js";
+import { rosterPage } from "./roster.js";
+import { beginSignIn, finishSignIn, offersSignIn } from "./signin.js";
+import { timeOfDay, zone, zoneName } from "./time.js";
 import { Watch } from "./watch.js";
 
 const byID = (id) => document.getElementById(id);
@@ -22,17 +29,27 @@ const routes = [
   [/^#\/events\/(\d+)$/, eventPage],
   [/^#\/events$/, eventsPage],
   [/^#\/devices\/([\w-]+)$/, devicePage],
-  [/^#\/devices(?:\?(.*))?$/, devicesPage],
+  [/^#\/devices(?:\?(.*))?$/, rosterPage],
+  [/^#\/history(?:\?(.*))?$/, historyPage],
+  [/^#\/alarms$/, alarmsPage],
+  [/^#\/contract$/, contractPage],
   [/^#\/books$/, booksPage],
   [/^/, overviewPage],
 ];
 
-async function signIn() {
+async function showLogin(error) {
+  byID("refusal").textContent = error?.message ?? "";
+  byID("login").hidden = false;
+  byID("provider").hidden = !(await offersSignIn());
+}
+
+// A new session takes a moment to reach every node, so its first refusals are not believed.
+async function signIn(patience = 0) {
   try {
     open(await get("v1/whoami", 5));
   } catch (error) {
-    byID("refusal").textContent = error.message;
-    byID("login").hidden = false;
+    if (patience > 0) return setTimeout(signIn, 300, patience - 1);
+    showLogin(error);
     // A wall display finds its way back by itself after the node restarts.
     if (error.status !== 401) retry = setTimeout(signIn, 2000);
   }
@@ -43,10 +60,13 @@ function open(user) {
   byID("console").hidden = false;
   const watch = new Watch();
   const demo = demoControls(byID("demo"));
-  let page, leaving;
+  const bar = alarmBar(byID("alarms"), { watch, user });
+  let page, leaving, shownZone;
 
   function route() {
     leaving?.abort();
+    shownZone = zone();
+    for (const open of document.querySelectorAll("dialog")) open.close();
     const { signal } = (leaving = new AbortController());
     const [pattern, make] = routes.find(([pattern]) => pattern.test(location.hash));
     const follow = (ask, seconds) => new Feed(ask, seconds, signal);
@@ -59,7 +79,10 @@ function open(user) {
   }
 
   function update() {
+    if (shownZone !== zone()) return route();
     updateTop(watch, user);
+    fill(byID("event"), responseLink(watch));
+    bar.update();
     demo.update();
     page.update();
   }
@@ -73,7 +96,7 @@ function open(user) {
 function updateTop({ capacity, cluster, now }, user) {
   const where = cluster.value ? `${cluster.value.name} · ${cluster.value.nodes.find((node) => node.id === cluster.value.node)?.name} · ` : "";
   byID("whereabouts").textContent = `${where}${user.name}`;
-  fill(byID("clock"), timeOfDay(1000 * now), el("small", " UTC"));
+  fill(byID("clock"), timeOfDay(1000 * now), el("small", ` ${zoneName(1000 * now)}`));
   document.title = `${verdict(capacity).word} · prearm`;
 
   const lost = cluster.old && cluster.value !== undefined;
@@ -81,7 +104,7 @@ function updateTop({ capacity, cluster, now }, user) {
   if (!lost) return;
   const others = cluster.value.nodes.filter((node) => node.id !== cluster.value.node);
   fill(byID("banner"),
-    `This node has not answered for ${duration(cluster.age)}, so every figure below is old. Any other serves the same console: `,
+    `No node has answered for ${duration(cluster.age)}, so every figure below is old. If this browser does not yet trust the others, open one: `,
     others.slice(0, 5).map((node) => el("a", { href: `https://${node.api}/` }, node.name)));
 }
 
@@ -95,6 +118,7 @@ function agreesToSwitch() {
 let retry;
 
 byID("leave").addEventListener("click", session.end);
+byID("provider").addEventListener("click", () => beginSignIn().catch(showLogin));
 byID("login").addEventListener("submit", (event) => {
   event.preventDefault();
   clearTimeout(retry);
@@ -109,5 +133,11 @@ if (given) {
   if (!session.held() || session.holds(given) || (await agreesToSwitch())) session.begin(given);
 }
 await document.fonts.load("1rem Inter"); // plots are drawn in it
-if (session.held()) signIn();
-else byID("login").hidden = false;
+try {
+  const secret = await finishSignIn();
+  if (secret) session.begin(secret);
+  if (session.held()) signIn(secret ? 10 : 0);
+  else showLogin();
+} catch (error) {
+  showLogin(error);
+}

@@ -1,22 +1,24 @@
 // The page for the wall: the reserve, the grid and the cluster, now.
-import { clock, FULL, hertz, thresholds, TRIGGER } from "./axes.js";
-import { clusterPanel, warningsPanel } from "./cluster.js";
+import { attentionPanel } from "./alarms.js";
+import { clock, DEEPEST, envelope, frequencies, hertz, owedAt, thresholds } from "./axes.js";
+import { clusterPanel } from "./cluster.js";
 import { el, fill, panel } from "./dom.js";
 import { recentEventsPanel } from "./events.js";
 import { date } from "./feed.js";
 import { duration, fixed, UNKNOWN } from "./format.js";
 import { covering, plot } from "./plot.js";
 import { regionsPanel, unheard, verdictPanel } from "./reserve.js";
+import { responsePanel, running } from "./response.js";
 import { columns, WINDOW } from "./watch.js";
 
 // A sample older than this many seconds is not the frequency now.
 const METER_LIFE = 5;
 
-export function overviewPage({ watch }) {
+export function overviewPage({ watch, follow }) {
   const panels = [
-    verdictPanel(watch), frequencyPanel(watch), clusterPanel(watch),
-    regionsPanel(watch), warningsPanel(watch),
-    trendPanel(watch), curvePanel(watch), recentEventsPanel(watch),
+    verdictPanel(watch, () => running(watch)), responsePanel(watch), frequencyPanel(watch), clusterPanel(watch),
+    regionsPanel(watch), attentionPanel(watch),
+    trendPanel(watch), curvePanel(watch), recentEventsPanel(follow),
   ];
   return {
     node: el("div.overview", panels.map((p) => p.node)),
@@ -40,14 +42,12 @@ function frequencyPanel(watch) {
 
   function update() {
     const last = watch.meter.value?.at(-1);
-    const running = !watch.events.old && watch.events.value.find((event) => event.state === "running");
     const age = meterAge(watch);
     fill(reading, age < METER_LIFE
-      ? el(`span.${last.hz < TRIGGER ? "active" : ""}`, { id: "hz" }, fixed(last.hz, 3), el("small", " Hz"))
-      : el("span.stale", { id: "hz" }, UNKNOWN, el("small", last ? ` ${hertz.text(last.hz)}, ${duration(age)} ago` : " no reading")),
-      running && el("a.active", { id: "running", href: `#/events/${running.id}` }, `Event ${running.id}`));
+      ? el(`span.${last.hz < envelope.trigger_hz ? "active" : ""}`, { id: "hz" }, fixed(last.hz, 3), el("small", " Hz"))
+      : el("span.stale", { id: "hz" }, UNKNOWN, el("small", last ? ` ${hertz.text(last.hz)}, ${duration(age)} ago` : " no reading")));
     date(node, watch.meter, "reference meter");
-    trace.draw(columns(watch.meter.value ?? [], (sample) => sample.hz), { levels: thresholds });
+    trace.draw(columns(watch.meter.value ?? [], (sample) => sample.hz), { levels: thresholds() });
   }
   return { node, update };
 }
@@ -75,11 +75,17 @@ function trendPanel(watch) {
   return { node, update };
 }
 
+/** Reads off the watts at each level of a product. @param {number[]} watts @param {import("./axes.js").Levels} levels @param {number} hz */
+function powerAt(watts, { trigger_hz, full_hz = trigger_hz - 0.3 }, hz) {
+  const level = DEEPEST * owedAt({ trigger_hz, full_hz }, hz);
+  return level && watts[Math.floor(level)] * (1 - (level % 1)) + watts[Math.ceil(level)] * (level % 1);
+}
+
 function curvePanel({ capacity }) {
   const curve = plot({
     title: "What is armed at each frequency",
     lines: [{ label: "contract", tone: "faint", dashed: true }, { label: "ceiling", tone: "bar" }, { label: "floor", tone: "bright", filled: true }],
-    x: { text: hertz.text, reversed: true, range: () => [FULL, 49.9] },
+    x: { text: hertz.text, reversed: true },
     y: percentAxis(0, 105),
   });
   const node = panel(".curve", "Armed response", "", curve.nodes);
@@ -87,16 +93,13 @@ function curvePanel({ capacity }) {
   function update() {
     date(node, capacity, "% of the contract, by Hz");
     if (!capacity.value) return;
-    const { fleet, product } = capacity.value;
-    const deepest = fleet.armed_curve_w.length - 1;
-    const part = (watts) => (unheard(fleet) ? null : ofContract(fleet, watts));
-    const rows = fleet.armed_curve_w.map((armed, level) => [
-      TRIGGER - (level ? ((TRIGGER - FULL) * level) / deepest : 0.001),
-      product === "droop" ? (100 * level) / deepest : 100,
-      fleet.unknown_shards ? null : part(fleet.ceiling_curve_w[level]),
-      part(armed),
-    ]).reverse().concat([TRIGGER, 49.9].map((hz) => [hz, 0, part(0), part(0)]));
-    curve.draw(rows[0].map((_, i) => rows.map((row) => row[i])));
+    const { fleet, regions } = capacity.value;
+    const hz = frequencies(regions.map((region) => region.curve));
+    const line = (known, watts) => hz.map((f) => (known ? ofContract(fleet, regions.reduce((sum, region) => sum + watts(region, f), 0)) : null));
+    curve.draw([hz,
+      line(true, (region, f) => region.share_w * owedAt(region.curve, f)),
+      line(!fleet.unknown_shards, (region, f) => powerAt(region.ceiling_curve_w, region.curve, f)),
+      line(!unheard(fleet), (region, f) => powerAt(region.armed_curve_w, region.curve, f))]);
   }
   return { node, update };
 }

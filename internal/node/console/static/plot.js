@@ -10,12 +10,13 @@ const font = (scale = 1) => `${0.8125 * rem() * scale}px ${rootStyle().fontFamil
 // plot returns the nodes of a plot and its key, and a way to draw in it.
 //
 //   lines   [{label, tone, dashed, filled, stepped}]; a null value is a gap
-//   x, y    {text(value), tick(value), range(min, max)}, and x.reversed, x.steps
+//   x, y    {text(value), tick(value), range(min, max)}, and x.reversed, x.steps, x.splits(min, max, step)
 //   sync    plots with the same sync share a cursor
+//   onSelect(from, to)  is told of a stretch that was dragged over
 //
 // draw takes uPlot's columns, levels [{at, label, tone}] to rule across, and
 // spans [{from, to, label, tone}] to shade.
-export function plot({ title, lines, x, y, sync = undefined }) {
+export function plot({ title, lines, x, y, sync = undefined, onSelect = undefined }) {
   const box = el("div.plot", { role: "img", "aria-label": title });
   const readings = [...lines, x].map(() => el("b"));
   const key = el("div.key", lines.map((line, i) => line.label && el("span", swatch(line), line.label, readings[i])), readings.at(-1));
@@ -38,7 +39,7 @@ export function plot({ title, lines, x, y, sync = undefined }) {
       height: box.clientHeight,
       padding: [rem() / 2, rem(), 0, 0],
       legend: { show: false },
-      cursor: { y: false, points: { show: false }, sync: sync && { key: sync } },
+      cursor: { y: false, points: { show: false }, sync: sync && { key: sync }, drag: { setScale: !onSelect } },
       scales: { x: { time: false, dir: x.reversed ? -1 : 1, ...ranged(x) }, y: ranged(y) },
       axes: [{ ...axis(x), size: 1.75 * rem(), space: 6 * rem() }, { ...axis(y), size: 3.5 * rem(), space: 1.875 * rem() }],
       series: [{}, ...lines.map(series)],
@@ -46,6 +47,7 @@ export function plot({ title, lines, x, y, sync = undefined }) {
         drawClear: [(u) => marks.spans?.forEach((span, i) => shade(u, span, i))],
         drawAxes: [(u) => marks.levels?.forEach((level) => rule(u, level))],
         setCursor: [read],
+        setSelect: [(u) => u.select.width > 0 && onSelect?.(...[0, u.select.width].map((px) => u.posToVal(u.select.left + px, "x")))],
       },
     }, columns, box);
   });
@@ -75,7 +77,7 @@ function swatch({ tone, dashed }) {
   return el("i", { style: { color: `var(--${tone})`, borderTopStyle: dashed ? "dashed" : "solid" } });
 }
 
-function axis({ tick, steps }) {
+function axis({ tick, steps, splits }) {
   const plain = (value, step) => fixed(value, String(step).split(".")[1]?.length ?? 0);
   return {
     stroke: colour("faint"),
@@ -84,6 +86,7 @@ function axis({ tick, steps }) {
     ticks: { show: false },
     values: (_u, values, _axis, _space, step) => values.map((value) => (tick ?? plain)(value, step)),
     ...(steps && { incrs: steps }),
+    ...(splits && { splits: (_u, _axis, min, max, step) => splits(min, max, step) }),
   };
 }
 

@@ -1,7 +1,7 @@
 // The panels that answer "is the contract covered now?"
 import { el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
-import { count, duration, percent, plural, powerScale, UNKNOWN } from "./format.js";
+import { count, duration, percent, plural, powerScale, productName, productNames, UNKNOWN } from "./format.js";
 
 // Below this part of its share, a reserve is short enough to cost money.
 const ENOUGH = 0.97;
@@ -15,6 +15,7 @@ export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.device
 // judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
 // covered, though never short, while some of it is unheard.
 function judge({ armed_w, share_w, lent_w, unknown_shards }) {
+  if (share_w === 0) return { word: "None sold", tone: "quiet" };
   if (armed_w >= share_w) return { word: "Covered", tone: "" };
   if (unknown_shards > 0) return { word: "Not known", tone: "stale" };
   if (armed_w >= ENOUGH * share_w) return { word: "Just short", tone: "warning" };
@@ -29,7 +30,7 @@ export function verdict(capacity) {
 
 // gauge draws the floor solid and the ceiling behind it, against a mark at the share.
 function gauge(reserve, tone, fullScale = FULL_SCALE) {
-  const width = (w) => `${Math.min(100, (100 * w) / (reserve.share_w || 1) / fullScale).toFixed(1)}%`;
+  const width = (w) => `${Math.min(100, (100 * w) / (reserve.share_w || reserve.offered_w || 1) / fullScale).toFixed(1)}%`;
   return el(`div.gauge.${tone}`, { "aria-hidden": "true" },
     reserve.unknown_shards > 0 && el("i.unheard", { style: { width: width(reserve.share_w) } }),
     el("i.ceiling", { style: { width: width(reserve.ceiling_w) } }),
@@ -49,20 +50,20 @@ function lastKnown({ last_known, unknown_shards }, power) {
   return el("span.stale", `${plural(unknown_shards, "shard")} not heard${last}`);
 }
 
-export function verdictPanel({ capacity, cluster }) {
+export function verdictPanel({ capacity, cluster }, givesWay) {
   const body = el("div.stack");
   const node = panel(".verdict", "Contract", "", body);
 
   function draw({ fleet }) {
     const { word, tone } = verdict(capacity);
-    const power = powerScale(fleet.share_w);
+    const power = powerScale(fleet.share_w || fleet.offered_w);
     const { enrolled, armed, fallback } = fleet.devices;
     return [
       el("div.headline",
         el(`strong.${tone}`, { id: "verdict" }, word),
         el(`span.${tone}`, { id: "armed" }, heard(fleet, power.text(fleet.armed_w)), el("small", ` ${power.unit} armed`))),
       gauge(fleet, tone, 1.1),
-      el("p.note", lastKnown(fleet, power) ?? `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`),
+      el("p.note", lastKnown(fleet, power) ?? (fleet.share_w > 0 && `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`)),
       figures([
         ["Contract", power.text(fleet.share_w), power.unit],
         ["Ceiling", heard(fleet, power.text(fleet.ceiling_w)), power.unit],
@@ -74,12 +75,13 @@ export function verdictPanel({ capacity, cluster }) {
   }
 
   function update() {
-    const { product, change } = capacity.value ?? {};
+    node.hidden = Boolean(givesWay());
+    const { regions, change } = capacity.value ?? {};
     // Without the fleet group's leader, this node may have missed a change of contract.
     const unconfirmed = cluster.value && !cluster.value.groups[0]?.leader;
     const terms = change
       ? el("span.warning", `changing: waiting for ${plural(change.waiting_for_shards.length, "shard")} to shrink`)
-      : product && `${product} product`;
+      : regions && productNames(regions.map((region) => region.product));
     date(node, capacity, unconfirmed ? el("span.stale", terms, ", contract not confirmed") : terms);
     show(body, capacity, draw);
   }
@@ -95,13 +97,16 @@ export function regionsPanel({ capacity }) {
   const node = panel(".regions", "Regions", "", body, loans);
 
   function row(region, power) {
-    const { tone } = judge(region);
+    // A silent region's plans are still valid for a lease, so its figures alone would look healthy.
+    const silent = region.silent_shards > 0;
+    const tone = silent ? "alarm" : judge(region).tone;
     const { enrolled, armed, fallback, pending, responding } = region.devices;
     const devices = (n, tone = "") => el(`td.${n ? tone : "quiet"}`, heard(region, count(n)));
     return [
-      el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name),
+      [el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name), silent && el("small.alarm", " silent"),
+        productName(region.product) !== productName(capacity.value.product) && el("small", ` ${productName(region.product)}`)],
       gauge(region, tone),
-      el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))),
+      region.share_w > 0 ? el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))) : el("td.quiet", "none sold"),
       power.text(region.share_w),
       heard(region, power.text(region.armed_w)),
       heard(region, power.text(region.ceiling_w)),

@@ -1,6 +1,8 @@
 // What the console follows on every page, and remembers while it is open.
-import { get } from "./api.js";
+import { get, knowNodes } from "./api.js";
+import { envelope } from "./axes.js";
 import { Feed } from "./feed.js";
+import { useZone } from "./time.js";
 
 // How far back the plots go, in seconds.
 export const WINDOW = 300;
@@ -16,11 +18,16 @@ export const seconds = (time) => Date.parse(time) / 1000;
 export class Watch {
   // The fleet's reserve at each reading, oldest first: {at, fleet}.
   readings = [];
+  // Likewise the response, while there was one: {at, event, owed_w, estimate}.
+  responses = [];
 
-  capacity = new Feed(async () => this.#remember(await get("v1/capacity", 5)), 1);
-  cluster = new Feed(() => get("v1/cluster", 5), 1);
+  // These take the readings that a node makes once a second for all who ask, so one more console costs the cluster nothing.
+  capacity = new Feed(async () => this.#remember(await get("v1/capacity?shared=true", 5)), 1);
+  cluster = new Feed(readCluster, 1);
+  alarms = new Feed(() => get("v1/alarms?shared=true", 5), 1);
+  response = new Feed(async () => this.#rememberResponse(await get("v1/response", 5)), 1);
+  envelope = new Feed(async () => Object.assign(envelope, await get("v1/envelope", 5)), 10);
   meter = new Feed((trace) => this.#extendTrace(trace), 1);
-  events = new Feed(() => get("v1/events?limit=5", 10), 2);
 
   // now is the cluster's time in seconds, so that a wrong clock on the wall
   // display misplaces nothing.
@@ -30,10 +37,13 @@ export class Watch {
   }
 
   #remember(capacity) {
-    const at = seconds(capacity.time);
-    if (at > (this.readings.at(-1)?.at ?? 0)) this.readings.push({ at, fleet: capacity.fleet });
-    while (this.readings[0]?.at < at - MEMORY) this.readings.shift();
+    keep(this.readings, { at: seconds(capacity.time), fleet: capacity.fleet });
     return capacity;
+  }
+
+  #rememberResponse(response) {
+    if (response.event) keep(this.responses, { at: seconds(response.time), ...response });
+    return response;
   }
 
   // A meter that was briefly fast leaves samples in the future. They wait for their time, or they would hide all before them.
@@ -46,6 +56,20 @@ export class Watch {
     const due = leap < 0 ? all : all.slice(0, leap);
     return due.filter((s) => s.at > due.at(-1).at - WINDOW);
   }
+}
+
+function keep(list, item) {
+  if (item.at > (list.at(-1)?.at ?? 0)) list.push(item);
+  while (list[0]?.at < item.at - MEMORY) list.shift();
+}
+
+async function readCluster() {
+  const cluster = await get("v1/cluster?shared=true", 5);
+  // A page that came through a proxy leaves it to that to find a node.
+  const addresses = cluster.nodes.map((node) => node.api);
+  if (addresses.some((address) => new URL(`https://${address}`).origin === location.origin)) knowNodes(addresses);
+  useZone(cluster.time_zone);
+  return cluster;
 }
 
 // columns turns points, each with a time "at", into a plot's columns, and

@@ -1,0 +1,67 @@
+package alarm
+
+import (
+	"testing"
+
+	"prearm/protocol/unit"
+)
+
+// play shows a watcher one warning's severity every two seconds, and records after each look. A dot is no warning.
+func play(w *Watcher, l *Log, from unit.UTC, severities string) unit.UTC {
+	for _, severity := range severities {
+		from += 2000
+		if severity != '.' {
+			w.See(from, Key{Code: "trouble"}, Severity(severity-'0'), string(severity))
+		}
+		changes := w.Changes(from, l.Open())
+		l.Record(changes)
+		l.Record(changes) // as after a lost answer
+		w.DropEnded(from)
+	}
+	return from
+}
+
+func TestAFlickeringWarningIsOneAlarmAndAFleetingOneIsNone(t *testing.T) {
+	var w Watcher
+	var l Log
+	play(&w, &l, 0, "1......11..1.1......")
+	if len(l.Alarms) != 1 || l.Alarms[0].Began != 16_000 || l.Alarms[0].Ended != 28_000 {
+		t.Errorf("the log is %+v", l)
+	}
+}
+
+func TestAnAlarmThatGetsWorseMustBeAcknowledgedAgain(t *testing.T) {
+	var w Watcher
+	var l Log
+	now := play(&w, &l, 0, "11")
+	l.Find(1).AcknowledgedBy = "ann"
+	if now = play(&w, &l, now, "101"); l.Find(1).AcknowledgedBy != "ann" {
+		t.Errorf("the log is %+v", l)
+	}
+	play(&w, &l, now, "2")
+	if a := l.Find(1); a.AcknowledgedBy != "" || a.Severity != 2 || a.Message != "2" || a.Began != 2000 {
+		t.Errorf("the alarm is %+v", a)
+	}
+}
+
+func TestANewWatcherCarriesOnOrEndsWhatItFinds(t *testing.T) {
+	var l Log
+	now := play(new(Watcher), &l, 0, "11")
+	if now = play(new(Watcher), &l, now, "..11"); len(l.Alarms) != 1 || l.Alarms[0].Ended != 0 {
+		t.Errorf("the log is %+v", l)
+	}
+	if play(new(Watcher), &l, now, "......."); l.Alarms[0].Ended != now+2000 {
+		t.Errorf("the log is %+v", l)
+	}
+}
+
+func TestAFullLogKeepsItsOpenAlarms(t *testing.T) {
+	var l Log
+	l.Record([]Alarm{{Key: Key{Code: "old"}, Began: 1}})
+	for i := range unit.UTC(maxLog + 5) {
+		l.Record([]Alarm{{Began: i + 1, Ended: i + 2}})
+	}
+	if len(l.Alarms) != maxLog || l.Find(1) == nil || l.Find(7) != nil {
+		t.Errorf("the log has %d alarms, from %+v", len(l.Alarms), l.Alarms[:2])
+	}
+}

@@ -1,0 +1,75 @@
+package alarm
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+const (
+	// recordAfter is how long a warning must stand to be recorded. An election is over sooner.
+	recordAfter = 1500 * time.Millisecond
+	// endAfter is how long a warning must be gone for its alarm to end, so that one that flickers is one alarm.
+	endAfter = 10 * time.Second
+	// maxSightings bounds what a watcher remembers while nothing can be recorded. The oldest go first.
+	maxSightings = 500
+)
+
+// A Watcher remembers the warnings that one node has seen. It needs no quorum, so an outage of the
+// fleet group is itself recorded, once that is over.
+type Watcher struct {
+	sightings []sighting
+}
+
+type sighting struct {
+	Alarm
+	last unit.UTC
+}
+
+// See notes that a warning stands now, and returns when the watcher first saw it.
+func (w *Watcher) See(now unit.UTC, key Key, severity Severity, message string) (began unit.UTC) {
+	i := slices.IndexFunc(w.sightings, func(s sighting) bool { return s.Key == key && !s.over(now) })
+	if i < 0 {
+		w.sightings = w.sightings[max(len(w.sightings)+1-maxSightings, 0):]
+		w.sightings = append(w.sightings, sighting{Alarm: Alarm{Key: key, Severity: severity, Message: message, Began: now}})
+		i = len(w.sightings) - 1
+	}
+	s := &w.sightings[i]
+	s.last = now
+	if severity > s.Severity {
+		s.Severity = severity
+		s.Message = message
+	}
+	return s.Began
+}
+
+// over reports whether the warning has gone. It has if the clock has leapt, either way.
+func (s *sighting) over(now unit.UTC) bool { return now.Sub(s.last).Abs() > endAfter }
+
+// Changes returns what a log with the given open alarms has yet to record. An open alarm that
+// this watcher has not seen counts as seen now, since the election that made it the recorder may hide the warning.
+func (w *Watcher) Changes(now unit.UTC, open []Alarm) (changes []Alarm) {
+	for _, a := range open {
+		if !slices.ContainsFunc(w.sightings, func(s sighting) bool { return s.Key == a.Key }) {
+			w.See(now, a.Key, a.Severity, a.Message)
+		}
+	}
+	for _, s := range w.sightings {
+		i := slices.IndexFunc(open, func(a Alarm) bool { return a.Key == s.Key })
+		switch {
+		case i < 0 && s.last.Sub(s.Began) < recordAfter:
+		case s.over(now):
+			s.Ended = s.last
+			changes = append(changes, s.Alarm)
+		case i < 0 || s.Severity > open[i].Severity:
+			changes = append(changes, s.Alarm)
+		}
+	}
+	return changes
+}
+
+// DropEnded forgets the warnings that have gone. Call it once they are recorded, or are another node's to record.
+func (w *Watcher) DropEnded(now unit.UTC) {
+	w.sightings = slices.DeleteFunc(w.sightings, func(s sighting) bool { return s.over(now) })
+}

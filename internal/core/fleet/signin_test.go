@@ -1,0 +1,52 @@
+package fleet
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+)
+
+func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
+	s := State{Config: &Config{Tokens: []Token{NewToken(FirstToken, Administer, "admin", 1)}}}
+	apply := func(c Command) *Refusal {
+		c.Time = 1000
+		entry, _ := json.Marshal(c)
+		return s.Apply(entry)
+	}
+	do := func(c Command) {
+		if refusal := apply(c); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Operate}}
+	signIn := func(person, secret string) Command {
+		return Command{SignIn: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(secret)}}
+	}
+	works := func(secret string) bool {
+		_, refusal := s.Config.Authorize(HashSecret(secret), Operate, 2000)
+		return refusal == nil
+	}
+
+	for _, byToken := range []Command{{Provider: provider}, signIn("thief", "x")} {
+		byToken.Bearer = HashSecret("admin")
+		if refusal := apply(byToken); refusal == nil || refusal.Ground != Forbidden {
+			t.Errorf("a token's %+v got %v", byToken, refusal)
+		}
+	}
+	if apply(Command{Provider: &Provider{Issuer: "http://id.example.com", ClientID: "a", GroupsClaim: "b", Roles: provider.Roles}}) == nil {
+		t.Error("a provider with no TLS was taken")
+	}
+	for _, end := range []Command{{Provider: provider}, {ResetTokens: &s.Config.Tokens[0]}} {
+		do(Command{Provider: provider})
+		do(signIn("bob", "bob"))
+		for i := range 2 * maxSessions {
+			do(signIn("ann", fmt.Sprint(i)))
+		}
+		if len(s.Config.Sessions) != 1+maxSessionsEach || !works("bob") || !works(fmt.Sprint(2*maxSessions-1)) || works("0") {
+			t.Errorf("after ann has signed in again and again, the sessions are %+v", s.Config.Sessions)
+		}
+		if do(end); works("bob") {
+			t.Errorf("a session outlived %+v", end)
+		}
+	}
+}

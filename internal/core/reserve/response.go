@@ -1,0 +1,61 @@
+package reserve
+
+import (
+	"cmp"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/settlement"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// staleAfter is how old a meter's sample or a shard's may be. It outlasts an election.
+const staleAfter = 10 * time.Second
+
+// Response returns what is owed now under a contract, and estimates from the shards' readings what is delivered.
+func Response(owing settlement.Owing, sold contract.Contract, readings []Reading, now unit.UTC) api.Response {
+	r := api.Response{Time: now.Time()}
+	if owing.Event == 0 || now.Sub(owing.At) > staleAfter {
+		return r
+	}
+	for _, watts := range owing.Owed {
+		r.Owed += watts
+	}
+	r.Event, r.Estimate = uint64(owing.Event), estimate(owing, sold, readings, now)
+	return r
+}
+
+// estimate scales each shard's sample up to its floor. A shard with no recent sample, such as one that
+// is cut off from its homes, is taken to deliver the same part of what its floor should as the others do.
+func estimate(owing settlement.Owing, sold contract.Contract, readings []Reading, now unit.UTC) *api.Estimate {
+	var e api.Estimate
+	var delivered, responding, sampledDue, wholeDue, ages float64
+	for i := range readings {
+		r, sample := &readings[i], &readings[i].Sample
+		part := float64(owing.Owed[r.Region]) / float64(max(sold.Shares[r.Region], 1))
+		due := part * float64(r.Floor[plan.Deepest])
+		wholeDue += due
+		if sample.From <= max(owing.Crossing, now.Add(-staleAfter)) || sample.Floor[plan.Deepest] <= 0 || sample.Devices <= 0 {
+			continue
+		}
+		// Under a line only some homes owe anything at this frequency, and chance decides how many of those are sampled.
+		level := min(plan.Level(part*float64(plan.Deepest)), plan.Deepest)
+		if sample.Floor[level] <= 0 {
+			level = plan.Deepest
+		}
+		sampledDue += due
+		delivered += float64(sample.Delivered) * float64(r.Floor[level]) / float64(sample.Floor[level])
+		responding += float64(r.Armed * sample.Responding / sample.Devices)
+		ages += now.Sub(sample.From).Seconds() * float64(sample.Devices)
+		e.Sampled += sample.Devices
+	}
+	if e.Sampled == 0 || sampledDue == 0 && wholeDue > 0 {
+		return nil
+	}
+	scale := cmp.Or(wholeDue, 1) / cmp.Or(sampledDue, 1)
+	e.Delivered, e.Responding = unit.Watts(delivered*scale), int(responding*scale)
+	e.Age = api.InSeconds(api.Seconds(ages / float64(e.Sampled)).Duration())
+	return &e
+}

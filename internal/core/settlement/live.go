@@ -1,0 +1,61 @@
+package settlement
+
+import (
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// longestMemory bounds how far back a live figure looks. No product's response lasts so long.
+const longestMemory = 2 * time.Hour
+
+// An Owing is what is owed in an event that is still running, as of the meter's latest sample. It is zero in calm.
+type Owing struct {
+	Event        EventID
+	Crossing, At unit.UTC
+	// Owed is by region.
+	Owed map[string]unit.Watts
+}
+
+// Owing returns what a contract owes at the last sample that is not after a time.
+func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
+	trace := m.Trace[:m.Trace.search(by+1)]
+	if len(m.Events) == 0 || len(trace) == 0 {
+		return Owing{}
+	}
+	e, at := m.Events[len(m.Events)-1], trace[len(trace)-1].At
+	running := at < e.End.Add(plan.ReleaseDwell)
+	if at < e.Crossing || !running && (!e.Timed || at.Sub(e.End) > longestMemory) {
+		return Owing{}
+	}
+	trace = trace[trace.search(max(e.Crossing, at.Add(-longestMemory))):]
+	o := Owing{Event: e.ID, Crossing: e.Crossing, At: at, Owed: make(map[string]unit.Watts)}
+	perMegawatt := make(map[contract.Product]unit.Watts)
+	for region, share := range sold.Shares {
+		product := sold.ProductOf(region)
+		if _, known := perMegawatt[product]; !known {
+			perMegawatt[product] = productOf(product, e.Band).owedAfter(trace, unit.Megawatt)
+		}
+		o.Owed[region] = share * perMegawatt[product] / unit.Megawatt
+		running = running || o.Owed[region] > 0
+	}
+	if !running {
+		return Owing{}
+	}
+	return o
+}
+
+// owedAfter returns what a share owes at the end of a trace. Each sample counts until the next.
+func (p Product) owedAfter(trace Trace, share unit.Watts) unit.Watts {
+	var depths []unit.Millihertz
+	t := trace[0].At
+	for i, next := range trace[1:] {
+		for ; t < next.At; t = t.Add(Tick) {
+			depths = append(depths, p.depth(trace[i].Frequency))
+		}
+	}
+	depths = append(depths, p.depth(trace[len(trace)-1].Frequency))
+	return p.owed(depths, share)[len(depths)-1]
+}

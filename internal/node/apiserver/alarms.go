@@ -1,0 +1,56 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"prearm/api"
+	"prearm/internal/core/alarm"
+	"prearm/internal/core/fleet"
+)
+
+type alarmPath struct {
+	ID uint64 `path:"id" minimum:"1"`
+}
+
+type alarmHistoryQuery struct {
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"2000" doc:"How many of the newest."`
+}
+
+func (s *Server) alarmRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/alarms", id: "list-alarms", summary: "List the alarms that stand now, worst first"},
+		func(ctx context.Context, in *freshness) (*body[[]api.Alarm], error) {
+			v, err := s.look(ctx, *in)
+			return reply(s.alarms(&v), err)
+		})
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/alarms/history", id: "list-past-alarms", summary: "List the latest recorded alarms, oldest first"},
+		func(ctx context.Context, in *alarmHistoryQuery) (*body[[]api.Alarm], error) {
+			history, err := s.cfg.Fleet.AlarmHistory(ctx, in.Limit)
+			return reply(each(history, alarm.Alarm.Shown), err)
+		})
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/alarms/{id}/acknowledgement", id: "acknowledge-alarm", summary: "Record that the caller has seen an alarm"},
+		func(ctx context.Context, in *alarmPath) (*struct{}, error) {
+			return nil, s.doOnce(ctx, fleet.Command{Acknowledge: in.ID})
+		})
+}
+
+// alarms returns a view's warnings, each with what is recorded of it. The console, prearm status and
+// Prometheus all read this one list.
+func (s *Server) alarms(v *view) []api.Alarm {
+	open, now := cmp.Or(v.log, new(alarm.Log)).Alarms, s.now()
+	s.watching.Lock()
+	defer s.watching.Unlock()
+	return s.watcher.Standing(now, slices.Concat(v.cluster.Warnings, v.capacity.Warnings), open)
+}
+
+func (m metricWriter) alarms(alarms []api.Alarm) {
+	standing := make(map[api.Warning]bool) // a series may appear only once
+	for _, a := range alarms {
+		if key := (api.Warning{Code: a.Code, Severity: a.Severity, Region: a.Region, Subject: a.Subject}); !standing[key] {
+			standing[key] = true
+			m.gauge("alarm", "An alarm that stands now, as this node sees it.", 1,
+				"alert", a.Alert, "code", a.Code, "severity", a.Severity, "region", a.Region, "subject", a.Subject)
+		}
+	}
+}

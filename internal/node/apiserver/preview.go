@@ -1,0 +1,31 @@
+package apiserver
+
+import (
+	"context"
+
+	"prearm/api"
+	"prearm/internal/core/reserve"
+	"prearm/protocol/contract"
+)
+
+// previewContract refuses what setContract would, and otherwise says what that would do.
+func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*body[api.Preview], error) {
+	config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
+	if in.Body.BasedOn != "" && in.Body.BasedOn != digestOf(config.Schedule) {
+		return nil, conflict("the contract has changed since this one was read: start again")
+	}
+	ended := func(b contract.Block) bool { return b.To <= now }
+	next, err := s.merge(config.Schedule.Without(ended), in.Body)
+	if err != nil {
+		return nil, err
+	}
+	next = next.Without(ended)
+	if err := next.Check(config.Regions()); err != nil {
+		return nil, invalid("with the blocks that are booked, %v", err)
+	}
+	if _, err := s.checkShards(ctx, config, next, now); err != nil {
+		return nil, err
+	}
+	capacity, err := s.tick(ctx)
+	return reply(reserve.Preview(config.Schedule, next, &capacity), err)
+}

@@ -1,0 +1,216 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/oauth2"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/fleet"
+)
+
+// The console sends a browser to the provider, and it comes back with a code. The fleet group's leader
+// redeems the code itself, so no other node can vouch for anyone.
+
+const (
+	providerTimeout = 5 * time.Second
+	// discoveryLife is how long the provider's description of itself is kept.
+	discoveryLife = time.Minute
+	maxSignInBody = 16 << 10
+	// Anyone may try to sign in, and each try calls the provider. So a node passes on only this many.
+	signInsPerSecond = 2
+	signInBurst      = 50
+)
+
+var signInCall = rpc.LeaderJSON[redemption, string, *huma.ErrorModel]("api.sign-in")
+
+// A redemption is a provider's code, with what the browser chose before it asked for one.
+type redemption struct {
+	Code     string `json:"code"`
+	Verifier string `json:"verifier"`
+	Nonce    string `json:"nonce"`
+	Redirect string `json:"redirect_uri"`
+}
+
+func (s *Server) signInRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/provider", id: "get-provider", summary: "See the OpenID Connect provider"},
+		func(context.Context, *struct{}) (*body[api.Provider], error) {
+			p := cmp.Or(s.cfg.FleetConfig().Provider, new(fleet.Provider))
+			shown := api.Provider{Issuer: p.Issuer, ClientID: p.ClientID, Scopes: p.Scopes, GroupsClaim: p.GroupsClaim, Roles: map[string]string{}}
+			for group, role := range p.Roles {
+				shown.Roles[group] = role.String()
+			}
+			return reply(shown, nil)
+		})
+	// A token that could set the provider could let its thief back in after every token was reset.
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/provider", id: "set-provider", summary: "Let people sign in through a provider, and end every session"}, s.setProvider)
+	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/provider", id: "remove-provider", summary: "Turn sign-in off, and end every session"},
+		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+			return nil, s.doOnce(ctx, fleet.Command{Provider: new(fleet.Provider)})
+		})
+
+	s.mux.Handle("GET /sign-in", s.withoutToken(s.beginSignIn))
+	s.mux.Handle("POST /sign-in", s.withoutToken(s.finishSignIn))
+}
+
+func (s *Server) setProvider(ctx context.Context, in *body[api.Provider]) (*struct{}, error) {
+	p := &fleet.Provider{Issuer: in.Body.Issuer, ClientID: in.Body.ClientID, Scopes: in.Body.Scopes, GroupsClaim: in.Body.GroupsClaim, Roles: map[string]fleet.Role{}}
+	for group, name := range in.Body.Roles {
+		role, err := fleet.ParseRole(name)
+		if err != nil {
+			return nil, invalid("group %q: %v", group, err)
+		}
+		p.Roles[group] = role
+	}
+	if p.Issuer == "" {
+		return nil, invalid("there is no issuer: give the provider's address")
+	}
+	return nil, s.doOnce(ctx, fleet.Command{Provider: p})
+}
+
+// withoutToken serves a step of signing in.
+func (s *Server) withoutToken(step func(context.Context, *http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), defaultTimeout)
+		defer cancel()
+		r.Body = http.MaxBytesReader(w, r.Body, maxSignInBody)
+		answer, err := step(ctx, r)
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			refusal := problem(err)
+			w.WriteHeader(refusal.GetStatus())
+			answer = refusal
+		}
+		_ = json.NewEncoder(w).Encode(answer) // the browser may have gone
+	}
+}
+
+var errNoProvider = huma.Error404NotFound("people cannot sign in here: use a token, or see prearm sign-in set")
+
+func (s *Server) provider() (*fleet.Provider, error) {
+	if config := s.cfg.FleetConfig(); config != nil && config.Provider != nil {
+		return config.Provider, nil
+	}
+	return nil, errNoProvider
+}
+
+func (s *Server) discover(ctx context.Context, p *fleet.Provider) (*oidc.Provider, error) {
+	return s.discoveries.get(ctx, p.Issuer, discoveryLife, func(ctx context.Context) (*oidc.Provider, error) {
+		found, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), p.Issuer)
+		if err != nil {
+			s.cfg.Log.Warn("asking the OpenID Connect provider", "error", err)
+			return nil, huma.Error503ServiceUnavailable("the sign-in provider does not answer: tokens still work")
+		}
+		return found, nil
+	})
+}
+
+var providerClient = &http.Client{Timeout: providerTimeout}
+
+// beginSignIn says where a browser is to go.
+func (s *Server) beginSignIn(ctx context.Context, _ *http.Request) (any, error) {
+	p, err := s.provider()
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.discover(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	scope := strings.Join(append([]string{oidc.ScopeOpenID}, p.Scopes...), " ")
+	return map[string]string{"address": found.Endpoint().AuthURL, "client_id": p.ClientID, "scope": scope}, nil
+}
+
+func (s *Server) finishSignIn(ctx context.Context, r *http.Request) (any, error) {
+	var in redemption
+	if err := json.NewDecoder(r.Body).Decode(&in); err != nil || in.Code == "" || in.Verifier == "" || in.Nonce == "" {
+		return nil, invalid("give a code, its verifier, its nonce and its redirect_uri")
+	}
+	if _, err := s.provider(); err != nil {
+		return nil, err
+	}
+	if s.cfg.Fleet.Leader() == topology.Nobody {
+		return nil, huma.Error503ServiceUnavailable("signing in needs a quorum: tokens, and sessions that have begun, still work")
+	}
+	if !s.signIns.Allow() {
+		return nil, huma.Error429TooManyRequests("too many are signing in at once: try again, or use a token")
+	}
+	secret, err := signInCall.Ask(ctx, s.cfg.Leaders, topology.Fleet, in)
+	return map[string]string{"secret": secret}, err
+}
+
+// redeem begins a session, and returns its secret. It runs on the fleet group's leader.
+func (s *Server) redeem(ctx context.Context, _ topology.GroupID, in redemption) (string, error) {
+	p, err := s.provider()
+	if err != nil {
+		return "", err
+	}
+	found, err := s.discover(ctx, p)
+	if err != nil {
+		return "", err
+	}
+	claims, err := s.claims(oidc.ClientContext(ctx, providerClient), found, p.ClientID, in)
+	if err != nil {
+		s.unauthorized.Add(1)
+		return "", huma.Error401Unauthorized("the provider does not vouch for this sign-in: " + err.Error())
+	}
+	secret := api.NewSecret()
+	signIn := &fleet.SignIn{Issuer: p.Issuer, Name: fleet.SessionName(personOf(claims)), Hash: fleet.HashSecret(secret)}
+	groups, _ := claims[p.GroupsClaim].([]any)
+	for _, group := range append(groups, claims[p.GroupsClaim]) { // some providers give a lone group as a string
+		if name, ok := group.(string); ok && p.Roles[name] != 0 && !slices.Contains(signIn.Groups, name) {
+			signIn.Groups = append(signIn.Groups, name)
+		}
+	}
+	if err := s.cfg.Fleet.Do(ctx, signIn.Name, fleet.Command{SignIn: signIn}); err != nil {
+		return "", problem(err)
+	}
+	return secret, nil
+}
+
+// claims redeems a code, and returns the claims of its ID token once that has been verified.
+func (s *Server) claims(ctx context.Context, p *oidc.Provider, clientID string, in redemption) (claims map[string]any, _ error) {
+	config := oauth2.Config{ClientID: clientID, ClientSecret: s.cfg.ClientSecret, Endpoint: p.Endpoint(), RedirectURL: in.Redirect}
+	if config.ClientSecret == "" {
+		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	tokens, err := config.Exchange(ctx, in.Code, oauth2.VerifierOption(in.Verifier))
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		return nil, fmt.Errorf("it says %q", refusal.ErrorCode)
+	} else if err != nil {
+		return nil, errors.New("it does not answer")
+	}
+	raw, _ := tokens.Extra("id_token").(string)
+	token, err := p.Verifier(&oidc.Config{ClientID: clientID, Now: func() time.Time { return s.now().Time() }}).Verify(ctx, raw)
+	if err != nil {
+		return nil, err
+	}
+	if token.Nonce != in.Nonce {
+		return nil, errors.New("its answer is to another sign-in")
+	}
+	err = token.Claims(&claims)
+	return claims, err
+}
+
+// personOf names a person by their address if the provider has verified it, and otherwise by its own id for them.
+// People can often choose their other names, and so could pass for each other in the audit log.
+func personOf(claims map[string]any) string {
+	if email, _ := claims["email"].(string); email != "" && claims["email_verified"] == true {
+		return email
+	}
+	subject, _ := claims["sub"].(string)
+	return subject
+}

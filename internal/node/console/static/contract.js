@@ -1,0 +1,190 @@
+// What has been sold, and changing it. Every change is previewed first.
+import { ask, get, put, remove } from "./api.js";
+import { calendar, envelope } from "./axes.js";
+import { dialog, field, select } from "./dialog.js";
+import { el, figures, fill, panel, table } from "./dom.js";
+import { date, show } from "./feed.js";
+import { duration, fixed, powerScale, productName, productNames, UNKNOWN } from "./format.js";
+import { covering, plot } from "./plot.js";
+import { ahead, fromInput, minute, toInput, zone } from "./time.js";
+import { seconds } from "./watch.js";
+
+const HOUR = 3600;
+const DAY = 24 * HOUR;
+
+/** @param {Record<string, number>} shares */
+const total = (shares) => Object.values(shares).reduce((sum, w) => sum + w, 0);
+const sharesIn = (contract, block) => ({ ...contract.shares_w, ...block?.shares_w });
+// A sale is the standing contract, or a block.
+const productIn = (sale, region) => sale.products?.[region] ?? sale.product;
+const productsIn = (contract, sale) => productNames(regionsOf(contract).map((region) => productIn(sale, region)));
+const regionsOf = (contract) => Object.keys(contract.shares_w);
+
+/** The market's midnight so many days after a time. @param {number} now @param {number} days */
+function midnight(now, days) {
+  const shown = (Math.floor((now + ahead(now)) / DAY) + days) * DAY;
+  return shown - ahead(shown - ahead(now));
+}
+
+export function contractPage({ watch, user, follow }) {
+  const status = follow(() => get("v1/contract", 5), 3);
+  const may = user.role !== "read";
+  const [edit, book] = [["edit", "Change…", editStanding], ["book", "Book a block…", editBlock]]
+    .map((/** @type {any[]} */ [id, label, open]) => el("button", { id, onclick: () => open(status, watch.now) }, label));
+  const [standing, blocks] = [el("div.stack.scroll"), el("div.scroll", { id: "blocks" })];
+  const sold = soldPanel(watch, status);
+  const panels = [
+    panel(".standing", "Standing contract", "", standing, el("div.buttons", edit)),
+    panel(".blocks", "Booked blocks", "", blocks, el("div.buttons", book)),
+  ];
+
+  function drawStanding({ contract, changing, unconfirmed }) {
+    const power = powerScale(total(contract.shares_w));
+    const offer = (name) => {
+      const region = watch.capacity.value?.regions.find((r) => r.name === name);
+      return !region || region.unknown_shards || watch.capacity.old ? el("span.stale", UNKNOWN) : power.text(region.offered_w);
+    };
+    return [
+      unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
+      figures([
+        ["Sold", power.text(total(contract.shares_w)), power.unit], ["Product", productsIn(contract, contract)], ["Lease", duration(contract.lease_s)],
+        ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],
+      ]),
+      changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
+      table(["Region", "<Product", `Share, ${power.unit}`, "On offer now", "May cover"], regionsOf(contract).map((name) =>
+        [name, productName(productIn(contract, name)), power.text(contract.shares_w[name]), offer(name), `${contract.cover_percent[name]}%`])),
+    ];
+  }
+
+  function drawBlocks({ contract }) {
+    const booked = contract.blocks?.filter((block) => seconds(block.to) > watch.now) ?? [];
+    if (booked.length === 0) return el("p.quiet", "None: the standing contract applies.");
+    const power = powerScale(total(contract.shares_w));
+    const cancel = (block) => el("button", { "data-block": `${block.from} of ${contract.based_on}`, onclick: () => cancelBlock(status, block, watch.capacity.value) }, "Cancel…");
+    return table(["From", "<To", "<Product", power.unit, ""], booked.map((block) =>
+      [minute(block.from), minute(block.to), productsIn(contract, block), power.text(total(sharesIn(contract, block))), may ? cancel(block) : ""]));
+  }
+
+  function update() {
+    panels.forEach((node) => date(node, status));
+    show(standing, status, drawStanding);
+    show(blocks, status, drawBlocks);
+    edit.hidden = book.hidden = !may || !status.value;
+    sold.update();
+  }
+  return { node: el("div.contract", sold.node, panels), update };
+}
+
+// soldPanel draws what is sold against the present offer, from now until the end of tomorrow.
+function soldPanel(watch, status) {
+  const period = () => [watch.now, midnight(watch.now, 2)];
+  let power = powerScale(0);
+  let region = "";
+  const sold = plot({
+    title: "What is sold, until the end of tomorrow",
+    lines: [{ label: "on offer now", tone: "bar", dashed: true }, { label: "sold", tone: "bright", filled: true, stepped: true }],
+    x: calendar(period),
+    y: { text: (v) => `${fixed(v, power.digits)} ${power.unit}`, range: covering(0, 1) },
+  });
+  const choices = el("div.chips.fixed");
+  const node = panel(".wide.ahead", "Today and tomorrow", "", choices, sold.nodes);
+
+  function update() {
+    if (!status.value) return;
+    const { contract } = status.value;
+    fill(choices, ["", ...regionsOf(contract)].map((name) =>
+      el("button.choice", { "data-region": name, "aria-pressed": String(name === region), onclick: () => ((region = name), update()) }, name || "Fleet")));
+    const [from, to] = period();
+    const edges = contract.blocks?.flatMap((block) => [block.from, block.to].map(seconds)) ?? [];
+    const times = [...new Set([from, to, ...edges.filter((time) => from < time && time < to)])].sort((a, b) => a - b);
+    const due = times.map((time) => sharesIn(contract, contract.blocks?.find((block) => seconds(block.from) <= time && time < seconds(block.to))))
+      .map((shares) => (region ? shares[region] : total(shares)));
+    const reserve = region ? watch.capacity.value?.regions.find(({ name }) => name === region) : watch.capacity.value?.fleet;
+    const offer = reserve?.unknown_shards === 0 ? reserve.offered_w : null;
+    power = powerScale(Math.max(offer, ...due));
+    date(node, status, `${power.unit}, by ${zone()} time`);
+    sold.draw([times, times.map(() => power.of(offer)), due.map(power.of)]);
+  }
+  return { node, update };
+}
+
+// saleFields returns inputs for each region's megawatts and product, and a way to read them.
+function saleFields(contract) {
+  const regions = regionsOf(contract);
+  const products = new Map([...envelope.presets, ...regions.map((name) => productIn(contract, name))].map((product) => [productName(product), product]));
+  const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, [...products.keys()], productName(productIn(contract, name))));
+  const all = select({ id: "product", onchange: () => all.value && chosen.forEach((one) => (one.value = all.value)) }, ["", ...products.keys()]);
+  const shares = regions.map((name) => el("input", { type: "number", min: 0, step: "any", value: contract.shares_w[name] / 1e6, "data-share": name }));
+  const byRegion = (read) => Object.fromEntries(regions.map((name, i) => [name, read(i)]));
+  function share(i) {
+    if (shares[i].value === "") throw new Error(`Give ${regions[i]} a share.`);
+    return Math.round(1e6 * shares[i].value);
+  }
+  function read() {
+    const sold = byRegion((i) => products.get(chosen[i].value));
+    const kept = chosen.some((one) => one.value === productName(contract.product));
+    return { product: kept ? contract.product : sold[regions[0]], products: sold, shares_w: byRegion(share) };
+  }
+  return { nodes: [field("One product for all", all), el("div.fields", regions.map((name, i) => field(`${name}, MW`, [shares[i], chosen[i]])))], read };
+}
+
+// A form sends back the contract that it was opened on, so it cannot undo a change that was made meanwhile.
+function editStanding(status) {
+  const contract = { ...status.value.contract, blocks: undefined };
+  const sale = saleFields(contract);
+  const [lease, checkIn, sustain] = ["lease", "check_in", "sustain"].map((id) => el("input", { id, type: "number", value: contract[`${id}_s`] }));
+  dialog("Change the standing contract", [el("div.fields", field("Lease, s", lease), field("Check-in, s", checkIn), field("Sustain, s", sustain)), sale.nodes], {
+    label: "Preview",
+    stays: true,
+    run: (close) => preview(status, close, { ...contract, ...sale.read(), lease_s: Number(lease.value), check_in_s: Number(checkIn.value), sustain_s: Number(sustain.value) }),
+  });
+}
+
+function editBlock(status, now) {
+  const { contract } = status.value;
+  const [from, to] = ["from", "to"].map((id, i) => el("input", { id, type: "datetime-local", value: toInput(midnight(now, 1) + i * HOUR) }));
+  const sale = saleFields(contract);
+  const time = (input) => new Date(1000 * fromInput(input.value)).toISOString();
+  dialog("Book a block", [el("div.fields.pair", field(`From, in ${zone()}`, from), field("To", to)), sale.nodes], {
+    label: "Preview",
+    stays: true,
+    run: (close) => preview(status, close, { ...contract, blocks: [{ from: time(from), to: time(to), ...sale.read() }] }),
+  });
+}
+
+function changeTable(regions) {
+  const power = powerScale(Math.max(...regions.map((r) => r.after_w)));
+  return table(["Region", "<Product", `Before, ${power.unit}`, "After", "On offer now"], regions.map((r) => [
+    r.region, r.product, power.text(r.before_w), el(r.after_w === r.before_w ? "span.quiet" : "b", power.text(r.after_w)),
+    el(`span.${r.offered_w < r.after_w ? "warning" : ""}`, power.text(r.offered_w)),
+  ]));
+}
+
+async function preview(status, closeForm, contract) {
+  const { terms, periods, warnings } = await ask("v1/contract/preview", contract);
+  const changes = terms.length + periods.length > 0;
+  dialog("What would change", el("div.stack", { id: "preview" },
+    warnings.map((warning) => el("p.warning", warning.message)),
+    !changes && el("p", "Nothing."),
+    terms.map((term) => el("p", term)),
+    periods.map((period) => [el("h2", period.from ? `${minute(period.from)} to ${minute(period.to)}` : "Standing"), changeTable(period.regions)]),
+  ), changes && {
+    label: warnings.length ? "Sell it anyway" : "Sell it",
+    async run() {
+      await put("v1/contract", contract);
+      closeForm();
+      status.refresh();
+    },
+  });
+}
+
+function cancelBlock(status, block, capacity) {
+  const { contract } = status.value;
+  const regions = regionsOf(contract).map((region) => ({
+    region, product: productName(productIn(contract, region)), before_w: sharesIn(contract, block)[region], after_w: contract.shares_w[region],
+    offered_w: capacity?.regions.find((r) => r.name === region && r.unknown_shards === 0)?.offered_w,
+  }));
+  dialog("Cancel this block?",
+    el("div.stack", { id: "preview" }, el("p", `From ${minute(block.from)} to ${minute(block.to)} the standing contract would apply.`), changeTable(regions)),
+    { label: "Cancel the block", run: () => remove(`v1/contract/blocks/${block.from}`).then(() => status.refresh()) });
+}
