@@ -1,0 +1,148 @@
+// Jobs times an operator's jobs, through the command line, on five real nodes on this machine.
+// The homes send reports through the gateways, but do not otherwise check in.
+//
+//	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 7
+//
+// Each line has a job's seconds, and the processor seconds of the nodes and of the command.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+var (
+	program  = flag.String("prearm", "prearm", "the `PROGRAM` to time")
+	homes    = flag.Int("homes", 240_000, "how many homes to enrol")
+	regions  = flag.Int("regions", 5, "how many regions they are in")
+	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
+	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
+	stages   = flag.String("stages", "roster,statements,revoke,backup,restart,restore", "what to time after enrolling")
+	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Panic(err)
+	}
+	return v
+}
+
+func check(err error) { must(0, err) }
+
+func main() {
+	flag.Parse()
+	*program = must(filepath.Abs(*program))
+	if *profiles != "" {
+		*profiles = must(filepath.Abs(*profiles))
+		check(os.MkdirAll(*profiles, 0o755))
+	}
+	dir := must(os.MkdirTemp("", "jobs"))
+	defer os.RemoveAll(dir)
+	check(os.Chdir(dir))
+
+	writeRoster("devices.csv", 0, *homes)
+	c := found()
+	defer c.stop()
+	all := map[string]func(){
+		"enrol": c.enrol, "roster": c.roster, "statements": c.statements, "revoke": c.revoke, "backup": c.backup, "restart": c.restart, "restore": c.restore,
+	}
+	for stage := range strings.SplitSeq(strings.TrimSuffix("enrol,"+*stages, ","), ",") {
+		if stage == "statements" {
+			c.dip()
+		}
+		c.profile(stage, all[stage])
+	}
+}
+
+func (c *cluster) enrol() { c.job("enrol", "device enroll devices.csv --out credentials") }
+
+func (c *cluster) roster() {
+	c.job("status", "status")
+	c.job("show a device", "device show home-7")
+	c.job("list devices", "device list")
+	c.job("list the newest", "device list --enrolled-since "+time.Now().UTC().Format(time.RFC3339))
+	c.job("suspend", "device suspend home-8")
+	c.job("availability", "availability")
+}
+
+// dip gives the cluster its events, and their reports.
+func (c *cluster) dip() {
+	check(c.run("clock trust wall"))
+	first := time.Now().Truncate(time.Second).Add(time.Second)
+	trace := []byte("seconds,hz\n")
+	for tick := range 20**dips*20 + 100 {
+		hz := 50.0
+		if tick%400 >= 200 && tick%400 < 300 {
+			hz = 49.6
+		}
+		trace = fmt.Appendf(trace, "%.2f,%g\n", float64(tick)/20, hz)
+	}
+	check(os.WriteFile("trace.csv", trace, 0o600))
+	// A report is not saved before its date, and a trace not before its end.
+	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 13*time.Second)))
+	c.timed("(the homes report)", func() error { return report(first) })
+	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 4*time.Second)))
+	check(c.run("meter import trace.csv --start " + first.Add(-10*time.Second).UTC().Format(time.RFC3339)))
+}
+
+func (c *cluster) statements() {
+	c.job("settle", "settle 1")
+	c.job("export CSV", "settle 1 --revision 1 --csv event.csv")
+	c.job("export Parquet", "settle 1 --revision 1 --parquet event.parquet")
+	if delivered := strings.Count(string(must(os.ReadFile("event.csv"))), ",delivered,"); delivered != *homes {
+		log.Panicf("%d homes delivered, of %d", delivered, *homes)
+	}
+	for event := 2; event <= *dips; event++ {
+		check(os.Remove("event.csv"))
+		c.job(fmt.Sprint("settle and export ", event), fmt.Sprintf("settle %d --csv event.csv --series series-%[1]d.csv", event))
+	}
+	c.job("exclude one home", "device exclude home-7 --event 1 --reason test")
+	c.job("close", "settle 1 --close --accept-gap test")
+	c.job("strays", "strays")
+}
+
+func (c *cluster) revoke() {
+	var ids []byte
+	for _, h := range readHomes(*revoked) {
+		ids = fmt.Appendln(ids, h.ID)
+	}
+	check(os.WriteFile("revoked", ids, 0o600))
+	c.job(fmt.Sprint("revoke ", *revoked), "device revoke-list revoked --authority c/operator/authority.json")
+}
+
+func (c *cluster) backup() { c.job("backup", "backup backup") }
+
+func (c *cluster) restart() {
+	const last = nodes - 1
+	c.nodes[last].Kill()
+	time.Sleep(2 * time.Second)
+	c.start(last)
+	c.timed("restart", c.whole)
+
+	c.nodes[last].Kill()
+	check(os.RemoveAll(fmt.Sprintf("c/n%d/data", last)))
+	time.Sleep(2 * time.Second)
+	c.start(last)
+	c.timed("refill", c.whole)
+}
+
+func (c *cluster) restore() {
+	for i, n := range c.nodes {
+		n.Kill()
+		check(os.RemoveAll(fmt.Sprint("c/n", i)))
+	}
+	c.job("restore", "restore backup --authority c/operator/authority.json --out restored")
+	c.root = "restored"
+	for i := range nodes {
+		c.start(i)
+	}
+	c.timed("start", c.whole)
+	writeRoster("one.csv", *homes, 1)
+	c.timed("until enrolment works", func() error { return retry(func() error { return c.run("device enroll one.csv --out one") }) })
+}
