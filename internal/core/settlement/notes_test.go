@@ -43,7 +43,7 @@ func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
 	}
 	revision, records := &Revision{Event: theDip, Longest: time.Minute}, fold(x.Extract)
 	revision.Limit(records)
-	lines := strings.Split(string(export(t, NewCSV, Rows(revision, "north", records))), "\n")[1:]
+	lines := strings.Split(string(export(t, CSV, Rows(revision, "north", records))), "\n")[1:]
 	for i := range want {
 		if !strings.HasSuffix(lines[i], want[i]) {
 			t.Errorf("%s should end in %s", lines[i], want[i])

@@ -55,6 +55,8 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 
 // HandleRelayed has the server run the requests that other nodes relay to it.
 func (s *Server) HandleRelayed() {
+	s.settler.Serve()
+	straysJob.Handle(s.settler, s.findStrays)
 	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
 	handleRelayed(s, editCall, s.editDevices, nil)

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sim/history"
@@ -22,6 +24,9 @@ import (
 
 // ErrPartial is returned with a settlement that reports a shard as lacking.
 var ErrPartial = errors.New("the settlement lacks a shard")
+
+// statementsAtOnce lets the nodes make one statement while the last is being read.
+const statementsAtOnce = 2
 
 // Settle returns the final settlement, once Watch has returned. It keeps asking
 // for a whole one until its timeout has run out.
@@ -43,18 +48,23 @@ func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
 	if err != nil {
 		return s, fmt.Errorf("list the events: %w", err)
 	}
-	partial := false
-	for _, event := range events {
-		if event.End.Before(o.epoch) {
-			continue // of an earlier run on the same cluster
-		}
-		settled, err := o.statement(ctx, event)
-		if err != nil {
-			return s, fmt.Errorf("settle event %d: %w", event.ID, err)
-		}
-		s.Events = append(s.Events, settled)
-		partial = partial || settled.Partial
+	events = slices.DeleteFunc(events, func(e api.Event) bool { return e.End.Before(o.epoch) }) // of an earlier run on the same cluster
+	settled := make([]history.Event, len(events))
+	var fetching errgroup.Group
+	fetching.SetLimit(statementsAtOnce)
+	for i, event := range events {
+		fetching.Go(func() (err error) {
+			if settled[i], err = o.statement(ctx, event); err != nil {
+				return fmt.Errorf("settle event %d: %w", event.ID, err)
+			}
+			return nil
+		})
 	}
+	if err := fetching.Wait(); err != nil {
+		return s, err
+	}
+	s.Events = append(s.Events, settled...)
+	partial := slices.ContainsFunc(settled, func(e history.Event) bool { return e.Partial })
 	strays, err := o.client.Strays(ctx, o.epoch.Add(-time.Hour), time.Now().Add(time.Hour))
 	if err != nil {
 		return s, fmt.Errorf("list the activations that fit no event: %w", err)

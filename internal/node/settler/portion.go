@@ -1,0 +1,173 @@
+package settler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+)
+
+// This file has what a shard's leader does for a statement.
+
+// contextMargin is how much further each way reports are read, to help place others.
+const contextMargin = 10 * time.Minute
+
+var portionJob = NewJob[task, portion]("portion")
+
+// A task asks about one cut of a revision.
+type task struct {
+	Revision settlement.Revision
+	// A Cut whose Through is zero is made at the end of the log.
+	Cut settlement.Cut
+	// Format, unless empty, asks for the rows in place of the series.
+	Format settlement.Format `json:",omitempty"`
+	Region string            `json:",omitempty"`
+	// Closed are the other events' statements that may hold the same reports.
+	Closed []settlement.Revision `json:",omitempty"`
+}
+
+func taskFor(r *settlement.Revision, cut settlement.Cut) task {
+	return task{Revision: r.Of(cut.Shard), Cut: cut}
+}
+
+// A portion is what is kept of one shard's records of an event.
+type portion struct {
+	Cut settlement.Cut
+	// Reach holds the times at which placing looked for events.
+	Reach settlement.Span
+	// Series is an encoded [settlement.Series], and TooSoon is [settlement.Turnout.TooSoon].
+	Series  []byte `json:",omitempty"`
+	TooSoon bool   `json:",omitempty"`
+	// Rows are in the task's format, and compressed.
+	Rows []byte `json:",omitempty"`
+
+	// sliced says that the records came in several slices.
+	sliced bool
+}
+
+// A keeper takes what it needs from some of a shard's records, which are then dropped.
+type keeper func([]settlement.Record)
+
+func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion, error) {
+	r := &t.Revision
+	if t.Format == "" {
+		series, turnout := settlement.NewSeries(r.Event), settlement.Turnout{}
+		p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
+			series.Add(records)
+			turnout.Add(r, records)
+		})
+		p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
+		return p, err
+	}
+	var rows [][]settlement.Row
+	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) { rows = append(rows, settlement.Rows(r, t.Region, records)) })
+	if err == nil && p.sliced {
+		rows[0], err = s.sorted(ctx, p.Cut, slices.Concat(rows...))
+	}
+	if err == nil {
+		p.Rows = s2.Encode(nil, t.Format.Encode(rows[0]))
+	}
+	return p, err
+}
+
+// sorted puts the rows of a cut in order of enrolment.
+func (s *Settler) sorted(ctx context.Context, cut settlement.Cut, rows []settlement.Row) ([]settlement.Row, error) {
+	roster, err := s.roster(ctx, cut.Shard, cut.Through)
+	position := make(map[string]int, len(roster))
+	for i := range roster {
+		position[roster[i].ID.String()] = i
+	}
+	slices.SortFunc(rows, func(a, b settlement.Row) int { return position[a.Device] - position[b.Device] })
+	return rows, err
+}
+
+// queryFor asks for the reports of a revision's event, in one of its cuts.
+func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
+	span := r.Around.Holes.Reports(r.Event)
+	if r.Since != 0 {
+		span = span.Hull(settlement.ReportsFor(settlement.Span{From: r.Since, To: r.Since}))
+	}
+	if r.Neighbours.To != 0 {
+		span = span.Hull(settlement.ReportsFor(r.Neighbours))
+	}
+	return shard.Query{From: span.From, To: span.To, Through: cut.Through, Expired: cut.Expired, Clocks: r.Around.Clocks}
+}
+
+// readPortion folds one shard's reports, and gives the records to keep.
+func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut settlement.Cut, keep keeper) (portion, error) {
+	p := portion{Cut: settlement.Cut{Shard: cut.Shard, Expired: cut.Expired}}
+	err := s.fill(ctx, r, &p, queryFor(r, cut), keep)
+	return p, err
+}
+
+// fill first counts what the whole shard says of the event, and then makes its records final. If their dates alone
+// do not place all of the reports, it counts again with the reports before and after them, which may rule some events out.
+func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query, keep keeper) error {
+	tally, whole, err := s.count(ctx, r, p, q)
+	q.Through = p.Cut.Through
+	if err == nil && tally.Doubt {
+		q.From = q.From.Add(-contextMargin)
+		q.To = q.To.Add(contextMargin)
+		tally, whole, err = s.count(ctx, r, p, q)
+	}
+	if err != nil {
+		return err
+	}
+	if search := tally.Search(); search != nil {
+		if err := s.search(ctx, r, p, search); err != nil {
+			return err
+		}
+	}
+	p.Reach = tally.Reach
+
+	finish := func(f *settlement.Folded) {
+		tally.Apply(f)
+		p.Cut.Totals.Add(settlement.Total(f.Records))
+		p.Cut.Digest += settlement.Digest(f.Records)
+		keep(f.Records)
+	}
+	if p.sliced = whole == nil; !p.sliced {
+		finish(whole)
+		return nil
+	}
+	return s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, _ bool) { finish(r.Fold(x)) })
+}
+
+// count tallies a shard's records. It returns them too, if they came in one slice.
+func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole *settlement.Folded, err error) {
+	tally = r.NewTally()
+	err = s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, more bool) {
+		p.Cut.Through, p.Cut.FirstMinute = x.Through, x.FirstMinute(q)
+		folded := r.Fold(x)
+		tally.Add(folded)
+		q.NoParts = q.NoParts || more // the records will be folded again, and counting needs no power
+		if !q.NoParts {
+			whole = folded
+		}
+	})
+	return tally, whole, err
+}
+
+// search allows for an event whose clock was wrong. It reads the shard's whole archive for the reports that a portion misses.
+func (s *Settler) search(ctx context.Context, r *settlement.Revision, p *portion, search *settlement.Search) error {
+	q := shard.Query{To: settlement.LastTime, Through: p.Cut.Through, Expired: p.Cut.Expired, NoMembers: true, NoParts: true, Clocks: r.Around.Clocks}
+	for {
+		page, err := s.ExtractPage(ctx, p.Cut.Shard, q)
+		if err != nil {
+			return err
+		}
+		search.Add(&page)
+		if page.More == 0 {
+			break
+		}
+		q.After = page.More
+	}
+	if earliest, changed := search.Finish(); changed {
+		p.Cut.FirstMinute = min(p.Cut.FirstMinute, shard.Minute(earliest))
+	}
+	return nil
+}
