@@ -1,0 +1,50 @@
+package settler
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// BenchmarkABusyShard settles and exports the fourth of seven dips that came 20 s apart.
+func BenchmarkABusyShard(b *testing.B) {
+	const homes, dips, perBlock, apart = 20_000, 7, 500, 20 * time.Second
+	f := &madeUpFleet{homes: homes, blocks: dips * homes / perBlock}
+	f.block = func(n int, add func(int, *checkin.Report)) {
+		dip := n * perBlock / homes
+		r := checkin.Report{
+			Nonce: 1, Number: checkin.ReportNumber(dip + 1), Version: 1, Curve: plan.Curve{Watts: 1000}, Energy: 5_000_000,
+			Crossing: crossing.Add(time.Duration(dip) * apart), Duration: 6 * time.Second,
+			Power: []checkin.Breakpoint{{After: time.Second / 5}, {After: time.Second, Watts: 1000}},
+		}
+		for i := range perBlock {
+			add((n*perBlock+i)*7919%homes, &r)
+		}
+	}
+	var trace settlement.Trace
+	for at := -time.Minute; at < dips*apart+time.Minute; at += time.Second {
+		hz := plan.Nominal
+		if 0 <= at && at < dips*apart && at%apart < 5*time.Second {
+			hz = unit.Millihertz(49_600)
+		}
+		trace = append(trace, settlement.Sample{At: crossing.Add(at), Frequency: hz})
+	}
+	f.meter.TrustWall = true
+	f.meter.Add(trace)
+	s, e := f.settler(1), f.meter.Events[3]
+	for b.Loop() {
+		draft, err := s.Draft(b.Context(), &fleet.Case{Event: e, Trace: trace, Basis: settlement.Wall, Spell: f.meter.Spell(e)}, nil)
+		if err != nil || delivered(&draft.Revision) != homes {
+			b.Fatalf("the cuts are %+v, and the error is %v", draft.Revision.Cuts, err)
+		}
+		if err := s.WriteRecords(b.Context(), &draft.Revision, settlement.CSV, io.Discard); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
