@@ -73,7 +73,7 @@ func (c *cluster) roster() {
 
 // dip gives the cluster its events, and their reports.
 func (c *cluster) dip() {
-	check(c.run("clock trust wall"))
+	check(c.run("clock trust wall --authority c/operator/authority.json"))
 	first := time.Now().Truncate(time.Second).Add(time.Second)
 	trace := []byte("seconds,hz\n")
 	for tick := range 20**dips*20 + 100 {
