@@ -75,3 +75,18 @@ func (e DeviceEdit) Check() error {
 	}
 	return nil
 }
+
+// MaxRevocations is the most devices in one Revocations.
+const MaxRevocations = 1000
+
+// Revocations shut some devices out for good: all of them, or none.
+type Revocations struct {
+	Devices []Revocation `json:"devices" doc:"Up to 1,000."`
+	Disown  bool         `json:"disown,omitempty" doc:"They were never this fleet's, so give their shares to others without waiting for their leases."`
+}
+
+// A Revocation names one of those devices.
+type Revocation struct {
+	Device    checkin.DeviceID `json:"device"`
+	Signature string           `json:"signature,omitempty" doc:"The authority's revocation, as in the protocol, in hex. Without it the device is not told, and goes on following its fallback."`
+}

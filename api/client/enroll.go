@@ -33,7 +33,7 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
 	devices, held := all.Devices, all.Held
 	credentials := make([]api.Credential, len(devices))
-	err := inBatches(ctx, devices, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+	err := inBatches(ctx, devices, api.MaxEnrolment, enrolmentsAtOnce, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
 		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 		for _, a := range batch {
 			if fallback, ok := held[a.Name]; ok {
@@ -70,20 +70,20 @@ func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress
 
 // Vet is a dry run of Enroll: it returns the error that Enroll would, and enrols nothing.
 func (c *Client) Vet(ctx context.Context, devices []api.Applicant, progress func(done int)) error {
-	return inBatches(ctx, devices, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
+	return inBatches(ctx, devices, api.MaxEnrolment, enrolmentsAtOnce, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
 		return c.Call(ctx, http.MethodPost, "/v1/devices?dry_run=true", api.Applications{Devices: batch}, nil)
 	})
 }
 
-func inBatches(ctx context.Context, devices []api.Applicant, progress func(int), send func(context.Context, int, []api.Applicant) error) error {
+func inBatches[T any](ctx context.Context, devices []T, size, atOnce int, progress func(int), send func(context.Context, int, []T) error) error {
 	var (
 		mu   sync.Mutex
 		done int
 	)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(enrolmentsAtOnce)
-	for first := 0; first < len(devices); first += api.MaxEnrolment {
-		batch := devices[first:min(first+api.MaxEnrolment, len(devices))]
+	group.SetLimit(atOnce)
+	for first := 0; first < len(devices); first += size {
+		batch := devices[first:min(first+size, len(devices))]
 		group.Go(func() error {
 			if err := send(ctx, first, batch); err != nil {
 				return batchError{err, first}

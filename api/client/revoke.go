@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"net/url"
 
+	"prearm/api"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 )
@@ -31,4 +33,29 @@ func (c *Client) revoke(ctx context.Context, id checkin.DeviceID, query url.Valu
 	}
 	path := url.URL{Path: "/v1/devices/" + id.String(), RawQuery: query.Encode()}
 	return c.Call(ctx, http.MethodDelete, path.String(), nil, nil)
+}
+
+// revocationsAtOnce is how many requests of RevokeAll are in flight.
+const revocationsAtOnce = 4
+
+// RevokeAll is Revoke, or Disown, for any number of devices. After an error some may have been revoked.
+// If progress is not nil, it is told how many are done.
+func (c *Client) RevokeAll(ctx context.Context, devices []checkin.DeviceID, disown bool, progress func(done int)) error {
+	return inBatches(ctx, devices, api.MaxRevocations, revocationsAtOnce, progress, func(ctx context.Context, _ int, batch []checkin.DeviceID) error {
+		terms, err := fetch[api.DeviceTerms](ctx, c, request{method: http.MethodPost, path: "/v1/devices/terms", body: api.TermsRequest{Devices: batch}})
+		if err != nil {
+			return err
+		}
+		if len(terms.Enrolled) != len(batch) {
+			return fmt.Errorf("asked for the keys of %d devices, and got %d", len(batch), len(terms.Enrolled))
+		}
+		all := api.Revocations{Devices: make([]api.Revocation, len(batch)), Disown: disown}
+		for i, id := range batch {
+			if all.Devices[i].Device = id; c.signingKey != nil {
+				signed := handshake.SignRevocation(c.signingKey, id, terms.Enrolled[i].PublicKey)
+				all.Devices[i].Signature = hex.EncodeToString(signed[:])
+			}
+		}
+		return c.Call(ctx, http.MethodPost, "/v1/revocations", all, nil)
+	})
 }

@@ -179,16 +179,15 @@ func (s session) enroll(applicants []api.Applicant, held api.Applications, input
 	}
 	// If the list needs several requests, check all of it first. A single request is all or nothing anyway.
 	if len(applicants) > api.MaxEnrolment {
-		checked := s.progress("checked %d of %d")
-		if err := s.Vet(s.ctx, applicants, func(done int) { checked(done, len(applicants)) }); err != nil {
+		if err := s.Vet(s.ctx, applicants, s.bar("checked", len(applicants))); err != nil {
 			return explain(err, 0, "nothing was enrolled")
 		}
 	}
 	buffer := bufio.NewWriter(w)
-	encoder, enrolled := json.NewEncoder(buffer), s.progress("enrolled %d of %d")
+	encoder, enrolled := json.NewEncoder(buffer), s.bar("enrolled", len(applicants))
 	for first := 0; first < len(applicants); first += enrolmentRound {
 		held.Devices = applicants[first:min(first+enrolmentRound, len(applicants))]
-		credentials, err := s.EnrollAgain(s.ctx, held, func(done int) { enrolled(first+done, len(applicants)) })
+		credentials, err := s.EnrollAgain(s.ctx, held, func(done int) { enrolled(first + done) })
 		if err != nil {
 			return explain(err, first, "enrolment stopped")
 		}

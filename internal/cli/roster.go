@@ -6,14 +6,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"prearm/protocol/checkin"
-)
-
-const (
-	// revocationsInFlight is how many revocations are sent at once, so that several can share one Raft commit.
-	revocationsInFlight = 8
 )
 
 func deviceRevokeListCommand() *cobra.Command {
@@ -27,16 +21,7 @@ func deviceRevokeListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		revoke := s.Revoke
-		if disown {
-			revoke = s.Disown
-		}
-		calls, ctx := errgroup.WithContext(s.ctx)
-		calls.SetLimit(revocationsInFlight)
-		for _, id := range ids {
-			calls.Go(func() error { return revoke(ctx, id) })
-		}
-		if err := calls.Wait(); err != nil {
+		if err := s.RevokeAll(s.ctx, ids, disown, s.bar("revoked", len(ids))); err != nil {
 			return fmt.Errorf("%w; some may have been revoked, and repeating the command is harmless", err)
 		}
 		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %d devices", len(ids)) })

@@ -119,8 +119,8 @@ func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
 	for c, want := range map[*Command]Role{
 		new(enrol(0, 1)): Operate,
 		new(suspend(7)):  Operate,
-		{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: 7}}}}: Authority,
-		{Receipt: &Receipt{Shard: 1}}:                                Authority,
+		{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: []shard.Revoked{{Device: 7}}}}}}: Authority,
+		{Receipt: &Receipt{Shard: 1}}: Authority,
 	} {
 		if got := c.Needs(); got != want {
 			t.Errorf("%+v needs the role %v", c, got)

@@ -499,7 +499,7 @@ func TestARevokedDevicesRatingHoldsBackNoLoan(t *testing.T) {
 		north := w.regions[0]
 		huge := north.homes[0].Applicant
 		huge.ID, huge.Name, huge.Rating = huge.ID+1<<40, "huge", checkin.MaxWatts
-		for _, e := range []shard.Entry{{Order: &shard.Order{Enroll: []shard.Applicant{huge}}}, {Order: &shard.Order{Revoke: huge.ID}}} {
+		for _, e := range []shard.Entry{{Order: &shard.Order{Enroll: []shard.Applicant{huge}}}, {Order: &shard.Order{Revoke: []shard.Revoked{{Device: huge.ID}}}}} {
 			if out := w.commit(north, e); out.Err != nil {
 				t.Fatal(out.Err)
 			}

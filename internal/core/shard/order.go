@@ -22,11 +22,9 @@ type Order struct {
 	// LeastShare, with Enroll, is the shard's part of the least share that is sold for any time. Zero sets no bound on fallbacks.
 	LeastShare unit.Watts `json:",omitempty"`
 
-	Revoke checkin.DeviceID `json:",omitempty"`
-	// Disown says that the revoked device was never the fleet's, so its share is free at once.
+	Revoke []Revoked `json:",omitempty"`
+	// Disown says that the revoked devices were never the fleet's, so their shares are free at once.
 	Disown bool `json:",omitempty"`
-	// Revocation, unless nil, is kept for the revoked device to fetch.
-	Revocation *Revocation `json:",omitempty"`
 
 	Suspension Suspension `json:",omitzero"`
 	Edit       *Edit      `json:",omitempty"`
@@ -53,11 +51,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 	switch {
 	case len(o.Enroll) > 0:
 		return s.enroll(o.Enroll, o.LeastShare)
-	case o.Revoke != 0:
-		if err := s.revoke(o.Revoke, o.Disown); err != nil {
-			return nil, err
-		}
-		s.roster.revocations.keep(o.Revoke, o.Revocation)
+	case len(o.Revoke) > 0:
+		return nil, s.revokeAll(o.Revoke, o.Disown)
 	case o.Suspension.Action != 0:
 		return nil, s.applySuspension(o.Suspension)
 	case o.Edit != nil:
@@ -80,7 +75,7 @@ func appendOrder(b []byte, o *Order) []byte {
 		return b
 	}
 	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
-	b = appendRevocation(wire.Flags(wire.Uint(b, o.Revoke), o.Disown), o.Revocation)
+	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
 
@@ -90,9 +85,8 @@ func readOrder(r *wire.Reader) *Order {
 		return nil
 	}
 	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
-	o.Revoke = checkin.DeviceID(r.Uint())
+	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
-	o.Revocation = readRevocation(r)
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)
 	return o

@@ -12,6 +12,33 @@ import (
 // A Revocation is the authority's signature on the end of a device's service. A shard only keeps it, for the device to check.
 type Revocation = [ed25519.SignatureSize]byte
 
+// A Revoked is a device that an order shuts out.
+type Revoked struct {
+	Device checkin.DeviceID
+	// Signature, unless nil, is kept for the device to fetch.
+	Signature *Revocation `json:",omitempty"`
+}
+
+// revokeAll returns ErrNotEnrolled if one of the devices is not. It revokes the others even so.
+func (s *Shard) revokeAll(devices []Revoked, disown bool) (failure error) {
+	for _, d := range devices {
+		if err := s.revoke(d.Device, disown); err != nil {
+			failure = err
+		} else {
+			s.roster.revocations.keep(d.Device, d.Signature)
+		}
+	}
+	return failure
+}
+
+func appendRevoked(b []byte, d Revoked) []byte {
+	return appendRevocation(wire.Fixed(b, d.Device), d.Signature)
+}
+
+func readRevoked(r *wire.Reader) Revoked {
+	return Revoked{checkin.DeviceID(r.Fixed()), readRevocation(r)}
+}
+
 // revocations are those of the revoked members that have one.
 type revocations map[checkin.DeviceID]*Revocation
 

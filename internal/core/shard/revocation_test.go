@@ -11,7 +11,7 @@ func TestARevocationIsKeptForItsDevice(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	r, signed := w.regions[0], shard.Revocation{1, 63: 2}
 	id := r.homes[0].ID
-	for _, o := range []shard.Order{{Revoke: id}, {Revoke: id, Revocation: &signed}, {Revoke: id, Disown: true}} {
+	for _, o := range []shard.Order{{Revoke: []shard.Revoked{{Device: id}}}, {Revoke: []shard.Revoked{{Device: id, Signature: &signed}}}, {Revoke: []shard.Revoked{{Device: id}}, Disown: true}} {
 		if err := w.commit(r, shard.Entry{Order: &o}).Err; err != nil {
 			t.Fatal(err)
 		}

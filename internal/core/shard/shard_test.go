@@ -151,13 +151,13 @@ func TestWhoIsTurnedAway(t *testing.T) {
 	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: checkin.MaxWatts}); a.Plan.Curve.Watts != r.homes[0].Rating {
 		t.Errorf("an offer beyond the rating got %v", a.Plan.Curve)
 	}
-	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: r.homes[0].ID}}).Err; err != nil {
+	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: r.homes[0].ID}}}}).Err; err != nil {
 		t.Fatal(err)
 	}
 	if verdict, _, _ := w.ask(checkin.Request{Number: 3}); verdict != shard.Stranger || r.Summary().Ceiling[0] == 0 {
 		t.Errorf("a revoked device got verdict %v, or left the ceiling before its lease ended", verdict)
 	}
-	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: 1}}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
+	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: 1}}}}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
 		t.Errorf("revoking a stranger: %v", err)
 	}
 }

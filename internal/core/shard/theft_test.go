@@ -141,13 +141,13 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	theirs := r.homes[own:]
 	darken(theirs[:own/2], true)
 	for _, h := range theirs[:own/2] {
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID}})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}}})
 	}
 	run(shard.Period)
 
 	before := periods()
 	for _, h := range append(theirs, theirs...) { // an order may be repeated
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID, Disown: true}})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}, Disown: true}})
 	}
 	for i, p := range periods() {
 		switch most := truth[p.From] * 101 / 100; {
@@ -176,7 +176,7 @@ func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
 	answer()
 	before := record[0]
 	for _, h := range r.homes {
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: h.ID, Disown: true}})
+		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}, Disown: true}})
 	}
 	answer()
 	if len(record) != 2 || !reflect.DeepEqual(record[0], before) || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {

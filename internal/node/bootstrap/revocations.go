@@ -22,14 +22,18 @@ type Revocation struct {
 // An audit entry is text, and copies of old ones must stay readable, so this wording is fixed.
 var revokedDevice = regexp.MustCompile(`^revoked (and disowned )?device "(.*)" \(([0-9a-f]{16})\)$`)
 
-// RevocationIn returns the revocation that an entry records, if it does.
-func RevocationIn(e api.AuditEntry) (r Revocation, found bool) {
-	parts := revokedDevice.FindStringSubmatch(e.Action)
-	if parts == nil || e.Actor != fleet.AuthorityActor || r.Device.UnmarshalText([]byte(parts[3])) != nil {
-		return Revocation{}, false
+// RevocationsIn returns the revocations that an entry records.
+func RevocationsIn(e api.AuditEntry) (all []Revocation) {
+	for action := range strings.SplitSeq(e.Action, "; ") {
+		var r Revocation
+		parts := revokedDevice.FindStringSubmatch(action)
+		if parts == nil || e.Actor != fleet.AuthorityActor || r.Device.UnmarshalText([]byte(parts[3])) != nil {
+			return nil
+		}
+		r.Name, r.Disowned = parts[2], parts[1] != ""
+		all = append(all, r)
 	}
-	r.Name, r.Disowned = parts[2], parts[1] != ""
-	return r, true
+	return all
 }
 
 // RepeatRevocations has the restored cluster begin without the devices and tokens that were revoked after the
@@ -45,14 +49,12 @@ func (b *Backup) RepeatRevocations(audit []api.AuditEntry) ([]Revocation, error)
 	}
 	var later []Revocation
 	for _, e := range audit {
-		r, found := RevocationIn(e)
-		if found { // even an earlier one, since the log has it before the shard does
-			b.revocations = append(b.revocations, r)
-		}
+		found := RevocationsIn(e)
+		b.revocations = append(b.revocations, found...) // even earlier ones, since the log has them before the shards do
 		switch {
 		case e.Number <= state.LastAudit.Number:
-		case found:
-			later = append(later, r)
+		case found != nil:
+			later = append(later, found...)
 		case strings.HasPrefix(e.Action, "revoked all "):
 			b.FleetConfig.Tokens = nil
 		case strings.HasPrefix(e.Action, "revoked token "):

@@ -76,17 +76,22 @@ func (j Job[Q, A]) Handle(s *Settler, do func(context.Context, shard.ID, Q) (A, 
 func (j Job[Q, A]) Ask(ctx context.Context, s *Settler, id shard.ID, question Q) (A, error) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	watching.Go(func() {
-		defer giveUp()
-		for err := error(nil); err == nil && clock.Sleep(ctx, watchInterval); {
+		for clock.Sleep(ctx, watchInterval) {
 			brief, cancel := context.WithTimeout(ctx, pageTimeout-watchInterval)
-			_, err = s.Shards.Extract(brief, id, shard.Query{Through: 1, After: 1, NoMembers: true})
+			if _, err := s.Shards.Extract(brief, id, shard.Query{Through: 1, After: 1, NoMembers: true}); err != nil {
+				giveUp(err)
+			}
 			cancel()
 		}
 	})
-	return j.call.Ask(ctx, s.Leaders, topology.GroupID(id), question)
+	answer, err := j.call.Ask(ctx, s.Leaders, topology.GroupID(id), question)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("reading the reports of shard %d: %w", id, context.Cause(ctx))
+	}
+	return answer, err
 }
 
 // InOrder works on several shards at once, or on one in a storm, and visits the results in order. It stops when visit fails.

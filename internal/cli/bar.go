@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/mattn/go-isatty"
+)
+
+// bar returns a function that is told how much of a total is done. On a terminal it draws
+// a bar, which it wipes at the end. Anywhere else it is [session.progress].
+func (s session) bar(verb string, total int) func(done int) {
+	if file, ok := s.err.(*os.File); !ok || !isatty.IsTerminal(file.Fd()) {
+		tell := s.progress(verb + " %d of %d")
+		return func(done int) { tell(done, total) }
+	}
+	const wipe = "\r\x1b[K"
+	began := time.Now()
+	return func(done int) {
+		if fmt.Fprint(s.err, wipe); 0 < done && done < total {
+			fmt.Fprint(s.err, drawBar(verb, done, total, time.Since(began)))
+		}
+	}
+}
+
+func drawBar(verb string, done, total int, taken time.Duration) string {
+	const width = 24
+	left := (taken / time.Duration(done) * time.Duration(total-done)).Round(time.Second)
+	return fmt.Sprintf("%s [%-*s] %d of %d, %v left ", verb, width, strings.Repeat("=", width*done/total), done, total, left)
+}

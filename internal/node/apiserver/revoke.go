@@ -1,0 +1,119 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+)
+
+// vetsAtOnce is how many of a request's revocations are checked at once.
+const vetsAtOnce = 32
+
+type revocation struct {
+	DevicePath
+	Disown    bool   `query:"disown" doc:"It was never this fleet's, so give its share to others without waiting for its lease."`
+	Signature string `query:"signature" pattern:"^[0-9a-fA-F]{128}$" doc:"The authority's revocation, as in the protocol. Without it the device is not told, and goes on following its fallback."`
+}
+
+func (s *Server) revokeDevice(ctx context.Context, in *revocation) (*struct{}, error) {
+	return nil, s.revoke(ctx, api.Revocations{Devices: []api.Revocation{{Device: in.id(), Signature: in.Signature}}, Disown: in.Disown})
+}
+
+// revoke orders all of the revocations in one entry, or none. It leaves out those that would change nothing.
+func (s *Server) revoke(ctx context.Context, in api.Revocations) error {
+	if len(in.Devices) == 0 || len(in.Devices) > api.MaxRevocations {
+		return invalid("%d devices: revoke 1 to %d at a time", len(in.Devices), api.MaxRevocations)
+	}
+	members, err := s.onRosters(ctx, each(in.Devices, func(r api.Revocation) checkin.DeviceID { return r.Device }))
+	if err != nil {
+		return err
+	}
+	due := make([]shard.Revoked, len(in.Devices))
+	var vetting errgroup.Group
+	vetting.SetLimit(vetsAtOnce)
+	for i, r := range in.Devices {
+		vetting.Go(func() (err error) {
+			due[i], err = s.vetRevocation(ctx, r, members[r.Device], in.Disown)
+			return err
+		})
+	}
+	if err := vetting.Wait(); err != nil {
+		return err
+	}
+	if due = slices.DeleteFunc(due, func(r shard.Revoked) bool { return r.Device == 0 }); len(due) == 0 {
+		return nil
+	}
+
+	config, verb := s.cfg.FleetConfig(), "revoked"
+	if in.Disown {
+		verb = "revoked and disowned"
+	}
+	var notes []string
+	byShard := map[shard.ID][]shard.Revoked{}
+	for _, r := range due {
+		id := config.Topology.ShardOf(r.Device)
+		byShard[id] = append(byShard[id], r)
+		notes = append(notes, fmt.Sprintf("%s device %q (%v)", verb, members[r.Device].Name, r.Device))
+	}
+	c := fleet.Command{Note: strings.Join(notes, "; ")}
+	c.ID = changeID(ctx, c.Note, config.Epoch) // in a new epoch, the shards may have lost the first try
+	for _, id := range slices.Sorted(maps.Keys(byShard)) {
+		c.Orders = append(c.Orders, fleet.Order{Shard: id, Order: shard.Order{Revoke: byShard[id], Disown: in.Disown}})
+	}
+	return s.order(ctx, c)
+}
+
+// vetRevocation returns what to order, or the zero Revoked if the device is as it should be.
+func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Member, disown bool) (shard.Revoked, error) {
+	due := shard.Revoked{Device: r.Device}
+	if r.Signature != "" {
+		var signed handshake.Revocation
+		if signed.UnmarshalText([]byte(r.Signature)) != nil || !signed.Valid(s.cfg.FleetConfig().Keys.Authority, r.Device, m.PublicKey) {
+			return due, invalid("the signature is not the authority's revocation of %q: use prearm device revoke", m.Name)
+		}
+		due.Signature = (*shard.Revocation)(&signed)
+	}
+	switch {
+	case m.Revoked == 0 || disown:
+		return due, nil
+	case due.Signature != nil:
+		if d, err := s.device(ctx, r.Device); !d.RevocationSigned {
+			return due, err
+		}
+	}
+	return shard.Revoked{}, nil
+}
+
+// onRosters reads some devices from their shards' rosters. It fails if one is on none.
+func (s *Server) onRosters(ctx context.Context, devices []checkin.DeviceID) (map[checkin.DeviceID]shard.Member, error) {
+	t, byShard := s.cfg.FleetConfig().Topology, map[shard.ID][]checkin.DeviceID{}
+	for _, device := range devices {
+		id := t.ShardOf(device)
+		if _, exists := t.RegionOf(id); !exists {
+			return nil, fmt.Errorf("%v: %w", device, shard.ErrNotEnrolled)
+		}
+		byShard[id] = append(byShard[id], device)
+	}
+	var mu sync.Mutex
+	all := make(map[checkin.DeviceID]shard.Member, len(devices))
+	return all, inParallel(byShard, func(id shard.ID, own []checkin.DeviceID) error {
+		members, err := s.cfg.Shards.Enrolments(ctx, id, own)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, m := range members[:min(len(own), len(members))] {
+			all[own[i]] = m
+		}
+		return err
+	})
+}
