@@ -10,7 +10,7 @@ import (
 
 // The requests that are cancelled fail with that same refusal as their cause.
 func TestARefusalOfOneBatchNamesItsOwnRow(t *testing.T) {
-	err := inBatches(t.Context(), make([]api.Applicant, 4*api.MaxEnrolment), nil, func(ctx context.Context, first int, _ []api.Applicant) error {
+	err := inBatches(t.Context(), make([]api.Applicant, 4*api.MaxEnrolment), api.MaxEnrolment, enrolmentsAtOnce, nil, func(ctx context.Context, first int, _ []api.Applicant) error {
 		if first == api.MaxEnrolment {
 			return &api.Problem{Errors: []api.Fault{api.DeviceFault(7, "it clashes")}}
 		}

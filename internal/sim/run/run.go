@@ -192,7 +192,6 @@ func (c *runner) settle(ctx context.Context) error {
 	if c.player.Standing() {
 		timeout = standingTimeout
 	}
-	began := time.Now()
 	settlement, err := c.observer.Settle(ctx, timeout)
 	if err != nil && ctx.Err() == nil && c.player.Standing() {
 		c.log.Printf("the run is over; undoing its faults to get the settlement (%v)", err)
@@ -206,7 +205,6 @@ func (c *runner) settle(ctx context.Context) error {
 	if err != nil && !errors.Is(err, observe.ErrPartial) {
 		return err
 	}
-	c.log.Printf("settled and fetched %d statements in %.1f s", len(settlement.Events), time.Since(began).Seconds())
 	return history.WriteSettlement(c.Out.History(), settlement)
 }
 
