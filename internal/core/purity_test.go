@@ -25,7 +25,7 @@ var cores = []string{
 var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/ed25519 crypto/sha256 crypto/subtle encoding/base64
 	encoding/binary encoding/csv encoding/hex encoding/json errors hash/crc32 io iter maps math math/bits net/netip
 	reflect regexp slices sort strconv strings unicode unicode/utf8 github.com/parquet-go/parquet-go
-	github.com/fxamacker/cbor/v2 github.com/klauspost/compress/s2`)
+	github.com/fxamacker/cbor/v2 github.com/klauspost/compress/gzip`)
 
 // mixed packages may be imported, but not for the names that match.
 var mixed = map[string]func(name string) bool{

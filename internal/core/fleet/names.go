@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -11,10 +10,10 @@ import (
 	"prearm/protocol/wire"
 )
 
-// Bounds on the register of names: for one command, and for the fleet.
+// Bounds on the register: for one command, and for the fleet. Six million homes can each have five devices in turn.
 const (
 	maxClaim = 10_000
-	maxNames = 10_000_000
+	maxNames = 30_000_000
 )
 
 // A NameKey stands for a device's name. Among 2.4 million names, the chance
@@ -43,23 +42,15 @@ func NewNames(keys map[string]NameKeys) Names {
 	return keys
 }
 
-func (n Names) count() (total int) {
-	for _, keys := range n {
-		total += len(keys)
-	}
-	return total
-}
+func (n Names) regions() []string { return slices.Sorted(maps.Keys(n)) }
 
 // Taken returns those of a claim's names that belong to other regions, and to which.
 func (b *Books) Taken(claim Names) map[NameKey]string {
 	taken := make(map[NameKey]string)
 	for region, keys := range claim {
-		for other, held := range b.Names {
-			if other == region {
-				continue
-			}
-			for _, key := range keys {
-				if _, found := slices.BinarySearch(held, key); found {
+		for _, key := range keys {
+			for _, other := range b.register.regionsOf(key) {
+				if other != region {
 					taken[key] = other
 				}
 			}
@@ -72,7 +63,7 @@ func (b *Books) Taken(claim Names) map[NameKey]string {
 func (b *Books) Claimed(claim Names) (claimed NameKeys) {
 	for region, keys := range claim {
 		for _, key := range keys {
-			if _, found := slices.BinarySearch(b.Names[region], key); found {
+			if slices.Contains(b.register.regionsOf(key), region) {
 				claimed = append(claimed, key)
 			}
 		}
@@ -95,39 +86,11 @@ func (s *State) claim(claim Names, owners KeyOwners) *Refusal {
 		return refuse(Conflict, "a name belongs to another region: give each device its own")
 	case len(s.KeysTaken(owners)) > 0:
 		return refuse(Conflict, "a public key belongs to another device: each makes its own")
-	case max(s.Names.count(), len(s.KeyOwners))+n > maxNames:
+	case s.register.count()+n > maxNames:
 		return refuse(Conflict, "the fleet is full at %d names", maxNames)
 	}
-	s.addNames(claim, owners)
+	s.register.add(claim, owners)
 	return nil
-}
-
-func (b *Books) addNames(names Names, owners KeyOwners) {
-	if b.Names == nil {
-		b.Names = make(Names)
-	}
-	for region, keys := range names {
-		b.Names[region] = insertSorted(b.Names[region], keys, cmp.Compare)
-	}
-	b.KeyOwners = insertSorted(b.KeyOwners, owners, byPublicKey)
-}
-
-// insertSorted adds to a sorted list, in place, those elements of another that it lacks. It merges
-// from the end, so that an element moves once.
-func insertSorted[S ~[]E, E any](list, more S, compare func(a, b E) int) S {
-	more = slices.DeleteFunc(more, func(e E) bool {
-		_, found := slices.BinarySearchFunc(list, e, compare)
-		return found
-	})
-	end := len(list)
-	list = append(list, more...)
-	for i, e := range slices.Backward(more) {
-		at, _ := slices.BinarySearchFunc(list[:end], e, compare)
-		copy(list[at+i+1:], list[at:end])
-		list[at+i] = e
-		end = at
-	}
-	return list
 }
 
 // MarshalText writes differences, which take about seven bytes a name.

@@ -26,8 +26,8 @@ func TestANameBelongsToTheRegionThatFirstClaimedIt(t *testing.T) {
 			for _, key := range keys {
 				owners[key] = region
 			}
-			if err := g.Restore(g.Snapshot()); err != nil || g.Names.count() != len(owners) {
-				t.Fatalf("%d names of %d survived a restore: %v", g.Names.count(), len(owners), err)
+			if err := g.Restore(g.Snapshot()); err != nil || g.register.count() != len(owners) {
+				t.Fatalf("%d names of %d survived a restore: %v", g.register.count(), len(owners), err)
 			}
 		}
 	})
@@ -37,13 +37,8 @@ func TestANameBelongsToTheRegionThatFirstClaimedIt(t *testing.T) {
 func BenchmarkNames(b *testing.B) {
 	g, next := founded(b), 0
 	claim := func() []byte {
-		keys, owners := make(NameKeys, maxClaim), make([]KeyOwner, maxClaim)
-		for i := range keys {
-			next++
-			keys[i] = KeyOf(fmt.Sprint(next))
-			owners[i] = KeyOwner{PublicKey: KeyOf(fmt.Sprint(-next)), Name: keys[i]}
-		}
-		return g.entry(Command{Claim: NewNames(map[string]NameKeys{"north": keys}), KeyOwners: NewKeyOwners(owners)})
+		next += maxClaim
+		return g.entry(largestClaim(next))
 	}
 	for range 240 {
 		if refusal := g.Apply(claim()); refusal != nil {

@@ -91,8 +91,8 @@ func TestTheSecondOfTwoEnrolmentsOfANameIsVettedAgain(t *testing.T) {
 	g.must(enrol(2, 2))
 	second := enrol(3, 2)
 	g.refuses(second, "may have come first")
-	if g.Names.count() != 4 {
-		t.Errorf("%d names are claimed", g.Names.count())
+	if g.register.count() != 4 {
+		t.Errorf("%d names are claimed", g.register.count())
 	}
 	g.deliver(1)
 	second.Orders[0].Seen = g.deliver(1).Place.Number

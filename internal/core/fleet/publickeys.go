@@ -36,8 +36,8 @@ func byPublicKey(a, b KeyOwner) int { return cmp.Compare(a.PublicKey, b.PublicKe
 // KeysTaken returns those of a claim's owners whose public keys belong to other names.
 func (b *Books) KeysTaken(claim KeyOwners) (taken KeyOwners) {
 	for i, owner := range claim {
-		at, found := slices.BinarySearchFunc(b.KeyOwners, owner, byPublicKey)
-		if found && b.KeyOwners[at] != owner || i > 0 && claim[i-1].PublicKey == owner.PublicKey {
+		name, found := b.register.ownerOf(owner.PublicKey)
+		if found && name != owner.Name || i > 0 && claim[i-1].PublicKey == owner.PublicKey {
 			taken = append(taken, owner)
 		}
 	}
