@@ -30,6 +30,9 @@ func (n *Node) serveAPI(listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	if err := useOwnCertificate(secured, n.cfg.OwnCertificate, n.log); err != nil {
+		return err
+	}
 	server := &http.Server{
 		Handler:           n.routes(),
 		TLSConfig:         secured,
