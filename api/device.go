@@ -182,6 +182,7 @@ type DevicePage struct {
 	Next    string   `json:"next,omitempty" doc:"Pass as after for the next page."`
 	Matches int      `json:"matches" doc:"On all pages."`
 	Skipped int      `json:"skipped" doc:"On the pages before this one."`
+	Unknown int      `json:"unknown_shards,omitempty" doc:"Shards that the page does not need, and that were not heard. No count has their devices."`
 
 	States map[string]int `json:"states,omitempty" doc:"How many devices are in each state, of those that match all but the state and the cause."`
 	Causes []CauseTotal   `json:"causes,omitempty" doc:"Why some of those offer nothing, the largest first."`

@@ -3,6 +3,7 @@ package reserve
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"prearm/api"
 	"prearm/internal/core/health"
@@ -10,7 +11,7 @@ import (
 )
 
 // Preview says what would change if one schedule replaced another, and warns where the fleet does not now offer what it would owe.
-func Preview(old, next contract.Schedule, c *api.Capacity) api.Preview {
+func Preview(old, next contract.Schedule, c *api.Capacity, zone *time.Location) api.Preview {
 	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: []api.PeriodChange{}}
 	differ := func(a, b contract.Contract) bool {
 		return a.Product != b.Product || !maps.Equal(a.Products, b.Products) || !maps.Equal(a.Shares, b.Shares)
@@ -24,7 +25,7 @@ func Preview(old, next contract.Schedule, c *api.Capacity) api.Preview {
 			p.Periods = append(p.Periods, api.PeriodChange{From: b.From.Time(), To: b.To.Time(), Regions: changedShares(before, after, c)})
 		}
 	}
-	p.Warnings = fillWarnings(p.Periods)
+	p.Warnings = fillWarnings(p.Periods, zone)
 	return p
 }
 
@@ -57,12 +58,12 @@ func changedTerms(old, next contract.Contract, c *api.Capacity) []string {
 	return changes
 }
 
-func fillWarnings(periods []api.PeriodChange) []api.Warning {
+func fillWarnings(periods []api.PeriodChange, zone *time.Location) []api.Warning {
 	w := health.Warnings{}
 	for _, period := range periods {
 		when := "in the standing contract"
 		if !period.From.IsZero() {
-			when = "from " + period.From.UTC().Format("2006-01-02 15:04 UTC")
+			when = "from " + period.From.In(zone).Format("2006-01-02 15:04 MST")
 		}
 		for _, r := range period.Regions {
 			switch {

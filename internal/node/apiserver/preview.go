@@ -1,7 +1,9 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"prearm/api"
 	"prearm/internal/core/reserve"
@@ -26,6 +28,7 @@ func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*
 	if _, err := s.checkShards(ctx, config, next, now); err != nil {
 		return nil, err
 	}
+	zone, _ := time.LoadLocation(config.TimeZone) // it was checked when it was set
 	capacity, err := s.tick(ctx)
-	return reply(reserve.Preview(config.Schedule, next, &capacity), err)
+	return reply(reserve.Preview(config.Schedule, next, &capacity, cmp.Or(zone, time.UTC)), err)
 }

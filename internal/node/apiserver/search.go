@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -82,43 +81,45 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 			return nil, invalid("after %q: pass the last page's next", in.After)
 		}
 	}
-	found := make([]shard.Found, len(ids))
-	var asking errgroup.Group
-	ask := func(i, from, limit int) {
+	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
+	var asking sync.WaitGroup
+	ask := func(ctx context.Context, i, from, limit int) {
 		own := search
 		own.From, own.Limit = from, limit
-		asking.Go(func() (err error) {
-			found[i], err = s.cfg.Shards.Search(ctx, ids[i], own)
-			return err
-		})
+		asking.Go(func() { found[i], errs[i] = s.cfg.Shards.Search(ctx, ids[i], own) })
 	}
+	brief, cancel := context.WithTimeout(ctx, longSummaryTimeout)
+	defer cancel()
 	for i := range ids {
 		if i == first {
-			ask(i, position, in.Limit)
+			ask(ctx, i, position, in.Limit)
 		} else {
-			ask(i, 0, 0)
+			ask(brief, i, 0, 0)
 		}
 	}
-	if err := asking.Wait(); err != nil {
-		return nil, err
-	}
-	for i, wanted := first, in.Limit; i < len(ids); i++ {
-		n := min(wanted, found[i].Onward)
-		if wanted -= n; i > first && n > 0 {
-			ask(i, 0, n)
+	asking.Wait()
+	end := first // of the shards that the page needs. The others may be away.
+	for wanted := in.Limit; end < len(ids) && wanted > 0; end++ {
+		if errs[end] != nil {
+			wanted = 0
+		}
+		n := min(wanted, found[end].Onward)
+		if wanted -= n; end > first && n > 0 {
+			ask(ctx, end, 0, n)
 		}
 	}
-	if err := asking.Wait(); err != nil {
-		return nil, err
-	}
-	return reply(s.pageOf(ids, found, first), nil)
+	asking.Wait()
+	return reply(s.pageOf(ids, found, errs, first), cmp.Or(errs[first:end]...))
 }
 
 // pageOf joins the shards' answers. The page begins in the shard at index first.
-func (s *Server) pageOf(ids []shard.ID, found []shard.Found, first int) api.DevicePage {
+func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first int) api.DevicePage {
 	page := api.DevicePage{Devices: []api.Device{}}
 	var tally shard.Tally
 	for i := range found {
+		if errs[i] != nil {
+			page.Unknown++
+		}
 		f := &found[i]
 		tally.Add(&f.Tally)
 		page.Matches += f.Before + f.Onward
@@ -134,7 +135,7 @@ func (s *Server) pageOf(ids []shard.ID, found []shard.Found, first int) api.Devi
 			page.Next = fmt.Sprintf(cursorFormat, ids[i], f.Next)
 		}
 	}
-	if page.Skipped+len(page.Devices) >= page.Matches {
+	if page.Skipped+len(page.Devices) >= page.Matches && page.Unknown == 0 {
 		page.Next = ""
 	}
 	page.States, page.Causes = describeTally(&tally)

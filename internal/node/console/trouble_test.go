@@ -56,12 +56,13 @@ func (s shift) bookABlock() {
 
 	s.Click("#book")
 	s.Type(`[data-share="north"]`, fmt.Sprint(float64(s.devices)/1600)) // nearly three times its share
+	s.Eval(`document.querySelector("[data-product=south]").value = "droop"`)
 	s.Photograph("console-block")
 	s.Click(".onward")
 	s.Await("#preview .warning", "^north would owe")
 	s.Photograph("console-preview")
 	s.Click(".confirm")
-	s.Await("#blocks tbody", `00:00 CES?T.*01:00 CES?T\s+static`)
+	s.Await("#blocks tbody", `00:00 CES?T.*01:00 CES?T\s+static, droop`)
 	s.Photograph("console-contract")
 	s.Click("#blocks button")
 	s.Click(".confirm")

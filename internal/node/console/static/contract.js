@@ -39,7 +39,7 @@ export function contractPage({ watch, user, follow }) {
   ];
 
   function drawStanding({ contract, changing, unconfirmed }) {
-    const power = powerScale(total(contract.shares_w));
+    const [whole, power] = [total(contract.shares_w), Math.max(...Object.values(contract.shares_w))].map(powerScale);
     const offer = (name) => {
       const region = watch.capacity.value?.regions.find((r) => r.name === name);
       return !region || region.unknown_shards || watch.capacity.old ? el("span.stale", UNKNOWN) : power.text(region.offered_w);
@@ -47,7 +47,7 @@ export function contractPage({ watch, user, follow }) {
     return [
       unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
       figures([
-        ["Sold", power.text(total(contract.shares_w)), power.unit], ["Product", productsIn(contract, contract)], ["Lease", duration(contract.lease_s)],
+        ["Sold", whole.text(total(contract.shares_w)), whole.unit], ["Product", productsIn(contract, contract)], ["Lease", duration(contract.lease_s)],
         ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],
       ]),
       changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),

@@ -53,9 +53,10 @@ export function rosterPage({ watch, follow, argument }) {
   const drawList = ({ devices }) => (devices.length === 0 ? el("p.quiet", "No such device.")
     : table(["Name", "<Region", "<Kind", "<State", "<Plan, or why it offers nothing", "Rating, kW", "Offer, kW", "Lease left", "Heard", "<Program", "<Tags"], devices.map(row)));
 
-  function drawFacets({ states = {}, causes = [] }) {
+  function drawFacets({ states = {}, causes = [], unknown_shards }) {
     const power = powerScale(causes[0]?.rating_w ?? 0);
     return [
+      unknown_shards > 0 && el("p.stale", `The counts leave out ${plural(unknown_shards, "shard")} that did not answer.`),
       table(["State", "Devices"], Object.keys(TONES).filter((state) => states[state] || query.get("state") === state)
         .map((state) => [choice("state", state, state), count(states[state] ?? 0)])),
       table(["Offering nothing", "Devices", `Rated, ${power.unit}`],
