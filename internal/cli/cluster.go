@@ -18,7 +18,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	return command.Group("cluster", "Add, drain, remove, replace and upgrade nodes",
-		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), skipCommand(), browserRootCommand())
+		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), plansEndCommand(), skipCommand(), browserRootCommand())
 }
 
 // joinFlags are the flags that cluster add and cluster replace share.

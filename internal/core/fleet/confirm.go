@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A restore or an accepted loss forgets revocations, and nothing in the cluster can tell which. So no older token
@@ -14,6 +15,14 @@ type Confirmation struct {
 	Tokens []string `json:",omitempty"`
 	// Roster says that every device whose revocation was forgotten has been revoked again.
 	Roster bool `json:",omitempty"`
+	// PlansEnd says how long the plans that were forgotten can still last.
+	PlansEnd *PlansEnd `json:",omitempty"`
+}
+
+// PlansEnd is the authority's word that no plan from before an epoch outlasts the given time from now.
+type PlansEnd struct {
+	Epoch  uint64
+	Within time.Duration
 }
 
 // doubtRevocations edits a config that is not yet shared.
@@ -43,6 +52,18 @@ func (s *State) confirm(c *Confirmation) (string, *Refusal) {
 	if c.Roster && next.RosterUnconfirmed {
 		next.RosterUnconfirmed = false
 		confirmed = append(confirmed, "the roster")
+	}
+	if end := c.PlansEnd; end != nil {
+		switch within := max(end.Within, time.Millisecond); {
+		case end.Epoch != next.Epoch:
+			return "", refuse(Conflict, "that is about epoch %d, and the cluster is in epoch %d: see prearm status for what has been lost since", end.Epoch, next.Epoch)
+		case within > next.longestLease():
+			return "", refuse(Conflict, "the cluster already takes the forgotten plans to end within %v, and cannot be made to wait longer", next.longestLease())
+		case next.Rollout.Relearning && within < next.longestLease():
+			next.ForgottenLease = within
+			next.Rollout.Revision++
+			confirmed = append(confirmed, fmt.Sprintf("that the plans from before epoch %d end within %v", end.Epoch, end.Within))
+		}
 	}
 	if confirmed == nil {
 		return "", nil

@@ -60,6 +60,7 @@ func (s *State) answerLoss(l *Loss) string {
 		next.Topology.Loss = l.Number
 	}
 	next.Epoch++
+	next.ForgottenLease = 0
 	next.Rollout = next.Rollout.relearn(s.Time)
 	next.Losses = map[topology.GroupID]uint64{}
 	maps.Copy(next.Losses, s.Config.Losses)

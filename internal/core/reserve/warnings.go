@@ -64,7 +64,8 @@ func warnOfRestore(w *health.Warnings, until time.Time, readings []Reading) {
 		message += " It waits for shards " + strings.Join(waiting, ", ") + "."
 	}
 	w.Add("restored", api.Notice, "",
-		"Nothing: shares rise once forgotten plans have ended, and the grid is calm. Bring back any shard that is not heard.",
+		"Nothing: shares rise once forgotten plans have ended, and the grid is calm. Bring back any shard that is not heard. "+
+			"If you know that they end sooner, say so with prearm cluster plans-end.",
 		"%s", message)
 }
 

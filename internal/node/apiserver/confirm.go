@@ -8,8 +8,11 @@ import (
 )
 
 func (s *Server) confirm(ctx context.Context, in *body[api.Confirmation]) (*struct{}, error) {
-	if len(in.Body.Tokens) == 0 && !in.Body.Roster {
-		return nil, invalid("that confirms nothing: name tokens, or the roster")
+	c := fleet.Confirmation{Tokens: in.Body.Tokens, Roster: in.Body.Roster}
+	if end := in.Body.PlansEnd; end != nil {
+		c.PlansEnd = &fleet.PlansEnd{Epoch: end.Epoch, Within: end.Within.Duration()}
+	} else if len(c.Tokens) == 0 && !c.Roster {
+		return nil, invalid("that confirms nothing: name tokens, the roster, or when plans end")
 	}
-	return nil, s.do(ctx, fleet.Command{Confirm: &fleet.Confirmation{Tokens: in.Body.Tokens, Roster: in.Body.Roster}})
+	return nil, s.do(ctx, fleet.Command{Confirm: &c})
 }
