@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"prearm/internal/core/shard"
@@ -15,9 +16,11 @@ import (
 // other node checks that signature once. The cost then goes by nodes, and not by shards.
 
 const (
-	// sharingTime is how long a finding waits for others to share its signature, and maxShared is the most that do. Each entry holds them all.
-	sharingTime = time.Millisecond
-	maxShared   = 32
+	// A sheet is signed once no finding has come for a lull, or after maxLulls of them.
+	lull     = time.Millisecond
+	maxLulls = 5
+	// maxShared is the most findings on a sheet. Each entry holds them all.
+	maxShared = 32
 	// maxVerdicts is several seconds of a storm's vouchers. One that has been forgotten is checked again.
 	maxVerdicts = 4096
 )
@@ -33,6 +36,7 @@ type signer struct {
 // A sheet is the findings that share one signature.
 type sheet struct {
 	voucher shard.Voucher
+	entered atomic.Int32
 	signed  chan struct{}
 }
 
@@ -41,7 +45,6 @@ func (n *Notary) vouch(batch shard.BatchHash, genuine shard.Marks) shard.Voucher
 	s := &n.signer
 	sheet, first := s.enter(batch.Finding(genuine))
 	if first {
-		time.Sleep(sharingTime)
 		s.close(sheet)
 		v := &sheet.voucher
 		v.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(s.key, v.Message()))
@@ -58,14 +61,22 @@ func (n *Notary) vouch(batch shard.BatchHash, genuine shard.Marks) shard.Voucher
 func (s *signer) enter(finding []byte) (_ *sheet, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if first = s.open == nil || len(s.open.voucher.Findings) == maxShared*len(finding); first {
+	if first = s.open == nil || s.open.entered.Load() == maxShared; first {
 		s.open = &sheet{voucher: shard.Voucher{Node: s.node}, signed: make(chan struct{})}
 	}
 	s.open.voucher.Findings = append(s.open.voucher.Findings, finding...)
+	s.open.entered.Add(1)
 	return s.open, first
 }
 
+// close waits for the other findings of the round, and then takes no more.
 func (s *signer) close(sheet *sheet) {
+	for range maxLulls {
+		before := sheet.entered.Load()
+		if time.Sleep(lull); sheet.entered.Load() == before {
+			break
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == sheet {
