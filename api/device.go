@@ -30,11 +30,13 @@ type Applications struct {
 	Devices []Applicant                 `json:"devices"`
 	Held    map[string]Curve            `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
 	HeldIDs map[string]checkin.DeviceID `json:"held_ids,omitempty" doc:"By name, the ids in those credentials. Without them, a device in a region that has split may be given another."`
+	AllNew  map[string]int              `json:"all_new,omitempty" doc:"In a dry run of part of a list: the sum of new, over all of its parts. The run fails unless there is room for them all."`
 }
 
 // An Enrolment answers Applications, in their order.
 type Enrolment struct {
-	Devices []Credential `json:"devices"`
+	Devices []Credential   `json:"devices"`
+	New     map[string]int `json:"new,omitempty" doc:"In a dry run: how many of the devices each region lacks."`
 }
 
 // A TermsRequest names enrolled devices.

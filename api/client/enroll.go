@@ -13,9 +13,19 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// enrolmentsAtOnce is how many requests are in flight, so that the node has work while the client
-// encodes and decodes.
-const enrolmentsAtOnce = 4
+// These bound the requests in flight, so that the nodes have work while the client encodes and decodes. A region
+// gets a new shard only between requests, so with more for one region, its last shard would grow too large.
+const enrolmentsAtOnce, enrolmentsPerRegion = 8, 4
+
+func enrolmentsInFlight(devices []api.Applicant) int {
+	first, regions := devices[:min(len(devices), api.MaxEnrolment)], map[string]int{}
+	for i := range first {
+		if regions[first[i].Region]++; regions[first[i].Region]*enrolmentsAtOnce > len(first)*enrolmentsPerRegion {
+			return enrolmentsPerRegion
+		}
+	}
+	return enrolmentsAtOnce
+}
 
 // Enroll enrols any number of devices, and returns their credentials in the
 // same order. Enrolling a device again gives the same credential. If progress
@@ -33,7 +43,7 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
 	devices, held := all.Devices, all.Held
 	credentials := make([]api.Credential, len(devices))
-	err := inBatches(ctx, devices, api.MaxEnrolment, enrolmentsAtOnce, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+	err := inBatches(ctx, devices, api.MaxEnrolment, enrolmentsInFlight(devices), progress, func(ctx context.Context, first int, batch []api.Applicant) error {
 		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 		for _, a := range batch {
 			if fallback, ok := held[a.Name]; ok {
@@ -70,9 +80,23 @@ func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress
 
 // Vet is a dry run of Enroll: it returns the error that Enroll would, and enrols nothing.
 func (c *Client) Vet(ctx context.Context, devices []api.Applicant, progress func(done int)) error {
-	return inBatches(ctx, devices, api.MaxEnrolment, enrolmentsAtOnce, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
-		return c.Call(ctx, http.MethodPost, "/v1/devices?dry_run=true", api.Applications{Devices: batch}, nil)
+	const path = "/v1/devices?dry_run=true"
+	var mu sync.Mutex
+	allNew := map[string]int{}
+	err := inBatches(ctx, devices, api.MaxEnrolment, enrolmentsAtOnce, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
+		var vetted api.Enrolment
+		err := c.Call(ctx, http.MethodPost, path, api.Applications{Devices: batch}, &vetted)
+		mu.Lock()
+		defer mu.Unlock()
+		for region, n := range vetted.New {
+			allNew[region] += n
+		}
+		return err
 	})
+	if err != nil || len(devices) <= api.MaxEnrolment {
+		return err
+	}
+	return c.Call(ctx, http.MethodPost, path, api.Applications{Devices: devices[:1], AllNew: allNew}, nil)
 }
 
 func inBatches[T any](ctx context.Context, devices []T, size, atOnce int, progress func(int), send func(context.Context, int, []T) error) error {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -35,7 +36,7 @@ func deviceCommand() *cobra.Command {
 }
 
 // enrolmentRound bounds the credentials that are held in memory.
-const enrolmentRound = 10 * api.MaxEnrolment
+const enrolmentRound = 16 * api.MaxEnrolment
 
 func enrollCommand() *cobra.Command {
 	var out, heldPath string
@@ -185,17 +186,26 @@ func (s session) enroll(applicants []api.Applicant, held api.Applications, input
 	}
 	buffer := bufio.NewWriter(w)
 	encoder, enrolled := json.NewEncoder(buffer), s.bar("enrolled", len(applicants))
+	var writing errgroup.Group // one round's credentials, while the next round is enrolled
+	defer func() { _ = writing.Wait() }()
 	for first := 0; first < len(applicants); first += enrolmentRound {
 		held.Devices = applicants[first:min(first+enrolmentRound, len(applicants))]
 		credentials, err := s.EnrollAgain(s.ctx, held, func(done int) { enrolled(first + done) })
 		if err != nil {
 			return explain(err, first, "enrolment stopped")
 		}
-		for i := range credentials {
-			if err := encoder.Encode(&credentials[i]); err != nil {
-				return err
-			}
+		if err := writing.Wait(); err != nil {
+			return err
 		}
+		writing.Go(func() (err error) {
+			for i := 0; i < len(credentials) && err == nil; i++ {
+				err = encoder.Encode(&credentials[i])
+			}
+			return err
+		})
+	}
+	if err := writing.Wait(); err != nil {
+		return err
 	}
 	return buffer.Flush()
 }

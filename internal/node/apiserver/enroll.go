@@ -51,6 +51,9 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.En
 	if err != nil {
 		return nil, err
 	}
+	if in.DryRun {
+		return reply(s.vetWholeList(ctx, in.Body))
+	}
 	config := s.cfg.FleetConfig()
 	listed, err := config.Keys.OpenDirectory()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/time/rate"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
@@ -63,17 +64,42 @@ func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sen
 // checkRosterRoom refuses a token that would take a region past tokenRosterLimit for each shard that it had a day ago.
 // So tokens can double a region each day, and a stolen one cannot fill the nodes' memory (promise 8).
 func (s *Server) checkRosterRoom(ctx context.Context, id shard.ID, v shard.Vetting) error {
-	config := s.cfg.FleetConfig()
-	region, _ := config.Topology.RegionOf(id)
-	members, limit := v.Members+len(v.Newcomers), tokenRosterLimit*config.SettledShards(region, s.now())
-	for _, other := range region.Shards {
-		if other != id {
-			members += s.members(other)
-		}
+	region, _ := s.cfg.FleetConfig().Topology.RegionOf(id)
+	return s.checkRegionRoom(ctx, region, v.Members-s.members(id), len(v.Newcomers))
+}
+
+// checkRegionRoom is checkRosterRoom for a region that has so many members of which this node has not heard.
+func (s *Server) checkRegionRoom(ctx context.Context, region topology.Region, unheard, newcomers int) error {
+	members, limit := unheard+newcomers, tokenRosterLimit*s.cfg.FleetConfig().SettledShards(region, s.now())
+	for _, id := range region.Shards {
+		members += s.members(id)
 	}
-	if caller(ctx).Role == fleet.Authority || len(v.Newcomers) == 0 || members <= limit {
+	if caller(ctx).Role == fleet.Authority || newcomers == 0 || members <= limit {
 		return nil
 	}
 	return huma.Error403Forbidden(fmt.Sprintf("region %q would have over %d devices, counting those revoked, which is twice its planned size of a day ago: "+
 		"no token may do that, so use --authority, or wait a day", region.Name, limit))
+}
+
+// vetWholeList ends a dry run. Each part of a list may fit where the whole does not, and the list would then be enrolled only in part.
+func (s *Server) vetWholeList(ctx context.Context, in api.Applications) (api.Enrolment, error) {
+	total := 0
+	for _, region := range s.cfg.FleetConfig().Topology.Regions {
+		newcomers := max(in.AllNew[region.Name], 0)
+		if err := s.checkRegionRoom(ctx, region, 0, newcomers); err != nil {
+			return api.Enrolment{}, err
+		}
+		total += newcomers
+	}
+	if err := s.checkDiskRoom(ctx, total); err != nil {
+		return api.Enrolment{}, err
+	}
+	claimed, err := s.cfg.Fleet.Claimed(ctx, namesOf(in.Devices))
+	vetted, known := api.Enrolment{Devices: []api.Credential{}, New: map[string]int{}}, placement{claimed: claimed}
+	for _, a := range in.Devices {
+		if !known.isClaimed(a.Name) {
+			vetted.New[a.Region]++
+		}
+	}
+	return vetted, err
 }
