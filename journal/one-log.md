@@ -53,3 +53,8 @@ In the storm's profile, 31% was signatures, and 21% was under the library's goro
 
 **Sleep, or a roll call?** We meant an idle group to send nothing. But then a follower that restarts empty, or has missed an append, needs a way to wake its leader, and a leader whose followers are all
 in their census never learns that it should step down. An empty append twice a second covers all three, for about 20 bytes a follower.
+
+## Snapshots in parts
+
+A snapshot was one message, so above 268 MB a group could be neither backed up nor refilled. Both now send 4 MB at a time, and a backup's file has it in as many frames.
+Two leaders may compress one state differently, so a backup that meets a new leader starts that snapshot again. A machine still makes and takes its snapshot whole, in memory.

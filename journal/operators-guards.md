@@ -28,7 +28,7 @@ make every real statement need a reason, and the reason a habit. So the fleet gr
 
 ## Sizes
 
-A snapshot travels as one message of at most 268 MB. A home with a full history takes 638 bytes, so at 480,000 homes a backup hung and an emptied node never refilled. 300,000 worked.
+(Snapshots have since been [sent in parts](one-log.md#snapshots-in-parts), and this guard is gone.) A snapshot travelled as one message of at most 268 MB. A home with a full history takes 638 bytes, so at 480,000 homes a backup hung and an emptied node never refilled. 300,000 worked.
 The hang was a retry: the mesh refused the reply, and the asker took that for a silent leader. The leader now answers with a refusal.
 
 Streaming snapshots is the cure, and is not built. Meanwhile a shard takes 250,000 members, which leaves 1,070 bytes for each. `init` needs no check, since it plans shards of 50,000.

@@ -30,7 +30,7 @@ Give D and E the same cut in both. Then C, D and E have the same disks and get t
 with only one old disk, which promise 6 forbids. So they must wait in both, until A or B is back, or the operator says that they are stopped, and so vouches for C's disk.
 Only something that survives a rollback, outside the disk, could tell the two apart, and we assume none.
 
-This covers a restart that comes with the two failures. For a later one, another design could rule out the second history: see [the verdict](checker.md#the-proof-of-n14-and-a-thief-that-answers-healthz).
+This covers a restart that comes with the two failures. **One that comes 5 s later is fixed:** [a pledge](../pledges.md) rules out the second history, as [the verdict](checker.md#the-proof-of-n14-and-a-thief-that-answers-healthz) suggested.
 
 **A second reader: it holds,** within those two conditions. Only read. A and B still have the report, so another design could merge it in when they return. But until then every answer would lack what was confirmed,
 and a revoked token or a smaller contract cannot be made good afterwards.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/raftstore"
@@ -14,10 +15,9 @@ import (
 )
 
 // A group's backup is a series of frames, each a length, a body and a checksum.
-// The first holds the group, a position and the snapshot there. The rest are
-// chunks of history, and the one that reaches that position is the last.
+// The first holds the group, a position and the snapshot there. If that is large, the first has only its
+// start, and says how many frames hold the rest. Then come chunks of history, and the one that reaches that position is the last.
 const (
-	methodBackupState   = "backup.state"
 	methodBackupHistory = "backup.history"
 
 	maxFrame = 1 << 30
@@ -26,15 +26,11 @@ const (
 // Backup writes all that a group had committed when it was called. It works
 // from any node, and carries on if the leader changes.
 func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
-	head, err := h.AskLeader(ctx, id, methodBackupState, nil)
+	at, state, err := h.fetchSnapshot(ctx, id)
 	if err != nil {
 		return err
 	}
-	_, at, _, err := decodeHead(head)
-	if err != nil {
-		return err
-	}
-	if err := writeFrame(w, head); err != nil {
+	if err := writeSnapshot(w, id, at, state, h.limits); err != nil {
 		return err
 	}
 	for after := uint64(0); after < at.Index; {
@@ -52,22 +48,6 @@ func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
 		after = p.through
 	}
 	return nil
-}
-
-func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte, error) {
-	rep := h.Replica(id)
-	if rep == nil || !rep.enter() {
-		return nil, ErrNotLeader
-	}
-	defer rep.work.Done()
-	if _, err := rep.Propose(nil).Wait(); err != nil {
-		return nil, err
-	}
-	at, state, err := rep.takeSnapshot()
-	if err != nil {
-		return nil, ErrNotLeader // it has halted, or is stopping
-	}
-	return encodeHead(id, at, state), nil
 }
 
 func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]byte, error) {
@@ -92,11 +72,7 @@ func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]
 // for all five seats. The seat stays empty unless the whole backup is sound.
 func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, amend func(snapshot []byte) ([]byte, error)) error {
 	return s.fill(id, shelf, func(st *raftstore.Store) error {
-		head, err := readFrame(backup)
-		if err != nil {
-			return err
-		}
-		group, at, state, err := decodeHead(head)
+		group, at, state, err := readSnapshot(backup)
 		if err != nil {
 			return err
 		}
@@ -118,11 +94,7 @@ func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, ame
 
 // SnapshotIn returns the snapshot with which a group's backup begins.
 func SnapshotIn(backup io.Reader) ([]byte, error) {
-	head, err := readFrame(backup)
-	if err != nil {
-		return nil, err
-	}
-	_, _, state, err := decodeHead(head)
+	_, _, state, err := readSnapshot(backup)
 	return state, err
 }
 
@@ -152,16 +124,38 @@ func restoreHistory(s *raftstore.Store, backup io.Reader, through uint64) error 
 	return nil
 }
 
-func encodeHead(id GroupID, at position, state []byte) []byte {
-	return wire.Bytes(at.Append(wire.Uint(nil, id)), state)
+func writeSnapshot(w io.Writer, id GroupID, at position, state []byte, l limits) error {
+	first := l.partOf(state, 0).data
+	head := wire.Bytes(at.Append(wire.Uint(nil, id)), first)
+	rest := slices.Collect(slices.Chunk(state[len(first):], max(len(first), 1)))
+	if len(rest) > 0 {
+		head = wire.Uint(head, len(rest))
+	}
+	for _, frame := range append([][]byte{head}, rest...) {
+		if err := writeFrame(w, frame); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func decodeHead(frame []byte) (id GroupID, at position, state []byte, err error) {
-	r := wire.NewReader(frame)
-	id = readGroup(&r)
-	at = raftstore.ReadPosition(&r)
-	state = r.Bytes()
-	return id, at, state, r.End()
+func readSnapshot(backup io.Reader) (id GroupID, at position, state []byte, err error) {
+	head, err := readFrame(backup)
+	if err != nil {
+		return id, at, nil, err
+	}
+	r := wire.NewReader(head)
+	id, at, state = readGroup(&r), raftstore.ReadPosition(&r), r.Bytes()
+	var rest uint64
+	if r.More() {
+		rest = r.Uint()
+	}
+	for err = r.End(); err == nil && rest > 0; rest-- {
+		var frame []byte
+		frame, err = readFrame(backup)
+		state = append(state, frame...)
+	}
+	return id, at, state, err
 }
 
 func decodeNextChunk(frame []byte, after uint64) (historyChunk, error) {

@@ -36,6 +36,22 @@ func TestRandomFaultsOnSlowDisksLoseNothing(t *testing.T) {
 	}
 }
 
+// Before half of the faults, two nodes have been cut off for about as long as it takes the others to pledge.
+func TestRandomFaultsAmongPledgedSeatsLoseNothing(t *testing.T) {
+	for seed := range depth.Choose(0, 12, 500) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sabotage(t, seed, func(s *saboteur) {
+				if s.IntN(2) == 0 {
+					order := s.Perm(len(everyone))
+					s.start(everyone...)
+					s.net.split(everyone[order[0]], everyone[order[1]])
+					time.Sleep(time.Duration(pledgeTicks-5+s.IntN(20)) * probeInterval)
+				}
+			})
+		})
+	}
+}
+
 func sabotage(t *testing.T, seed int, prepare func(*saboteur)) {
 	t.Parallel()
 	inCluster(t, tiny, func(c *cluster) {

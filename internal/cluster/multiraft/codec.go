@@ -160,15 +160,16 @@ type peerStatus struct {
 	seats             topology.Seats // as it knows them
 	passedCensus      bool           // past its own census
 	leading           bool
-	resigned          bool // it leads only until another can
-	leaderless        bool // it hears no leader
-	electable         bool // it could campaign
-	appliedSinceStart bool // it has applied a new entry since it started
-	badlyConnected    bool // see links.go
+	resigned          bool   // it leads only until another can
+	leaderless        bool   // it hears no leader
+	electable         bool   // it could campaign
+	appliedSinceStart bool   // it has applied a new entry since it started
+	badlyConnected    bool   // see links.go
+	pledge            pledge // that the asker made before it restarted
 }
 
 func (s peerStatus) encode() []byte {
-	b := s.loss.Append(s.last.Append(wire.Uint(nil, s.term)))
+	b := s.pledge.append(s.loss.Append(s.last.Append(wire.Uint(nil, s.term))))
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
@@ -177,7 +178,7 @@ func (s peerStatus) encode() []byte {
 
 func decodePeerStatus(b []byte) (peerStatus, error) {
 	r := wire.NewReader(b)
-	s := peerStatus{term: r.Uint(), last: raftstore.ReadPosition(&r), loss: raftstore.ReadLoss(&r)}
+	s := peerStatus{term: r.Uint(), last: raftstore.ReadPosition(&r), loss: raftstore.ReadLoss(&r), pledge: readPledge(&r)}
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}

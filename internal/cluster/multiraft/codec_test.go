@@ -32,7 +32,9 @@ func FuzzDecoders(f *testing.F) {
 		stable(t, b, decodePeerStatus, peerStatus.encode)
 		stable(t, b, decodeVoteReply, voteReply.encode)
 		stable(t, b, decodeAppendReply, func(a appendReply) []byte { return a.append(nil) })
-		_, _, _, _ = decodeHead(b)
+		var framed bytes.Buffer
+		check(t, writeFrame(&framed, b))
+		_, _, _, _ = readSnapshot(&framed)
 		_, _ = readFrame(bytes.NewReader(b))
 	})
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 type elector struct {
 	rep       *Replica
 	startedAt unit.Instant
+	run       uint64 // tells this start of the replica from every other
 
 	// barrier is nil until the census is over. It is set before the library starts.
 	barrier atomic.Pointer[voteBarrier]
@@ -76,7 +78,7 @@ func (e *elector) surveyPeers(timeout time.Duration, enough func(survey) bool) s
 
 // askPeerStatus returns nil if the seat does not answer.
 func (e *elector) askPeerStatus(ctx context.Context, seat int) *peerStatus {
-	reply, err := e.rep.call(ctx, seat, methodPeerStatus, func(b []byte) []byte { return b })
+	reply, err := e.rep.call(ctx, seat, methodPeerStatus, func(b []byte) []byte { return wire.Fixed(b, e.run) })
 	if err != nil {
 		return nil
 	}
@@ -87,11 +89,13 @@ func (e *elector) askPeerStatus(ctx context.Context, seat int) *peerStatus {
 	return &status
 }
 
-func (rep *Replica) servePeerStatus(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader) ([]byte, error) {
 	if rep.elector.quiet() {
 		return nil, errNotReady
 	}
-	return rep.elector.ownStatus().encode(), r.End()
+	status := rep.elector.ownStatus()
+	status.pledge = rep.testimony.show(from, r.Fixed())
+	return status.encode(), r.End()
 }
 
 func (e *elector) ownStatus() peerStatus {
@@ -125,6 +129,9 @@ func (e *elector) whyLeaderless() *waitReason {
 	if required := e.barrier.Load().last; rep.store.Last().Before(required) {
 		w.reason = fmt.Sprintf("no leader is within reach, and it votes only for a log that reaches entry %d; "+
 			"start the node that holds it, or declare it stopped", required.Index)
+	}
+	if b := rep.bond.Load(); b != nil && !slices.ContainsFunc(b.witnesses, rep.host.reaches) {
+		w.reason = "it has pledged to work only with two nodes, and reaches neither; start one of them, or declare one stopped"
 	}
 	for _, node := range rep.seats() {
 		if node != rep.host.self && !nobody(node) && !rep.host.reaches(node) {

@@ -3,12 +3,15 @@ package multiraft
 import (
 	"bytes"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"prearm/internal/cluster/archive"
+	"prearm/protocol/wire"
 )
 
 func TestAWipedNodeGetsAllTheHistory(t *testing.T) {
@@ -145,6 +148,28 @@ func TestADroppedSeatStartsAfresh(t *testing.T) {
 		c.must(err)
 		if rep.Status().Last != 0 {
 			t.Errorf("it kept its log:%s", c)
+		}
+		c.recover()
+	})
+}
+
+func TestABackupStartsASnapshotAgainUnderANewLeader(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.start(6)
+		c.mustSave(1, 20)
+		first, _ := c.settle()
+		var parts atomic.Int32
+		c.net.hold(func(m message) bool { return m.method == "leader."+methodBackupPart && m.to == first && parts.Add(1) > 1 })
+		time.AfterFunc(time.Second, func() { c.mustSave(first, 1); c.kill(first) })
+		var backup bytes.Buffer
+		c.must(c.node(6).Backup(c.t.Context(), group, &backup))
+		c.wipe(everyone...)
+		for _, id := range everyone {
+			c.must(c.restore(id, bytes.NewReader(backup.Bytes())))
+		}
+		state, err := SnapshotIn(&backup)
+		if want := wire.Fixed(nil, c.digests[slices.Max(slices.Collect(maps.Keys(c.promised())))]); err != nil || !bytes.HasPrefix(state, want) {
+			t.Errorf("the snapshot is %x, and the state was %x: %v", state, want, err)
 		}
 		c.recover()
 	})

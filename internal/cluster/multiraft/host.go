@@ -31,6 +31,7 @@ type Host struct {
 	disk            diskGauge
 	fatal           sync.Once
 	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time
+	exports         exports
 	rollCallDue     chan struct{}
 
 	openingWAL chan struct{} // a lock, which guards wal
@@ -66,7 +67,7 @@ func newHost(cfg Config, l limits) *Host {
 	}
 	h := &Host{
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
-		rollCallDue: make(chan struct{}, 1), openingWAL: make(chan struct{}, 1), lines: map[NodeID]*line{},
+		rollCallDue: make(chan struct{}, 1), openingWAL: make(chan struct{}, 1), lines: map[NodeID]*line{}, exports: exports{open: map[uint64]export{}},
 		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
@@ -78,8 +79,10 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodHistory, (*Replica).serveHistory)
 	h.serve(methodPeerStatus, (*Replica).servePeerStatus)
 	h.serve(methodHeld, (*Replica).serveHeld)
+	h.serve(methodPledge, (*Replica).servePledge)
 	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
+	h.HandleLeader(methodBackupPart, h.serveBackupPart)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.runTicker)
 	h.work.Go(h.runRollCalls)

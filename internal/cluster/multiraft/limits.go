@@ -2,17 +2,13 @@ package multiraft
 
 import (
 	"time"
-
-	"prearm/internal/cluster/mesh"
 )
-
-// MaxSnapshot is the largest snapshot that can be backed up or refill a seat, since each travels as one message.
-const MaxSnapshot = mesh.MaxBody - 1<<10
 
 // Bounds.
 const (
 	maxPending = 4096    // proposals; more are refused and counted
 	scrubStep  = 1 << 20 // bytes of history that are read in one step of a scrub
+	maxExports = 64      // snapshots that backups are fetching from one node; more are refused
 
 	maxAppend     = 2 << 20 // bytes at which an append, or a call of them, takes no more entries
 	entryOverhead = 16      // bytes that are counted for each entry, besides its data
@@ -29,6 +25,7 @@ type limits struct {
 	logBytes, logEntries uint64 // since the last snapshot, before another is due
 	trailing             uint64 // entries kept for followers that lag
 	segment, chunk       int    // bytes in one file of log, and in one message of history
+	part                 int    // bytes in one message of a snapshot
 
 	compareInterval time.Duration // the least time between two comparisons
 }
@@ -37,10 +34,13 @@ const defaultSnapshotEvery = 8192
 
 func limitsFor(entries uint64) limits {
 	return limits{
-		logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, chunk: int(entries) << 7,
+		logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, chunk: int(entries) << 7, part: int(entries) << 9,
 		compareInterval: max(calmWait, time.Minute*time.Duration(entries)/defaultSnapshotEvery),
 	}
 }
 
-// snapshotPart is the bytes of a snapshot in one message.
-func (l limits) snapshotPart() int { return max(4*l.chunk, 1) }
+// partOf returns as much of a snapshot, from an offset on, as goes in one message.
+func (l limits) partOf(state []byte, offset int) snapshotPart {
+	end := min(offset+max(l.part, 1), len(state))
+	return snapshotPart{offset: offset, data: state[offset:end], last: end == len(state)}
+}

@@ -10,7 +10,6 @@ import (
 	"prearm/internal/cluster/mesh"
 )
 
-// A backup asks for a snapshot in this way.
 func TestAnAnswerTooLargeToSendIsRefusedAndNotAskedForAgain(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		c.mustSave(1, 100)

@@ -74,6 +74,7 @@ func (h *Host) runTicker() {
 		h.checkDisk()
 		h.checkLinks()
 		h.probePeers()
+		h.checkPledges()
 		signal(h.rollCallDue)
 		select {
 		case <-ticker.C:

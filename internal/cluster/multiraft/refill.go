@@ -48,9 +48,10 @@ func (rep *Replica) refill(lead *leadership, seat int) (answer appendReply, err 
 	if err := rep.sendHistory(lead.ctx, seat, at.Index); err != nil {
 		return answer, err
 	}
-	for part := (snapshotPart{term: lead.term, at: at}); ; part.offset += len(part.data) {
-		part.data = state[part.offset:min(part.offset+rep.host.limits.snapshotPart(), len(state))]
-		part.last = part.offset+len(part.data) == len(state)
+	for sent := 0; ; {
+		part := rep.host.limits.partOf(state, sent)
+		part.term, part.at = lead.term, at
+		sent += len(part.data)
 		reply, err := rep.call(lead.ctx, seat, methodInstall, part.append)
 		if err != nil {
 			return answer, err

@@ -22,8 +22,8 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 			return nil, err
 		}
 		defer rep.work.Done()
-		if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash {
-			return nil, err // those two change nothing, and a replica that was given up needs them to be emptied
+		if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash && method != methodPledge {
+			return nil, err // those three change no log, and a replica that was given up needs them to be emptied
 		}
 		reply, err := handle(rep, ctx, e.from, &r)
 		if err == nil {

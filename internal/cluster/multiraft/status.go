@@ -16,6 +16,9 @@ func (rep *Replica) Status() Status {
 	}
 	s.SnapshotBytes = rep.store.SnapshotBytes()
 	s.Leader, _ = rep.host.Leader(rep.id)
+	if b := rep.bond.Load(); b != nil {
+		s.Pledged = b.held.Load()
+	}
 	s.Halt = rep.halted.Load()
 	s.Divergence = rep.host.divergence(rep.id)
 	s.Agreed = rep.comparison.agreed.Load()

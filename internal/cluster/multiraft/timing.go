@@ -16,6 +16,10 @@ const (
 	// censusTimeout bounds one round of the census, and censusRetryDelay separates two.
 	censusTimeout    = voteTimeout / 2
 	censusRetryDelay = 50 * time.Millisecond
+
+	// A replica pledges after pledgeTicks, or 5 s, with a bare majority. It tells its witnesses again every renewalTicks.
+	pledgeTicks  = 50
+	renewalTicks = 10
 )
 
 // Detecting failures. These waits are counted in ticks of the node's own ticker, one
@@ -86,6 +90,9 @@ const (
 	replayPollInterval = 50 * time.Millisecond
 	// snapshotCheckInterval is how often a node looks for a replica whose snapshot is due.
 	snapshotCheckInterval = 500 * time.Millisecond
+
+	// exportTimeout is how long a leader keeps a snapshot for a backup that has stopped fetching it.
+	exportTimeout = 5 * time.Minute
 
 	// A node first scrubs its histories firstScrubDelay after its start, and then rests for scrubInterval
 	// each time. With scrubStepDelay between steps it reads at most 4 MB a second, or 14 GB an hour.

@@ -42,12 +42,16 @@ func (rep *Replica) call(ctx context.Context, to int, method string, body func([
 
 // checkFence fails unless the node holds the seat, this node holds its own, and the replica has not been
 // silenced. It is called before and after each message, so a seat's former holder has no say in the group.
+// Nor has a node that the replica has pledged not to deal with.
 func (rep *Replica) checkFence(seat int, node NodeID) error {
 	if rep.ctx.Err() != nil {
 		return context.Cause(rep.ctx)
 	}
 	if seats := rep.seats(); node == topology.Nobody || seats[seat] != node || seats[rep.seat] != rep.host.self {
 		return errFenced
+	}
+	if rep.bond.Load().shuns(node) {
+		return errNotReady
 	}
 	return nil
 }

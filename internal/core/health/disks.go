@@ -17,7 +17,7 @@ func emptyDiskWarnings(c *fleet.Config, nodes Nodes) (w Warnings) {
 	return w
 }
 
-// roomWarnings warns of disks that are nearly full, and of a group that has outgrown a message.
+// roomWarnings warns of disks that are nearly full.
 func roomWarnings(f Facts) (w Warnings) {
 	for _, n := range f.Config.Topology.Members() {
 		if free := f.Nodes[n.ID].DiskFree; free != nil && *free < f.LowDisk {
@@ -25,10 +25,6 @@ func roomWarnings(f Facts) (w Warnings) {
 				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
 			w.About(n.Name)
 		}
-	}
-	if f.Oversized != "" {
-		w.Add("snapshot_too_large", api.Critical, "", "Empty, drain and replace no node. In place of a backup, stop one node at a time and copy its data folder, for prearm recover.",
-			"No backup can be taken, and an empty seat cannot be refilled: %s.", f.Oversized)
 	}
 	return w
 }

@@ -52,8 +52,6 @@ type Facts struct {
 	Nodes   Nodes
 	// LowDisk is how few free bytes are worth a warning.
 	LowDisk uint64
-	// Oversized describes a group whose snapshot is too large to send, if there is one.
-	Oversized string
 }
 
 // Warnings returns them all, but for the meter's.

@@ -76,6 +76,7 @@ func absentNodes(g api.Group) []int {
 // A seat that starts runs a census, which needs either three running peers or an answer from every
 // holder (journal/census.md). In a group that is down to three seats, a restarted one has neither. The
 // return of just one absent node does not help, since that node must pass the same census.
+// But a seat that has pledged needs only the two that are left (journal/pledges.md).
 func restartWaitsFor(c *api.Cluster, node int) []int {
 	var awaited []int
 	for _, g := range c.Groups {
@@ -85,7 +86,8 @@ func restartWaitsFor(c *api.Cluster, node int) []int {
 				running++
 			}
 		}
-		if running < majority && stopsWithout(g, []int{node}) {
+		pledged := slices.ContainsFunc(g.Seats, func(seat api.Seat) bool { return seat.Node == node && seat.Pledged })
+		if running < majority && !pledged && stopsWithout(g, []int{node}) {
 			awaited = append(awaited, absentNodes(g)...)
 		}
 	}

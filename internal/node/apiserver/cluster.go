@@ -88,7 +88,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.Groups = append(c.Groups, describeGroup(config.Topology, id, statuses))
 	}
 	health.Assess(&c, config.Topology.Zones())
-	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, LowDisk: lowDisk, Oversized: oversizedSnapshot(config, statuses)}
+	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, LowDisk: lowDisk}
 	for id, status := range statuses {
 		facts.Nodes[id] = health.Node{Homes: status.Homes, DiskFree: status.DiskFree, Empty: status.Empty}
 	}
@@ -130,6 +130,7 @@ func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topolo
 			status := held[i]
 			seat.State = seatState(status)
 			seat.Applied = status.Applied
+			seat.Pledged = status.Pledged
 			seat.Waiting = status.Waiting
 			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
 			slices.Sort(seat.WaitingFor)

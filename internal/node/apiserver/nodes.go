@@ -192,10 +192,6 @@ func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
 		}
 	}
-	// Once the download has begun, no reason can be given.
-	if group := oversizedSnapshot(s.cfg.FleetConfig(), s.cfg.Survey(ctx)); group != "" {
-		return nil, conflict("no backup can be taken, since %s: see prearm status", group)
-	}
 	note := func(action string) error {
 		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()

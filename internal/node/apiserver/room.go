@@ -2,17 +2,12 @@ package apiserver
 
 import (
 	"context"
-	"fmt"
-
-	"prearm/api/topology"
-	"prearm/internal/cluster/multiraft"
-	"prearm/internal/core/fleet"
 )
 
 // Every seat of a group writes the same bytes, so equal disks fill at the same moment, and the quorum goes with them.
 const (
 	// diskReserve is kept for what cannot be refused: homes' reports, and the second copy of a snapshot that is being replaced.
-	diskReserve = 2 * multiraft.MaxSnapshot
+	diskReserve = 512 << 20
 	// diskPerDevice is about ten times what enrolling a device writes.
 	diskPerDevice = 4 << 10
 	// lowDisk gives the warning before anything is refused.
@@ -32,16 +27,4 @@ func (s *Server) checkDiskRoom(ctx context.Context, newcomers int) error {
 		}
 	}
 	return nil
-}
-
-// oversizedSnapshot describes a group that can be neither backed up nor refilled, or returns "".
-func oversizedSnapshot(c *fleet.Config, statuses map[topology.NodeID]NodeStatus) string {
-	for _, n := range c.Topology.Members() {
-		for _, seat := range statuses[n.ID].Seats {
-			if seat.Phase == multiraft.Leader && seat.SnapshotBytes > multiraft.MaxSnapshot {
-				return fmt.Sprintf("%v has a snapshot of %d MB, and nodes can send each other only %d MB", seat.Group, seat.SnapshotBytes/1e6, multiraft.MaxSnapshot/1_000_000)
-			}
-		}
-	}
-	return ""
 }

@@ -122,9 +122,12 @@ func TestARestartThatWouldWaitIsForetold(t *testing.T) {
 		hasMetric(`zone_loss_stops_groups\{zone="zone-0"\} 3`), hasMetric(`zone_loss_stops_groups\{zone="zone-2"\} 0`),
 		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(everyGroupIsLed),
 		on(kill, 1), warns("restart_would_wait", "any of node-0, node-2, node-3 restarts.* wait for node-1, node-4"), hasMetric(`restart_would_wait 1`),
-		at(28*time.Second), on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(stopped),
+		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(stopped),
 		on(start, 1), pass(4*time.Second), inStatus(stopped),
 		on(start, 4), pass(4*time.Second), inStatus(anyZoneMayBeLost),
+		on(kill, 1, 4), pass(7*time.Second), warns("power_cut_would_wait", "waits for node-1, node-4"), hasMetric(`restart_would_wait 0`),
+		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(everyGroupIsLed),
+		on(start, 1, 4), pass(4*time.Second), inStatus(anyZoneMayBeLost),
 	).demandHistory(t)
 }
 
@@ -136,7 +139,7 @@ func TestTheZoneLossScenarioKeepsEveryPromise(t *testing.T) {
 	s = s.Scaled(0.005)
 	o := play(t, s, powerLoss,
 		at(45*time.Second), inStatus(anyZoneMayBeLost),
-		at(60*time.Second), warns("restart_would_wait", "wait for node-0, node-3"),
+		at(60*time.Second), warns("power_cut_would_wait", "waits for node-0, node-3"),
 		at(110*time.Second), inStatus(anyZoneMayBeLost))
 	o.demandRecovery(t)
 	o.demand(t, o.Events == 3 && o.MissingRecords == 0 && o.LapsedDevices == 0,
