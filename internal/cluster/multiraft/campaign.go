@@ -160,6 +160,9 @@ func (rep *Replica) serveVote(ctx context.Context, from int, r *wire.Reader) ([]
 	if !rep.started() || !rep.elector.barrier.Load().allow(q) || q.term <= rep.store.Loss().Number {
 		return nil, errNoVote
 	}
+	if q.invited && q.term > rep.term() {
+		rep.elector.yield()
+	}
 	answer := rep.drive(func(node raftNode) {
 		node.step(from, raftpb.MsgVote, q.term, &raftpb.Message{LogTerm: &q.last.Term, Index: &q.last.Index})
 	})

@@ -128,14 +128,19 @@ func readSnapshotPart(r *wire.Reader) snapshotPart {
 
 // A voteRequest asks for a vote.
 type voteRequest struct {
-	term uint64
-	last position
+	term    uint64
+	last    position
+	invited bool // by the leader
 }
 
-func (q voteRequest) append(b []byte) []byte { return q.last.Append(wire.Uint(b, q.term)) }
+func (q voteRequest) append(b []byte) []byte {
+	return wire.Flags(q.last.Append(wire.Uint(b, q.term)), q.invited)
+}
 
 func readVoteRequest(r *wire.Reader) voteRequest {
-	return voteRequest{r.Uint(), raftstore.ReadPosition(r)}
+	q := voteRequest{term: r.Uint(), last: raftstore.ReadPosition(r)}
+	r.Flags(&q.invited)
+	return q
 }
 
 type voteReply struct {

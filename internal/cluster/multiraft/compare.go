@@ -74,6 +74,7 @@ func (h *Host) proposeComparisons() {
 				calm = 0
 			}
 		}
+		h.calm.Store(calm >= calmWait)
 		for _, rep := range groups {
 			rep.comparison.waited += tick
 			if rep.comparisonDue(calm) {

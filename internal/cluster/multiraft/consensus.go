@@ -144,7 +144,9 @@ func (rep *Replica) carryOut(node raftNode, ready raft.Ready) (answer *raftpb.Me
 		case raftpb.MsgSnap:
 			rep.beginRefill(seat)
 		case raftpb.MsgVote:
-			rep.work.Go(func() { rep.elector.solicit(seat, voteRequest{m.GetTerm(), positionIn(m)}) })
+			rep.work.Go(func() {
+				rep.elector.solicit(seat, voteRequest{m.GetTerm(), positionIn(m), m.GetTerm() == rep.elector.invitedTo.Load()})
+			})
 		case raftpb.MsgStorageAppend:
 			answer = rep.routeResponses(node, m.GetResponses())
 		default: // it is given nothing that would call for another kind

@@ -101,7 +101,7 @@ func TestNoVoteIsGivenThatIsNotSynced(t *testing.T) {
 		leader, f := c.settle()
 		c.onSync(f[0], ".wal", func() error { return syscall.ENOSPC })
 		rep := c.node(leader).Replica(group)
-		if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), voteRequest{rep.term() + 1, rep.store.Last()}); err == nil && v.granted {
+		if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), voteRequest{term: rep.term() + 1, last: rep.store.Last()}); err == nil && v.granted {
 			t.Error("it voted")
 		}
 		c.stops(f[0], time.Second, "raft/log", "no space left", "make room")

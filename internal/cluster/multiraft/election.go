@@ -34,7 +34,7 @@ func (e *elector) runElection() {
 		s := e.surveyPeers(timeout, func(survey) bool { return false })
 		early := time.Since(began) < yieldDelay
 		due := time.Since(backOffUntil) >= rep.electionTime() || early && e.lostToRival(s, surveyedTerm)
-		if (s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) || overdue && s.couldWin()) && e.needsLeader() && due {
+		if (s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) || overdue && s.couldWin()) && e.needsLeader() && due && !e.yields() {
 			surveyedTerm = s.voteBarrier().term
 			rep.campaign(surveyedTerm)
 			backOffUntil = time.Now().Add(backOff)

@@ -28,6 +28,9 @@ type elector struct {
 	waiting atomic.Pointer[waitReason]
 	// leaderLost wakes runElection.
 	leaderLost chan struct{}
+	// invitedTo is the term that a leader last asked it to win, and yieldUntil an instant: see transfer.go.
+	invitedTo  atomic.Uint64
+	yieldUntil atomic.Int64
 
 	mu    sync.Mutex
 	tally *voteTally // of the newest campaign

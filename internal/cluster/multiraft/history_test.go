@@ -159,7 +159,9 @@ func TestABackupStartsASnapshotAgainUnderANewLeader(t *testing.T) {
 		c.mustSave(1, 20)
 		first, _ := c.settle()
 		var parts atomic.Int32
-		c.net.hold(func(m message) bool { return m.method == "leader."+methodBackupPart && m.to == first && parts.Add(1) > 1 })
+		c.net.hold(func(m message) bool {
+			return m.method == "leader."+methodBackupPart && m.to == first && parts.Add(1) > 1
+		})
 		time.AfterFunc(time.Second, func() { c.mustSave(first, 1); c.kill(first) })
 		var backup bytes.Buffer
 		c.must(c.node(6).Backup(c.t.Context(), group, &backup))

@@ -29,6 +29,8 @@ type Host struct {
 	ticks           atomic.Uint64
 	wellConnectedAt atomic.Uint64 // a tick: see links.go
 	disk            diskGauge
+	strain          strainGauge
+	calm            atomic.Bool // all of its logs have grown slowly for calmWait
 	fatal           sync.Once
 	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time
 	exports         exports
@@ -44,6 +46,7 @@ type Host struct {
 	mu       sync.Mutex
 	replicas map[GroupID]*Replica
 	peers    map[NodeID]*peer
+	rota     rota
 	routes   map[GroupID]*route
 	// divergences outlive the replicas that were refilled.
 	divergences map[GroupID]Divergence
@@ -80,12 +83,14 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodPeerStatus, (*Replica).servePeerStatus)
 	h.serve(methodHeld, (*Replica).serveHeld)
 	h.serve(methodPledge, (*Replica).servePledge)
+	h.serve(methodTakeOver, (*Replica).serveTakeOver)
 	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupPart, h.serveBackupPart)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.runTicker)
 	h.work.Go(h.runRollCalls)
+	h.work.Go(h.runTransfers)
 	h.work.Go(h.runSnapshots)
 	h.work.Go(h.proposeComparisons)
 	h.work.Go(h.scrubHistories)

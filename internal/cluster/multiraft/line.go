@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 type line struct {
 	host *Host
 	peer NodeID
+	run  uint64 // tells these calls from those before a restart
 	wake chan struct{}
 
 	mu       sync.Mutex
@@ -24,6 +26,7 @@ type line struct {
 	sent     uint64 // the number of the last call
 	inFlight int
 
+	peersRun   uint64
 	taken      uint64        // the number of the peer's last call that was taken in
 	takenRises chan struct{} // nil if nobody waits
 }
@@ -41,7 +44,7 @@ func (h *Host) lineTo(peer NodeID) *line {
 	h.linesMu.Lock()
 	defer h.linesMu.Unlock()
 	if h.lines[peer] == nil && h.ctx.Err() == nil {
-		l := &line{host: h, peer: peer, wake: make(chan struct{}, 1)}
+		l := &line{host: h, peer: peer, run: rand.Uint64(), wake: make(chan struct{}, 1)}
 		h.lines[peer] = l
 		h.work.Go(func() {
 			overlap.Run(h.ctx, l.wake, overlap.Limits{Running: maxCallsInFlight, Gap: maxCallGap}, l.begin)
@@ -105,7 +108,9 @@ func (l *line) begin() func() {
 	l.sent++
 	l.inFlight++
 	number, follows := l.sent, l.inFlight > 1
-	return func() { l.call(wire.Flags(wire.Uint(make([]byte, 0, size), number), follows), batch) }
+	return func() {
+		l.call(wire.Flags(wire.Uint(wire.Fixed(make([]byte, 0, size), l.run), number), follows), batch)
+	}
 }
 
 func (l *line) call(request []byte, batch []outgoing) {
@@ -130,7 +135,7 @@ func (l *line) call(request []byte, batch []outgoing) {
 
 func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
-	number, follows := r.Uint(), false
+	run, number, follows := r.Fixed(), r.Uint(), false
 	r.Flags(&follows)
 	var batch []incoming
 	for r.More() {
@@ -144,12 +149,12 @@ func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (r
 		return nil, errClosed
 	}
 	if follows {
-		l.awaitTaken(ctx, number-1)
+		l.awaitTaken(ctx, run, number-1)
 	}
 	for i := range batch {
 		h.takeAppend(ctx, peer, &batch[i])
 	}
-	l.noteTaken(number, follows)
+	l.noteTaken(run, number)
 	for _, in := range batch {
 		reply = in.awaitReply(ctx, peer).append(reply)
 	}
@@ -157,10 +162,10 @@ func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (r
 }
 
 // awaitTaken waits for an earlier call, but not for long, as it may have been lost.
-func (l *line) awaitTaken(ctx context.Context, number uint64) {
+func (l *line) awaitTaken(ctx context.Context, run, number uint64) {
 	for deadline := time.Now().Add(reorderTimeout); ; {
 		l.mu.Lock()
-		if l.taken >= number {
+		if l.peersRun == run && l.taken >= number {
 			l.mu.Unlock()
 			return
 		}
@@ -179,11 +184,11 @@ func (l *line) awaitTaken(ctx context.Context, number uint64) {
 	}
 }
 
-func (l *line) noteTaken(number uint64, follows bool) {
+func (l *line) noteTaken(run, number uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if number > l.taken || !follows { // the peer may have restarted
-		l.taken = number
+	if number > l.taken || run != l.peersRun {
+		l.peersRun, l.taken = run, number
 	}
 	if l.takenRises != nil {
 		close(l.takenRises)

@@ -4,12 +4,13 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"prearm/protocol/wire"
 )
 
-// Ten times a second each node asks every other which groups it leads. The
+// Ten times a second each node asks others which groups they lead: watch.go says whom. The
 // answers, or their absence, serve all groups at once: they find leaders for
 // AskLeader and start elections. A probe is a round trip, so a link that works
 // one way only counts as down.
@@ -25,7 +26,9 @@ type probeReply struct {
 	reach  int           // how many other nodes answer its own probes
 	// steadyReach is how many of those are steady.
 	steadyReach int
-	leaders     int // see [Host.leadersInReach]
+	leaders     int           // see [Host.leadersInReach]
+	strain      time.Duration // see [strainGauge]
+	starved     bool
 }
 
 // A peer is another node. The host's lock guards all but its channel.
@@ -35,9 +38,12 @@ type peer struct {
 
 	up, everUp bool
 	upSince    uint64 // the tick at which it came up
-	answeredAt uint64 // the tick of its last answer
+	answeredAt uint64 // the tick of its last answer, or a later one at which it owed none
+	asked      bool   // a probe of it is in flight
+	doubtedAt  uint64 // the tick at which it was last reported for being late
 	probeReply
-	hasNews bool // our own claims have changed, and it should ask for them now
+	hasNews bool     // our own claims have changed, and it should ask for them now
+	doubted []NodeID // and it should probe these
 }
 
 // answeredWithin reports whether the peer's last answer is less than so many ticks old, whatever has happened since.
@@ -59,6 +65,11 @@ func (p *peer) steady(now uint64) bool {
 	return p.up && now-p.upSince >= steadyPeerTicks && p.answeredWithin(recentAnswerTicks, now)
 }
 
+// well reports whether the peer has been up for wellPeerTicks, and reaches at least so many nodes.
+func (p *peer) well(now uint64, reach int) bool {
+	return p.up && now-p.upSince >= wellPeerTicks && p.reach >= reach
+}
+
 // signal wakes whoever waits on c, unless a signal is pending already.
 func signal(c chan struct{}) {
 	select {
@@ -77,39 +88,66 @@ func (h *Host) runTicker() {
 		h.checkPledges()
 		signal(h.rollCallDue)
 		select {
-		case <-ticker.C:
+		case due := <-ticker.C:
 			h.ticks.Add(1)
+			h.checkStrain(time.Since(due))
 		case <-h.ctx.Done():
 			return
 		}
 	}
 }
 
-// probePeers has each member probed, and counts as down those that have not answered for lostPeerTicks.
+// probePeers has this tick's peers probed, and counts as down those that have not answered for lostPeerTicks.
 func (h *Host) probePeers() {
-	members := make(map[NodeID]bool)
-	for _, node := range h.Topology().Members() {
-		members[node.ID] = node.ID != h.self
-	}
+	ring := h.ring()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for id, other := range members {
-		if other && h.peers[id] == nil {
+	h.setPeers(ring)
+	now := h.ticks.Load()
+	if h.disk.stalled.Load() >= int64(alertStall) {
+		h.alert() // it is about to compare its disk with theirs
+	}
+	watched, inTurn := h.rota.choose(ring)
+	for _, id := range ring {
+		p, watches := h.peers[id], slices.Contains(watched, id)
+		switch silent := now - p.answeredAt; {
+		case p.up && silent >= lostPeerTicks:
+			p.up = false
+			h.alert()
+			h.doubt(id)
+		case p.up && watches && silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks:
+			p.doubtedAt = now
+			h.doubt(id)
+		}
+		if watches || !p.up || now < h.rota.alertUntil || slices.Contains(inTurn, id) {
+			signal(p.probeDue)
+		} else if !p.asked {
+			p.answeredAt = now
+		}
+	}
+	h.reroute()
+}
+
+// setPeers starts and stops probing as members come and go. The caller holds h.mu.
+func (h *Host) setPeers(others []NodeID) {
+	for _, id := range others {
+		if h.peers[id] == nil {
 			ctx, stop := context.WithCancel(h.ctx)
 			p := &peer{stop: stop, probeDue: make(chan struct{}, 1)}
 			h.peers[id] = p
 			h.work.Go(func() { h.runProbes(ctx, id, p) })
 		}
 	}
+	if len(h.peers) == len(others) {
+		return
+	}
 	for id, p := range h.peers {
-		if !members[id] {
+		if !slices.Contains(others, id) {
 			p.stop()
 			delete(h.peers, id)
+			h.alert()
 		}
-		p.up = p.up && h.ticks.Load()-p.answeredAt < lostPeerTicks
-		signal(p.probeDue)
 	}
-	h.reroute()
 }
 
 func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
@@ -120,14 +158,20 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 			return
 		}
 		h.mu.Lock()
-		news := p.hasNews
-		p.hasNews = false
+		request := wire.Flags(nil, p.hasNews)
+		for _, node := range p.doubted {
+			request = wire.Uint(request, node)
+		}
+		p.hasNews, p.doubted, p.asked = false, nil, true
 		h.mu.Unlock()
 
-		answer, err := h.probe(ctx, id, news)
+		answer, err := h.probe(ctx, id, request)
 
 		h.mu.Lock()
 		changed := p.up != (err == nil) || !maps.Equal(p.claims, answer.claims)
+		if p.asked = false; p.up != (err == nil) {
+			h.alert()
+		}
 		p.note(err == nil, h.ticks.Load())
 		p.probeReply = answer
 		if changed {
@@ -137,15 +181,16 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 	}
 }
 
-func (h *Host) probe(ctx context.Context, id NodeID, news bool) (probeReply, error) {
+func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	reply, err := h.Mesh.Call(ctx, id, methodProbe, wire.Flags(nil, news))
+	reply, err := h.Mesh.Call(ctx, id, methodProbe, request)
 	if err != nil {
 		return probeReply{}, err
 	}
 	r := wire.NewReader(reply)
-	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint())}
+	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), strain: time.Duration(r.Uint())}
+	r.Flags(&answer.starved)
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
@@ -163,7 +208,10 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	if news {
 		h.probeNow(from)
 	}
-	reply = wire.Uint(nil, uint64(h.disk.lag()))
+	for r.More() {
+		h.probeNow(NodeID(r.UpTo(math.MaxUint16)))
+	}
+	reply = wire.Flags(wire.Uint(wire.Uint(nil, h.disk.lag()), max(h.strain.mean(), 0)), h.starved())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
@@ -241,7 +289,7 @@ func (h *Host) WellPeers() []NodeID {
 	reach := h.reach()
 	well := make([]NodeID, 0, reach)
 	for id, p := range h.peers {
-		if p.up && h.ticks.Load()-p.upSince >= wellPeerTicks && p.reach >= reach {
+		if p.well(h.ticks.Load(), reach) {
 			well = append(well, id)
 		}
 	}

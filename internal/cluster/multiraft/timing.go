@@ -25,7 +25,7 @@ const (
 // Detecting failures. These waits are counted in ticks of the node's own ticker, one
 // every probeInterval, so that a node that was paused or starved blames nobody on waking.
 const (
-	// probeInterval is how often each node probes every other.
+	// probeInterval is how often a node probes those that it watches.
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = time.Second
 	// lostPeerTicks without an answer, or 0.5 s, and a node counts as down.
@@ -35,6 +35,9 @@ const (
 	// back: a probe that was lost takes 1 s to fail. The second is well short of 0.5 s.
 	steadyPeerTicks   = 12
 	recentAnswerTicks = 2
+	// For alertTicks, or 3 s, after a peer comes or goes, or its own disk has stalled for alertStall, a node probes all the others.
+	alertTicks = 30
+	alertStall = time.Second
 	// wellPeerTicks, or 10 s, is how long a peer must have been up before devices' resends are left to it.
 	// A request lives that long, so the peer was up when it was first sent.
 	wellPeerTicks = 100
@@ -82,6 +85,22 @@ const (
 	// slowestTransfer, in bytes a second, lengthens those for a large request. All of
 	// a node's groups share its line, and the mesh notices by itself if the node has gone.
 	slowestTransfer = 16 << 10
+)
+
+// Transfers of leadership.
+const (
+	// A node looks for one about every transferInterval, and waits for transferRetryDelay after one has failed.
+	transferInterval   = time.Second
+	transferRetryDelay = 10 * time.Second
+	// transferTimeout is the longest that one holds up proposals.
+	transferTimeout   = time.Second
+	drainPollInterval = 2 * time.Millisecond
+	// A node is starved if its ticks, averaged over about strainSmoothing, run minStrain late, and slowRatio times later than most
+	// nodes' do, for starvedTicks, or 5 s. It then sheds its groups, and takes none for shedTicks, or a minute.
+	strainSmoothing = 16
+	minStrain       = 20 * time.Millisecond
+	starvedTicks    = 50
+	shedTicks       = 600
 )
 
 // Upkeep.

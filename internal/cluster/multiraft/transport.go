@@ -12,6 +12,7 @@ import (
 const (
 	methodAppend     = "replica.append"
 	methodVote       = "replica.vote"
+	methodTakeOver   = "replica.takeover"
 	methodInstall    = "replica.install"
 	methodHistory    = "replica.history"
 	methodPeerStatus = "replica.status"

@@ -1,0 +1,171 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/wire"
+)
+
+// A leader does more work than its followers, and elections come only when one is lost. So a node that is new, or
+// has restarted, would lead nothing. In calm, a node that leads two groups more than a peer transfers one to it.
+// A node that is starved of processor time transfers all of its own, calm or not, and takes none.
+
+// A strainGauge knows how late the host's ticker runs, which is how long any work waits for a processor.
+type strainGauge struct {
+	lateness  atomic.Int64  // a moving mean
+	starved   atomic.Int32  // for how many ticks in a row
+	shedUntil atomic.Uint64 // a tick
+}
+
+func (g *strainGauge) mean() time.Duration { return time.Duration(g.lateness.Load()) }
+
+// checkStrain takes a tick's lateness. As with disks, a node is starved only in relation to most
+// others: in a storm all are late. And it must last, so one pause of any length is not enough.
+func (h *Host) checkStrain(late time.Duration) {
+	g := &h.strain
+	g.lateness.Add(int64(min(late, probeInterval)-g.mean()) / strainSmoothing)
+	if g.mean() < minStrain || g.mean() < slowRatio*h.usualStrain() {
+		g.starved.Store(0)
+		return
+	}
+	if g.starved.Add(1) < starvedTicks {
+		return
+	}
+	if !h.starved() {
+		h.Log.Warn("this node waits far longer for a processor than the others do, so it gives up leading", "wait", g.mean())
+	}
+	g.shedUntil.Store(h.ticks.Load() + shedTicks)
+}
+
+func (h *Host) starved() bool { return h.ticks.Load() < h.strain.shedUntil.Load() }
+
+// usualStrain is the median lateness of the nodes within reach, this one included.
+func (h *Host) usualStrain() time.Duration {
+	all := []time.Duration{h.strain.mean()}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, p := range h.peers {
+		if p.up {
+			all = append(all, p.strain)
+		}
+	}
+	slices.Sort(all)
+	return all[len(all)/2]
+}
+
+// runTransfers moves one group at a time. Its pauses are random, or all nodes would choose the same peer at once.
+func (h *Host) runTransfers() {
+	for pause := transferInterval; clock.Sleep(h.ctx, pause/2+rand.N(pause)); {
+		starved := h.starved()
+		if pause = transferInterval; !starved && !h.calm.Load() {
+			continue
+		}
+		switch rep, seat := h.chooseTransfer(starved); {
+		case rep == nil:
+		case !rep.transfer(seat):
+			pause = transferRetryDelay
+		case starved:
+			pause = time.Millisecond
+		}
+	}
+}
+
+// chooseTransfer returns a replica that leads and the seat that should, or nil.
+func (h *Host) chooseTransfer(starved bool) (*Replica, int) {
+	type option struct {
+		rep       *Replica
+		seat, led int
+	}
+	var options []option
+	layout := h.Topology()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	own, reach, now := h.ownClaims(), h.reach(), h.ticks.Load()
+	// With a link broken, leaders go where they can be reached (links.go), and must not be moved back.
+	if !starved && reach < len(h.peers) {
+		return nil, 0
+	}
+	for id := range own {
+		for seat, holder := range layout.Seats(id) {
+			p := h.peers[holder]
+			node, _ := layout.Node(holder)
+			if p != nil && p.well(now, reach) && !p.starved && node.State == topology.Active && (starved || len(p.claims)+2 <= len(own)) {
+				options = append(options, option{h.replicas[id], seat, len(p.claims)})
+			}
+		}
+	}
+	if len(options) == 0 {
+		return nil, 0
+	}
+	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] }) // so that one which fails holds up no other
+	best := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.led, b.led) })
+	return best.rep, best.seat
+}
+
+// transfer has another seat elected, and reports whether this one has ceased to lead. New proposals wait
+// meanwhile, so that the other's log is complete, and no entry is left in doubt.
+func (rep *Replica) transfer(seat int) bool {
+	lead := rep.leadership.Load()
+	if _, leading := rep.Leading(); lead == nil || !leading || !rep.enter() {
+		return false
+	}
+	defer rep.work.Done()
+	ctx, cancel := context.WithTimeout(lead.ctx, transferTimeout)
+	defer cancel()
+	if s := rep.elector.askPeerStatus(ctx, seat); s == nil || !s.electable || s.badlyConnected {
+		return false
+	}
+	lead.transfer.Store(new(ctx.Done()))
+	for !rep.isDrainedTo(seat) {
+		if !clock.Sleep(ctx, drainPollInterval) {
+			return false
+		}
+	}
+	if _, err := rep.call(ctx, seat, methodTakeOver, voteRequest{term: lead.term, last: rep.store.Last()}.append); err == nil {
+		<-ctx.Done()
+	}
+	return lead.ctx.Err() != nil
+}
+
+// isDrainedTo reports whether a leader has applied all of its log, and a seat holds it all.
+func (rep *Replica) isDrainedTo(seat int) (drained bool) {
+	rep.drive(func(node raftNode) {
+		last := rep.store.Last()
+		drained = rep.lastApplied() == last && node.progress()[seat].Match == last.Index
+	})
+	rep.host.flushLines() // so that it hears of the last commit
+	return drained
+}
+
+// serveTakeOver campaigns at a leader's request, once the replica could serve at once.
+func (rep *Replica) serveTakeOver(ctx context.Context, _ int, r *wire.Reader) ([]byte, error) {
+	q := readVoteRequest(r)
+	if err := r.End(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	for rep.lastApplied() != q.last && clock.Sleep(ctx, drainPollInterval) {
+	}
+	if ctx.Err() != nil || rep.term() != q.term || rep.store.Last() != q.last {
+		return nil, errNotReady
+	}
+	rep.elector.invitedTo.Store(q.term + 1)
+	rep.elector.yield()
+	rep.campaign(q.term)
+	return nil, nil
+}
+
+// yield keeps the replica from campaigning while a transfer's election is under way, though the leader has gone.
+func (e *elector) yield() {
+	e.yieldUntil.Store(int64(e.rep.host.Clock.Now()) + int64(yieldDelay+e.rep.electionTime()))
+}
+
+func (e *elector) yields() bool { return int64(e.rep.host.Clock.Now()) < e.yieldUntil.Load() }
