@@ -1,6 +1,6 @@
 # Failover
 
-**Today** each node probes every other ten times a second, and replicas start elections themselves. After 2 to 4 s any replica that could win campaigns, as a backstop. "The library" below is hashicorp/raft, which [has since been replaced](one-log.md). In virtual time
+**Today** each node probes [six others](leaders.md) ten times a second, and replicas start elections themselves. After 2 to 4 s any replica that could win campaigns, as a backstop. "The library" below is hashicorp/raft, which [has since been replaced](one-log.md). In virtual time
 a killed leader is replaced in about 50 ms, and one that is cut off or paused in about 0.5 s.
 
 **The problem.** A node killed at the peak may add one second to the storm, and the whole cluster must idle in under one core.
@@ -60,7 +60,7 @@ wait for everyone would have been simpler, but a starved candidate would then un
 | and seeing that it was deposed | 257,920 | none |
 
 **Limits.** A leader whose process is frozen for half a second is replaced, whatever the reason. So is one on a link with round trips that long.
-A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are not moved back when a node returns.
+A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are [moved back](leaders.md) when a node returns.
 On [slow disks](slow-disks.md) each of these waits grows with the time that a sync takes.
 If a survivor also has links that work one way only, the tail is long. Of 2,000 such kills with syncs of up to 120 ms, the median took 0.8 s and five took 12 to 21 s.
 Standing again at once neither causes nor cures that (four did without it). A gateway that cannot reach the leader has no way round, and its devices go to other gateways.

@@ -143,14 +143,21 @@ func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
 func TestNoSecondVoteInATermThatTheCensusSaw(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		_, f := c.settle()
-		c.wipe(f[0])
-		c.start(f[0])
-		c.settle()
-		rep := c.node(f[1]).Replica(group)
-		q := voteRequest{term: rep.term(), last: rep.store.Last()}
-		if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), q); err == nil && v.granted {
-			t.Error("it voted in a term in which it had voted before")
+		ask := func() {
+			rep := c.node(f[1]).Replica(group)
+			q := voteRequest{term: rep.term(), last: rep.store.Last()}
+			if v, err := rep.askForVote(c.t.Context(), int(f[0]-1), q); err == nil && v.granted {
+				t.Error("it voted in a term in which it had voted before")
+			}
 		}
+		c.wipe(f[0])
+		c.net.hold(func(m message) bool { return m.method == methodAppend && m.to == f[0] })
+		c.start(f[0])
+		c.await("the census", 2*time.Second, func() bool { return c.status(f[0]).Phase == Follower })
+		ask() // before it has heard from the term's leader
+		c.net.heal()
+		c.settle()
+		ask()
 	})
 }
 

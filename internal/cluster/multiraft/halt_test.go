@@ -142,7 +142,7 @@ func TestAMendedNodeSkipsWhatTheOthersDid(t *testing.T) {
 				rep := c.node(leader).Replica(group)
 				rep.Propose([]byte(poison))
 				for range backlog {
-					rep.Propose([]byte("queued behind it"))
+					rep.Propose(fmt.Appendf(nil, "%*s", maxAppend/64, "queued behind it")) // so that they take two appends
 				}
 				c.must(c.skip(c.awaitHalt(others...).Index))
 				c.mustSave(leader, 3)

@@ -57,7 +57,7 @@ var safeguards = []safeguard{
 	without("the checksum on entries", "TestACorruptEntry", inStore("readRecord", "checksum(b[recordHeader:size]) != binary.BigEndian.Uint32(b[4:])", "false")),
 	without("the link between entries", "TestAnOverruledEntry", inStore("WAL.openLog", " || r.link != l.last().Term", "")),
 	without("the sync of copies before a segment goes", "TestTheLogSurvives", inStore("WAL.reclaim", "w.flush(w.ctx)", "error(nil)")),
-	without("forgetting what a wiped seat held", "TestAWipedNodeGetsAll", here("Replica.takeReply", "node.forgetProgress(o.seat)", "")),
+	without("forgetting what a wiped seat held", "TestNoSecondVote", here("Replica.takeReply", "node.forgetProgress(o.seat)", "")),
 	without("the leader's sync before its copy counts", "TestALeadersUnsynced", leaderCountsUnsynced),
 	without("the leader's sync, under random faults", "TestWhatIsCalledSaved/^.$", leaderCountsUnsynced),
 	without("a follower's sync before it answers", "TestWhatIsCalledSaved/^.$",
