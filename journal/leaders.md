@@ -24,6 +24,7 @@ A node probes everyone for 3 s after any peer comes or goes, because a leader's 
 
 We could have moved each group to its `FirstChoice`. But that is worked out greedily over all groups, so one moved seat changes many, and it would undo harmless differences. Instead a node that leads two more than a peer
 transfers one group, about once a second (`transfer.go`). The probes already carry the counts. It waits for calm, for the peer to have been up for 10 s, and for every link to be whole.
+The fleet group is counted but not moved: we first gave it to a new node that was not yet entitled to the secrets, which then made another.
 
 **A transfer** holds new proposals until the log is applied and the other seat has it all, and then asks that seat to campaign. The library's own transfer drops proposals meanwhile, and needs its ticks to give up.
 Voters are told that the election was invited, or they would start a rival one as soon as the old leader stopped claiming the group. With syncs of 10 ms, no entry waits over 0.2 s and none is applied twice (`TestANodeThatReturnsIsGivenItsShareOfTheLeading`).

@@ -93,6 +93,9 @@ func (h *Host) chooseTransfer(starved bool) (*Replica, int) {
 		return nil, 0
 	}
 	for id := range own {
+		if id == topology.Fleet && !starved {
+			continue // its leader has long jobs, and makes a new secret if it lacks the last
+		}
 		for seat, holder := range layout.Seats(id) {
 			p := h.peers[holder]
 			node, _ := layout.Node(holder)
