@@ -10,30 +10,34 @@ import (
 
 // A contract is what was sold from one time on.
 type contract struct {
-	index  int // in world.contracts
-	from   time.Duration
-	binds  time.Duration // from when the contract before it no longer applies
-	droop  bool
-	shares []float64 // watts, by region
-	total  float64
+	index    int // in world.contracts
+	from     time.Duration
+	binds    time.Duration // from when the contract before it no longer applies
+	products []product     // by region
+	shares   []float64     // watts, by region
+	total    float64
 }
 
 func (w *world) takeContracts() error {
-	first := history.Change{At: -forever, Droop: w.Droop}
+	first := history.Change{At: -forever, Droop: w.Droop, Products: w.Products}
 	for _, r := range w.Regions {
 		first.Shares = append(first.Shares, r.Share)
 	}
 	for _, change := range append([]history.Change{first}, w.Changes...) {
+		if n := len(change.Products); n != 0 && n != len(w.Regions) {
+			return fmt.Errorf("run.json: a contract has %d products for %d regions", n, len(w.Regions))
+		}
 		if len(change.Shares) != len(w.Regions) {
 			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
 		}
-		c := contract{index: len(w.contracts), from: change.At, binds: w.changedAt(change) + w.Lease, droop: change.Droop}
+		c := contract{index: len(w.contracts), from: change.At, binds: w.changedAt(change) + w.Lease, products: w.productsOf(change)}
 		for _, share := range change.Shares {
 			c.shares = append(c.shares, float64(share))
 			c.total = c.total + float64(share)
 		}
 		w.contracts = append(w.contracts, c)
 	}
+	w.findForms()
 	return nil
 }
 
@@ -89,22 +93,14 @@ func (w *world) share(region int, t time.Duration) float64 {
 	return min(due.shares[region], old.shares[region])
 }
 
-// droopAt reports whether the fleet owes only the droop line, which is the lesser product.
-func (w *world) droopAt(t time.Duration) bool {
+// droopAt reports whether a region owes only a line, which is the lesser product.
+func (w *world) droopAt(region int, t time.Duration) bool {
 	due, old := w.contractsAt(t)
-	return due.droop || old.droop
+	return due.products[region].line || old.products[region].line
 }
 
 func (w *world) everDroop() bool {
-	return slices.ContainsFunc(w.contracts, func(c contract) bool { return c.droop })
-}
-
-// height returns the fraction of the contract that is owed at a level.
-func (c *contract) height(level int) float64 {
-	if c.droop {
-		return depth(level)
-	}
-	return 1
+	return slices.ContainsFunc(w.forms, func(f curveForm) bool { return f.line })
 }
 
 // changes measures how long each new contract took to come into force. fitting says, for each tick,
@@ -127,7 +123,7 @@ func (f *fleet) changes(fitting []bool) (all []Change) {
 			WithinMS: since(func(tick int) bool { return fitting[tick] }),
 			FilledMS: since(func(tick int) bool {
 				for i := range f.totals.regions {
-					if float64(f.totals.regions[i].deliverable(c.droop)[tick]) < enough*c.shares[i]-f.findings.regions[i].rating {
+					if float64(f.totals.regions[i].deliverable(c.products[i].line)[tick]) < enough*c.shares[i]-f.findings.regions[i].rating {
 						return false
 					}
 				}

@@ -23,16 +23,16 @@ const (
 func (f *fleet) checkEvents() {
 	promise := &f.findings.Settlement
 	sure := f.trace.without(readThrice - 1).withoutSpikes(readThrice - 1)
-	for _, event := range sure.stays(releaseHz-meterUncertaintyHz, triggerHz-meterUncertaintyHz, eventGap-meterUncertainty) {
+	for _, event := range f.eventsIn(sure, -meterUncertaintyHz, -meterUncertainty) {
 		// The meter stops with the run, and must have had time to see the dip.
 		event.to = min(event.to, f.Duration-actWithin)
-		if low, _ := sure.extremes(event.from, event.to); event.from >= event.to || low > triggerHz-meterUncertaintyHz {
+		if low, _ := sure.extremes(event.from, event.to); event.from >= event.to || low > f.triggerHz-meterUncertaintyHz {
 			continue
 		}
 		promise.Checked++
 		f.checkHasStatement(event)
 	}
-	possible := f.trace.without(readTwice).stays(releaseHz+meterUncertaintyHz, triggerHz+meterUncertaintyHz, eventGap+meterUncertainty)
+	possible := f.eventsIn(f.trace.without(readTwice), meterUncertaintyHz, meterUncertainty)
 	rows := 0
 	for _, event := range f.books.Events {
 		rows += len(event.Rows)

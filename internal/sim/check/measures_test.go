@@ -200,6 +200,6 @@ func TestEventsOfATrace(t *testing.T) {
 		points = append(points, history.Point{At: time.Duration(second) * time.Second, Hz: hz})
 	}
 	f := newTrace(points)
-	expect(t, "the number of events", len(f.stays(releaseHz, triggerHz, eventGap)), 2)
-	expect(t, "the number of activations", len(f.activations(0)), 3)
+	expect(t, "the number of events", len(f.stays(49.85, 49.8, eventGap)), 2)
+	expect(t, "the number of activations", len(f.activations(49.8, 0)), 3)
 }

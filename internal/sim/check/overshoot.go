@@ -13,35 +13,35 @@ type slice int
 const (
 	// everything is judged by its watts alone, while products are mixed.
 	everything slice = iota
-	// Each product's curves are judged at every level, apart from the other's.
-	staticCurves
-	droopCurves
 	// validPlans get no allowance for old responses.
 	validPlans
-	allSlices
+	// From here on there is a slice for each of the world's forms. Its curves are judged at every level, apart from the others.
+	firstForm
 )
 
-func (s slice) String() string {
-	return [...]string{"plans in force", "static plans in force", "droop plans in force", "valid plans"}[s]
+func (w *world) sliceName(s slice) string {
+	if s < firstForm {
+		return [...]string{"plans in force", "valid plans"}[s]
+	}
+	return w.forms[s-firstForm].String() + " plans in force"
 }
 
-// of returns those of a device's curves that are in the slice.
-func (s slice) of(curves [3]history.Curve) [3]history.Curve {
+// inSlice returns those of a device's curves that are in a slice.
+func (w *world) inSlice(s slice, curves [3]history.Curve) [3]history.Curve {
 	for i, c := range curves {
-		droop := c.Line || c.Level > 0
-		if s == staticCurves && droop || s == droopCurves && !droop || s == validPlans && i > 0 {
+		if s >= firstForm && formOf(c) != w.forms[s-firstForm] || s == validPlans && i > 0 {
 			curves[i] = history.Curve{}
 		}
 	}
 	return curves
 }
 
-// judgedSlices returns how many slices are judged. With one contract, the first implies the rest.
+// judgedSlices returns how many slices are judged. With one contract for one product, the first implies the rest.
 func (w *world) judgedSlices() slice {
-	if len(w.contracts) == 1 {
+	if len(w.contracts) == 1 && len(w.forms) == 1 {
 		return 1
 	}
-	return allSlices
+	return firstForm + slice(len(w.forms))
 }
 
 // checkOvershoot judges promise 5, for each slice at every tick. One unbroken stretch over a limit counts as
@@ -64,7 +64,7 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 					if overAt[who] < tick-1 {
 						f.findings.Overshoot.breaks(func() string {
 							return fmt.Sprintf("at %s the %v in %s came to %.0f W at %.2f Hz, where the limit is %.0f W", seconds(f.totals.time(tick)),
-								p.slice, p.names[who], watts[j], thresholdHz(p.first+j), limit)
+								f.sliceName(p.slice), p.names[who], watts[j], f.forms[max(p.slice-firstForm, 0)].thresholdHz(p.first+j), limit)
 						})
 					}
 					overAt[who] = tick
@@ -123,27 +123,62 @@ func (p *plans) take(tick int) {
 	}
 }
 
-// limit returns what one contract allows a region, or the fleet.
+// limit returns what one contract allows a region, or the fleet, in the slice.
 func (p *plans) limit(who int, c *contract, level int) float64 {
 	if who < len(p.Regions) {
-		return ceiling*(c.shares[who]+p.borrowed[who][p.tick])*c.height(level) + p.findings.regions[who].rating
+		if !p.judges(c.products[who]) {
+			return 0
+		}
+		return ceiling*(c.shares[who]+p.borrowed[who][p.tick])*c.products[who].height(level) + p.findings.regions[who].rating
 	}
-	return ceiling * c.total * c.height(level)
+	total, height := 0.0, 0.0
+	for i, share := range c.shares {
+		if p.judges(c.products[i]) {
+			total, height = total+share, c.products[i].height(level)
+		}
+	}
+	return ceiling * total * height
+}
+
+// judges reports whether a product's share makes room in the slice.
+func (p *plans) judges(sold product) bool {
+	return p.slice < firstForm || sold.curveForm == p.forms[p.slice-firstForm]
+}
+
+// movingLimit returns what the fleet may have of one product, while that moves between regions: each region's greatest share of it.
+// It is zero unless regions sell different products in one of the contracts.
+func (p *plans) movingLimit(contracts []contract, level int) (limit float64) {
+	if !slices.ContainsFunc(contracts, func(c contract) bool { return c.sellsOther(len(p.Regions), c.products[0].curveForm) }) {
+		return 0
+	}
+	for i := range p.Regions {
+		var most float64
+		for _, c := range contracts {
+			if p.judges(c.products[i]) {
+				most = max(most, ceiling*c.shares[i]*c.products[i].height(level))
+			}
+		}
+		limit += most
+	}
+	return limit
+}
+
+// sellsOther reports whether a region, or any in the fleet, sells a product of another form.
+func (c *contract) sellsOther(who int, than curveForm) bool {
+	if who < len(c.products) {
+		return c.products[who].curveForm != than
+	}
+	return slices.ContainsFunc(c.products, func(p product) bool { return p.curveForm != than })
 }
 
 // excess returns the first judged level at which the slice is over its limit, or -1, and that limit. leased are the
 // contracts whose plans may be valid.
 func (p *plans) excess(who int, leased []contract) (int, float64) {
 	outlasted := p.outlasted(leased)
-	other := func(c contract) bool { return c.droop != leased[0].droop }
+	other := func(c contract) bool { return c.sellsOther(who, leased[0].products[who%len(p.Regions)].curveForm) }
 	from := p.first
-	switch mixed := slices.ContainsFunc(leased, other) || slices.ContainsFunc(outlasted, other); {
-	case !mixed:
-	case p.slice == everything || p.slice == validPlans:
+	if p.slice < firstForm && (slices.ContainsFunc(leased, other) || slices.ContainsFunc(outlasted, other)) {
 		from = deepest // a sum of two products' curves has no shape to keep to
-	default:
-		foreign := func(c contract) bool { return c.droop != (p.slice == droopCurves) }
-		leased, outlasted = slices.DeleteFunc(slices.Clone(leased), foreign), slices.DeleteFunc(slices.Clone(outlasted), foreign)
 	}
 	for level := from; level <= deepest; level++ {
 		if limit := p.allowed(who, leased, outlasted, level); p.watts[who][level-p.first] > limit {
@@ -170,6 +205,9 @@ func (p *plans) allowed(who int, leased, outlasted []contract, level int) float6
 		own = max(own, p.limit(who, &leased[i], level))
 	}
 	limit := own
+	if who == len(p.Regions) && p.slice >= firstForm && len(p.forms) > 1 {
+		limit = max(limit, p.movingLimit(slices.Concat(outlasted, leased), level))
+	}
 	for i := range outlasted {
 		most := p.limit(who, &outlasted[i], level)
 		if who < len(p.Regions) && p.slice == everything {

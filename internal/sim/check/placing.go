@@ -44,10 +44,11 @@ type dip struct {
 // findDips lists the dips in order. A storm gets one dip for each event that it overlaps,
 // or one with no event.
 func (w *world) findDips() {
-	sure, crossings := w.trace.activations(-w.margin), w.trace.below(triggerHz+w.margin)
+	sure, crossings := w.trace.activations(w.triggerHz, -w.margin), w.trace.below(w.triggerHz+w.margin)
 	for _, storm := range w.storms {
 		whole := dip{span: storm, event: noEvent, longest: storm.to - storm.from}
 		whole.nadirHz, _ = w.trace.extremes(storm.from, storm.to)
+		whole.longest += w.longestTimed(whole.nadirHz - w.margin)
 		if i := slices.IndexFunc(sure, storm.meets); i >= 0 {
 			another := func(c span) bool { return c.meets(storm) && !c.meets(sure[i]) }
 			once := i+1 == len(sure) || !sure[i+1].meets(storm)
@@ -78,7 +79,7 @@ type clues struct {
 	whole  bool // neither a boot nor a loss of power made it shorter
 	// shapeless says that it may have seen neither end of its dip, so that a stuck sensor could have sent the same.
 	shapeless bool
-	level     int // that the frequency must have reached, to ask for the power that it gave
+	reachedHz float64 // what the frequency must have reached, to ask for the power that it gave
 }
 
 func (c *clues) fit(d *dip, margin float64) bool {
@@ -90,7 +91,7 @@ func (c *clues) fit(d *dip, margin float64) bool {
 	case c.length > d.longest+lengthUncertainty, c.whole && c.length < d.shortest-lengthUncertainty:
 		return false
 	default:
-		return d.nadirHz <= thresholdHz(c.level)+margin+depthUncertaintyHz
+		return d.nadirHz <= c.reachedHz+margin+depthUncertaintyHz
 	}
 }
 
@@ -219,7 +220,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	if c.timed {
 		c.began = span{a.from, a.from}.widened(uncertainty + 1)
 	}
-	c.level = d.levelShown(a)
+	c.reachedHz = d.levelShown(a)
 	return c
 }
 
@@ -270,19 +271,20 @@ func (w *world) sawCalmBefore(a *activation) bool {
 	return a.from-calmFrom > enough
 }
 
-// levelShown returns the deepest level that the frequency must have reached, to judge by an
+// levelShown returns the lowest frequency that must have been reached, to judge by an
 // activation's power.
-func (d *device) levelShown(a *activation) (level int) {
+func (d *device) levelShown(a *activation) (hz float64) {
+	hz = d.triggerHz
 	for i, m := range d.during(span{a.from, a.recorded}) {
 		switch curve := m.follows; {
 		case i == 0 && m.delivered > 0:
-			return 0 // the load was still off from an earlier dip
+			return d.triggerHz // the load was still off from an earlier dip
 		case m.delivered == 0 || curve.Watts == 0:
 		case curve.Line:
-			level = max(level, int(min(m.delivered, curve.Watts)*deepest/curve.Watts))
+			hz = min(hz, rulesOf(curve).thresholdHz(int(min(m.delivered, curve.Watts)*deepest/curve.Watts)))
 		default:
-			level = max(level, int(curve.Level))
+			hz = min(hz, thresholdHz(curve))
 		}
 	}
-	return level
+	return hz
 }

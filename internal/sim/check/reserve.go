@@ -23,7 +23,7 @@ func (f *fleet) measureFleet(s *Summary) {
 	if math.IsInf(s.Fleet.DeliverableMin, 1) {
 		s.Fleet.DeliverableMin = 1
 	}
-	activations := f.trace.activations(0)
+	activations := f.trace.activations(f.triggerHz, 0)
 	for i, a := range activations {
 		watched := span{a.to, f.Duration}
 		if i+1 < len(activations) {
@@ -43,8 +43,7 @@ func (f *fleet) measureFleet(s *Summary) {
 func (f *fleet) untilFresh(s span) (took time.Duration, reached bool) {
 	for at := s.from; at < s.to; at += tickInterval {
 		due, _ := f.contractsAt(at)
-		droop := f.droopAt(at)
-		if f.over(at, func(r *regionTotals) sum { return r.fresh(droop) }) >= enough*due.total {
+		if f.over(at, func(r *regionTotals) sum { return r.fresh(f.droopAt(r.index, at)) }) >= enough*due.total {
 			return at - s.from, true
 		}
 	}

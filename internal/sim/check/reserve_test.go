@@ -57,8 +57,8 @@ func TestTwoReleasesAreTwoStormsHoweverCloseTheDips(t *testing.T) {
 	for _, p := range [][2]float64{{0, 50}, {10, 49.7}, {20, 49.87}, {40, 49.87}, {50, 49.7}, {60, 50}} {
 		points = append(points, history.Point{At: after(p[0]), Hz: p[1]})
 	}
-	w := world{trace: newTrace(points)}
-	w.storms = w.trace.activations(0.031)
+	w := world{trace: newTrace(points), triggerHz: 49.8, releaseHz: 49.85}
+	w.storms = w.trace.activations(w.triggerHz, 0.031)
 	w.findReleases()
 	expect(t, "the activations that noise could explain", len(w.storms), 1)
 	expect(t, "the storm of a release at 21 s", w.releaseNearest(w.storms[0], after(21)), 0)

@@ -10,10 +10,8 @@ import (
 // The terms of the promises, restated from the documents on purpose. If they were imported, a wrong
 // constant would pass its own check.
 const (
-	triggerHz = 49.8
-	releaseHz = 49.85
-	fullHz    = 49.5
-	deepest   = 30 // the last level of a curve; they are 10 mHz apart
+	hysteresisHz = 49.85 - 49.8 // from the trigger of an activation to its release
+	deepest      = 30           // the last level of a curve
 
 	actWithin      = time.Second
 	releaseDwell   = time.Second
@@ -64,9 +62,6 @@ func quota(enrolled time.Duration) int { return 128<<10 + int(math.Ceil(enrolled
 
 // forever is a time later than any run ends, small enough that adding to it does not overflow.
 const forever = time.Duration(math.MaxInt64 / 4)
-
-// thresholdHz returns the frequency at which a level begins.
-func thresholdHz(level int) float64 { return triggerHz - 0.01*float64(level) }
 
 // depth returns the part of the droop line that is owed at a level. The first
 // level is one millihertz under the trigger.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -24,14 +25,14 @@ func anyHas(spans []span, t time.Duration) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return s.has(t) })
 }
 
-// A trace is the true frequency. Before time zero it is 50 Hz.
+// A trace is the true frequency. Before time zero it is nominal.
 type trace []history.Point
 
 func newTrace(points []history.Point) trace {
 	if len(points) == 0 {
 		return trace{{Hz: 50}}
 	}
-	return append(trace{{Hz: 50}, {Hz: points[0].Hz}}, points...)
+	return append(trace{{Hz: nominalNear(points[0].Hz)}, {Hz: points[0].Hz}}, points...)
 }
 
 func (f trace) after(t time.Duration) int {
@@ -99,7 +100,7 @@ func (f trace) without(longest time.Duration) trace {
 	f = slices.Clone(f)
 	for i := 0; i+3 < len(f); i++ {
 		top, fell, rises, back := f[i], f[i+1], f[i+2], f[i+3]
-		sheer := top.At == fell.At && rises.At == back.At && min(top.Hz-fell.Hz, back.Hz-rises.Hz) >= releaseHz-triggerHz
+		sheer := top.At == fell.At && rises.At == back.At && min(top.Hz-fell.Hz, back.Hz-rises.Hz) >= hysteresisHz
 		if sheer && back.At-top.At <= longest {
 			f = slices.Delete(f, i+1, i+3)
 		}
@@ -114,7 +115,7 @@ func (f trace) withoutSpikes(longest time.Duration) trace {
 	for i := 0; i+2 < len(f); i++ {
 		lowest := f[i+1].Hz
 		for j := i + 2; j < len(f) && f[j].At-f[i].At <= longest; j++ {
-			if min(f[i].Hz, f[j].Hz)-lowest >= releaseHz-triggerHz {
+			if min(f[i].Hz, f[j].Hz)-lowest >= hysteresisHz {
 				f = slices.Delete(f, i+1, j)
 				break
 			}
@@ -125,19 +126,21 @@ func (f trace) withoutSpikes(longest time.Duration) trace {
 }
 
 // stays returns the spans in which the frequency is under one level and reaches a lower one. Spans
-// that are less than gap apart count as one, even if only one of them reaches the lower level.
-func (f trace) stays(under, touch float64, gap time.Duration) []span {
-	return slices.DeleteFunc(merged(f.below(under), gap), func(s span) bool {
-		low, _ := f.extremes(s.from, s.to)
-		return low > touch
+// that are less than gap apart count as one, even if only one of them reaches the lower level. Any further spans count as under the first.
+func (f trace) stays(under, touch float64, gap time.Duration, also ...span) []span {
+	low := append(f.below(under), also...)
+	slices.SortStableFunc(low, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	return slices.DeleteFunc(merged(low, gap), func(s span) bool {
+		nadir, _ := f.extremes(s.from, s.to)
+		return nadir > touch
 	})
 }
 
 // activations returns when a device with a perfect sensor would be activated, if its trigger and
 // release levels were both higher by margin.
-func (f trace) activations(margin float64) (spans []span) {
+func (f trace) activations(triggerHz, margin float64) (spans []span) {
 	crossings := f.below(triggerHz + margin)
-	for _, stay := range merged(f.below(releaseHz+margin), releaseDwell) {
+	for _, stay := range merged(f.below(releaseOver(triggerHz)+margin), releaseDwell) {
 		if i := slices.IndexFunc(crossings, stay.meets); i >= 0 {
 			spans = append(spans, span{crossings[i].from, stay.to + releaseDwell})
 		}
@@ -148,7 +151,7 @@ func (f trace) activations(margin float64) (spans []span) {
 func merged(spans []span, gap time.Duration) (out []span) {
 	for _, s := range spans {
 		if n := len(out); n > 0 && s.from-out[n-1].to < gap {
-			out[n-1].to = s.to
+			out[n-1].to = max(out[n-1].to, s.to)
 		} else {
 			out = append(out, s)
 		}
@@ -165,10 +168,10 @@ type demand struct {
 // demands returns when promise 1 applies at a level: from a second after the true crossing, while the
 // frequency is so far under the level that noise cannot hide it. If it sinks slowly, a device has half
 // a second from when it is that far under.
-func (f trace) demands(level int, noise float64) (demands []demand) {
-	stays := f.below(thresholdHz(level))
+func (f trace) demands(thresholdHz, noise float64) (demands []demand) {
+	stays := f.below(thresholdHz)
 	// Thresholds are whole millihertz, and readings are rounded to them.
-	for _, sure := range f.below(thresholdHz(level) - 0.002 - sureSigmas*noise) {
+	for _, sure := range f.below(thresholdHz - 0.002 - sureSigmas*noise) {
 		i := slices.IndexFunc(stays, sure.meets)
 		if i < 0 {
 			continue

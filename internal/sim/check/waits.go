@@ -39,7 +39,7 @@ func (d *device) measureWaits() {
 		seen = s
 		// The wait starts no later than the storm ends, even if the device or its host was
 		// slow to see the release.
-		from := min(a.to, d.storms[s].to)
+		from := min(a.to, d.latestRelease(a, s))
 		if from >= d.until || a.cutShort || a.report == 0 && a.to < forever {
 			continue // the history ended, or the power failed, before the wait began
 		}
@@ -62,7 +62,7 @@ func (d *device) heldUpBySensor(i int, done time.Duration) bool {
 func (d *device) missedStorms(from, to int) {
 	for s := from; s < to; s++ {
 		storm := d.storms[s]
-		clearDip := slices.ContainsFunc(d.demands[0], func(m demand) bool { return m.meets(storm) })
+		clearDip := slices.ContainsFunc(d.activating, func(m demand) bool { return m.meets(storm) })
 		excused := slices.ContainsFunc(d.during(storm), func(m moment) bool { return !m.on || m.active })
 		if clearDip && !excused && storm.to < min(d.until, d.misreadsFrom) {
 			d.addWait(s, storm.to, forever, forever, noFreshPlan)
@@ -126,7 +126,7 @@ func (d *device) packetsOfWait(from, done time.Duration) (sent, received int32) 
 // findReleases lists the true releases. Noise can join two activations on some devices, so one of w.storms may
 // hold several releases. For a storm that only noise could explain, its own end counts as the release.
 func (w *world) findReleases() {
-	activations := w.trace.activations(0)
+	activations := w.trace.activations(w.triggerHz, 0)
 	for _, storm := range w.storms {
 		before := len(w.releases)
 		for _, a := range activations {

@@ -25,8 +25,13 @@ type world struct {
 	contracts []contract // in order
 	trace     trace
 	margin    float64 // the largest error that noise can give a reading, in hertz
-	demands   [deepest + 1][]demand
-	events    []span
+	// Activations begin under triggerHz, and end over releaseHz.
+	triggerHz, releaseHz float64
+	// activating are the demands at triggerHz, and demands those at each level of each product's curves.
+	activating []demand
+	demands    map[rules]*[deepest + 1][]demand
+	forms      []curveForm // of the products that are ever sold
+	events     []span
 	// unsettled are the times in which a reading may be under the release level.
 	unsettled []span
 	// storms are the widest activations that noise could explain.
@@ -110,24 +115,22 @@ func (w *world) derive() error {
 	}
 	w.margin = 0.001 + neverSigmas*w.NoiseHz
 	w.follow(newTrace(w.Frequency))
-	w.events = w.trace.stays(releaseHz, triggerHz, eventGap)
+	w.events = w.eventsIn(w.trace, 0, 0)
 	w.sortForgeries()
 	w.findReleases()
 	w.findDips()
 	w.findMeterBoots()
 	w.scoreUncertainty = w.datingUncertainty()
-	w.latestReleases = w.trace.activations(sensorErrorHz)
+	w.latestReleases = w.trace.activations(w.triggerHz, sensorErrorHz)
 	return nil
 }
 
 // follow sets the world's trace, and derives from it the storms and what devices owe at each level.
 func (w *world) follow(f trace) {
 	w.trace = f
-	w.unsettled = f.below(releaseHz + w.margin)
-	w.storms = f.activations(w.margin)
-	for level := range w.demands {
-		w.demands[level] = f.demands(level, w.NoiseHz)
-	}
+	w.unsettled = f.below(w.releaseHz + w.margin)
+	w.storms = f.activations(w.triggerHz, w.margin)
+	w.findDemands()
 }
 
 // readBy returns the world as it seems to a home whose sensor fails at a time.

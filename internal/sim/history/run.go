@@ -36,6 +36,8 @@ type Run struct {
 	// SlowRestore says that load has 75 s to come back after any release.
 	SlowRestore bool     `json:"slow_restore,omitempty"`
 	Regions     []Region `json:"regions"`
+	// Products, if given, are each region's, in place of Droop.
+	Products []Product `json:"products,omitempty"`
 	// Changes are the later contracts, in order.
 	Changes []Change `json:"changes,omitempty"`
 
@@ -76,9 +78,21 @@ type Change struct {
 	At     time.Duration `json:"at_ns"`
 	Droop  bool          `json:"droop"`
 	Shares []unit.Watts  `json:"shares_w"` // in the order of the regions
+	// Products are as in [Run].
+	Products []Product `json:"products,omitempty"`
 	// Taken is when the API confirmed a standing contract, which the operator began to set at At. It is
 	// zero for a booked block, and for a contract that was never confirmed.
 	Taken time.Duration `json:"taken_ns,omitempty"`
+}
+
+// A Product is the part of a product's definition that homes must keep to.
+type Product struct {
+	Trigger       float64 `json:"trigger_hz"`
+	Full          float64 `json:"full_hz,omitempty"`
+	Release       float64 `json:"release_hz"`
+	Manner        string  `json:"manner"`
+	Endurance     float64 `json:"endurance_s,omitempty"`
+	BatteriesOnly bool    `json:"batteries_only,omitempty"`
 }
 
 // A Point is the true frequency at a time since Zero.

@@ -97,7 +97,7 @@ type world struct {
 
 func (w *world) hertz(t history.Time) float64 {
 	if w.playedAt == 0 {
-		return scenario.NominalHz
+		return w.frequency.Nominal()
 	}
 	return w.frequency.At(t.Sub(w.playedAt))
 }
@@ -115,7 +115,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		zeroSet: make(chan struct{}),
 	}
 	h.stopped, h.stop = context.WithCancelCause(context.Background())
-	h.world.Store(&world{cut: make([]bool, len(config.Scenario.Regions))})
+	h.world.Store(&world{frequency: config.Scenario.Frequency, cut: make([]bool, len(config.Scenario.Regions))})
 
 	members, err := h.enroll(ctx)
 	if err != nil {

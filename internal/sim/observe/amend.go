@@ -23,13 +23,13 @@ func (o *Observer) amend(ctx context.Context) {
 	var blocks []api.Block
 	for _, sale := range sales {
 		if sale.Until != 0 {
-			blocks = append(blocks, api.Block{From: o.zero.Add(sale.At), To: o.zero.Add(sale.Until), Product: &sale.Product, Shares: sale.Shares})
+			blocks = append(blocks, api.Block{From: o.zero.Add(sale.At), To: o.zero.Add(sale.Until), Product: &sale.Product, Products: ownProducts(o.scenario, sale), Shares: sale.Shares})
 		}
 	}
 	for _, sale := range sales {
 		if sale.Until == 0 && clock.Sleep(ctx, time.Until(o.zero.Add(sale.At))) {
 			o.sell(ctx, sale.At, api.Contract{
-				Product: sale.Product, Shares: sale.Shares, Blocks: blocks,
+				Product: sale.Product, Products: ownProducts(o.scenario, sale), Shares: sale.Shares, Blocks: blocks,
 				Lease: api.InSeconds(o.scenario.Contract.Lease), Sustain: api.InSeconds(o.scenario.Contract.Sustain),
 			})
 		}
@@ -58,7 +58,7 @@ func (o *Observer) sell(ctx context.Context, due time.Duration, c api.Contract) 
 // changes lists every moment at which another contract falls due.
 func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all []history.Change) {
 	note := func(at time.Duration, sale scenario.Sale) {
-		change := history.Change{At: at, Droop: sale.Product == contract.Droop}
+		change := history.Change{At: at, Droop: sale.Product == contract.Droop, Products: definitions(s, sale)}
 		for _, r := range s.Regions {
 			change.Shares = append(change.Shares, sale.Shares[r.Name])
 		}
@@ -74,6 +74,30 @@ func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all [
 		} else {
 			note(sale.Until, standing)
 		}
+	}
+	return all
+}
+
+// ownProducts returns a sale's products by region, or nil if no region ever has one of its own.
+func ownProducts(s *scenario.Scenario, sale scenario.Sale) map[string]contract.Product {
+	for _, other := range s.Sales() {
+		for _, p := range other.Products {
+			if p != other.Product {
+				return sale.Products
+			}
+		}
+	}
+	return nil
+}
+
+// definitions returns each region's product, or nil if all sell static, or all droop.
+func definitions(s *scenario.Scenario, sale scenario.Sale) (all []history.Product) {
+	if ownProducts(s, sale) == nil && (sale.Product == contract.Static || sale.Product == contract.Droop) {
+		return nil
+	}
+	for _, r := range s.Regions {
+		d := sale.Products[r.Name].Definition()
+		all = append(all, history.Product{Trigger: d.Trigger, Full: d.Full, Release: d.Release, Manner: d.Manner, Endurance: d.Endurance, BatteriesOnly: d.BatteriesOnly})
 	}
 	return all
 }

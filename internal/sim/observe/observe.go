@@ -93,7 +93,7 @@ func (o *Observer) frequency(t time.Time) float64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.zero.IsZero() {
-		return scenario.NominalHz
+		return o.scenario.Frequency.Nominal()
 	}
 	return o.scenario.Frequency.At(t.Sub(o.zero))
 }
@@ -126,12 +126,13 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, SlowRestore: s.Contract.SlowRestore,
 		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
+		Products: definitions(s, s.Sales()[0]),
 	}
 	for _, r := range s.Regions {
 		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share(), Cover: &s.Contract.Cover})
 	}
-	if s.Frequency.At(0) != scenario.NominalHz {
-		run.Frequency = []history.Point{{At: -1, Hz: scenario.NominalHz}, {At: 0, Hz: s.Frequency.At(0)}}
+	if s.Frequency.At(0) != s.Frequency.Nominal() {
+		run.Frequency = []history.Point{{At: -1, Hz: s.Frequency.Nominal()}, {At: 0, Hz: s.Frequency.At(0)}}
 	}
 	for _, p := range s.Frequency.Points {
 		run.Frequency = append(run.Frequency, history.Point(p))

@@ -65,12 +65,12 @@ func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 	}
 	spec := bootstrap.Spec{
 		Nodes:    sites,
-		Envelope: bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease},
+		Envelope: bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease, Products: s.Products()},
 		Contract: bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
 	spec.Envelope.SlowRestore = &s.Contract.SlowRestore
 	for _, r := range s.Regions {
-		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})
+		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW, Product: r.Product})
 	}
 	return spec
 }

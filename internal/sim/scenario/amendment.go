@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -19,6 +21,8 @@ type Amendment struct {
 	For     time.Duration      `yaml:"for,omitempty"`
 	Product *contract.Product  `yaml:"product,omitempty"`
 	MW      map[string]float64 `yaml:"mw,omitempty"`
+	// Products are for single regions. Product is for all.
+	Products map[string]contract.Product `yaml:"products,omitempty"`
 }
 
 // A Sale is what is sold from one time on.
@@ -26,27 +30,34 @@ type Sale struct {
 	At      time.Duration
 	Product contract.Product
 	Shares  map[string]unit.Watts
+	// Products has every region's.
+	Products map[string]contract.Product
 	// Until is when a block ends, and zero for a standing contract.
 	Until time.Duration
 }
 
 // undoes reports whether s follows the change last, and sells again just what was sold before it. None may be a block.
 func (s Sale) undoes(last, before Sale) bool {
-	return s.At > last.At && s.Until+last.Until+before.Until == 0 && s.Product == before.Product && maps.Equal(s.Shares, before.Shares)
+	return s.At > last.At && s.Until+last.Until+before.Until == 0 && maps.Equal(s.Products, before.Products) && maps.Equal(s.Shares, before.Shares)
 }
 
 // Sales returns the first contract, and then the contract that results from each amendment.
 func (s *Scenario) Sales() []Sale {
-	standing := Sale{Product: s.Contract.Product, Shares: map[string]unit.Watts{}}
+	standing := Sale{Product: s.Contract.Product, Shares: map[string]unit.Watts{}, Products: map[string]contract.Product{}}
 	for _, r := range s.Regions {
 		standing.Shares[r.Name] = r.Share()
+		standing.Products[r.Name] = *cmp.Or(r.Product, &s.Contract.Product)
 	}
 	sales := []Sale{standing}
 	for _, a := range s.Amendments {
-		sale := Sale{At: a.At, Product: standing.Product, Shares: maps.Clone(standing.Shares)}
+		sale := Sale{At: a.At, Product: standing.Product, Shares: maps.Clone(standing.Shares), Products: maps.Clone(standing.Products)}
 		if a.Product != nil {
 			sale.Product = *a.Product
+			for region := range sale.Products {
+				sale.Products[region] = sale.Product
+			}
 		}
+		maps.Copy(sale.Products, a.Products)
 		for region, mw := range a.MW {
 			sale.Shares[region] = unit.FromMW(mw)
 		}
@@ -58,6 +69,26 @@ func (s *Scenario) Sales() []Sale {
 		sales = append(sales, sale)
 	}
 	return sales
+}
+
+// Products returns every product that is ever sold, once each.
+func (s *Scenario) Products() (products []contract.Product) {
+	for _, sale := range s.Sales() {
+		for _, r := range s.Regions {
+			if p := sale.Products[r.Name]; !slices.Contains(products, p) {
+				products = append(products, p)
+			}
+		}
+	}
+	return products
+}
+
+// Band returns that of a fleet which is founded to sell them.
+func (s *Scenario) Band() (band plan.Band) {
+	for _, p := range s.Products() {
+		band = max(band, plan.BandOf(p.Rules.Reach()))
+	}
+	return band
 }
 
 func (a Amendment) scaled(factor float64) Amendment {
@@ -81,6 +112,9 @@ func (s *Scenario) reviewAmendments(r *review) {
 		for _, region := range slices.Sorted(maps.Keys(a.MW)) {
 			r.need(s.Region(region) >= 0, key+".mw", "there is no region %q", region)
 			r.need(within(a.MW[region], 0, 1e6), key+".mw", "%v is not a share: give megawatts, zero or more", a.MW[region])
+		}
+		for _, region := range slices.Sorted(maps.Keys(a.Products)) {
+			r.need(s.Region(region) >= 0, key+".products", "there is no region %q", region)
 		}
 		free = a.At + a.For + lease
 	}

@@ -10,9 +10,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
-// NominalHz is the frequency before time zero, and throughout a scenario that gives none.
+// NominalHz is the frequency throughout a scenario that gives none.
 const NominalHz = 50.0
 
 // Frequency is what the grid does.
@@ -40,10 +43,13 @@ type Recording struct {
 // so that the fleet can be armed whatever the trace begins with.
 func (f Frequency) At(t time.Duration) float64 {
 	if t < 0 {
-		return NominalHz
+		return f.Nominal()
 	}
 	return interpolate(f.Points, t)
 }
+
+// Nominal returns the grid's nominal frequency, to judge by the first point.
+func (f Frequency) Nominal() float64 { return plan.NominalNear(unit.FromHz(f.Points[0].Hz)).Hz() }
 
 func interpolate(points []Point, t time.Duration) float64 {
 	next := sort.Search(len(points), func(i int) bool { return points[i].At > t })
@@ -57,7 +63,7 @@ func interpolate(points []Point, t time.Duration) float64 {
 	return a.Hz + (b.Hz-a.Hz)*float64(t-a.At)/float64(b.At-a.At)
 }
 
-// A Dip is a stretch from a crossing of 49.8 Hz to the release that ends it,
+// A Dip is a stretch from a crossing of the trigger to the release that ends it,
 // as a device with a perfect reading would see it.
 type Dip struct {
 	Crossing time.Duration
@@ -68,11 +74,10 @@ type Dip struct {
 // Dips returns the scenario's dips in order, to the nearest 10 ms.
 func (s *Scenario) Dips() []Dip {
 	const (
-		step      = 10 * time.Millisecond
-		triggerHz = 49.8
-		releaseHz = 49.85
-		dwell     = time.Second
+		step  = 10 * time.Millisecond
+		dwell = time.Second
 	)
+	triggerHz, releaseHz := s.Band().Trigger().Hz(), s.Band().Release().Hz()
 	var dips []Dip
 	var lastLow time.Duration
 	running := false
@@ -159,7 +164,7 @@ func readRows(file io.Reader) ([]Point, error) {
 	}
 }
 
-func plausible(hz float64) bool { return within(hz, 40, 60) }
+func plausible(hz float64) bool { return within(hz, 40, 65) }
 
 // within reports whether x is from lo to hi. It is false for NaN.
 func within(x, lo, hi float64) bool { return x >= lo && x <= hi }

@@ -1,0 +1,63 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"prearm/internal/sim/chaos"
+	"prearm/internal/sys/depth"
+)
+
+const sixtyHertz = `{name: sixty, nominal_hz: 60, trigger_hz: 59.85, full_hz: 59.6, manner: latch, release_hz: 59.92}`
+
+// The dip goes by stages, so that each product's own trigger and release are passed well apart from the fleet's.
+func TestEachProductKeepsEveryPromiseAndIsPaidInFull(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, c := range map[string]struct {
+		north, south string
+		nominal      int
+		duration     string
+	}{
+		"fcr-d":               {"nordic-fcr-d-up", "nordic-fcr-d-up", 50, "190s"},
+		"static-fcr-d":        {"nordic-fcr-d-up-static", "nordic-fcr-d-up-static", 50, "190s"},
+		"ffr":                 {"nordic-ffr", "nordic-ffr", 50, "190s"},
+		"gb":                  {"gb-static-ffr", "gb-static-ffr", 50, "33m"},
+		"sixty":               {sixtyHertz, sixtyHertz, 60, "190s"},
+		"ffr-beside-fcr-d":    {"nordic-fcr-d-up", "nordic-ffr", 50, "190s"},
+		"static-beside-fcr-d": {"nordic-fcr-d-up-static", "static", 50, "190s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := parsed(t, fmt.Sprintf(`
+name: %s
+seed: 42
+duration: %s
+regions: [{name: north, devices: 500, mw: 0.1}, {name: south, devices: 500, mw: 0.1, product: %s}]
+contract: {product: %s, lease: 60s}
+frequency: {points: [[0s, %[5]d], [5s, %[5]d], [6s, %[6]d.87], [10s, %[6]d.87], [12s, %[6]d.55], [20s, %[6]d.55], [24s, %[6]d.88], [90s, %[6]d.88], [92s, %[5]d]]}`,
+				name, c.duration, c.south, c.north, c.nominal, c.nominal-1))
+			play(t, s, crash, at(s.Duration-20*time.Second), everyPartPaid(t)).demandRecovery(t)
+		})
+	}
+}
+
+func everyPartPaid(t *testing.T) chore {
+	return func(o *operator) error {
+		s, err := o.client.Settle(o.ctx, 1)
+		if err != nil {
+			return err
+		}
+		t.Logf("the peak is %d W, and the worst error %.1f%%; the parts are %+v", s.Peak, 100*s.Score.Error, s.Parts)
+		if s.Score.K == nil || *s.Score.K < 1 || s.Peak < s.Share.Percent(85) || s.Missing+s.Unplaced > 0 {
+			return fmt.Errorf("the statement is %+v", s)
+		}
+		return nil
+	}
+}
+
+func TestProductSchedules(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		play(t, keptOr(t, chaos.WithProducts(drawFaults(seed))), drawDeath(seed)).demandRecovery(t)
+	})
+}
