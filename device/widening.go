@@ -9,7 +9,7 @@ import (
 // takeWidening takes a later widening of the envelope, if the authority signed it (promise 9). That may move the band,
 // so it waits for the end of any activation. The cluster sends it until it is taken.
 func (d *Device) takeWidening(now unit.Instant, signed warrant.Signed) {
-	if signed == "" || d.activated || !d.widen(signed) {
+	if signed == "" || d.activated || d.Testing() || !d.widen(signed) {
 		return
 	}
 	d.disk.Widening = signed
@@ -32,5 +32,5 @@ func (d *Device) widen(signed warrant.Signed) bool {
 
 // telemetry returns what a request says of the device, besides its plan.
 func (d *Device) telemetry(now unit.Instant) checkin.Telemetry {
-	return checkin.Telemetry{Given: true, Widened: d.widened, Draw: d.equipment.Draw, Delivered: d.delivered(now)}
+	return checkin.Telemetry{Given: true, Widened: d.widened, Draw: d.equipment.Draw, Delivered: d.delivered(now), Test: d.testStart()}
 }

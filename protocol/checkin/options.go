@@ -185,6 +185,10 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
 		case optionEpochMark:
 			a.EpochMark = uint32(options.value.UpTo(math.MaxUint32))
+		case optionTest:
+			a.Test = string(options.value.Take(options.value.Len()))
+		case optionStopTest:
+			a.StopTest = true
 		case optionWidening:
 			a.Widening = string(options.value.Take(options.value.Len()))
 		case optionHorizon:

@@ -11,7 +11,9 @@ import (
 // The options for products other than static and droop.
 const (
 	optionTelemetry optionTag = 16 // of a request
-	optionWidening  optionTag = 16 // of a reply
+	optionWidening  optionTag = 16 // of a reply, like the rest
+	optionTest      optionTag = 17
+	optionStopTest  optionTag = 18
 )
 
 // ownRules, added to a curve's form, says that its rules follow.
@@ -25,22 +27,38 @@ type Telemetry struct {
 	Widened unit.UTC
 	// Draw is what its equipment was last read to draw, and Delivered how far that is under its baseline by its response.
 	Draw, Delivered unit.Watts
+	// Test, unless zero, is the start of the prequalification test that it holds.
+	Test unit.UTC
 }
 
 func (s *Telemetry) appendOption(b []byte) []byte {
 	if !s.Given {
 		return b
 	}
-	return appendOption(b, optionTelemetry, wire.Uint(wire.Int(wire.Uint(make([]byte, 0, 24), s.Widened), s.Draw), s.Delivered))
+	value := wire.Uint(wire.Int(wire.Uint(make([]byte, 0, 24), s.Widened), s.Draw), s.Delivered)
+	if s.Test != 0 {
+		value = wire.Uint(value, s.Test)
+	}
+	return appendOption(b, optionTelemetry, value)
 }
 
 func readTelemetry(r *wire.Reader) Telemetry {
-	return Telemetry{Given: true, Widened: unit.UTC(r.UpTo(MaxTime)), Draw: unit.Watts(r.Within(int64(MaxWatts))), Delivered: unit.Watts(r.UpTo(uint64(MaxWatts)))}
+	t := Telemetry{Given: true, Widened: unit.UTC(r.UpTo(MaxTime)), Draw: unit.Watts(r.Within(int64(MaxWatts))), Delivered: unit.Watts(r.UpTo(uint64(MaxWatts)))}
+	if r.More() {
+		t.Test = unit.UTC(r.UpTo(MaxTime))
+	}
+	return t
 }
 
 func (a *Reply) appendWarrants(b []byte) []byte {
 	if a.Widening != "" {
 		b = appendOption(b, optionWidening, []byte(a.Widening))
+	}
+	if a.Test != "" {
+		b = appendOption(b, optionTest, []byte(a.Test))
+	}
+	if a.StopTest {
+		b = appendOption(b, optionStopTest, nil)
 	}
 	return b
 }

@@ -60,9 +60,19 @@ func (s *Shard) sharesBand(q *checkin.Request) bool {
 
 // addWarrants adds to a reply what the authority has signed, and the device lacks.
 func (s *Shard) addWarrants(reply *checkin.Reply) {
-	if q := &s.request; q.Telemetry.Given && s.lacksWidening(q) {
+	if !s.request.Telemetry.Given {
+		return
+	}
+	if s.lacksWidening(&s.request) {
 		reply.Widening = string(s.assignment.Widening.Signed)
 	}
+	s.tellOfTest(reply)
+}
+
+// withoutWarrants leaves out the bytes that only homes need, since summaries go to every node, many times a second.
+func (a Assignment) withoutWarrants() Assignment {
+	a.Widening.Signed, a.Test.Signed = "", ""
+	return a
 }
 
 // sellsOther reports whether a neighbour's region has sold another product. Its homes then cannot stand in for this one's.

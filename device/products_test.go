@@ -1,0 +1,78 @@
+package device
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+func planOf(version plan.Version, curve plan.Curve) plan.Plan {
+	return plan.Plan{Version: version, Curve: curve, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+}
+
+// narrowRig has the envelope of a fleet that was founded for the static product.
+func narrowRig() *rig {
+	r := newRig(1)
+	r.config.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	r.config.Envelope = contract.WidestEnvelope(2 * time.Minute)
+	r.config.Envelope.LeastSustain = 15 * time.Minute
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	return r
+}
+
+// takes offers a plan of 1,000 W under a product, with a widening for it unless the key is nil.
+func (r *rig) takes(p contract.Product, key ed25519.PrivateKey) bool {
+	r.run(25*time.Second, plan.Nominal)
+	reply := checkin.Reply{Plan: planOf(r.plan.Version+1, plan.Curve{Watts: 1000, Shape: p.Shape, Rules: p.Rules})}
+	if reply.Plan.Sustain = p.Endurance; key != nil {
+		reply.Widening = string(warrant.WideningTo(contract.Terms{}.Under(p).Widen(r.config.Envelope), clusterTime).Sign(key))
+	}
+	r.answer(reply)
+	return r.plan == reply.Plan
+}
+
+// Promise 9.
+func TestOnlyTheAuthorityWidensAnEnvelope(t *testing.T) {
+	for _, p := range []contract.Product{contract.FCRDUp, contract.NordicFFR, contract.GBStaticFFR} {
+		r := narrowRig()
+		if r.takes(p, nil) || r.takes(p, ed25519.NewKeyFromSeed([]byte("a thief's key, of thirty-two B.."))) {
+			t.Errorf("it took %v without the authority's leave", p)
+		}
+		if !r.takes(p, authority) {
+			t.Errorf("it refused %v with the authority's leave", p)
+		}
+		r.run(time.Second, plan.Nominal)
+		if r.boot(); !r.takes(p, nil) || r.request.Telemetry.Widened != clusterTime {
+			t.Errorf("after a reboot it refuses %v, or does not name its widening: %+v", p, r.request.Telemetry)
+		}
+	}
+}
+
+func TestAResponseEndsInItsProductsManner(t *testing.T) {
+	type stage struct {
+		lasts time.Duration
+		f     unit.Millihertz
+		want  unit.Watts
+	}
+	const s = time.Second
+	for p, stages := range map[contract.Product][]stage{
+		contract.FCRDUp:       {{s, 49_900, 0}, {s, 49_860, 100}, {s, 49_500, 1000}, {s, 49_700, 500}},
+		contract.StaticFCRDUp: {{s, 49_500, 1000}, {s, 49_700, 1000}, {45 * s, 49_700, 500}, {s, 49_600, 750}},
+		contract.NordicFFR:    {{s, 49_700, 0}, {s, 49_690, 1000}, {28 * s, 50_000, 1000}, {77 * s, 50_000, 0}},
+	} {
+		r := narrowRig()
+		r.takes(p, authority)
+		for i, stage := range stages {
+			if r.run(stage.lasts, stage.f); r.Setpoint() != stage.want {
+				t.Errorf("%v gives %d W after stage %d, want %d W", p, r.Setpoint(), i+1, stage.want)
+			}
+		}
+	}
+}

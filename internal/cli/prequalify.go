@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/cli/prequalify"
+	"prearm/internal/core/nordic"
+	"prearm/internal/sys/command"
+	"prearm/protocol/unit"
+)
+
+type prequalifyFlags struct {
+	out, area string
+	endurance time.Duration
+	mostKW    float64
+}
+
+func prequalifyCommand() *cobra.Command {
+	stop := remote(&cobra.Command{Use: "stop", Short: "Stop the test that is being played"}, func(s session, _ []string) error {
+		return s.StopTest(s.ctx)
+	})
+	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D upwards to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme)
+	var flags prequalifyFlags
+	static := programmeCommand("static", "Play the Nordic tests of static FCR-D upwards to a region: about an hour", &flags,
+		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) })
+	static.Flags().DurationVar(&flags.endurance, "endurance", 15*time.Minute, "how long to hold 49.5 Hz: 30m for a limited store")
+	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, stop)
+}
+
+func programmeCommand(name, short string, flags *prequalifyFlags, programme func() []nordic.Test) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name + " REGION --out DIR",
+		Short: short,
+		Long: short + ".\n\nIts homes follow the test's signal with their usual plans, so first give the region the product and the\n" +
+			"share that you apply for. They deliver real power, which no statement pays for. A real dip ends the test.",
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&flags.out, "out", "", "the `DIR` for the operator's files and the report")
+	cmd.Flags().StringVar(&flags.area, "area", "area", "the bidding `ZONE`, for the files' names")
+	cmd.Flags().Float64Var(&flags.mostKW, "most-kw", 11, "the largest share with which a home may answer")
+	return byAuthority(cmd, func(s session, args []string) error {
+		if flags.out == "" || filepath.Base(flags.area) != flags.area {
+			return errors.New("give a folder for the results, with --out, and a plain name for the bidding zone, with --area")
+		}
+		if name == "static" && (flags.endurance < 15*time.Minute || flags.endurance > 30*time.Minute) {
+			return errors.New("give an --endurance of 15m to 30m")
+		}
+		player := prequalify.Player{Client: s.Client, Region: args[0], MostWatts: unit.FromMW(flags.mostKW / 1000), Progress: s.err}
+		return s.prequalify(&player, programme(), flags)
+	})
+}
+
+func (s session) prequalify(player *prequalify.Player, tests []nordic.Test, flags *prequalifyFlags) error {
+	results, err := player.Programme(s.ctx, tests, flags.out, flags.area)
+	if err != nil {
+		return err
+	}
+	verdicts, err := prequalify.Score(results)
+	if err != nil {
+		return err
+	}
+	page, err := prequalify.Report(results, verdicts)
+	if err != nil {
+		return err
+	}
+	report := filepath.Join(flags.out, "report.html")
+	err = errors.Join(os.WriteFile(report, page, 0o644), s.show(verdicts, func(t table) {
+		t.row("RULE", "", "PASSED", "FOUND", "LIMIT")
+		for _, v := range verdicts {
+			t.row(v.Rule, v.Name, v.Passed, v.Found, v.Limit)
+		}
+	}))
+	if err == nil && !prequalify.Passed(verdicts) {
+		err = fmt.Errorf("%s fails a rule: see %s", player.Region, report)
+	}
+	return err
+}

@@ -1,0 +1,44 @@
+package prequalify
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"prearm/internal/core/nordic"
+	"prearm/protocol/unit"
+)
+
+// FileName returns the name that the Nordic operators ask for: resource, service, test, area, time zone,
+// interval, sampling rate and date.
+func (r *Result) FileName(area string) string {
+	const minute = "20060102T1504"
+	start := r.Start.UTC()
+	return fmt.Sprintf("%s_FcrdUp_%s_%s_UTC_%s-%s_%dms_%s.csv", r.Region, r.Name, area,
+		start.Format(minute), start.Add(r.Signal.Length()).Format(minute), nordic.Step.Milliseconds(), start.Format("20060102"))
+}
+
+// CSV returns the log in the Nordic operators' columns. Powers are in megawatts, and export is positive.
+func (r *Result) CSV() []byte {
+	var b bytes.Buffer
+	out := csv.NewWriter(&b)
+	out.UseCRLF = true
+	// A buffer takes everything, so there is no error.
+	_ = out.Write([]string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_FcrdUp", "ContStatus_FcrdUp", "Activated_FcrdUp"})
+	mw := func(w unit.Watts) string { return fmt.Sprintf("%.6f", w.MW()) }
+	for i, response := range r.Response {
+		since := time.Duration(i) * nordic.Step
+		hz := fmt.Sprintf("%.3f", r.Signal.At(since).Hz())
+		_ = out.Write([]string{r.Start.Add(since).UTC().Format("20060102T150405.000"), mw(response - r.Baseline), hz, hz, mw(-r.Baseline), mw(r.Capacity), "1", mw(response)})
+	}
+	out.Flush()
+	return b.Bytes()
+}
+
+// Save writes the result's file into a folder.
+func (r *Result) Save(dir, area string) error {
+	return os.WriteFile(filepath.Join(dir, r.FileName(area)), r.CSV(), 0o644)
+}

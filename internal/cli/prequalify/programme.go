@@ -1,0 +1,58 @@
+package prequalify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"prearm/internal/core/nordic"
+)
+
+// maxPlays is how often a test is begun, if real dips keep ending it.
+const maxPlays = 3
+
+// Programme plays the tests, and writes each one's files into a folder as soon as it is over. It skips any that the
+// folder already holds, for the same region, product and share. So a run that was interrupted goes on where it stopped.
+func (p *Player) Programme(ctx context.Context, tests []nordic.Test, dir, area string) (results []Result, _ error) {
+	if err := os.MkdirAll(filepath.Join(dir, "played"), 0o755); err != nil {
+		return nil, err
+	}
+	for _, test := range tests {
+		result, err := p.playOnce(ctx, test, filepath.Join(dir, "played", test.Name+".json"))
+		if err == nil {
+			err = result.Save(dir, area)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w\nRun the same command again to go on from %s", err, test.Name)
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func (p *Player) playOnce(ctx context.Context, test nordic.Test, path string) (r Result, _ error) {
+	_, region, err := p.awaitRest(ctx)
+	if err != nil {
+		return r, err
+	}
+	text, _ := os.ReadFile(path) // a test whose file is missing or torn is played again
+	if json.Unmarshal(text, &r) == nil && reflect.DeepEqual(r.Test, test) && r.Region == p.Region && r.Product == region.Product.String() && r.Capacity == region.Share {
+		fmt.Fprintf(p.Progress, "%s: already played; delete %s to play it again\n", test.Name, path)
+		return r, nil
+	}
+	for range maxPlays {
+		if r, err = p.Play(ctx, test); !errors.Is(err, ErrYielded) {
+			break
+		}
+		fmt.Fprintln(p.Progress, err)
+	}
+	if err != nil {
+		return r, err
+	}
+	text, err = json.Marshal(r)
+	return r, errors.Join(err, os.WriteFile(path, text, 0o644))
+}

@@ -1,0 +1,68 @@
+package fleet
+
+import (
+	"fmt"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+// MaxTestShare is the most that a region may have to deliver in a test. It is Sweden's limit.
+const MaxTestShare = 70 * unit.Megawatt
+
+// A Test is the last prequalification test that was ordered, unless that was stopped. There is one at a time.
+type Test struct {
+	Signed     warrant.Signed
+	Region     string
+	Start, End unit.UTC
+}
+
+// forRegion returns what a region's shards are told.
+func (t *Test) forRegion(region string) shard.Test {
+	if t == nil || t.Region != region {
+		return shard.Test{}
+	}
+	return shard.Test{Signed: t.Signed, Start: t.Start, End: t.End}
+}
+
+func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal) {
+	test, err := signed.Test(s.Config.Keys.Authority)
+	if err != nil {
+		return "", refuse(Invalid, "the test is refused: %v", err)
+	}
+	region, known := s.Config.Topology.Region(name)
+	terms, share, last := s.Config.Rollout.Ordered.Terms, s.Config.Rollout.Limit[name], s.Config.Test
+	for _, t := range append(s.Config.Schedule.Edges(s.Time, test.End()), s.Time) {
+		share = max(share, s.Config.Schedule.At(t).Shares[name])
+	}
+	switch notice := test.Start.Sub(s.Time); {
+	case last != nil && last.Signed == signed:
+		return "", nil
+	case !known:
+		return "", refuse(Invalid, "unknown region %q: the regions are %q", name, s.Config.Regions())
+	case last != nil && last.End > s.Time:
+		return "", refuse(Conflict, "%s is being tested until %v: wait, or run prearm prequalify stop", last.Region, last.End)
+	case notice < terms.LongestInterval() || notice > warrant.MaxNotice:
+		return "", refuse(Invalid, "it starts in %v: every home must first check in, so give %v to %v", notice, terms.LongestInterval(), warrant.MaxNotice)
+	case share > MaxTestShare:
+		return "", refuse(Conflict, "%s has a share of %g MW, and a test would disturb the grid: lower it to %g MW or less", region.Name, share.MW(), MaxTestShare.MW())
+	}
+	s.setTest(&Test{Signed: signed, Region: region.Name, Start: test.Start, End: test.End()})
+	return fmt.Sprintf("ordered a test of %s, from %v to %v, with up to %d W from each home", region.Name, test.Start, test.End(), test.MostWatts), nil
+}
+
+func (s *State) stopTest() string {
+	last := s.Config.Test
+	if last == nil || last.End < s.Time {
+		return ""
+	}
+	s.setTest(nil)
+	return fmt.Sprintf("stopped the test of %s that began, or was to begin, at %v", last.Region, last.Start)
+}
+
+func (s *State) setTest(test *Test) {
+	s.Config = s.Config.next()
+	s.Config.Test = test
+	s.Config.Rollout.Revision++
+}

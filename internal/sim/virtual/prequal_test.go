@@ -1,0 +1,120 @@
+package virtual
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/cli/prequalify"
+	"prearm/internal/core/nordic"
+	"prearm/internal/sim/check"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+func (o *operator) player(region string) *prequalify.Player {
+	return &prequalify.Player{Client: o.client, Region: region, MostWatts: 11_000, Progress: io.Discard}
+}
+
+// demandKeptUnderTest demands the promises that do not depend on what homes read. The checker knows nothing of a test's signal.
+func (o outcome) demandKeptUnderTest(t *testing.T) {
+	t.Helper()
+	p := o.Promises
+	for _, promise := range []check.Tally{p.Capacity, p.Version, p.Saved, p.Overshoot, p.Owner} {
+		o.demand(t, promise.Broken == 0, "broken: %v", promise.Examples)
+	}
+}
+
+// One test is played through the loss of its shard's leader. A real dip then cuts a second one short.
+func TestATestStaysOutOfSettlementAndYieldsToARealDip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	dir := t.TempDir()
+	s := parsed(t, `
+name: test-and-dip
+duration: 135s
+contract: {product: nordic-fcr-d-up-static, lease: 24s}
+regions: [{name: tested, devices: 200, mw: 0.08}, {name: other, devices: 200, mw: 0.08}]
+network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}
+frequency: {points: [[0s, 50], [98s, 50], [98.5s, 49.4], [104s, 49.4], [105s, 50]]}
+faults: [{at: 18s, do: kill, node: "leader:tested", for: 5s}]
+`)
+	test := nordic.Test{Name: "brief", Signal: warrant.Signal{Points: []warrant.Point{
+		{Frequency: 49_900}, {At: time.Second, Frequency: 49_500}, {At: 25 * time.Second, Frequency: 49_500},
+	}}}
+	near := func(what string, got unit.Watts, want float64) error {
+		if got < unit.Watts(0.9*want) || got > unit.Watts(1.1*want) {
+			return fmt.Errorf("%s is %d W, want %g", what, got, want)
+		}
+		return nil
+	}
+	o := play(t, s, powerLoss,
+		func(o *operator) error {
+			played, err := o.player("tested").Programme(o.ctx, []nordic.Test{test}, dir, "FI")
+			if err != nil {
+				return err
+			}
+			result := played[0]
+			if resumed, err := o.player("tested").Programme(o.ctx, []nordic.Test{test}, dir, "FI"); err != nil || !resumed[0].Start.Equal(result.Start) {
+				return errors.Join(err, errors.New("a finished test was played again"))
+			}
+			strays, err := o.client.Strays(o.ctx, o.zero, time.Now())
+			if strays.Total > 0 || result.Homes != 200 || result.Response[0] != 0 {
+				return fmt.Errorf("%d homes reported the test, and %d are strays", result.Homes, strays.Total)
+			}
+			return errors.Join(err, near("the response to the test", result.Response[200], 80_000))
+		},
+		at(72*time.Second),
+		func(o *operator) error {
+			var delivered unit.Watts
+			time.AfterFunc(time.Until(o.zero.Add(99400*time.Millisecond)), func() { delivered = o.devices.Stats().Delivered })
+			_, err := o.player("tested").Play(o.ctx, test)
+			if err == nil || !strings.Contains(err.Error(), "a real dip") {
+				return fmt.Errorf("the second test gave %w", err)
+			}
+			return near("the response to the real dip", delivered, 160_000)
+		})
+	o.demandKeptUnderTest(t)
+	o.demand(t, o.Events == 1 && o.MissingRecords+o.UnplacedRecords == 0, "the real dip is not settled whole")
+	settled := o.Statements[0]
+	o.demand(t, settled.SettledJ < 1.1*160_000*8, "the statement pays for %v J, which is more than the real dip's", settled.SettledJ)
+}
+
+func TestTheNordicPresetsPassTheirProgrammes(t *testing.T) {
+	depth.SkipUnlessAudit(t)
+	for product, c := range map[string]struct {
+		region string
+		tests  []nordic.Test
+	}{
+		"nordic-fcr-d-up":        {"devices: 1000, mw: 0.1", nordic.DynamicProgramme()},
+		"nordic-fcr-d-up-static": {"devices: 1000, mw: 0.4", nordic.StaticProgramme(15 * time.Minute)},
+	} {
+		t.Run(product, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			s := parsed(t, fmt.Sprintf(`
+name: prequalify-%s
+duration: 62m
+contract: {product: %[1]s}
+regions: [{name: tested, %s}]
+network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}`, product, c.region))
+			play(t, s, crash, func(o *operator) error {
+				results, err := o.player("tested").Programme(o.ctx, c.tests, dir, "FI")
+				if err != nil {
+					return err
+				}
+				verdicts, err := prequalify.Score(results)
+				for _, v := range verdicts {
+					if t.Logf("%+v", v); !v.Passed {
+						t.Fail()
+					}
+				}
+				return err
+			}).demandKeptUnderTest(t)
+		})
+	}
+}
