@@ -27,6 +27,10 @@ type recordingForm struct {
 
 func (f *recordingForm) addFlags(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.start, "start", "when the recording's seconds count from")
+	f.addZoneFlags(cmd)
+}
+
+func (f *recordingForm) addZoneFlags(cmd *cobra.Command) {
 	cmd.Flags().Func("zone", "the `ZONE` of times that show none, such as UTC, +01:00 or Europe/Berlin", func(text string) (err error) {
 		f.zone, err = timetext.Zone(text)
 		return err

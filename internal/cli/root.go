@@ -15,7 +15,7 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
 		retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
-		contractCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
+		contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", prequalifyCommand(), meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
 	root.AddCommand(inheritCommand())
 	return root

@@ -68,7 +68,8 @@ func (d Definition) convert() (Product, error) {
 	}
 	p := Product{
 		name: d.Name, Endurance: duration(d.Endurance), BatteriesOnly: d.BatteriesOnly,
-		fullWithin: duration(d.FullWithin), returnPerMille: int(d.Return*10 + 1e-6), under: d.Under, over: d.Over,
+		fullWithin: cmp.Or(duration(d.FullWithin), leastFullWithin), returnPerMille: int(d.Return*10 + 1e-6),
+		under: cmp.Or(d.Under, TolerancePercent), over: cmp.Or(d.Over, TolerancePercent),
 	}
 	if d.Full != 0 {
 		p.Shape = plan.Line

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"prearm/protocol/unit"
 )
@@ -15,6 +16,8 @@ const MaxBlocks = 7 * 48
 type Schedule struct {
 	Standing Contract
 	Blocks   []Block // in order of time
+	// StoodDown are the regions that have no share, whatever has been sold.
+	StoodDown []string `json:",omitempty"`
 }
 
 // A Block is a period of delivery, from From until just before To.
@@ -29,6 +32,14 @@ type Block struct {
 
 // At returns the contract that is due at t.
 func (s Schedule) At(t unit.UTC) Contract {
+	if len(s.StoodDown) > 0 {
+		due := s.AsSold().At(t)
+		due.Shares = maps.Clone(due.Shares)
+		for _, region := range s.StoodDown {
+			due.Shares[region] = 0
+		}
+		return due
+	}
 	for _, block := range s.Blocks {
 		if block.From <= t && t < block.To {
 			due := s.Standing
@@ -70,6 +81,11 @@ func (s Schedule) Check(regions []string) error {
 	if err := s.Standing.Check(regions); err != nil {
 		return err
 	}
+	for _, region := range s.StoodDown {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("unknown region %q: the regions are %q", region, regions)
+		}
+	}
 	if len(s.Blocks) > MaxBlocks {
 		return fmt.Errorf("%d blocks are too many: send at most %d, and the rest later", len(s.Blocks), MaxBlocks)
 	}
@@ -99,6 +115,9 @@ func (s Schedule) ShareRange(region string) (least, most unit.Watts) {
 			least = min(least, share)
 			most = max(most, share)
 		}
+	}
+	if slices.Contains(s.StoodDown, region) {
+		least = 0
 	}
 	return least, most
 }

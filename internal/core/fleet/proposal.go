@@ -33,7 +33,7 @@ const maxProposalAge = 30 * time.Second
 
 // Proposes reports whether a schedule is the one that is proposed.
 func (c *Config) Proposes(s contract.Schedule) bool {
-	return c.Proposal != nil && c.Proposal.Schedule.Standing.Equal(s.Standing) &&
+	return c.Proposal != nil && c.Proposal.Schedule.Standing.Equal(s.Standing) && slices.Equal(c.Proposal.Schedule.StoodDown, s.StoodDown) &&
 		slices.EqualFunc(c.Proposal.Schedule.Blocks, s.Blocks, func(a, b contract.Block) bool {
 			return a.From == b.From && a.To == b.To && a.Product == b.Product && maps.Equal(a.Products, b.Products) && maps.Equal(a.Shares, b.Shares)
 		})
@@ -114,7 +114,7 @@ func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refu
 	if version != 0 && version != c.Version {
 		return refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
-	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.checkInTime(schedule, s.Time)); err != nil {
+	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.checkInTime(schedule.AsSold(), s.Time)); err != nil {
 		return refuse(Invalid, "%v", err)
 	}
 	return nil

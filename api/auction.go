@@ -1,0 +1,28 @@
+package api
+
+import (
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A Booking is an auction's results. All of them are booked, or none.
+type Booking struct {
+	Results []Result `json:"results" minItems:"1" maxItems:"10000"`
+}
+
+// A Result is what one region won for one period. It changes no other region, and no other time.
+type Result struct {
+	From    time.Time         `json:"from"`
+	To      time.Time         `json:"to"`
+	Region  string            `json:"region" maxLength:"200"`
+	Product *contract.Product `json:"product,omitempty" doc:"Unless given, the one that the region has then."`
+	Share   unit.Watts        `json:"share_w" minimum:"0" doc:"Zero leaves a booked sale of another product as it is."`
+}
+
+// An Arming stands regions down, or arms them again.
+type Arming struct {
+	Regions []string `json:"regions" minItems:"1" maxItems:"1000"`
+	Armed   bool     `json:"armed" doc:"If false, they have no share, whatever has been sold, until this is sent with true."`
+}

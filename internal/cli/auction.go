@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/api"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// oversellFlag adds the confirmation of a sale that the fleet could not fill now. It is off because such a sale is
+// usually a slip of the unit. Turn it on if the homes will be there by then. See journal/auction-day.md.
+func oversellFlag(cmd *cobra.Command, oversell *bool) {
+	cmd.Flags().BoolVar(oversell, "oversell", false, "sell more than a region now offers")
+}
+
+func contractBookCommand() *cobra.Command {
+	var (
+		form     recordingForm
+		product  string
+		oversell bool
+	)
+	cmd := remote(&cobra.Command{
+		Use:   "book RESULTS.csv",
+		Short: "Book an auction's results",
+		Long: `Book an auction's results: all of them, or none. A row changes only its own region and time.
+Give each row's times, or its date and the number of its hour, from 1 to 23, 24 or 25.
+
+from,to,region,product,mw
+2030-01-09 00:00,2030-01-09 01:00,north,nordic-fcr-d-up,4.2
+2030-01-09 01:00,2030-01-09 02:00,north,nordic-fcr-d-up,0`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		before, err := s.Contract(s.ctx)
+		if err != nil {
+			return err
+		}
+		rows := resultsReader{zone: form.zone, order: form.order, product: product, regions: slices.Sorted(maps.Keys(before.Contract.Shares))}
+		if zone, err := s.marketZone(); err != nil {
+			return err
+		} else if zone != time.UTC { // which is only the default
+			rows.zone = cmp.Or(rows.zone, zone)
+		}
+		file, err := readCSV(args[0], resultColumns, rows.take)
+		if err != nil {
+			return err
+		}
+		if err := file.badLinesError("nothing was booked"); err != nil {
+			return err
+		}
+		file.noteIgnored(s.err)
+		if err := s.refuseOverselling(rows.results, oversell); err != nil {
+			return err
+		}
+		status, err := s.Book(s.ctx, rows.results)
+		if err != nil {
+			return err
+		}
+		return s.show(status, func(t table) { printResults(t, rows.results, status) })
+	})
+	form.addZoneFlags(cmd)
+	cmd.Flags().StringVar(&product, "product", "", "for the rows that name none: a preset's name, or a file that defines it")
+	oversellFlag(cmd, &oversell)
+	return cmd
+}
+
+func (s session) marketZone() (*time.Location, error) {
+	cluster, err := s.Cluster(s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return time.LoadLocation(cluster.TimeZone)
+}
+
+// refuseOverselling names each region's first sale that is over what it offers now.
+func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
+	if confirmed || len(results) == 0 {
+		return nil
+	}
+	c, err := s.Capacity(s.ctx)
+	var over []string
+	for _, region := range c.Regions {
+		for _, r := range results {
+			offered := region.Offered
+			if cmp.Or(r.Product, &region.Product).BatteriesOnly {
+				offered -= region.OfferedByLoads
+			}
+			if r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
+				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
+				break
+			}
+		}
+	}
+	if over == nil {
+		return err
+	}
+	return fmt.Errorf("nothing was changed: %s. To sell that all the same, add --oversell", strings.Join(over, "; "))
+}
+
+// raises returns the shares in a contract that are over the most that their regions have in an earlier one.
+func raises(before, next api.Contract) (raised []api.Result) {
+	most := maps.Clone(before.Shares)
+	for _, b := range before.Blocks {
+		for region, share := range b.Shares {
+			most[region] = max(most[region], share)
+		}
+	}
+	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares}}, next.Blocks...) {
+		for region, share := range b.Shares {
+			if share > most[region] && share <= contract.MaxShare {
+				raised = append(raised, api.Result{To: b.To, Region: region, Share: share})
+			}
+		}
+	}
+	return raised
+}
+
+func printResults(t table, results []api.Result, status api.ContractStatus) {
+	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool {
+		return !slices.ContainsFunc(status.Contract.Blocks, func(b api.Block) bool { return b.To.Equal(r.To) })
+	})
+	t.row("REGION", "FROM", "TO", "ROWS", "OF 0 MW", "MW HOURS", "MW AT OTHER TIMES")
+	for _, region := range slices.Sorted(maps.Keys(status.Contract.Shares)) {
+		own := slices.DeleteFunc(slices.Clone(booked), func(r api.Result) bool { return r.Region != region })
+		if len(own) == 0 {
+			continue
+		}
+		slices.SortFunc(own, func(a, b api.Result) int { return a.From.Compare(b.From) })
+		lost, sold := 0, 0.0
+		for _, r := range own {
+			if sold += r.Share.MW() * r.To.Sub(r.From).Hours(); r.Share == 0 {
+				lost++
+			}
+		}
+		t.row(region, when(own[0].From), when(own[len(own)-1].To), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
+	}
+	if ended := len(results) - len(booked); ended > 0 {
+		t.line("%d of the rows had already ended, and were not booked", ended)
+	}
+	printStoodDown(t, status)
+}
+
+func printStoodDown(t table, status api.ContractStatus) {
+	if len(status.StoodDown) > 0 {
+		t.line("# stood down, whatever is sold, until prearm arm: %s", strings.Join(status.StoodDown, ", "))
+	}
+}
+
+func disarmCommand() *cobra.Command {
+	cmd := armingCommand(false, "disarm", "Stand regions down, whatever has been sold")
+	cmd.Long = cmd.Short + `. Each home gives up its share and its fallback at its next
+check-in. A response that is running goes on, and a home that cannot be reached keeps its fallback.
+What was sold stays sold, so statements and prearm pay show it as not held.`
+	return cmd
+}
+
+func armCommand() *cobra.Command {
+	return armingCommand(true, "arm", "Arm regions that were stood down")
+}
+
+func armingCommand(armed bool, name, short string) *cobra.Command {
+	var all bool
+	cmd := remote(&cobra.Command{Use: name + " REGION...|--all", Short: short, Args: cobra.ArbitraryArgs}, func(s session, regions []string) error {
+		if all == (len(regions) > 0) {
+			return errors.New("name the regions, or give --all for the whole fleet")
+		}
+		status, err := s.Contract(s.ctx)
+		if err != nil {
+			return err
+		}
+		if all {
+			regions = slices.Sorted(maps.Keys(status.Contract.Shares))
+		}
+		if status, err = s.SetArmed(s.ctx, armed, regions...); err != nil {
+			return err
+		}
+		return s.show(status, func(t table) {
+			t.line("homes follow at their next check-in, in about %v: see prearm status", status.Contract.CheckIn.Duration())
+			printStoodDown(t, status)
+		})
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "every region")
+	return cmd
+}

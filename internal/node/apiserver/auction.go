@@ -1,0 +1,50 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+func (s *Server) auctionRoutes() {
+	serve(s, route{role: fleet.Operate, pattern: "POST /v1/contract/results", id: "book-results", summary: "Book an auction's results"}, s.bookResults)
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract/arming", id: "set-arming", summary: "Stand regions down, or arm them again"}, s.setArming)
+}
+
+func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[api.ContractStatus], error) {
+	results := each(in.Body.Results, func(r api.Result) contract.Result {
+		return contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share}
+	})
+	regions := s.cfg.FleetConfig().Regions()
+	for i, r := range results {
+		if r.From <= 0 || r.To <= r.From || !slices.Contains(regions, r.Region) {
+			return nil, invalid("result %d is for %q from %v to %v: give one of the regions %q, and an end after the start", i+1, r.Region, r.From, r.To, regions)
+		}
+	}
+	return s.amend(ctx, changeID(ctx, "book", in.Body), "", len(results), func(old contract.Schedule) (contract.Schedule, error) {
+		schedule, err := old.WithResults(results)
+		if err != nil {
+			return schedule, invalid("%v", err)
+		}
+		return schedule, nil
+	})
+}
+
+// setArming changes no sale, so it waits for no shard. One that is away stands down when it hears.
+func (s *Server) setArming(ctx context.Context, in *body[api.Arming]) (*body[api.ContractStatus], error) {
+	for {
+		config := s.cfg.FleetConfig()
+		schedule := config.Schedule.StandDown(in.Body.Regions, !in.Body.Armed)
+		err := s.do(ctx, fleet.Command{ID: changeID(ctx, "arming", in.Body), Amend: &schedule, IfVersion: config.Version})
+		if !isConflict(err) {
+			return reply(s.contractStatus(), err)
+		}
+		if err := s.cfg.Fleet.CatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
