@@ -47,6 +47,8 @@ type csvInput struct {
 	// lines holds the line of each row that has been taken.
 	lines []int
 	bad   []string
+	// keepsNoLines is for a file that the cluster wrote, which may have millions of rows, or none.
+	keepsNoLines bool
 	header
 }
 
@@ -96,11 +98,11 @@ func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string)
 		}
 		if line, _ := reader.FieldPos(0); err != nil {
 			s.addBadLine(s.line+line, err.Error())
-		} else {
+		} else if !s.keepsNoLines {
 			s.lines = append(s.lines, s.line+line)
 		}
 	}
-	if len(s.lines)+len(s.bad) == 0 {
+	if len(s.lines)+len(s.bad) == 0 && !s.keepsNoLines {
 		return fmt.Errorf("%s has nothing but its header", s.name)
 	}
 	return nil

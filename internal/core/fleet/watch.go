@@ -7,6 +7,7 @@ import (
 
 	"prearm/internal/core/alarm"
 	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
 	"prearm/internal/core/trend"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -101,11 +102,12 @@ func (s *State) acknowledge(id uint64, actor string) (string, *Refusal) {
 
 var validTimeZone = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9/_+-]{0,63}$`)
 
-func (s *State) setTimeZone(name string) (string, *Refusal) {
+func (s *State) setTimeZone(name string, months shard.MonthOffsets) (string, *Refusal) {
 	if !validTimeZone.MatchString(name) {
 		return "", refuse(Invalid, "that is no time zone: give a name such as Europe/Stockholm")
 	}
 	s.Config = s.Config.next()
-	s.Config.TimeZone = name
+	s.Config.TimeZone, s.Config.Months = name, months
+	s.Config.Rollout.Revision++
 	return "set the market's time zone to " + name, nil
 }

@@ -22,10 +22,11 @@ func (s *Server) historyRoutes() {
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/time-zone", id: "set-time-zone", summary: "Set the market's time zone"},
 		func(ctx context.Context, in *body[api.TimeZone]) (*struct{}, error) {
 			name := in.Body.Name
-			if _, err := time.LoadLocation(name); err != nil || name == "" || name == "Local" {
+			zone, err := time.LoadLocation(name)
+			if err != nil || name == "" || name == "Local" {
 				return nil, invalid("unknown time zone %q: give a name such as Europe/Stockholm, or UTC", name)
 			}
-			return nil, s.doOnce(ctx, fleet.Command{TimeZone: name})
+			return nil, s.doOnce(ctx, fleet.Command{TimeZone: name, Months: monthOffsets(zone, s.now().Time())})
 		})
 }
 

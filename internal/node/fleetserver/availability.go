@@ -119,3 +119,8 @@ func (s *Server) commitNews(ctx context.Context, figures []armed.Figures, additi
 	}
 	return nil
 }
+
+// Month is [fleet.Books.Month].
+func (s *Server) Month(ctx context.Context, span settlement.Span) (fleet.Month, error) {
+	return monthCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
+}

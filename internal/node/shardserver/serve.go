@@ -22,6 +22,7 @@ var (
 	orderCall        = newCall[shard.Order, struct{}]("shard/order")
 	vetCall          = newCall[shard.Order, shard.Vetting]("shard/vet")
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
+	holdersCall      = newCall[shard.HeldQuery, shard.Holders]("shard/holders")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
@@ -81,6 +82,7 @@ func (s *Server) handleCalls() {
 	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
 		return state.Suspects(limit), nil
 	})
+	handleQuery(s, holdersCall, func(state *shard.Shard, q shard.HeldQuery) (shard.Holders, error) { return state.Holders(q), nil })
 	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
 		return state.Availability(q), nil
 	})

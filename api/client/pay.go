@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+	"net/url"
+
+	"prearm/api"
+)
+
+// Month returns what was sold, held and delivered in a month such as 2027-01.
+func (c *Client) Month(ctx context.Context, month string) (api.Month, error) {
+	return fetch[api.Month](ctx, c, get("/v1/months/"+url.PathEscape(month)))
+}
+
+// Holders returns a page of a region's homes, with what each held in a month.
+func (c *Client) Holders(ctx context.Context, month, region, after string) (api.HoldersPage, error) {
+	return fetch[api.HoldersPage](ctx, c, get("/v1/months/"+url.PathEscape(month)+"/homes?"+url.Values{"region": {region}, "after": {after}}.Encode()))
+}

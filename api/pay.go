@@ -1,0 +1,48 @@
+package api
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+)
+
+// A Month is what was sold, held and delivered in one of the market's months, so far. A figure that cannot be known is null.
+type Month struct {
+	From     time.Time    `json:"from"`
+	To       time.Time    `json:"to" doc:"The month's end, or now if that is sooner."`
+	TimeZone string       `json:"time_zone"`
+	Hours    []RegionHour `json:"hours"`
+	Events   []MonthEvent `json:"events" doc:"Those that began in it."`
+}
+
+// A RegionHour is one region's part of one hour. Capacity is in watt-hours: a megawatt for the whole hour is 1,000,000.
+type RegionHour struct {
+	From      time.Time `json:"from"`
+	Region    string    `json:"region"`
+	Products  []string  `json:"products" doc:"More than one if it changed within the hour."`
+	Sold      *int64    `json:"sold_wh" doc:"Null if the books have forgotten what was sold, or have only the fleet's total."`
+	Held      int64     `json:"held_wh" doc:"What was surely armed, any cover for other regions included."`
+	Delivered *int64    `json:"delivered_mj" doc:"In millijoules: the energy in the statements of the events that began in the hour. Null until those are settled."`
+	Factor    *float64  `json:"pay_factor" doc:"The least of those of the events that meet the hour; 1 with none. Null if one has none."`
+	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold, here or in a region that it covered for, times the factor."`
+}
+
+// A MonthEvent names the revision of an event's statement that a Month was made from.
+type MonthEvent struct {
+	Event    uint64 `json:"event"`
+	Revision int    `json:"revision" doc:"Zero if it has not been settled with every shard."`
+	Closed   bool   `json:"closed"`
+}
+
+// A HoldersPage lists how much some of a region's homes held in a month. A home's part of its region's month is in proportion to that.
+type HoldersPage struct {
+	Homes []Holder `json:"homes"`
+	Next  string   `json:"next,omitempty" doc:"Pass as after for the next page."`
+}
+
+// A Holder is one of them. A home that moved between shards is listed once for each.
+type Holder struct {
+	ID   checkin.DeviceID `json:"id"`
+	Name string           `json:"name"`
+	Held int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
+}

@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/core/pay"
+	"prearm/protocol/checkin"
+)
+
+// eventsAtOnce is how many statements' records are read together.
+const eventsAtOnce = 2
+
+func payCommand() *cobra.Command {
+	var out string
+	cmd := remote(&cobra.Command{
+		Use:   "pay MONTH",
+		Short: "Add up what was sold, held and delivered in a month, such as 2027-01",
+		Long: `Add up what was sold, held and delivered in one of the market's months, such as 2027-01.
+With --out it writes each region's hours, and each home's part, which add up to the same.
+Settle the month's events first. A figure that cannot be known is left empty.`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		m, err := s.Month(s.ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if out != "" {
+			if err := s.writeMonth(&m, args[0], out); err != nil {
+				return err
+			}
+		}
+		return s.show(m, func(t table) { printMonth(t, &m) })
+	})
+	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for MONTH-hours.csv and MONTH-homes.csv")
+	return cmd
+}
+
+func regionsOf(m *api.Month) (regions []string) {
+	for _, h := range m.Hours {
+		if h.From.Equal(m.From) {
+			regions = append(regions, h.Region)
+		}
+	}
+	return regions
+}
+
+// scaled writes a figure in a larger unit, or the given text if it is not known.
+func scaled[T int64 | float64](figure *T, unit float64, decimals int, unknown string) string {
+	if figure == nil {
+		return unknown
+	}
+	return strconv.FormatFloat(float64(*figure)/unit, 'f', decimals, 64)
+}
+
+func printMonth(t table, m *api.Month) {
+	t.line("from %s to %s, by the clocks of %s\n", when(m.From), when(m.To), m.TimeZone)
+	t.row("REGION", "SOLD MW·H", "HELD", "PAYABLE", "DELIVERED KWH")
+	for _, region := range regionsOf(m) {
+		const unknown = "UNKNOWN"
+		sum := pay.Sum(m.Hours, region)
+		t.row(region, scaled(sum.Sold, 1e6, 3, unknown), scaled(sum.Held, 1e6, 3, unknown), scaled(sum.Payable, 1e6, 3, unknown), scaled(sum.Delivered, 3.6e9, 2, unknown))
+	}
+	var unsettled, open []uint64
+	for _, e := range m.Events {
+		if e.Revision == 0 {
+			unsettled = append(unsettled, e.Event)
+		} else if !e.Closed {
+			open = append(open, e.Event)
+		}
+	}
+	if unsettled != nil {
+		t.line("\nevents %v are not settled: run prearm settle on each", unsettled)
+	}
+	if open != nil {
+		t.line("\nthe statements of events %v are not closed, so their figures may change", open)
+	}
+}
+
+func (s session) writeMonth(m *api.Month, month, dir string) error {
+	zone, err := time.LoadLocation(m.TimeZone)
+	if err != nil {
+		return err
+	}
+	homes, err := s.homesOf(m, month)
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	write := func(name string, rows func(write func(cells ...string))) error {
+		return s.writeWhole(filepath.Join(dir, month+name), func(w io.Writer) error {
+			out := csv.NewWriter(w)
+			rows(func(cells ...string) { _ = out.Write(cells) }) // the writer keeps its first error
+			out.Flush()
+			return out.Error()
+		})
+	}
+	return errors.Join(write("-hours.csv", func(row func(...string)) {
+		row("from", "region", "product", "sold_wh", "held_wh", "pay_factor", "payable_wh", "delivered_j")
+		for _, h := range m.Hours {
+			row(h.From.In(zone).Format(time.RFC3339), h.Region, strings.Join(h.Products, " "), scaled(h.Sold, 1, 0, ""), fmt.Sprint(h.Held),
+				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""))
+		}
+	}), write("-homes.csv", func(row func(...string)) {
+		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j")
+		for _, region := range regionsOf(m) {
+			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
+				row(h.ID.String(), h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""))
+			})
+		}
+	}))
+}
+
+// homesOf returns each region's. It keeps one line for each home, however many events there were.
+func (s session) homesOf(m *api.Month, month string) (map[string]pay.Homes, error) {
+	homes := make(map[string]pay.Homes)
+	for _, region := range regionsOf(m) {
+		homes[region] = make(pay.Homes)
+		for after, more := "", true; more; {
+			page, err := s.Holders(s.ctx, month, region, after)
+			if err != nil {
+				return nil, err
+			}
+			for _, h := range page.Homes {
+				homes[region].Add(pay.Home{ID: h.ID, Name: h.Name, Seen: h.Held})
+			}
+			after, more = page.Next, page.Next != ""
+		}
+	}
+	var mu sync.Mutex
+	reading, ctx := errgroup.WithContext(s.ctx)
+	reading.SetLimit(eventsAtOnce)
+	for _, e := range slices.DeleteFunc(slices.Clone(m.Events), func(e api.MonthEvent) bool { return e.Revision == 0 }) {
+		reading.Go(func() error {
+			records, w := io.Pipe()
+			defer records.Close()
+			go func() { w.CloseWithError(s.Export(ctx, e.Event, e.Revision, client.RecordsCSV, w)) }()
+			return readEnergy(records, func(region string, h pay.Home) {
+				mu.Lock()
+				defer mu.Unlock()
+				if own := homes[region]; own != nil {
+					own.Add(h)
+				}
+			})
+		})
+	}
+	return homes, reading.Wait()
+}
+
+// readEnergy visits the records of a statement that have any energy.
+func readEnergy(records io.Reader, visit func(region string, h pay.Home)) error {
+	file := csvInput{name: "a statement's records", keepsNoLines: true}
+	err := file.read(records, []column{headed("device"), headed("name"), headed("region"), headed("energy_j")}, func(cells []string) error {
+		joules, err := strconv.ParseFloat(cells[3], 64)
+		if cells[3] == "" || joules == 0 && err == nil {
+			return nil
+		}
+		var id checkin.DeviceID
+		if err = errors.Join(err, id.UnmarshalText([]byte(cells[0]))); err == nil {
+			visit(cells[2], pay.Home{ID: id, Name: strings.Clone(cells[1]), Delivered: int64(math.Round(joules * 1000))})
+		}
+		return err
+	})
+	return errors.Join(err, file.badLinesError("the month cannot be added up"))
+}

@@ -1,0 +1,34 @@
+package fleet
+
+import (
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+)
+
+// A Month is what the books hold of a period that is to be paid for.
+type Month struct {
+	// Sales are in order of time. The first is from the period's start.
+	Sales []settlement.Sale
+	// Events are as from [Books.Latest].
+	Events []Case
+	// Floors asks each shard what it held.
+	Floors shard.Query
+}
+
+// Month returns that of a span, which leaves out its end.
+func (b *Books) Month(span settlement.Span) Month {
+	sales := b.Sales.history(b.Meter.Evidence())
+	m := Month{Floors: b.FloorsQuery(settlement.Span{From: span.From, To: span.To - 1})}
+	for _, t := range sales.edgesWithForgotten(span.From, span.To-1) {
+		sale := sales.at(t)
+		if sale.From = t; len(m.Sales) == 0 || !sale.SameByRegion(m.Sales[len(m.Sales)-1]) {
+			m.Sales = append(m.Sales, sale)
+		}
+	}
+	for _, c := range b.Latest(0) {
+		if c.Event.Crossing < span.To && c.Event.End >= span.From {
+			m.Events = append(m.Events, c)
+		}
+	}
+	return m
+}

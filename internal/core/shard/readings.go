@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// Metered sums what the homes that hold a valid plan last measured. No plan and no payment depends on it.
+type Metered struct {
+	Homes           int
+	Draw, Delivered unit.Watts
+	// Age is the mean time since those readings arrived.
+	Age time.Duration
+}
+
+// A reading is one home's. at counts seconds on the ledger's slow clock, from 1. The zero reading is none.
+type reading struct {
+	draw, delivered int32
+	at              uint32
+}
+
+// readings are by position in the roster.
+type readings struct {
+	each []reading
+	sum  Metered
+	at   int64 // the sum of theirs
+}
+
+func (rs *readings) set(position int, r reading) {
+	if position >= len(rs.each) && r.at == 0 {
+		return
+	}
+	rs.each = append(rs.each, make([]reading, max(position+1-len(rs.each), 0))...)
+	old := rs.each[position]
+	rs.each[position] = r
+	rs.sum.Homes += int(min(r.at, 1)) - int(min(old.at, 1))
+	rs.sum.Draw += unit.Watts(r.draw - old.draw)
+	rs.sum.Delivered += unit.Watts(r.delivered - old.delivered)
+	rs.at += int64(r.at) - int64(old.at)
+}
+
+func (s *Shard) second() uint32 { return uint32(time.Duration(s.ledger.Now.Slow)/time.Second) + 1 }
+
+// noteReading believes a home as far as its rating (promise 8).
+func (s *Shard) noteReading(position int, t *checkin.Telemetry, rating unit.Watts) {
+	if t.Given {
+		s.readings.set(position, reading{int32(min(max(t.Draw, -rating), rating)), int32(min(t.Delivered, rating)), s.second()})
+	}
+}
+
+func (s *Shard) metered() Metered {
+	m := s.readings.sum
+	if m.Homes > 0 {
+		m.Age = time.Duration(int64(s.second())-s.readings.at/int64(m.Homes)) * time.Second
+	}
+	return m
+}
+
+// appendSelling appends what the shard keeps for the month's end and for telemetry.
+func (s *Shard) appendSelling(b []byte) []byte {
+	return wire.List(s.heldMonths.append(b), s.readings.each, func(b []byte, r reading) []byte {
+		return wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at)
+	})
+}
+
+func (s *Shard) readSelling(r *wire.Reader) {
+	s.heldMonths.read(r, len(s.contacts))
+	s.readings.each = make([]reading, r.UpTo(uint64(len(s.contacts))))
+	for i := range s.readings.each {
+		s.readings.set(i, reading{int32(r.Within(int64(checkin.MaxWatts))), int32(r.UpTo(uint64(checkin.MaxWatts))), uint32(r.UpTo(1<<32 - 1))})
+	}
+}

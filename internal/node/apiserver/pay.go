@@ -1,0 +1,111 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/pay"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+)
+
+func (s *Server) payRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}", id: "get-month", summary: "See what each region sold, held and delivered in each hour of a month"}, s.month)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}/homes", id: "list-holders", summary: "See what each of a region's homes held in a month"}, s.holders)
+}
+
+// MonthPath names a month in a route.
+type MonthPath struct {
+	Month string `path:"month" doc:"Such as 2027-01, in the market's time zone."`
+}
+
+func (p MonthPath) parse() (shard.Month, error) {
+	t, err := time.Parse("2006-01", p.Month)
+	if err != nil || t.Year() < 2000 {
+		return 0, invalid("%q is no month: write it as 2027-01", p.Month)
+	}
+	return shard.MonthOf(t), nil
+}
+
+func (s *Server) month(ctx context.Context, in *MonthPath) (*body[api.Month], error) {
+	month, err := in.parse()
+	if err != nil {
+		return nil, err
+	}
+	config := s.cfg.FleetConfig()
+	span := settlement.Span{From: config.Months.Start(month), To: min(config.Months.Start(month+1), s.now())}
+	if span.To <= span.From {
+		return nil, invalid("%s has not begun", in.Month)
+	}
+	books, err := s.cfg.Fleet.Month(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	floors, err := s.floors(ctx, config.Topology.Shards(), books.Floors)
+	if err != nil {
+		return nil, err // a sum without that shard would look like a shortfall
+	}
+	m := pay.Month(span, config.Topology.Regions, &books, floors)
+	m.TimeZone = cmp.Or(config.TimeZone, "UTC")
+	return reply(m, nil)
+}
+
+func (s *Server) floors(ctx context.Context, ids []shard.ID, q shard.Query) (map[shard.ID][]shard.PeriodFloor, error) {
+	var mu sync.Mutex
+	floors := make(map[shard.ID][]shard.PeriodFloor)
+	asking, ctx := errgroup.WithContext(ctx)
+	for _, id := range ids {
+		asking.Go(func() error {
+			own, err := s.cfg.Shards.Availability(ctx, id, q)
+			mu.Lock()
+			defer mu.Unlock()
+			floors[id] = own
+			return err
+		})
+	}
+	return floors, asking.Wait()
+}
+
+type holdersQuery struct {
+	MonthPath
+	Region string `query:"region" required:"true"`
+	After  string `query:"after"`
+}
+
+func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.HoldersPage], error) {
+	month, err := in.parse()
+	if err != nil {
+		return nil, err
+	}
+	region, _ := s.cfg.FleetConfig().Topology.Region(in.Region)
+	place, q := uint(0), shard.HeldQuery{Month: month}
+	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
+		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())
+	}
+	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
+	page := api.HoldersPage{Homes: each(found.Homes, func(h shard.Holder) api.Holder { return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules} })}
+	if found.Next == 0 {
+		place++
+	}
+	if place < uint(len(region.Shards)) {
+		page.Next = fmt.Sprintf("%d-%d", place, found.Next)
+	}
+	return reply(page, err)
+}
+
+// monthOffsets returns a zone's, for the twelve months from now on. Clocks never change at the midnight that begins a month.
+func monthOffsets(zone *time.Location, now time.Time) (offsets shard.MonthOffsets) {
+	for i := range time.Month(len(offsets)) {
+		start := time.Date(now.Year(), now.Month()+i, 1, 0, 0, 0, 0, zone)
+		_, seconds := start.Zone()
+		offsets[start.Month()-1] = int16(seconds / 60)
+	}
+	return offsets
+}
