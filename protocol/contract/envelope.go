@@ -60,6 +60,7 @@ func (s Schedule) CheckEnvelope(e plan.Envelope) error {
 func (t Terms) Widen(e plan.Envelope) plan.Envelope {
 	e.Trigger, e.LeastSustain = max(e.Trigger, t.Product.Rules.Reach()), min(e.LeastSustain, t.Sustain)
 	e.Hold = max(e.Hold, t.Sustain+plan.RestoreWindow)
+	e.SlowRestore = e.SlowRestore || t.Product.NeedsSlowRestore()
 	if t.Product.Rules.Manner == plan.Timed {
 		e.Timed = max(e.Timed, t.Sustain)
 	}

@@ -115,6 +115,10 @@ func (p Product) Below(other Product) bool {
 // FullWithin returns how soon after a crossing the buyer wants what is owed.
 func (p Product) FullWithin() time.Duration { return cmp.Or(p.fullWithin, leastFullWithin) }
 
+// NeedsSlowRestore reports whether the buyer's limit on returning load is one that chance would break in the usual 45 s.
+// A thousand homes come back at up to 2.8% a second then.
+func (p Product) NeedsSlowRestore() bool { return p.returnPerMille != 0 && p.returnPerMille < 30 }
+
 // Tolerance returns by how many percent of the share a response may be under what is owed, and over it, and be paid in full.
 func (p Product) Tolerance() (under, over int) {
 	return cmp.Or(p.under, TolerancePercent), cmp.Or(p.over, TolerancePercent)

@@ -19,24 +19,27 @@ type Widening struct {
 	Issued                    unit.UTC
 	Trigger                   unit.Millihertz
 	LeastSustain, Hold, Timed time.Duration
+	SlowRestore               bool
 }
 
 // WideningTo returns the widening that makes an envelope as wide as e.
 func WideningTo(e plan.Envelope, issued unit.UTC) Widening {
-	return Widening{issued, e.Trigger, e.LeastSustain, e.Hold, e.Timed}
+	return Widening{issued, e.Trigger, e.LeastSustain, e.Hold, e.Timed, e.SlowRestore}
 }
 
 // Apply returns an envelope that allows all that e or the widening does.
 func (w Widening) Apply(e plan.Envelope) plan.Envelope {
 	e.Trigger, e.LeastSustain = max(e.Trigger, w.Trigger), min(e.LeastSustain, w.LeastSustain)
 	e.Hold, e.Timed = max(e.Hold, w.Hold), max(e.Timed, w.Timed)
+	e.SlowRestore = e.SlowRestore || w.SlowRestore
 	return e
 }
 
 // Sign returns the widening as homes are sent it.
 func (w Widening) Sign(authority ed25519.PrivateKey) Signed {
 	b := wire.Uint(wire.Uint(nil, w.Issued), w.Trigger)
-	return sign(authority, wideningLabel, wire.Millis(wire.Millis(wire.Millis(b, w.LeastSustain), w.Hold), w.Timed))
+	b = wire.Millis(wire.Millis(wire.Millis(b, w.LeastSustain), w.Hold), w.Timed)
+	return sign(authority, wideningLabel, wire.Flags(b, w.SlowRestore))
 }
 
 // Widening checks what [Widening.Sign] wrote, and returns the widening.
@@ -45,6 +48,7 @@ func (s Signed) Widening(authority checkin.PublicKey) (Widening, error) {
 	if err != nil {
 		return Widening{}, err
 	}
-	w := Widening{unit.UTC(r.UpTo(checkin.MaxTime)), unit.Millihertz(r.UpTo(math.MaxUint16)), r.Millis(), r.Millis(), r.Millis()}
+	w := Widening{unit.UTC(r.UpTo(checkin.MaxTime)), unit.Millihertz(r.UpTo(math.MaxUint16)), r.Millis(), r.Millis(), r.Millis(), false}
+	r.Flags(&w.SlowRestore)
 	return w, r.End()
 }

@@ -124,8 +124,9 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 	s := o.scenario
 	run := history.Run{
 		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
-		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, SlowRestore: s.Contract.SlowRestore,
-		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
+		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
+		SlowRestore: s.Contract.SlowRestore || slices.ContainsFunc(s.Products(), contract.Product.NeedsSlowRestore),
+		NoiseHz:     s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
 		Products: definitions(s, s.Sales()[0]),
 	}
 	for _, r := range s.Regions {

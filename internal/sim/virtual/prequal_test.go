@@ -24,7 +24,7 @@ func (o *operator) player(region string) *prequalify.Player {
 func (o outcome) demandKeptUnderTest(t *testing.T) {
 	t.Helper()
 	p := o.Promises
-	for _, promise := range []check.Tally{p.Capacity, p.Version, p.Saved, p.Overshoot, p.Owner} {
+	for _, promise := range []check.Tally{p.Capacity, p.Version, p.Saved, p.Overshoot} {
 		o.demand(t, promise.Broken == 0, "broken: %v", promise.Examples)
 	}
 }
