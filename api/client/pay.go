@@ -16,3 +16,8 @@ func (c *Client) Month(ctx context.Context, month string) (api.Month, error) {
 func (c *Client) Holders(ctx context.Context, month, region, after string) (api.HoldersPage, error) {
 	return fetch[api.HoldersPage](ctx, c, get("/v1/months/"+url.PathEscape(month)+"/homes?"+url.Values{"region": {region}, "after": {after}}.Encode()))
 }
+
+// Telemetry returns what a grid operator watches.
+func (c *Client) Telemetry(ctx context.Context) (api.Telemetry, error) {
+	return fetch[api.Telemetry](ctx, c, quick("/v1/telemetry"))
+}

@@ -16,7 +16,8 @@ func rootCommand() *cobra.Command {
 		retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
 		contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
-	command.AddSection(root, "Getting paid", prequalifyCommand(), meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), payCommand())
+	command.AddSection(root, "Getting paid", prequalifyCommand(), telemetryCommand(),
+		meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), payCommand())
 	root.AddCommand(inheritCommand())
 	return root
 }

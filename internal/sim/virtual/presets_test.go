@@ -12,7 +12,7 @@ import (
 const sixtyHertz = `{name: sixty, nominal_hz: 60, trigger_hz: 59.85, full_hz: 59.6, manner: latch, release_hz: 59.92}`
 
 // The dip goes by stages, so that each product's own trigger and release are passed well apart from the fleet's.
-func TestEachProductKeepsEveryPromiseAndIsPaidInFull(t *testing.T) {
+func TestEachProductKeepsEveryPromiseAndItsScore(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for name, c := range map[string]struct {
 		north, south string
@@ -37,19 +37,23 @@ regions: [{name: north, devices: 500, mw: 0.1}, {name: south, devices: 500, mw: 
 contract: {product: %s, lease: 60s}
 frequency: {points: [[0s, %[5]d], [5s, %[5]d], [6s, %[6]d.87], [10s, %[6]d.87], [12s, %[6]d.55], [20s, %[6]d.55], [24s, %[6]d.88], [90s, %[6]d.88], [92s, %[5]d]]}`,
 				name, c.duration, c.south, c.north, c.nominal, c.nominal-1))
-			play(t, s, crash, at(s.Duration-20*time.Second), everyPartPaid(t)).demandRecovery(t)
+			mostError := 0.03 // which is paid in full
+			if name == "gb" {
+				mostError = 0.05 // homes that drop out once frequency has recovered are not replaced: see docs/selling.md
+			}
+			play(t, s, crash, at(s.Duration-20*time.Second), scoredWithin(t, mostError)).demandRecovery(t)
 		})
 	}
 }
 
-func everyPartPaid(t *testing.T) chore {
+func scoredWithin(t *testing.T, mostError float64) chore {
 	return func(o *operator) error {
 		s, err := o.client.Settle(o.ctx, 1)
 		if err != nil {
 			return err
 		}
 		t.Logf("the peak is %d W, and the worst error %.1f%%; the parts are %+v", s.Peak, 100*s.Score.Error, s.Parts)
-		if s.Score.K == nil || *s.Score.K < 1 || s.Peak < s.Share.Percent(85) || s.Missing+s.Unplaced > 0 {
+		if s.Score.K == nil || s.Score.Error > mostError || s.Peak < s.Share.Percent(85) || s.Missing+s.Unplaced > 0 {
 			return fmt.Errorf("the statement is %+v", s)
 		}
 		return nil

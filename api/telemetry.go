@@ -1,0 +1,34 @@
+package api
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// Telemetry is what a grid operator watches. Powers count export as positive.
+type Telemetry struct {
+	Time    time.Time         `json:"time"`
+	Hz      float64           `json:"hz,omitempty" doc:"The reference meter's latest sample. Absent if that is over 5 s old."`
+	Regions []RegionTelemetry `json:"regions"`
+}
+
+// RegionTelemetry is one region's, for the product that it sells now.
+type RegionTelemetry struct {
+	Region  string     `json:"region"`
+	Product string     `json:"product"`
+	Whole   bool       `json:"whole" doc:"Every shard was heard. If not, the figures cover only the rest."`
+	Sold    unit.Watts `json:"sold_w"`
+	Held    unit.Watts `json:"held_w" doc:"What is surely armed, as of this reading."`
+
+	Baseline    unit.Watts `json:"baseline_w" doc:"Measured: what the equipment would give if it were left alone, by each home's last check-in."`
+	BaselineAge Seconds    `json:"baseline_age_s" doc:"The mean age of those check-ins."`
+	Metered     int        `json:"metered_devices" doc:"How many there were. A device that sends no telemetry is in neither baseline nor power."`
+
+	Activated    unit.Watts `json:"activated_w" doc:"The response."`
+	Estimated    bool       `json:"activated_estimated" doc:"It is scaled up from the homes that have just checked in. Otherwise it sums what each last measured."`
+	ActivatedAge Seconds    `json:"activated_age_s"`
+
+	Power     unit.Watts `json:"power_w" doc:"The baseline plus the response."`
+	Endurance Seconds    `json:"endurance_s" doc:"Estimated: the time that every offer is sized for, less the time since the running event began."`
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/internal/cli/telemetry"
+	"prearm/internal/sys/command"
+	"prearm/internal/sys/iec104"
+)
+
+// readingTimeout is how soon a control room learns that the cluster does not answer.
+const readingTimeout = 5 * time.Second
+
+func telemetryCommand() *cobra.Command {
+	show := remote(&cobra.Command{Use: "show", Short: "Print what a grid operator would see now"}, func(s session, _ []string) error {
+		now, err := s.Telemetry(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.show(now, func(t table) { printTelemetry(t, now) })
+	})
+	return command.Group("telemetry", "Let a grid operator watch", show, telemetryServeCommand(), telemetryExportCommand())
+}
+
+func printTelemetry(t table, now api.Telemetry) {
+	t.row("REGION", "PRODUCT", "SOLD MW", "HELD", "POWER", "BASELINE", "AGE", "ACTIVATED", "AGE", "ENDURANCE")
+	for _, r := range now.Regions {
+		activated := megawatts(r.Activated)
+		if r.Estimated {
+			activated = "about " + activated
+		}
+		if !r.Whole {
+			r.Region += " (NOT ALL HEARD)"
+		}
+		t.row(r.Region, r.Product, megawatts(r.Sold), megawatts(r.Held), megawatts(r.Power), megawatts(r.Baseline), fmt.Sprintf("%.0fs", r.BaselineAge),
+			activated, fmt.Sprintf("%.0fs", r.ActivatedAge), r.Endurance.Duration().Round(time.Second))
+	}
+}
+
+func telemetryServeCommand() *cobra.Command {
+	var listen, dir string
+	var station iec104.Station
+	cmd := remote(&cobra.Command{
+		Use:   "serve [REGION...] [--iec104 HOST:PORT] [--log DIR]",
+		Short: "Read telemetry once a second, serve it over IEC 60870-5-104, and log it",
+		Long: `Read telemetry once a second, until interrupted. A token with the role read is enough.
+The log has every region. IEC 104 has those that are named, numbered from 1 in that order.
+That protocol has no authentication, so listen only on the grid operator's private link.`,
+		Args: cobra.ArbitraryArgs,
+	}, func(s session, regions []string) error {
+		if listen+dir == "" || (listen != "") != (len(regions) > 0) {
+			return errors.New("give --log, or --iec104 with the regions that it is to serve, or both")
+		}
+		if dir != "" {
+			if err := os.MkdirAll(dir, 0o755); err != nil {
+				return err
+			}
+		}
+		station.Log = slog.New(slog.NewTextHandler(s.err, nil))
+		station.Update(time.Now(), telemetry.Points(api.Telemetry{}, regions))
+		work, ctx := errgroup.WithContext(s.ctx)
+		if listen != "" {
+			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listen)
+			if err != nil {
+				return err
+			}
+			work.Go(func() error { return station.Serve(ctx, listener) })
+		}
+		s.relayTelemetry(ctx, &station, regions, telemetry.Log(dir))
+		return work.Wait()
+	})
+	cmd.Flags().StringVar(&listen, "iec104", "", "listen at `HOST:PORT`; the usual port is 2404")
+	cmd.Flags().Uint16Var(&station.Address, "common-address", 1, "the station's common address")
+	cmd.Flags().StringVar(&dir, "log", "", "append each reading to files in `DIR`")
+	return cmd
+}
+
+// relayTelemetry goes on through any failure, until ctx ends. Points are invalid meanwhile.
+func (s session) relayTelemetry(ctx context.Context, station *iec104.Station, regions []string, log telemetry.Log) {
+	failing := false
+	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
+		brief, cancel := context.WithTimeout(ctx, readingTimeout)
+		now, err := s.Telemetry(brief)
+		if cancel(); err != nil {
+			now = api.Telemetry{Time: time.Now()}
+		}
+		if station.Update(now.Time, telemetry.Points(now, regions)); log != "" {
+			err = errors.Join(err, log.Add(now))
+		}
+		for _, name := range regions {
+			if err == nil && !slices.ContainsFunc(now.Regions, func(r api.RegionTelemetry) bool { return r.Region == name }) {
+				err = fmt.Errorf("there is no region %q", name)
+			}
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			station.Log.Warn("telemetry is failing", "error", err)
+		} else if err == nil && failing {
+			station.Log.Info("telemetry is back")
+		}
+		failing = err != nil
+	}
+}
+
+func telemetryExportCommand() *cobra.Command {
+	var dir, out, product string
+	var from, to timeFlag
+	cmd := &cobra.Command{
+		Use:   "export REGION --log DIR --product NAME --from TIME --to TIME --out FILE",
+		Short: "Write a period of the log in the Nordic operators' columns",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if dir == "" || out == "" || product == "" || from.IsZero() || !to.After(from.Time) || to.Year() > from.Year()+10 {
+				return errors.New("give --log, --product, --out, and a period of up to ten years with --from and --to")
+			}
+			sold, err := loadProduct(product)
+			if err != nil {
+				return err
+			}
+			x := telemetry.Export{Region: args[0], Product: sold.String(), From: from.Time, To: to.Time}
+			if err := (session{err: cmd.ErrOrStderr()}).writeWhole(out, func(w io.Writer) error { return x.Write(w, telemetry.Log(dir)) }); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "wrote %d rows; %v of the period is not in the log\n", x.Rows, x.Unlogged.Round(time.Second))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "log", "", "the `DIR` that prearm telemetry serve writes")
+	cmd.Flags().StringVar(&product, "product", "", "a preset's name, or a file that defines the product")
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write")
+	cmd.Flags().Var(&from, "from", "the start of the period")
+	cmd.Flags().Var(&to, "to", "its end")
+	return cmd
+}

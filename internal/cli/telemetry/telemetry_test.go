@@ -1,0 +1,57 @@
+package telemetry
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/sys/iec104"
+)
+
+var midnight = time.Date(2030, 1, 10, 0, 0, 0, 0, time.UTC)
+
+func reading(second int, product string, whole bool) api.Telemetry {
+	return api.Telemetry{Time: midnight.Add(time.Duration(second) * time.Second), Hz: 49.75, Regions: []api.RegionTelemetry{
+		{Region: "SE3", Product: product, Whole: whole, Power: -500_000, Baseline: -1_500_000, Activated: 1_000_000, Held: 2_000_000, Endurance: 90},
+	}}
+}
+
+func TestAnExportShowsOnlyWhatWasLoggedWhole(t *testing.T) {
+	log := Log(t.TempDir())
+	for i, r := range []api.Telemetry{
+		reading(-2, "nordic-ffr", true), reading(-1, "nordic-ffr", true), reading(0, "static", true),
+		reading(1, "nordic-ffr", true), reading(2, "nordic-ffr", false), reading(4, "nordic-ffr", true), reading(5, "nordic-ffr", true),
+	} {
+		if err := log.Add(r); err != nil {
+			t.Fatal(err)
+		}
+		if info, _ := os.Stat(log.path("SE3", r.Time)); i == 3 && os.Truncate(log.path("SE3", r.Time), info.Size()-2) != nil {
+			t.Fatal("cannot tear a line")
+		}
+	}
+	var got strings.Builder
+	x := Export{Region: "SE3", Product: "nordic-ffr", From: midnight.Add(-time.Second), To: midnight.Add(5 * time.Second)}
+	const want = "DateTime,InsAcPow,GridFreq,CalcBaseline,Cap_Ffr,ContStatus_Ffr,Activated_Ffr,ResSize_Ffr\r\n" +
+		"20300109T235959.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50\r\n" +
+		"20300110T000000.000,-0.500000,49.750,-1.500000,0.000000,0,0.000000,0.00\r\n" +
+		"20300110T000004.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50\r\n"
+	if err := x.Write(&got, log); err != nil || got.String() != want || x.Unlogged != 4*time.Second {
+		t.Errorf("%v, with %v unlogged:\n%s", err, x.Unlogged, &got)
+	}
+}
+
+func TestOnlyTheProductThatIsSoldHasFigures(t *testing.T) {
+	points := Points(reading(0, "nordic-ffr", true), []string{"SE4", "SE3"})
+	unheard := slices.ContainsFunc(points, func(p iec104.Point) bool { return p.Invalid != (p.Address/1000 == 1) })
+	points = slices.DeleteFunc(points, func(p iec104.Point) bool { return p.Value == 0 })
+	want := []iec104.Point{
+		{Address: 2051, Value: -0.5}, {Address: 2052, Value: -1.5}, {Address: 2053, Value: 1},
+		{Address: 2054, Value: 2}, {Address: 2056, Value: 1.5}, {Address: 1, Value: 49.75},
+	}
+	if unheard || !slices.Equal(points, want) {
+		t.Errorf("got %v", points)
+	}
+}

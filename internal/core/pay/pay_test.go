@@ -1,0 +1,83 @@
+package pay
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+const start unit.UTC = 1_893_456_000_000
+
+func minute(n int) unit.UTC { return start.Add(time.Duration(n) * time.Minute) }
+
+// North holds 400 of its 1,000 W throughout, and south 1,500.
+func TestAnHourIsPaidForWhatWasSoldHeldAndScored(t *testing.T) {
+	shares := map[string]unit.Watts{"north": 1000, "south": 1000}
+	scored := settlement.Event{ID: 1, Crossing: minute(130), End: minute(131), Over: true}
+	books := fleet.Month{
+		Sales: []settlement.Sale{
+			{From: start, Share: 2000, Shares: shares},
+			{From: minute(60), Share: 2000, Shares: shares, Products: map[string]contract.Product{"south": contract.NordicFFR}},
+			{From: minute(240), Share: 2000, Shares: shares, Source: settlement.Assumed},
+		},
+		Events: []fleet.Case{
+			{Event: scored, Revisions: []settlement.Revision{{
+				Number: 1, Event: scored, Score: 0.07, Cuts: []settlement.Cut{{Shard: 2, Totals: settlement.Totals{Energy: 77}}},
+				Parts: []settlement.Part{{Regions: []string{"north"}, Score: 0.07}, {Regions: []string{"south"}}},
+			}}},
+			{Event: settlement.Event{ID: 2, Crossing: minute(190), End: minute(191)}},
+		},
+	}
+	floors := map[shard.ID][]shard.PeriodFloor{}
+	for half := range 10 {
+		for id, watts := range map[shard.ID]int64{1: 400, 2: 1500} {
+			floors[id] = append(floors[id], shard.PeriodFloor{From: minute(30 * half), WattMillis: watts * shard.Period.Milliseconds()})
+		}
+	}
+	m := Month(settlement.Span{From: start, To: minute(300)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}, &books, floors)
+	for i, want := range []string{
+		"[1000,400,0,1,400]", "[1000,1500,0,1,1500]", // south covers for north
+		"[1000,400,0,1,400]", "[1000,1500,0,1,1000]", // but not with another product
+		"[1000,400,0,0,0]", "[1000,1500,77,1,1000]",
+		"[1000,400,null,null,null]", "[1000,1500,null,null,null]", // an event is not settled
+		"[null,400,0,1,null]", "[null,1500,0,1,null]", // the sale was forgotten
+	} {
+		h := m.Hours[i]
+		if got, _ := json.Marshal([]any{h.Sold, h.Held, h.Delivered, h.Factor, h.Payable}); string(got) != want {
+			t.Errorf("%s has %s in hour %d, want %s", h.Region, got, i/2, want)
+		}
+	}
+}
+
+func TestTheHomesPartsAddUpExactly(t *testing.T) {
+	const held, payable, homes = 133_920_000_007, 120_000_000_001, 24_000 // 180 MW for a month
+	hours := []api.RegionHour{{Region: "north", Held: held, Payable: new(int64(payable))}}
+	all := Homes{}
+	for i := range int64(homes) {
+		all.Add(Home{ID: checkin.DeviceID(i), Name: fmt.Sprint(i), Seen: 3600 * held / homes * (i % 3)})
+	}
+	var sum [2]int64
+	all.Divide(hours, "north", func(h Home, part Sums) {
+		if sum[0], sum[1] = sum[0]+*part.Held, sum[1]+*part.Payable; max(*part.Held-h.Seen/3600, h.Seen/3600-*part.Held) > 1 {
+			t.Fatalf("%+v is given %d Wh", h, *part.Held)
+		}
+	})
+	if sum != [2]int64{held, payable} {
+		t.Errorf("the parts add up to %v", sum)
+	}
+	Homes{1: {Seen: 3600 * held / 2}}.Divide(hours, "north", func(_ Home, part Sums) {
+		if part.Held != nil || part.Payable != nil {
+			t.Error("a month of which only half was seen is divided")
+		}
+	})
+}
