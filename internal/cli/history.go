@@ -33,11 +33,11 @@ func historyCommand() *cobra.Command {
 
 func timeZoneCommand() *cobra.Command {
 	return remote(&cobra.Command{
-		Use: "time-zone NAME", Short: "Set the market's time zone, such as Europe/Stockholm, in which the console shows times", Args: cobra.ExactArgs(1),
+		Use: "time-zone NAME", Short: "Set the market's time zone, such as Europe/Stockholm, for the console, auction results and months", Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
 		if err := s.SetTimeZone(s.ctx, args[0]); err != nil {
 			return err
 		}
-		return s.show(api.TimeZone{Name: args[0]}, func(t table) { t.line("the console shows times in %s", args[0]) })
+		return s.show(api.TimeZone{Name: args[0]}, func(t table) { t.line("the market's time zone is %s", args[0]) })
 	})
 }

@@ -225,7 +225,7 @@ func TestABadClusterFileIsNamedAndMakesNothing(t *testing.T) {
 	for text, want := range map[string]string{
 		clusterFile(north + "contract: {leese: 1m}"):                        `[9:12] unknown field "leese"`,
 		clusterFile(north + "contract: {lease: 1s}"):                        "a lease of 1s",
-		clusterFile(north + "contract: {product: dynamic}"):                 "use static or droop",
+		clusterFile(north + "contract: {product: dynamic}"):                 "use static, droop, nordic-fcr-d-up",
 		clusterFile("regions: [{name: north, devices: 10, mw: -1}]"):        "cannot have -1 MW",
 		strings.Replace(clusterFile(north), "name: a", "name: operator", 1): "choose another name",
 		north: "0 nodes are too few",

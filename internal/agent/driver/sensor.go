@@ -15,7 +15,7 @@ func Frequency(hz float64) (unit.Millihertz, error) {
 	if hz >= 45 && hz <= 65 {
 		return unit.FromHz(hz), nil
 	}
-	return 0, fmt.Errorf("%g Hz is no reading of a 50 or 60 Hz grid: check the sensor's wiring and scale", hz)
+	return 0, fmt.Errorf("%g Hz is no reading of a 50 Hz grid, or a 60 Hz one: check the sensor's wiring and scale", hz)
 }
 
 // PollEvery is the time between two readings of a sensor that has to be asked.

@@ -1,0 +1,76 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/pay"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+func TestAStoodDownRegionHoldsNothingOfWhatItSold(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.SetTimeZone(w.ctx, "Europe/Stockholm"))
+		homes := w.armedFleet()
+		w.live(homes, 2*lease)
+		must(w.SetArmed(w.ctx, false, "coast"))
+		w.live(homes, 2*lease)
+		c := must(w.Capacity(w.ctx))
+		if c.Regions[0].Armed < share || c.Regions[1].Ceiling != 0 || !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "stood_down" }) {
+			w.Errorf("with the coast stood down, the reserve is %+v", c)
+		}
+
+		month := time.Now().Format("2006-01")
+		m := must(w.Month(w.ctx, month))
+		var seen int64
+		for _, h := range must(w.Holders(w.ctx, month, "coast", "")).Homes {
+			seen += h.Held
+		}
+		// It held 10 kW, and a little more, for a minute and a little more: 167 Wh.
+		if sum := pay.Sum(m.Hours, "coast"); m.From.UTC().Hour() != 23 || *sum.Sold < 333 || *sum.Held < 167 || *sum.Held > 200 || *sum.Payable != *sum.Held || seen/3600 < 160 || seen/3600 > 240 {
+			w.Errorf("from %v the coast sold %d Wh and held %d, of which %d is payable; its homes were seen to hold %d", m.From, *sum.Sold, *sum.Held, *sum.Payable, seen/3600)
+		}
+
+		must(w.SetArmed(w.ctx, true, "coast"))
+		if w.live(homes, lease); must(w.Capacity(w.ctx)).Regions[1].Armed < share {
+			w.Error("the coast was not armed again")
+		}
+		_, err := w.SetArmed(w.ctx, false, "moon")
+		w.refused(err, http.StatusUnprocessableEntity, "unknown region")
+	})
+}
+
+func TestAHomeThatKnowsOnlyTheFirstTwoProductsGetsNoShareOfAnother(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		won := []api.Result{{From: time.Now(), To: time.Now().Add(time.Hour), Region: "coast", Product: &contract.NordicFFR, Share: share}}
+		_, err := w.Book(w.ctx, won)
+		w.refused(err, http.StatusUnprocessableEntity, "prearm envelope widen")
+		wider := contract.Terms{}.Under(contract.NordicFFR).Widen(plan.Envelope{LeastSustain: contract.MaxSustain})
+		w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(wider, unit.FromTime(time.Now()))))
+		must(w.Book(w.ctx, won))
+		w.live(homes, lease)
+		if c := must(w.Capacity(w.ctx)); c.Regions[0].Armed < share || c.Regions[1].Ceiling != 0 || c.Regions[1].Product != contract.NordicFFR || len(c.Loans) > 0 {
+			w.Fatalf("the reserve is %+v", c)
+		}
+
+		updated, says := homes[len(homes)-1], checkin.Telemetry{Given: true, Draw: 700, Delivered: 100}
+		if reply := w.exchange(updated, checkin.Request{Telemetry: says}); reply.Widening == "" || reply.Plan.Curve.Watts > 0 {
+			w.Errorf("a home that lacks the widening is told %+v", reply)
+		}
+		says.Widened = unit.FromTime(must(w.Envelope(w.ctx)).Widened)
+		if p := w.exchange(updated, checkin.Request{Telemetry: says}).Plan; p.Curve.Watts == 0 || !contract.NordicFFR.Has(p.Curve) || p.Sustain != 30*time.Second {
+			w.Errorf("with the widening it is granted %+v", p)
+		}
+		if coast := must(w.Telemetry(w.ctx)).Regions[1]; !coast.Whole || coast.Metered != 1 || coast.Power != -700 || coast.Baseline != -800 || coast.Activated != 100 {
+			w.Errorf("the coast's telemetry is %+v", coast)
+		}
+	})
+}

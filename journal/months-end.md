@@ -1,0 +1,23 @@
+# The month's end
+
+**Today** a region's hours come from its availability, and homes divide its month by how much each was *seen* to hold. [The guide](../docs/selling.md#the-months-end) has the columns.
+
+## The problem
+
+Markets pay for hours armed. We had energy by event, and availability for the whole fleet only. The books did not even say which region had sold what.
+
+## Each home's part
+
+| | state for each home | cost of a check-in | |
+|---|---|---|---|
+| By hour | 744 numbers a month | none | Not built. At 240,000 homes it is 179 million numbers a month, which belong in the archive and not in a snapshot |
+| An exact integral by month, in the ledger | 8 bytes in each account | two multiplications, and a larger account | Built once, in `experiments/shelved.patch.gz`. It did not add up to availability once a clock was corrected or a device disowned |
+| **A look at every floor each 20 s, used only as weights** | 8 bytes, and about 5 for each past month | none | Chosen. The parts add up by construction, to the watt-hour |
+
+A month has 130,000 looks, so chance is far below a tenth of a percent for a home that holds anything most days. The price is that a home which held only in cheap hours is paid at the month's mean price.
+
+A core cannot read the time-zone database, and two nodes' might differ. So the API works out the zone's offset at the start of each of the twelve months, and the log carries those.
+
+## Loans
+
+To cap each region at its own sale would pay nobody for a hand-over. So what regions of one product lack together is made up from what others of them held beyond theirs. That is by the hour, so a region's usual 2% extra can also make up for a minute in which another was short.

@@ -1,0 +1,32 @@
+# Prequalification
+
+**Today** the authority signs one signal for one region. Its homes put that through their filters in place of their sensors' readings, and nothing else changes. [The guide](../docs/selling.md#prequalifying) has the commands.
+
+## The problem
+
+No operator buys a response that it has not tested, and a test cannot wait for the grid to fall to 49.0 Hz. But promise 9 says that no server can start a response.
+
+## What is signed
+
+| | |
+|---|---|
+| A ticket for each home, with its curve | Any group could be chosen, and the total power would be signed too. But the curves would stand still. Simulated homes lose 15% of their power in ten minutes, a test lasts up to 38, and rule 11 allows 5%. Not built |
+| **One signal for a region, answered by the usual plans** | Chosen. It tests what would really happen, with the shard replacing homes that drop out. It is about 150 bytes, and the shard keeps nothing for each home |
+
+The signed bound on homes is the numbers that their ids begin with. Where homes have moved between regions, that takes in more than the region, and only the shard keeps the test from the rest.
+
+A shard under test ignores other shards' evidence of calm, or it would take all of its homes for stuck sensors.
+At a real crossing a home releases the test's activation and begins another. That is the rule for a second dip, so load that was off for the test stays off.
+
+## Results
+
+`TestTheNordicPresetsPassTheirProgrammes`: five nodes and 1,000 homes in virtual time, on the home network, one run each.
+
+| product | found | verdict |
+|---|---|---|
+| `nordic-fcr-d-up`, 0.1 MW | steady state 100.4%; 5.4 s of energy by 7.5 s; 1.6 s after the nadir; 0.76 from −1 | passes 1 to 4 and 8 to 10 |
+| `nordic-fcr-d-up-static`, 0.4 MW, load back over 45 s | starts in 0.6 s; 0 to 2.7% from the line; **falls 27.9% in 10 s** | fails 7 |
+| the same, over 75 s | RESULT75 | passes 1 to 3, 5 to 7, 11 and 12 |
+
+Rule 7 allows 25% in 10 s, and a perfect ramp of 102% over 45 s gives 22.7%, so [chance](restoring.md) decides it. An earlier attempt needed 5,000 homes, and passed at 24.3%.
+To slow only the easing would have passed the test, which ends under the release, and changed nothing after a real one. So the product brings the envelope's [slow ramp](slower-return.md), for every release. Fresh power then takes 75 s in that fleet.

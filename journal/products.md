@@ -1,0 +1,46 @@
+# Products as data
+
+**Today** a curve carries its product's frequencies, and the whole fleet shares one *band* in which activations begin and end. [The guide](../docs/selling.md) has the presets.
+
+## The problem
+
+We read the rules of thirteen products. None triggers at a fixed 49.8 Hz, and ours was constants in 24 files. An aggregator also sells different products in different regions in one hour.
+
+## Where the rules travel
+
+| | cost | |
+|---|---|---|
+| A checksum in each request, and the rules in the reply to a wrong one | 6 bytes | Built once, in `experiments/shelved.patch.gz`. A home could change rules only with a plan of no watts, so a change of product emptied the reserve for up to three check-in periods |
+| A number in each curve, and a table in the credential | 1 byte | Not built. No product could be added without a visit |
+| **The rules in each curve** | none for `static` and `droop`; 7 bytes a curve otherwise | Chosen |
+
+The earlier attempt had rejected the last because "every account would need its product". That was a wrong guess: the rules are six bytes, and `plan.Curve` had six of padding. So no account grew.
+`Curve.At` needs no context, a report says what it was under, and the ledger tells products apart by comparing curves, as [products share only watts](products-share-watts.md) needs.
+
+## What a dip is, with two products at once
+
+| | |
+|---|---|
+| Each product has its own activations | Events, evidence of calm and the placing of reports would each be kept by product, and an FFR home would be `missing` from most FCR-D events. Not built |
+| **One band for the fleet, from the envelope** | Chosen. A deeper product waits inside the activation, as a step deep in the droop staircase always has. Placing, storms and calm did not change |
+
+The price is that a fleet which may sell FCR-D reports every dip to 49.9 Hz, even in hours when it sells only FFR. A band that followed the schedule would save those reports, but homes would disagree on it for a lease at every change.
+Putting the band in the meter's struct took the device's hot fields from 59 bytes to 67, and a test noticed. It is two bytes after the flags.
+
+## Responses that last a set time
+
+FFR holds whatever frequency does. The earlier attempt let frequency *count as low* in every home for that long. Now only a home that responds stays activated, so the others re-arm at once. But they then vote for calm while it responds.
+So the ledger ignores calm until it has lasted for the whole time, which it pieces together from overlapping polls. Under `gb-static-ffr` a cut-off region's power therefore moves only after 31 minutes of calm.
+
+What this loses: a home that drops out after frequency has recovered is not replaced, since no other may start above its trigger. 1,000 simulated homes scored a worst error of 4.4% over 30 minutes.
+We take that to be such homes, and did not trace it. Keeping the spare homes activated too would cure that, and was not built.
+
+## Widening
+
+The authority signs the new limits, and shards pass that on. Credentials keep the first envelope, so the client's check of them stands, and a new home learns the widening as an old one does.
+The command signs only what it was told on its command line. Starting from the cluster's present envelope would have let a stolen node have anything signed.
+
+## Results
+
+In virtual time, 1,000 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All but `gb-static-ffr` score within 3%.
+Fault schedules 1 to 16, with each region changing product twice, passed at the first try.

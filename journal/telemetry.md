@@ -1,0 +1,21 @@
+# Telemetry
+
+**Today** each check-in carries a home's draw, a shard keeps the sum, and a separate process serves and logs it. [The guide](../docs/selling.md#telemetry) says which figures are measured.
+
+## The problem
+
+The Nordic rules let an operator demand live power, baseline, activated and held capacity and endurance, and a log at 1 Hz. We streamed only capacity.
+
+## Choices
+
+| question | lost | chosen |
+|---|---|---|
+| How fresh | A packet a second from each home is twenty times calm's traffic | What check-ins bring, with its age. In a dip that sum would lag by 10 s, so the response is scaled up from [a sample](console.md) |
+| Endurance | State of charge, which heaters and cars lack, and which no driver's interface has | The time that offers are sized for, less the time used. It is marked as estimated |
+| Where the log is | The fleet group: 86,400 entries a day, in a JSON snapshot | Files beside the process that serves IEC 104. A gap in them is said, and not filled |
+| Who listens | Each node | That process. The protocol has no authentication, and a fault in it must not reach a node |
+
+## The library
+
+We meant to use one. The module proxy refused all four Go stacks that we asked for, and `c104` had no build for our Python. A station that only gives measured values needs three types of ASDU and the link's window and timers, which came to 350 lines.
+The test's control station is built on Scapy's IEC 104 layer, so the encoding is checked by other people's code. Its link logic is ours, so the window and the timers are checked only against our own reading of the standard.
