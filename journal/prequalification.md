@@ -26,7 +26,7 @@ At a real crossing a home releases the test's activation and begins another. Tha
 |---|---|---|
 | `nordic-fcr-d-up`, 0.1 MW | steady state 100.4%; 5.4 s of energy by 7.5 s; 1.6 s after the nadir; 0.76 from −1 | passes 1 to 4 and 8 to 10 |
 | `nordic-fcr-d-up-static`, 0.4 MW, load back over 45 s | starts in 0.6 s; 0 to 2.7% from the line; **falls 27.9% in 10 s** | fails 7 |
-| the same, over 75 s | RESULT75 | passes 1 to 3, 5 to 7, 11 and 12 |
+| the same, over 75 s | starts in 0.6 s; −0.7 to 6.4% from the line; falls 17.1% in 10 s | passes 1 to 3, 5 to 7, 11 and 12 |
 
 Rule 7 allows 25% in 10 s, and a perfect ramp of 102% over 45 s gives 22.7%, so [chance](restoring.md) decides it. An earlier attempt needed 5,000 homes, and passed at 24.3%.
 To slow only the easing would have passed the test, which ends under the release, and changed nothing after a real one. So the product brings the envelope's [slow ramp](slower-return.md), for every release. Fresh power then takes 75 s in that fleet.
