@@ -42,5 +42,6 @@ The command signs only what it was told on its command line. Starting from the c
 
 ## Results
 
-In virtual time, 1,000 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All but `gb-static-ffr` score within 3%.
+In virtual time, 1,000 to 1,800 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All but `gb-static-ffr` score within 3%.
+Static FCR-D in two regions of only 100 kW, where one charger is 7%, scored 4.3% in one run of two.
 Fault schedules 1 to 16, with each region changing product twice, passed at the first try.

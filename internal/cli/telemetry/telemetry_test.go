@@ -48,8 +48,12 @@ func TestOnlyTheProductThatIsSoldHasFigures(t *testing.T) {
 	unheard := slices.ContainsFunc(points, func(p iec104.Point) bool { return p.Invalid != (p.Address/1000 == 1) })
 	points = slices.DeleteFunc(points, func(p iec104.Point) bool { return p.Value == 0 })
 	want := []iec104.Point{
-		{Address: 2051, Value: -0.5}, {Address: 2052, Value: -1.5}, {Address: 2053, Value: 1},
-		{Address: 2054, Value: 2}, {Address: 2056, Value: 1.5}, {Address: 1, Value: 49.75},
+		{Address: 2051, Value: -0.5},
+		{Address: 2052, Value: -1.5},
+		{Address: 2053, Value: 1},
+		{Address: 2054, Value: 2},
+		{Address: 2056, Value: 1.5},
+		{Address: 1, Value: 49.75},
 	}
 	if unheard || !slices.Equal(points, want) {
 		t.Errorf("got %v", points)

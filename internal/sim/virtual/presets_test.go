@@ -29,14 +29,18 @@ func TestEachProductKeepsEveryPromiseAndItsScore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			size := "devices: 500, mw: 0.1"
+			if c.north == "nordic-fcr-d-up-static" {
+				size = "devices: 900, mw: 0.4" // one charger must be a small step of the staircase
+			}
 			s := parsed(t, fmt.Sprintf(`
 name: %s
 seed: 42
 duration: %s
-regions: [{name: north, devices: 500, mw: 0.1}, {name: south, devices: 500, mw: 0.1, product: %s}]
-contract: {product: %s, lease: 60s}
+regions: [{name: north, %[7]s}, {name: south, %[7]s, product: %[3]s}]
+contract: {product: %[4]s, lease: 60s}
 frequency: {points: [[0s, %[5]d], [5s, %[5]d], [6s, %[6]d.87], [10s, %[6]d.87], [12s, %[6]d.55], [20s, %[6]d.55], [24s, %[6]d.88], [90s, %[6]d.88], [92s, %[5]d]]}`,
-				name, c.duration, c.south, c.north, c.nominal, c.nominal-1))
+				name, c.duration, c.south, c.north, c.nominal, c.nominal-1, size))
 			mostError := 0.03 // which is paid in full
 			if name == "gb" {
 				mostError = 0.05 // homes that drop out once frequency has recovered are not replaced: see docs/selling.md
