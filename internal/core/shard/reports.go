@@ -36,6 +36,7 @@ const (
 const (
 	maxStubs        = checkin.MaxReports
 	maxFingerprints = 42
+	fingerprintStep = 6
 )
 
 // leastRedating is how far two dates of a report may miss each other, and still be taken for the same.
@@ -108,7 +109,7 @@ func Repeats(r, earlier *checkin.Report) bool {
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
 	// stubs are those of the latest, and fingerprints of those before them; each oldest first.
-	stubs        []datedStub
+	stubs        stubList
 	fingerprints []uint64
 	// count is the highest report number saved. It rises by at most one with each report, so that a
 	// forged number cannot make it jump.
@@ -126,12 +127,13 @@ type filing struct {
 // holds reports whether a report is known to be saved. The boot that made it may go back to a date
 // that was withdrawn, after a second theft. Any other boot that sends such a date has it from an old disk.
 func (f *filing) holds(r *checkin.Report, boot checkin.Nonce) bool {
-	for _, latest := range slices.Backward(f.stubs) {
+	stubs := f.stubs.of(r.ID())
+	for _, latest := range slices.Backward(stubs) {
 		if r.Nonce == boot && latest.stub == stubOf(r) {
 			return latest.covers(r)
 		}
 	}
-	return slices.ContainsFunc(f.stubs, func(saved datedStub) bool { return saved.covers(r) }) ||
+	return slices.ContainsFunc(stubs, func(saved datedStub) bool { return saved.covers(r) }) ||
 		len(f.fingerprints) > 0 && slices.Contains(f.fingerprints, stubOf(r).fingerprint())
 }
 
@@ -143,11 +145,13 @@ func (f *filing) add(r *checkin.Report) {
 	if len(f.fingerprints) >= maxFingerprints {
 		f.fingerprints = slices.Delete(f.fingerprints, 0, 1)
 	}
-	if len(f.stubs) >= maxStubs {
-		f.fingerprints = append(f.fingerprints, f.stubs[0].fingerprint())
-		f.stubs = slices.Delete(f.stubs, 0, 1)
+	if f.stubs.len() >= maxStubs {
+		if n := len(f.fingerprints); n == cap(f.fingerprints) { // to double it would waste up to half
+			f.fingerprints = append(make([]uint64, 0, n+fingerprintStep), f.fingerprints...)
+		}
+		f.fingerprints = append(f.fingerprints, f.stubs.takeOldest().fingerprint())
 	}
-	f.stubs = append(f.stubs, datedStubOf(r))
+	f.stubs.add(datedStubOf(r))
 }
 
 // renewAllowances forgets how much a device has filed. A thief may have used up its bounds in its name.

@@ -13,6 +13,7 @@ import (
 
 // keyTimeout is how long a gateway keeps the expanded key, of 768 bytes, of a device that has
 // gone quiet. A device mostly returns to the same gateway, so a storm finds its keys ready.
+// In time it visits all five, so only the one that it should prefer keeps the key.
 const keyTimeout = 2 * time.Minute
 
 const blockSize = 256
@@ -86,7 +87,7 @@ func (vs *deviceCache) key(c *request) seal.Key {
 	return seal.Key{}
 }
 
-// enter finds or adds the cache entry for a request whose seal has been verified, and stores its key there.
+// enter finds or adds the cache entry for a request whose seal has been verified. It stores the key there if the device is a regular.
 func (vs *deviceCache) enter(c *request) *cachedDevice {
 	if c.position == unknown {
 		c.position = vs.find(c.sender.Device) // an earlier copy may have added it
@@ -99,7 +100,11 @@ func (vs *deviceCache) enter(c *request) *cachedDevice {
 		}
 	}
 	v := vs.at(c.position)
-	v.key = c.key
+	if !c.visitor {
+		v.key = c.key
+	} else if v.epoch != c.sender.Epoch {
+		v.key = seal.Key{}
+	}
 	v.epoch = c.sender.Epoch
 	return v
 }

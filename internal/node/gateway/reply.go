@@ -68,6 +68,19 @@ type replier struct {
 	out          []udp.Packet
 }
 
+// begin looks up what is the same for a whole batch, unless that has been done.
+func (r *replier) begin() {
+	if r.keys != nil {
+		return
+	}
+	cfg := &r.gateway.cfg
+	r.keys, r.plan, r.layout, r.peers = cfg.Keys(), cfg.Plan(), cfg.Topology(), cfg.Peers()
+	if len(cfg.Protocols) > 0 {
+		r.commonProtocol = cfg.CommonProtocol()
+	}
+	r.node = r.gateway.describe()
+}
+
 // reply adds the gateway's fields to a shard's reply, seals it, and queues it for sending.
 func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	to := a.to
@@ -76,16 +89,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		to.answerNothing()
 		return Malformed
 	}
-	if r.keys == nil {
-		r.keys = r.gateway.cfg.Keys()
-		r.plan = r.gateway.cfg.Plan()
-		r.layout = r.gateway.cfg.Topology()
-		r.peers = r.gateway.cfg.Peers()
-		if len(r.gateway.cfg.Protocols) > 0 {
-			r.commonProtocol = r.gateway.cfg.CommonProtocol()
-		}
-		r.node = r.gateway.describe()
-	}
+	r.begin()
 	reply.Resend = r.node.ResendDelay(a.took)
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
@@ -121,8 +125,13 @@ func (r *replier) redirection(to *request) checkin.Gateways {
 	if to.reporting || to.acknowledging {
 		return checkin.Gateways{}
 	}
+	return r.elsewhere(to.sender.Device)
+}
+
+// elsewhere returns a home's gateways, unless this is the one that it should prefer.
+func (r *replier) elsewhere(id checkin.DeviceID) checkin.Gateways {
 	self := r.gateway.cfg.Self
-	gateways := r.plan.Gateways(to.sender.Device, func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) })
+	gateways := r.plan.Gateways(id, func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) })
 	if topology.NodeID(gateways[0]) == self {
 		return checkin.Gateways{}
 	}

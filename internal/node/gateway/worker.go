@@ -27,6 +27,7 @@ type request struct {
 	reporting     bool
 	renewing      bool // it holds a lease, and neither reports nor acknowledges
 	frozen        bool
+	visitor       bool // its key was not cached, and its device should prefer another gateway
 	protocol      checkin.Protocol
 	iv            seal.IV
 	key           seal.Key
@@ -116,6 +117,7 @@ func (w *worker) take(arrivals []arrival, now unit.Instant) {
 		arrivals[i].outcome = w.parse(&arrivals[i], now)
 	}
 	w.lookUp(arrivals)
+	w.noteVisitors(arrivals)
 	w.bodies = w.bodies[:0]
 	for i := range arrivals {
 		if a := &arrivals[i]; a.outcome == pending {
@@ -162,6 +164,15 @@ func (w *worker) lookUp(arrivals []arrival) {
 	for i := range arrivals {
 		if a := &arrivals[i]; a.outcome == pending {
 			a.key = w.gateway.cache.key(&a.request)
+		}
+	}
+}
+
+func (w *worker) noteVisitors(arrivals []arrival) {
+	for i := range arrivals {
+		if a := &arrivals[i]; a.outcome == pending && a.key == (seal.Key{}) {
+			w.begin()
+			a.visitor = w.elsewhere(a.sender.Device) != checkin.Gateways{}
 		}
 	}
 }
