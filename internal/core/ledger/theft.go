@@ -33,11 +33,10 @@ func (l *Ledger) NoteTheft(returnTimeout time.Duration, rating func(position int
 		until:     l.Now.Slow.Add(returnTimeout),
 	}
 	for i := range l.accounts {
-		a := &l.accounts[i]
-		l.add(a, -1)
+		a := l.takeOut(i)
 		a.sureUntil = 0
 		a.hidden = int32(rating(i))
-		l.add(a, +1)
+		l.putBack(a)
 		l.schedule(a)
 	}
 }

@@ -1,0 +1,75 @@
+package ledger
+
+import "prearm/protocol/unit"
+
+// On a real network some home is always overdue, so a large shard sweeps four times a second. Each account's
+// next deadlines are therefore kept side by side, and a sweep reads no account until one of its own has come.
+
+// deadlines are the soonest that anything of an account can expire, on each clock.
+type deadlines struct{ fast, slow unit.Instant }
+
+// sweepTerms are all that deadlines depend on, besides their account.
+type sweepTerms struct {
+	terms, longest         times
+	termsSince, theftUntil unit.Instant
+}
+
+// takeOut returns an account that is about to change, and takes it out of the totals until it is put back.
+func (l *Ledger) takeOut(i int) *Account {
+	l.next[i] = deadlines{}
+	l.include(&l.accounts[i], -1)
+	return &l.accounts[i]
+}
+
+func (l *Ledger) putBack(a *Account) { l.include(a, +1) }
+
+// Sweep expires what is due now, without waiting for the next regular pass.
+func (l *Ledger) Sweep() {
+	horizon := l.Now.Fast.Add(sweepInterval)
+	under := sweepTerms{l.terms, l.longest, l.termsSince, l.theft.until}
+	sameTerms := under == l.sweptUnder
+	l.dueFast, l.dueSlow, l.sweptUnder = never, never, under
+	for i, next := range l.next {
+		switch {
+		case sameTerms && next.fast > horizon && next.slow > l.Now.Slow:
+			l.await(next)
+		case l.due(&l.accounts[i], horizon):
+			a := l.takeOut(i)
+			l.next[i] = l.expire(a, horizon)
+			l.putBack(a)
+		default:
+			l.next[i] = l.schedule(&l.accounts[i])
+		}
+	}
+}
+
+func (l *Ledger) schedule(a *Account) deadlines {
+	next := deadlines{never, never}
+	if a.Sure() {
+		next.fast = a.sureUntil
+	}
+	switch a.state {
+	case leased, expired:
+		next.slow = a.expires
+	case retired:
+		next.slow = l.responsesEnd(a.expires)
+	case absent:
+	}
+	if a.state == leased && !a.overdue {
+		next.slow = min(next.slow, l.overdueAt(a))
+	}
+	if a.state == leased && a.outgrewPlans() {
+		next.slow = min(next.slow, l.silentAt(a))
+	}
+	if a.hidden > 0 {
+		next.slow = min(next.slow, l.theft.until)
+	}
+	l.await(next)
+	return next
+}
+
+// await has a sweep made when one of the deadlines has come.
+func (l *Ledger) await(d deadlines) {
+	l.dueFast = min(l.dueFast, d.fast)
+	l.dueSlow = min(l.dueSlow, max(d.slow, l.Now.Slow.Add(sweepInterval)))
+}
