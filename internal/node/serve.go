@@ -73,6 +73,7 @@ func (n *Node) routes() http.Handler {
 	})
 	server.HandleRelayed()
 	n.tasks.Go(func() { server.Record(n.ctx) })
+	n.tasks.Go(func() { server.SettleUnasked(n.ctx) })
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.gateway)
 	server.Handle("/", console.Handler(server.Origins))

@@ -1,0 +1,67 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/sys/clock"
+)
+
+const (
+	// settleAfter gives homes time to report, and an operator time to mend the trace.
+	settleAfter = 15 * time.Minute
+	// The leader looks at the newest settleReach events once every settleInterval.
+	settleInterval = 10 * time.Minute
+	settleReach    = 256
+)
+
+// SettleUnasked makes the first revision of each event that nobody has settled, until ctx ends. Only the fleet group's leader does so.
+func (s *Server) SettleUnasked(ctx context.Context) {
+	var due map[settlement.EventID]time.Time
+	for clock.Sleep(ctx, settleInterval) {
+		if s.cfg.Fleet.Leader() == s.cfg.Self {
+			due = s.settleDue(ctx, due)
+		}
+	}
+}
+
+// settleDue is given when each unsettled event is due, and returns the same for the next time.
+func (s *Server) settleDue(ctx context.Context, due map[settlement.EventID]time.Time) map[settlement.EventID]time.Time {
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
+	defer cancel()
+	cases, err := s.cfg.Fleet.Events(ctx, settleReach)
+	if err != nil {
+		return due
+	}
+	next := map[settlement.EventID]time.Time{}
+	for _, c := range cases {
+		if !c.Event.Over || len(c.Revisions) > 0 {
+			continue
+		}
+		at, known := due[c.Event.ID]
+		if !known {
+			at = time.Now().Add(settleAfter)
+		}
+		if next[c.Event.ID] = at; time.Now().After(at) && ctx.Err() == nil {
+			if err := s.settleFirst(ctx, c.Event.ID); err != nil {
+				s.cfg.Log.Warn("an event could not be settled", "event", c.Event.ID, "error", err)
+			}
+		}
+	}
+	return next
+}
+
+// settleFirst keeps only a revision that lacks no shard.
+func (s *Server) settleFirst(ctx context.Context, event settlement.EventID) error {
+	c, err := s.caseOf(ctx, event)
+	if err != nil {
+		return err
+	}
+	draft, err := s.draft(ctx, &c)
+	if err != nil || len(draft.Revision.Lacking) > 0 {
+		return err
+	}
+	return s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Revise: &draft.Revision})
+}
