@@ -51,3 +51,9 @@ type Skip struct {
 	Group string `json:"group" doc:"As prearm status names it: fleet, or such as shard-1."`
 	Index uint64 `json:"index" minimum:"1"`
 }
+
+// An EarlierBackup is the one that an incremental backup follows. Both fields are in the seal.json of its zip file.
+type EarlierBackup struct {
+	Digest string `json:"digest" pattern:"^[0-9a-f]{64}$"`
+	Reach  string `json:"reach" doc:"How far its history goes. If that is of another cluster or epoch, the new backup is a full one."`
+}

@@ -93,7 +93,17 @@ func (c *Client) callEach(cluster api.Cluster, call func(one *Client) error) []e
 
 // Backup copies a backup to w. If it fails, what w got is not whole.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	body, err := c.Open(ctx, http.MethodGet, "/v1/backup")
+	return c.backup(ctx, request{method: http.MethodGet}, w)
+}
+
+// BackupSince is Backup, without the history that an earlier backup has. A restore needs both.
+func (c *Client) BackupSince(ctx context.Context, earlier api.EarlierBackup, w io.Writer) error {
+	return c.backup(ctx, request{method: http.MethodPost, body: earlier}, w)
+}
+
+func (c *Client) backup(ctx context.Context, r request, w io.Writer) error {
+	r.path, r.timeout = "/v1/backup", longTimeout
+	body, err := c.open(ctx, r)
 	if err == nil {
 		defer body.Close()
 		_, err = io.Copy(w, body)

@@ -22,7 +22,7 @@ var (
 	regions  = flag.Int("regions", 5, "how many regions they are in")
 	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
-	stages   = flag.String("stages", "roster,statements,revoke,backup,restart,restore", "what to time after enrolling")
+	stages   = flag.String("stages", "roster,statements,revoke,backup,increment,restart,restore", "what to time after enrolling")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
 
@@ -50,7 +50,8 @@ func main() {
 	c := found()
 	defer c.stop()
 	all := map[string]func(){
-		"enrol": c.enrol, "roster": c.roster, "statements": c.statements, "revoke": c.revoke, "backup": c.backup, "restart": c.restart, "restore": c.restore,
+		"enrol": c.enrol, "roster": c.roster, "statements": c.statements, "revoke": c.revoke,
+		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore,
 	}
 	for stage := range strings.SplitSeq(strings.TrimSuffix("enrol,"+*stages, ","), ",") {
 		if stage == "statements" {
@@ -117,6 +118,15 @@ func (c *cluster) revoke() {
 }
 
 func (c *cluster) backup() { c.job("backup", "backup backup") }
+
+// increment takes an incremental backup, and has one node restore its part of it.
+func (c *cluster) increment() {
+	c.job("incremental backup", "backup increment --since backup")
+	fmt.Printf("it has %d MB, of %d\n", must(os.Stat("increment")).Size()/1e6, must(os.Stat("backup")).Size()/1e6)
+	c.job("tickets", "restore increment --tickets --authority c/operator/authority.json --out tickets")
+	c.job("restore one node", "restore-node increment --ticket tickets/n0/ticket.json --data tickets/n0/data")
+	check(os.RemoveAll("tickets"))
+}
 
 func (c *cluster) restart() {
 	const last = nodes - 1

@@ -4,9 +4,11 @@ import (
 	"context"
 	"io"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/node/backup"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
 	"prearm/internal/node/shardserver"
@@ -25,7 +27,9 @@ func (n *Node) FleetServer() *fleetserver.Server { return n.fleetServer }
 func (n *Node) ShardServer() *shardserver.Server { return n.shardServer }
 func (n *Node) GatewayKeys() *gateway.Keys       { return n.gatewayKeys.Load() }
 
-func (n *Node) WriteContents(ctx context.Context, w io.Writer) error { return n.writeContents(ctx, w) }
+func (n *Node) WriteContents(ctx context.Context, w io.Writer) error {
+	return n.writeContents(ctx, api.EarlierBackup{}, new(backup.Seal), w)
+}
 
 // An Offer is a fleet config on its way to a peer.
 type Offer = offer

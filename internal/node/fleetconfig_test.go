@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
@@ -290,7 +291,7 @@ func TestABackupHasEveryChangeThatWasConfirmedBeforeIt(t *testing.T) {
 		slow.Store(nodes[at].Self().Name)
 		b.must(operator.RevokeToken(b.Context(), "leaver"))
 		var file bytes.Buffer
-		_, err = nodes[at].Backup(b.Context(), &file)
+		_, err = nodes[at].Backup(b.Context(), api.EarlierBackup{}, &file)
 		b.must(err)
 		for _, n := range nodes {
 			n.Close()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -16,7 +17,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
 		b.must(old[0].ShardServer().Deliver(b.Context(), 1, shard.Order{Enroll: shard.Applicants{home}}))
 		var file bytes.Buffer
-		_, err := old[0].Backup(b.Context(), &file)
+		_, err := old[0].Backup(b.Context(), api.EarlierBackup{}, &file)
 		b.must(err)
 		for _, n := range old {
 			n.Close()

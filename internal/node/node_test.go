@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
@@ -249,7 +250,7 @@ func takeBackup(t *testing.T, then func(b bench, nodes []*node.Node, file []byte
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e f")
 		var file bytes.Buffer
-		_, err := nodes[5].Backup(b.Context(), &file) // f has no seat in the fleet group
+		_, err := nodes[5].Backup(b.Context(), api.EarlierBackup{}, &file) // f has no seat in the fleet group
 		b.must(err)
 		then(b, nodes, file.Bytes())
 	})
@@ -324,7 +325,7 @@ func FuzzManifest(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		var file bytes.Buffer
-		_, err := backup.Write(&file, signer, 1, func(plain io.Writer) error {
+		_, err := backup.Write(&file, signer, &backup.Seal{Begun: 1}, func(plain io.Writer) error {
 			out := zip.NewWriter(plain)
 			for _, name := range []string{"fleet", "shard-1", backup.ManifestName} {
 				member, _ := out.CreateHeader(&zip.FileHeader{Name: name})

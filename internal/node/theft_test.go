@@ -359,7 +359,7 @@ func TestAForgedBackupDoesNotRestore(t *testing.T) {
 		forger := b.identity("/second", "a")
 		forger.BackupRecipient = b.identity("/first", "a").BackupRecipient
 		var file bytes.Buffer
-		_, err := backup.Write(&file, forger, 1, func(plain io.Writer) error { return nodes[0].WriteContents(context.Background(), plain) })
+		_, err := backup.Write(&file, forger, &backup.Seal{Begun: 1}, func(plain io.Writer) error { return nodes[0].WriteContents(context.Background(), plain) })
 		b.must(err)
 		_, err = openBytes(file.Bytes(), b.authority("/first"))
 		says(b.T, err, "forged")
@@ -477,7 +477,7 @@ func BenchmarkSealingABackup(b *testing.B) {
 	contents := make([]byte, 64<<20)
 	b.SetBytes(int64(len(contents)))
 	for b.Loop() {
-		_, err := backup.Write(io.Discard, id, 1, func(plain io.Writer) error {
+		_, err := backup.Write(io.Discard, id, &backup.Seal{Begun: 1}, func(plain io.Writer) error {
 			_, err := plain.Write(contents)
 			return err
 		})

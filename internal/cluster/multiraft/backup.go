@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,31 +24,33 @@ const (
 	maxFrame = 1 << 30
 )
 
-// Backup writes all that a group had committed when it was called. It works
-// from any node, and carries on if the leader changes.
-func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
+// Backup writes all that a group had committed when it was called. It works from any node, and carries on if the leader changes.
+// If the group still has the block that since names, it leaves out the history before that. It returns the
+// index up to which it did so, and the mark for a later backup.
+func (h *Host) Backup(ctx context.Context, id GroupID, since Mark, w io.Writer) (leftOut uint64, last Mark, err error) {
 	at, state, err := h.fetchSnapshot(ctx, id)
+	if err == nil {
+		err = writeSnapshot(w, id, at, state, h.limits)
+	}
+	if err == nil {
+		leftOut, err = h.sharedHistory(ctx, id, since, at.Index)
+	}
+	for after := leftOut; err == nil && after < at.Index; {
+		var p historyChunk
+		if p, err = h.fetchHistory(ctx, id, after, at.Index); err == nil {
+			err = writeFrame(w, p.append(nil))
+		}
+		after, last = p.through, cmp.Or(p.mark(), last)
+	}
+	return leftOut, last, err
+}
+
+func (h *Host) fetchHistory(ctx context.Context, id GroupID, after, through uint64) (historyChunk, error) {
+	frame, err := h.AskLeader(ctx, id, methodBackupHistory, wire.Uint(wire.Uint(nil, after), through))
 	if err != nil {
-		return err
+		return historyChunk{}, err
 	}
-	if err := writeSnapshot(w, id, at, state, h.limits); err != nil {
-		return err
-	}
-	for after := uint64(0); after < at.Index; {
-		frame, err := h.AskLeader(ctx, id, methodBackupHistory, wire.Uint(wire.Uint(nil, after), at.Index))
-		if err != nil {
-			return err
-		}
-		p, err := decodeNextChunk(frame, after)
-		if err != nil {
-			return err
-		}
-		if err := writeFrame(w, frame); err != nil {
-			return err
-		}
-		after = p.through
-	}
-	return nil
+	return decodeNextChunk(frame, after)
 }
 
 func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]byte, error) {

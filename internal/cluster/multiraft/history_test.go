@@ -112,7 +112,7 @@ func TestABackupRestoresAllThatWasSaved(t *testing.T) {
 		leader, _ := c.settle()
 		var backup bytes.Buffer
 		time.AfterFunc(5*time.Millisecond, func() { c.net.split(leader) })
-		c.must(c.node(6).Backup(c.t.Context(), group, &backup))
+		c.backUp(c.node(6), Mark{}, &backup)
 		c.wipe(everyone...)
 
 		flipped := bytes.Clone(backup.Bytes())
@@ -164,7 +164,7 @@ func TestABackupStartsASnapshotAgainUnderANewLeader(t *testing.T) {
 		})
 		time.AfterFunc(time.Second, func() { c.mustSave(first, 1); c.kill(first) })
 		var backup bytes.Buffer
-		c.must(c.node(6).Backup(c.t.Context(), group, &backup))
+		c.backUp(c.node(6), Mark{}, &backup)
 		c.wipe(everyone...)
 		for _, id := range everyone {
 			c.must(c.restore(id, bytes.NewReader(backup.Bytes())))

@@ -31,7 +31,7 @@ type NodeAdmin interface {
 	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
 	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
 	// Backup writes a backup to w, and returns its digest.
-	Backup(ctx context.Context, w io.Writer) (digest string, err error)
+	Backup(ctx context.Context, since api.EarlierBackup, w io.Writer) (digest string, err error)
 }
 
 type nodePath struct {
@@ -57,6 +57,12 @@ func (s *Server) nodeRoutes() {
 	serve(s, route{
 		role: fleet.Administer, pattern: "GET /v1/backup", id: "get-backup", summary: "Download a backup",
 		timeout: -1, gate: s.exports, media: zipMedia, audited: true,
+	}, func(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+		return s.backup(ctx, new(body[api.EarlierBackup]))
+	})
+	serve(s, route{
+		role: fleet.Administer, pattern: "POST /v1/backup", id: "get-incremental-backup", summary: "Download a backup without the history that an earlier one has",
+		timeout: -1, gate: s.exports, media: zipMedia,
 	}, s.backup)
 }
 
@@ -186,7 +192,7 @@ func (s *Server) fillEmptyDisk(ctx context.Context, d api.Decision) error {
 	return s.cfg.Admin.TakeSurvivorsConfig(ctx, members)
 }
 
-func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+func (s *Server) backup(ctx context.Context, since *body[api.EarlierBackup]) (*huma.StreamResponse, error) {
 	for _, r := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
 		if !r.Heard {
 			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
@@ -203,7 +209,7 @@ func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 	return &huma.StreamResponse{Body: func(h huma.Context) {
 		_, w := humago.Unwrap(h)
 		w.Header().Set("Content-Type", zipMedia)
-		digest, err := s.cfg.Admin.Backup(ctx, &downloader{ctx: ctx, w: w})
+		digest, err := s.cfg.Admin.Backup(ctx, since.Body, &downloader{ctx: ctx, w: w})
 		if err == nil {
 			err = note(api.BackupFinished(digest))
 		}

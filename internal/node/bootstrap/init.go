@@ -42,14 +42,14 @@ func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	if err != nil {
 		return err
 	}
-	return founding{disk, dir, authority, config, token}.write(func(f *nodedir.Folder, groups []topology.GroupID) error {
+	return founding{disk, dir, authority, config, token}.write(seeder(func(f *nodedir.Folder, groups []topology.GroupID) error {
 		for _, g := range groups {
 			if err := f.Storage().Seed(g); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}).fill)
 }
 
 // A founding is all that is needed to write the folders of a new cluster.
@@ -61,11 +61,14 @@ type founding struct {
 	token     string
 }
 
+// A filler writes what a node's folder has beside its identity.
+type filler func(founding, topology.Node) error
+
 // A seeder puts the start of each of a node's groups into its data folder.
 type seeder func(*nodedir.Folder, []topology.GroupID) error
 
 // write leaves either all of the folders or none.
-func (f founding) write(seed seeder) error {
+func (f founding) write(fill filler) error {
 	names := []string{operatorFolder}
 	for _, n := range f.config.Topology.Nodes {
 		if err := checkNodeName(n.Name); err != nil {
@@ -90,7 +93,7 @@ func (f founding) write(seed seeder) error {
 	if err == nil {
 		var nodes sync.WaitGroup
 		for i, n := range f.config.Topology.Nodes {
-			nodes.Go(func() { errs[i] = f.writeNode(n, seed) })
+			nodes.Go(func() { errs[i] = f.writeNode(n, fill) })
 		}
 		nodes.Wait()
 		err = cmp.Or(errs...)
@@ -163,17 +166,25 @@ func (f founding) writeOperator() error {
 	return nodedir.WriteSecret(f.disk, ProfilePath(f.dir), profile)
 }
 
-func (f founding) writeNode(n topology.Node, seed seeder) error {
+func (f founding) writeNode(n topology.Node, fill filler) error {
 	if err := f.authority.WriteIdentity(f.disk, f.dir, f.config.Topology, n.ID); err != nil {
 		return err
 	}
-	data, err := nodedir.Open(f.disk, nodedir.DataPath(f.dir, n.Name), nodedir.OwnerOf(f.authority.Cluster, n), format.Shipped)
+	return fill(f, n)
+}
+
+func (seed seeder) fill(f founding, n topology.Node) error {
+	return seed.writeData(f.disk, nodedir.DataPath(f.dir, n.Name), f.authority.Cluster, f.config, n)
+}
+
+func (seed seeder) writeData(disk vfs.FS, dir, cluster string, config *fleet.Config, n topology.Node) error {
+	data, err := nodedir.Open(disk, dir, nodedir.OwnerOf(cluster, n), format.Shipped)
 	if err != nil {
 		return err
 	}
-	err = seed(data, slices.DeleteFunc(f.config.Topology.Held(n.ID), f.config.Topology.Spare))
+	err = seed(data, slices.DeleteFunc(config.Topology.Held(n.ID), config.Topology.Spare))
 	if err == nil {
-		err = data.SaveFleetConfig(f.config)
+		err = data.SaveFleetConfig(config)
 	}
 	return errors.Join(err, data.Close())
 }

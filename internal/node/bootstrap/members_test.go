@@ -16,7 +16,6 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
-	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/known"
 	"prearm/internal/sys/vfsdisk"
@@ -112,7 +111,7 @@ func TestARestoreDisplacesTheOneThatWroteItsAuthority(t *testing.T) {
 			}
 			time.Sleep(shown)
 			disk, config := vfs.NewMem(), *backup
-			err = founding{disk, "/out", authority, &config, "token"}.write(func(*nodedir.Folder, []topology.GroupID) error { return nil })
+			err = founding{disk, "/out", authority, &config, "token"}.write(func(founding, topology.Node) error { return nil })
 			if err != nil {
 				t.Fatal(err)
 			}

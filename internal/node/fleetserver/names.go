@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 )
@@ -12,6 +14,7 @@ import (
 const (
 	// namesPage is how many of a shard's names one command claims.
 	namesPage     = 5000
+	rostersAtOnce = 8
 	rosterTimeout = 10 * time.Second
 )
 
@@ -28,12 +31,15 @@ func (s *Server) reclaimNames(ctx context.Context) error {
 	if config == nil || !s.namesInDoubt(ctx) {
 		return nil
 	}
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(rostersAtOnce)
 	for _, region := range config.Topology.Regions {
 		for _, id := range region.Shards {
-			if err := s.reclaimShard(ctx, region.Name, id); err != nil {
-				return err
-			}
+			reading.Go(func() error { return s.reclaimShard(ctx, region.Name, id) })
 		}
+	}
+	if err := reading.Wait(); err != nil {
+		return err
 	}
 	_, err := s.commit(fleet.Command{Reclaimed: config.Epoch})
 	return err
