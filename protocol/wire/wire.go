@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -167,6 +168,10 @@ func List[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte 
 // ReadList reads what [List] wrote. An empty list is nil.
 func ReadList[T any](r *Reader, readItem func(*Reader) T) (items []T) {
 	for n := r.Count(); n > 0 && !r.bad; n-- {
+		if len(items) == cap(items) {
+			// The count is believed only as far as the items bear it out. Append alone would copy a long list five times over.
+			items = slices.Grow(items, min(n, 7*len(items)+4))
+		}
 		items = append(items, readItem(r))
 	}
 	return items
