@@ -17,7 +17,7 @@ func TestAnEventThatNobodySettlesGetsOneRevision(t *testing.T) {
 		}
 		time.Sleep(31 * time.Minute)
 		event := must(w.Events(w.ctx))[0]
-		if event.State != "provisional" || event.Statement.Totals.Activations != len(homes) {
+		if event.State != "provisional" || event.Statement.Activations != len(homes) {
 			t.Fatalf("the event is %+v, with the statement %+v", event, event.Statement)
 		}
 		if again := must(w.Settle(w.ctx, 1)); again.Revision != 1 {
