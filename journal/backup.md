@@ -1,7 +1,7 @@
 # Backup and restore
 
 **Today** `prearm backup` copies each group at its own moment, while the cluster runs, into one file that is encrypted to the authority and signed by a node.
-`prearm restore` makes a new cluster from it, and homes need no visit. An upgrade no longer needs a backup and a restore: it [is rolled](upgrades.md).
+`prearm restore` makes a new cluster from it, and homes need no visit. A backup can be [incremental](incremental-backups.md). An upgrade no longer needs a backup and a restore: it [is rolled](upgrades.md).
 
 **The problem.** Five voters survive two lost disks. They do not survive a lost site, or an operator's mistake on every machine, and
 the history is what the fleet is paid by. But a restore takes the cluster back in time while 240,000 devices stay in the present:

@@ -16,7 +16,7 @@ A backup knows nothing of a lease that was lengthened after it. 133 to 143% of t
 
 **The price.** By default the wait is two leases, where it was one if half of the homes answered, and an hour if not. A new fleet cannot more than double its lease unless it says so when it is founded.
 A fleet of the first release keeps its envelope of an hour, which is in its credentials. So `restore` and `recover` take `--longest-lease`, the operator's word on the forgotten time. It is off by default, since a wrong word breaks promise 5.
-An accepted loss has no such flag. `TestTheDrillForAStolenBackup`, which restores and then demands an armed fleet within two leases, passes unchanged.
+An accepted loss had no such flag, and [a command](after-a-restore.md) has since replaced it. `TestTheDrillForAStolenBackup`, which restores and then demands an armed fleet within two leases, passes unchanged.
 
 The narrower default also narrows a thief: the drills' hour-long lease was refused, and a stolen node's hour-long plans would have been too. Those tests now name an envelope of an hour.
 

@@ -1,7 +1,7 @@
 # Settlement
 
 **Today** a revision of a statement stores only a place in each shard's log and the totals up to there. Its records are worked out again from the archived reports whenever
-they are asked for, and are the same bytes from every node. Each shard sums its own availability. [The meter's trace](meter.md), [placing reports](placement.md) and [retention](retention.md) have pages of their own.
+they are asked for, and are the same bytes from every node. Each shard sums its own availability. [Where the work is done](settling-on-the-leaders.md), [the meter's trace](meter.md), [placing reports](placement.md) and [retention](retention.md) have pages of their own.
 
 ## The problem
 
