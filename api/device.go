@@ -57,14 +57,15 @@ type DeviceTerms struct {
 type Credential struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
-	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory of nodes."`
-	Serial    uint64            `json:"directory_serial" doc:"That of the oldest directory to believe."`
-	Fallback  Curve             `json:"fallback"`
-	Envelope  Envelope          `json:"envelope"`
-	Lease     Seconds           `json:"lease_s"`
-	Sustain   Seconds           `json:"sustain_s"`
-	Gateways  []string          `json:"gateways" doc:"UDP addresses of some nodes."`
-	HTTPS     []string          `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
+	Authority     checkin.PublicKey `json:"authority" doc:"The key that signs the directory of nodes."`
+	Serial        uint64            `json:"directory_serial" doc:"That of the oldest directory to believe."`
+	Fallback      Curve             `json:"fallback"`
+	Envelope      Envelope          `json:"envelope"`
+	FallbackLimit unit.Watts        `json:"fallback_limit_w,omitempty" doc:"A fallback that comes with a plan may be as large as this, or as the envelope's."`
+	Lease         Seconds           `json:"lease_s"`
+	Sustain       Seconds           `json:"sustain_s"`
+	Gateways      []string          `json:"gateways" doc:"UDP addresses of some nodes."`
+	HTTPS         []string          `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
 }
 
 // An Envelope is the most that any server can ask of a device, besides its rating.
@@ -95,6 +96,13 @@ func (e Envelope) Plan() plan.Envelope {
 		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: e.Timed.Duration(),
 		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
 	}
+}
+
+// Limits returns the envelope of a device that takes the fallback which comes with each plan.
+func (c *Credential) Limits() plan.Envelope {
+	e := c.Envelope.Plan()
+	e.Fallback = max(e.Fallback, c.FallbackLimit)
+	return e
 }
 
 // Handshake returns the configuration for a [handshake.Client], from the credential and the device's own key.

@@ -9,17 +9,13 @@ import (
 	"prearm/protocol/unit"
 )
 
-// applyEnvelope fills in what a config leaves out, and cuts its fallback down to its envelope.
+// applyEnvelope fills in what a config leaves out.
 func (c *Config) applyEnvelope() {
 	c.Lease = cmp.Or(c.Lease, 2*time.Minute)
 	c.Sustain = cmp.Or(c.Sustain, 15*time.Minute)
 	if c.Envelope == (plan.Envelope{}) {
 		c.Envelope = contract.WidestEnvelope(c.Lease)
 		c.Envelope.Fallback = c.Fallback.Watts
-	}
-	c.Fallback = c.Fallback.WithWatts(min(c.Fallback.Watts, c.Envelope.Fallback, c.Rating))
-	if c.Fallback.Threshold() > c.Envelope.Trigger {
-		c.Fallback = plan.Curve{}
 	}
 }
 

@@ -85,7 +85,7 @@ func checkCredential(got, want *api.Credential, listed *directory.Directory) err
 		return errors.New("is for other equipment")
 	case got.Authority != want.Authority || got.Serial != want.Serial:
 		return errors.New("names another authority or directory")
-	case got.Envelope != want.Envelope:
+	case got.Envelope != want.Envelope || got.FallbackLimit > checkin.FallbackLimit(want.ID, want.Kind, want.Rating):
 		return errors.New("has another envelope")
 	case got.Fallback != want.Fallback || got.Lease != want.Lease || got.Sustain != want.Sustain:
 		return errors.New("has other terms than a second node gives")

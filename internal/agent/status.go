@@ -65,7 +65,7 @@ func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.I
 	case a.device.Setpoint() > 0:
 		return Responding, followed, a.device.HandBack()
 	case now >= expires:
-		return Fallback, a.credential.Fallback.Plan(), 0
+		return Fallback, a.device.Fallback(), 0
 	case held.Curve.Watts == 0:
 		return Standby, plan.Curve{}, expires
 	default:

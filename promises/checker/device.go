@@ -121,6 +121,8 @@ func (w *world) replay(records []record) {
 		running                            curve    // of a response under a plan, until its load is restored
 		forced                             [2]curve // the valid plan and that response, as last published
 	)
+	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
+	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
 	w.locked(func() { w.largest[region] = max(w.largest[region], rating) })
 	fail := func(rule, why string) {
 		if eye.failed != never {
@@ -221,6 +223,7 @@ func (w *world) replay(records []record) {
 			sentAt[f[0]], lastRequest, named = now, f[0], f[1]
 			delete(byRequest, f[0]) // a rolled-back disk uses its numbers again
 			delete(carried, f[0])
+			fallback, undone = fallbacks[f[1]], fallbacks[f[1]]
 			if f[1] >= acked.version {
 				acked = grants[f[1]]
 			}
@@ -251,7 +254,13 @@ func (w *world) replay(records []record) {
 			}
 		case said:
 			arrived = f[0]
+		case brings:
+			brought = curve(f[0])
 		case got:
+			if f[1] != 0 {
+				fallbacks[f[1]] = brought
+			}
+			brought = fallbacks[0]
 			if first, ok := sentAt[f[0]]; ok && f[1] != 0 {
 				g := grant{f[1], first, first + f[3]*1000, curve(f[2])}
 				if old, seen := grants[g.version]; seen && old != g || byRequest[f[0]] != 0 && byRequest[f[0]] != g.version {
@@ -301,7 +310,7 @@ func (w *world) replay(records []record) {
 			if held.curve.watts() > rating {
 				fail("envelope", "took a plan above its rating")
 			}
-			newest = max(newest, f[0])
+			newest, fallback = max(newest, f[0]), fallbacks[f[0]]
 			if open != nil && !open.started && open.curve != held.curve { // a new crossing, though no "began" may say so
 				open.version, open.curve, onSince = held.version, held.curve, now
 			}
@@ -314,6 +323,9 @@ func (w *world) replay(records []record) {
 			valid := now < held.expires
 			if f[0] != 0 && (!valid || f[0] != held.version || curve(f[1]) != held.curve) {
 				fail("lease", "acts under a plan that is expired or not held")
+			}
+			if f[0] == 0 && curve(f[1]) == undone && booted > held.asked {
+				fallback = undone
 			}
 			// A device may give a lease up early by its drift margin, and by its own drift: 0.1% in all.
 			if f[0] == 0 && (curve(f[1]) != fallback || now < held.expires-(held.expires-held.asked)/1000) {
@@ -395,6 +407,7 @@ func (w *world) replay(records []record) {
 			eye, onSince = sensor{now, f[0] != 0, float64(f[1]) / 1000}, now
 			w.note("faulty_sensors")
 		case rolledBack:
+			fallback, undone = fallbacks[f[1]], fallbacks[f[1]]
 			then := f[0] - w.Zero
 			filings = slices.DeleteFunc(filings, func(c report) bool { return c.at > then })
 			heard = slices.DeleteFunc(heard, func(t int64) bool { return t > then })

@@ -87,7 +87,7 @@ func (q *Request) appendOptions(b []byte) []byte {
 		b = appendOption(b, optionPart, q.Part.appendFigures(nil, false))
 	}
 	b = q.appendNotes(appendHorizon(b, optionKeptHorizon, q.Horizon))
-	return append(q.Status.appendOptions(q.Telemetry.appendOption(b)), endOfOptions)
+	return append(q.Status.appendOptions(q.Fallback.appendOption(q.Telemetry.appendOption(b))), endOfOptions)
 }
 
 func appendHorizon(b []byte, tag optionTag, horizon time.Duration) []byte {
@@ -107,6 +107,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 	q.HeldFor = 0
 	q.Part = nil
 	q.Horizon = 0
+	q.Fallback = FallbackState{}
 	q.Status = Status{}
 	q.Telemetry = Telemetry{}
 	options := optionReader{body: r}
@@ -118,6 +119,8 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.readCalm(&options.value)
 		case optionPart:
 			q.readPart(&options.value)
+		case optionFallback:
+			q.Fallback = readFallbackState(&options.value)
 		case optionKeptHorizon:
 			q.Horizon = readHorizon(&options.value)
 		case optionTelemetry:
@@ -168,7 +171,7 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.Seats != (Seats{}) {
 		b = appendOption(b, optionSeats, appendGateways(make([]byte, 0, 16), Gateways(a.Seats)))
 	}
-	return append(a.appendWarrants(b), endOfOptions)
+	return append(a.Fallback.appendOption(a.appendWarrants(b)), endOfOptions)
 }
 
 func (a *Reply) readOptions(r *wire.Reader) {
@@ -179,6 +182,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Renew = true
 		case optionGateways:
 			a.Gateways = readGateways(&options.value)
+		case optionFallback:
+			a.Fallback = NewFallback{Given: true, Curve: ReadCurve(&options.value)}
 		case optionRestart:
 			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
 		case optionLastReport:

@@ -24,7 +24,7 @@ const (
 	// MaxShare is far above any reserve, and keeps sums far from overflow.
 	MaxShare = 100_000 * unit.Megawatt
 
-	// DefaultFallback is half of the limit, FallbackPercent, so that a region's share can be halved later.
+	// DefaultFallback is half of the limit, FallbackPercent, so that a home which is away keeps within it though its region's share is halved.
 	DefaultFallback = 10
 	// DefaultCover is the percentage of its own share that a region may take on for others, unless the
 	// contract says otherwise. Any local grid is assumed to bear that. MaxCover allows ten times the

@@ -70,15 +70,3 @@ func TestACoverShrinksAtOnceAndGrowsOnlyAfterwards(t *testing.T) {
 		t.Errorf("the new covers are no change, or are lost in a block: %v", next.Covers)
 	}
 }
-
-func TestTheSmallestShareMustHoldTheFallbacks(t *testing.T) {
-	for _, c := range []struct {
-		enrolled unit.Watts
-		toCome   float64
-		ok       bool
-	}{{120, 0, true}, {121, 0, false}, {0, 1, true}, {71, 0.5, false}} {
-		if err := schedule().CheckFallbacks("north", c.enrolled, c.toCome); (err == nil) != c.ok {
-			t.Errorf("%+v: %v", c, err)
-		}
-	}
-}

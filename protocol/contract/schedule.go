@@ -121,16 +121,3 @@ func (s Schedule) ShareRange(region string) (least, most unit.Watts) {
 	}
 	return least, most
 }
-
-// CheckFallbacks returns an error if a region's fallbacks could ever exceed 20% of its share.
-// Fallbacks are fixed at enrolment. enrolled is the sum of those handed out so far, and toCome is the
-// fraction of the region's devices that is not yet enrolled.
-func (s Schedule) CheckFallbacks(region string, enrolled unit.Watts, toCome float64) error {
-	least, most := s.ShareRange(region)
-	fallbacks := enrolled + unit.Watts(toCome*float64(most.Percent(s.Standing.Fallback)))
-	if fallbacks > least.Percent(FallbackPercent) {
-		return fmt.Errorf("region %q has fallbacks of up to %g MW, over %d%% of a share of %g MW: keep its share at %g MW or more, or revoke devices",
-			region, fallbacks.MW(), FallbackPercent, least.MW(), (fallbacks * 100 / FallbackPercent).MW())
-	}
-	return nil
-}

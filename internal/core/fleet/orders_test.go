@@ -101,13 +101,11 @@ func TestTheSecondOfTwoEnrolmentsOfANameIsVettedAgain(t *testing.T) {
 
 func TestEnrolmentsAndASmallerContractMeetInOneLog(t *testing.T) {
 	g := founded(t)
-	smaller := Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 10, 100)}, Room: FallbackRoom{1: 1999}}
+	smaller := Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 10, 100)}}
 	before := g.Config.LeastShare(1, g.Config.Schedule)
 	g.must(enrol(0, 1))
 	g.deliver(1)
 	g.must(enrol(1, 1))
-	g.refuses(smaller, "enrolled meanwhile")
-	smaller.Room[1]++
 	g.must(smaller)
 	g.must(enrol(2, 1))
 	if first, second := g.deliver(1).LeastShare, g.deliver(1).LeastShare; first != before || second > 10 {

@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/health"
+	"prearm/protocol/contract"
 )
 
 const (
@@ -32,6 +33,11 @@ func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) [
 	}
 	for _, r := range c.Regions {
 		warnOfRegion(&w, r)
+		if r.Fallbacks > max(r.Share, r.ShareLimit).Percent(contract.FallbackPercent) {
+			w.Add("fallbacks_too_large", api.Notice, r.Name,
+				"Nothing: each home takes a smaller one with its next plan. If it lasts, revoke the homes that are gone, and upgrade those whose programs keep their first.",
+				"Homes in %s may hold fallbacks of %.3f MW, which is over %d%% of its share.", r.Name, r.Fallbacks.MW(), contract.FallbackPercent)
+		}
 	}
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {

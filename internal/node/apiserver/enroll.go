@@ -289,7 +289,7 @@ func credential(config *fleet.Config, listed *directory.Directory, homes *balanc
 	c := api.Credential{
 		ID: m.ID, Applicant: a, Authority: config.Keys.Authority, Serial: listed.Serial,
 		Fallback: m.Fallback, Envelope: api.EnvelopeOf(config.Envelope, m.Fallback.Plan()),
-		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain),
+		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain), FallbackLimit: checkin.FallbackLimit(m.ID, a.Kind, a.Rating),
 	}
 	gateways := homes.Gateways(m.ID, func(topology.NodeID) bool { return true })
 	for _, n := range listed.Choose(gateways, m.ID) {

@@ -119,7 +119,7 @@ func TestDevicesThatAreEnrolledAgainKeepTheFallbacksThatTheyHold(t *testing.T) {
 func TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
-		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		must(w.Enroll(w.ctx, withKeys("coast", 10), nil))
 		sold := must(w.Contract(w.ctx)).Contract
 		sold.BasedOn, sold.Shares["coast"] = "", 10*share
 		must(w.SetContract(w.ctx, sold))
@@ -136,10 +136,11 @@ func TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract(t *testing.
 		var setting sync.WaitGroup
 		setting.Go(func() { c.SetContract(w.ctx, sold) }) //nolint:errcheck // it may be refused
 		time.Sleep(100 * time.Millisecond)
-		must(c.Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+		must(c.Enroll(w.ctx, withKeys("coast", 40)[10:], nil))
 		setting.Wait()
 
-		time.Sleep(2 * time.Second)
+		w.Client, w.profile.Nodes = c, c.Addresses()
+		w.live(w.followers("coast", 40), 4*time.Second)
 		limit := must(c.Contract(w.ctx)).Contract.Shares["coast"].Percent(contract.FallbackPercent)
 		if coast := must(c.Capacity(w.ctx)).Regions[1]; coast.Fallbacks > limit {
 			w.Errorf("the fallbacks are %d W, where the limit is %d W", coast.Fallbacks, limit)
@@ -151,7 +152,7 @@ func TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract(t *testing.
 func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
-		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		must(w.Enroll(w.ctx, withKeys("coast", 10), nil))
 		sold := must(w.Contract(w.ctx)).Contract
 		sold.BasedOn, sold.Shares["coast"] = "", 10*share
 		must(w.SetContract(w.ctx, sold))
@@ -172,10 +173,11 @@ func TestFallbacksKeepToAFifthThoughTheLeaderChangesAsASmallerContractIsSet(t *t
 		setting.Go(func() { c.SetContract(w.ctx, sold) }) //nolint:errcheck // it may be refused
 		time.Sleep(50 * time.Millisecond)
 		w.stop(topology.NodeID(needed[0]))
-		must(c.Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+		must(c.Enroll(w.ctx, withKeys("coast", 40)[10:], nil))
 		setting.Wait()
 
-		time.Sleep(2 * time.Second)
+		w.Client, w.profile.Nodes = c, c.Addresses()
+		w.live(w.followers("coast", 40), 4*time.Second)
 		limit := must(c.Contract(w.ctx)).Contract.Shares["coast"].Percent(contract.FallbackPercent)
 		if coast := must(c.Capacity(w.ctx)).Regions[1]; coast.Fallbacks > limit {
 			w.Errorf("the fallbacks are %d W, where the limit is %d W", coast.Fallbacks, limit)

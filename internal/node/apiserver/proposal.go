@@ -22,7 +22,7 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shar
 		return s.do(ctx, amend)
 	}
 	if !config.Proposes(*amend.Amend) {
-		if err := s.do(ctx, fleet.Command{Propose: amend.Amend, IfVersion: amend.IfVersion, Room: amend.Room}); err != nil {
+		if err := s.do(ctx, fleet.Command{Propose: amend.Amend, IfVersion: amend.IfVersion}); err != nil {
 			return err
 		}
 		// If this is any later than the proposal's own config, the amendment is refused and worked out again.

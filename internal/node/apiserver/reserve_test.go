@@ -95,11 +95,7 @@ func TestAShareGrowsOnlyAfterTheOtherHasShrunk(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		contract := must(w.Contract(w.ctx)).Contract
-		contract.Shares = map[string]unit.Watts{"north": 14_000, "coast": 2000}
-		_, err := w.SetContract(w.ctx, contract)
-		w.refused(err, 422, `region "coast" has fallbacks of up to`)
-
-		contract.Shares["coast"] = 6000
+		contract.Shares = map[string]unit.Watts{"north": 14_000, "coast": 6000}
 		must(w.SetContract(w.ctx, contract))
 		w.live(homes[:6], 10*time.Second) // the coast's homes keep their old plans
 		c := must(w.Capacity(w.ctx))

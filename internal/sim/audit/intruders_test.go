@@ -225,7 +225,6 @@ func (t *trial) blunder(ctx context.Context) {
 		{"PUT /v1/contract", "south", terms(60, map[string]unit.Watts{"north": 1e6})},
 		{"PUT /v1/contract", "south", terms(60, map[string]unit.Watts{"north": 1e6, "south": -1})},
 		{"PUT /v1/contract", "south", terms(60, map[string]unit.Watts{"north": 1e6, "south": 1 << 62})},
-		{"PUT /v1/contract", "fallback", terms(60, map[string]unit.Watts{"north": 1, "south": 1})},
 		{"POST /v1/devices", "atlantis", devices(api.Applicant{Name: "a", Region: "atlantis", Rating: 100})},
 		{"POST /v1/devices", "=cmd", devices(api.Applicant{Name: "=cmd", Region: "south", Rating: 100})},
 		{"POST /v1/devices", "rating", devices(api.Applicant{Name: "a", Region: "south", Rating: -1})},

@@ -13,6 +13,15 @@ import (
 // Each group of stories in this file begins with a true history that the checker once failed. The
 // others differ from it a little, and must still fail.
 
+// laterFallback is fallbacksTakeOver at level 5, where the credentials and the last plans have fallbacks at the given levels.
+func laterFallback(s *story, enrolled, brought plan.Level) {
+	for _, h := range fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5}) {
+		reply := granting(3, 20, kilowatt, 30)
+		reply.Saved, reply.Recorded, reply.Fallback = 1, 10, checkin.NewFallback{Given: true, Curve: plan.Curve{Watts: 1000, Level: brought}}
+		h.Fallback.Level, h.facts["fresh grant"] = enrolled, got(19.45, reply)
+	}
+}
+
 // fallbacksTakeOver has ten loads still off from the first dip when their leases end. In a second dip
 // their fallbacks respond, so the setpoint does not change. Then their room goes to ten other homes.
 func fallbacksTakeOver(s *story, fallback plan.Curve) (late []*home) {
@@ -140,6 +149,8 @@ var falseAlarms = []doctoring{
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
 	}},
+	{"it is the one that came with the last plan", "", "", func(s *story, _ *home) { laterFallback(s, 7, 5) }},
+	{"and not the credential's, which that replaced", "lease", "its published fallback", func(s *story, _ *home) { laterFallback(s, 5, 7) }},
 	{"or it does not respond, so the old plan is still in force", "overshoot", "came to 110000 W", func(s *story, _ *home) {
 		for _, h := range fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5}) {
 			delete(h.facts, "responds 2")

@@ -129,6 +129,8 @@ func (l *Life) unpack(packed []byte) {
 			r.Lease, r.Recorded, r.Report = time.Duration(f.next())*time.Microsecond, f.uint(), f.uint()
 		case Holds, Began:
 			r.Version, r.Curve = f.uint(), unpackCurve(f.next())
+		case Brings:
+			r.Curve = unpackCurve(f.next())
 		case Power:
 			r.Asked, r.Watts = int32(f.next()), int32(f.next())
 		case Able, Drew:

@@ -22,7 +22,6 @@ func TestTheContractChangesUnderARunningFleet(t *testing.T) {
 	amended(t, s.Scaled(0.4), at(10*time.Second),
 		refused("a few lost packets", func(c *api.Contract) { c.CheckIn = c.Lease - 1 }),
 		refused("during one failover", func(c *api.Contract) { c.Lease = 2 }),
-		refused("has fallbacks of up to", func(c *api.Contract) { c.Shares["south"] /= 10 }),
 	)
 }
 
