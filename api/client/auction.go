@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 
 	"prearm/api"
 )
@@ -15,4 +16,9 @@ func (c *Client) Book(ctx context.Context, results []api.Result) (api.ContractSt
 // SetArmed stands regions down, or arms them again.
 func (c *Client) SetArmed(ctx context.Context, armed bool, regions ...string) (api.ContractStatus, error) {
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract/arming", body: api.Arming{Regions: regions, Armed: armed}})
+}
+
+// Forecast returns what each region can sell in each hour of a date. Empty arguments mean tomorrow, and each region's own product.
+func (c *Client) Forecast(ctx context.Context, date, product string) ([]api.ForecastHour, error) {
+	return fetch[[]api.ForecastHour](ctx, c, get("/v1/forecast?"+url.Values{"date": {date}, "product": {product}}.Encode()))
 }

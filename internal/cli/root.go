@@ -15,7 +15,7 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), restoreNodeCommand(), recoverCommand(),
 		retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
-		contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
+		forecastCommand(), contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", prequalifyCommand(), telemetryCommand(),
 		meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), payCommand())
 	root.AddCommand(inheritCommand())

@@ -15,10 +15,13 @@ import (
 
 // History is the last 90 days, as the fleet group's leaders saw them.
 type History struct {
-	// Reserve has what was armed, sold and offered, by region. The fleet's name is empty.
+	// Reserve has what was armed, sold and offered, by region. The fleet's name is empty. See also [OffersOf].
 	Reserve   map[string]trend.Trend `json:",omitempty"`
 	Frequency trend.Trend
 }
+
+// OffersOf names the part of History.Reserve that has only a region's offer under one product. No region's name has a space.
+func OffersOf(region, product string) string { return region + " " + product }
 
 // A Minute is the readings of one minute of History.
 type Minute struct {

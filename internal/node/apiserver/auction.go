@@ -11,6 +11,7 @@ import (
 )
 
 func (s *Server) auctionRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/forecast", id: "get-forecast", summary: "See what each region can sell in each hour of a day"}, s.forecast)
 	serve(s, route{role: fleet.Operate, pattern: "POST /v1/contract/results", id: "book-results", summary: "Book an auction's results"}, s.bookResults)
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract/arming", id: "set-arming", summary: "Stand regions down, or arm them again"}, s.setArming)
 }

@@ -9,6 +9,7 @@ import (
 const (
 	minute       = 60.0
 	hour         = 60 * minute
+	day          = 24 * hour
 	kilowattHour = 1000 * hour // joules
 )
 
@@ -16,8 +17,8 @@ const (
 // reserve, waits for sun or a cheap hour, and charges until it is full.
 type battery struct {
 	inverter                  unit.Watts
-	capacity, reserve, charge float64 // joules
-	load                      unit.Watts
+	capacity, reserve, charge float64    // joules
+	load                      unit.Watts // negative if solar panels make more than the household uses
 	charging                  bool
 }
 
@@ -35,6 +36,10 @@ func (b *battery) wants() unit.Watts {
 	switch {
 	case b.charging:
 		return b.inverter / 2
+	case b.load < 0 && b.charge >= b.capacity:
+		return 0
+	case b.load < 0:
+		return min(-b.load, b.inverter)
 	case b.charge > b.reserve:
 		return -min(b.load, b.inverter)
 	default:
@@ -116,13 +121,18 @@ func (h *heater) run(draw unit.Watts, seconds float64) {
 }
 
 func (h *heater) surprise(d *dice) float64 {
-	const mains = 12.0 // °C
 	drawn := d.between(0.05, 0.3) * kilowattHour
 	if d.chance(0.2) { // a shower or a bath
 		drawn = d.between(1, 2.4) * kilowattHour
 	}
-	h.temperature = max(h.temperature-drawn/h.joulesPerK, mains)
+	h.drawOff(drawn)
 	return d.wait(45 * minute)
+}
+
+// drawOff replaces hot water that holds some joules by cold.
+func (h *heater) drawOff(joules float64) {
+	const mains = 12.0 // °C
+	h.temperature = max(h.temperature-joules/h.joulesPerK, mains)
 }
 
 func (h *heater) least(wait, hold float64) unit.Watts {

@@ -20,6 +20,9 @@ func (d *dice) chance(p float64) bool { return d.between(0, 1) < p }
 // wait draws an exponentially distributed time with the given mean.
 func (d *dice) wait(mean float64) float64 { return -mean * math.Log1p(-d.between(0, 1)) }
 
+// normal draws from the standard normal distribution.
+func (d *dice) normal() float64 { return rand.New(&d.PCG).NormFloat64() }
+
 func (d *dice) duration(loMillis, hiMillis float64) time.Duration {
 	return time.Duration(d.between(loMillis, hiMillis) * float64(time.Millisecond))
 }

@@ -157,8 +157,13 @@ func (l *lane) read() {
 			l.stats.Lag = max(l.stats.Lag, l.now.Sub(l.phaseAt))
 		}
 		truth := l.world.hertz(l.phaseAt)*1000 + 0.5
+		measured := l.host.config.Scenario.Fleet.Homes == scenario.Measured
 		for i := range sites {
-			l.sample(&sites[i], l.phaseAt, unit.Millihertz(truth+noise*l.random.NormFloat64()))
+			seen := truth
+			if sensor := &sites[i].home.Sensor; measured {
+				seen = l.world.hertz(l.phaseAt.Add(-sensor.Lag))*1000 + 0.5 + float64(sensor.Bias)
+			}
+			l.sample(&sites[i], l.phaseAt, unit.Millihertz(seen+noise*l.random.NormFloat64()))
 		}
 	}
 }

@@ -1,0 +1,54 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/forecast"
+	"prearm/internal/core/trend"
+	"prearm/protocol/unit"
+)
+
+// leastReadings is how many an hour needs, for its lowest to count: two thirds of all that it could have.
+const leastReadings = int64(40 * time.Minute / recordInterval)
+
+type forecastQuery struct {
+	Date    string `query:"date" doc:"In the market's time zone. Tomorrow, unless given."`
+	Product string `query:"product" maxLength:"40" doc:"Its name. Each region's standing product, unless given."`
+}
+
+func (s *Server) forecast(ctx context.Context, in *forecastQuery) (*body[[]api.ForecastHour], error) {
+	config, now := s.cfg.FleetConfig(), s.now()
+	zone, err := time.LoadLocation(config.TimeZone)
+	if err != nil {
+		return nil, err
+	}
+	date, err := time.ParseInLocation(time.DateOnly, cmp.Or(in.Date, now.Time().In(zone).AddDate(0, 0, 1).Format(time.DateOnly)), zone)
+	if err != nil {
+		return nil, invalid("%q is no date: write it as 2027-01-04", in.Date)
+	}
+	var hours []api.ForecastHour
+	for _, region := range config.Regions() {
+		product := cmp.Or(in.Product, config.Schedule.Standing.ProductOf(region).String())
+		offers, err := s.cfg.Fleet.Past(ctx, fleet.HistoryQuery{Query: trend.Query{From: now.Add(-forecast.Days * day), To: now, Now: now}, Region: fleet.OffersOf(region, product)})
+		if err != nil {
+			return nil, err
+		}
+		past := forecast.Past{}
+		for _, b := range offers.Reserve {
+			if b.Readings >= leastReadings {
+				past[b.From] = unit.Watts(b.Lowest)
+			}
+		}
+		for from := date; from.Before(date.AddDate(0, 0, 1)); from = from.Add(time.Hour) {
+			sellable, days := past.Sellable(from)
+			if hours = append(hours, api.ForecastHour{From: from, Region: region, Product: product, Days: days}); days >= forecast.LeastDays {
+				hours[len(hours)-1].Sellable = &sellable
+			}
+		}
+	}
+	return reply(hours, nil)
+}
