@@ -32,6 +32,8 @@ func newBattery(d *dice, inverter unit.Watts) *battery {
 	return b
 }
 
+func (b *battery) room() float64 { return b.capacity - b.charge }
+
 func (b *battery) wants() unit.Watts {
 	switch {
 	case b.charging:
