@@ -40,7 +40,7 @@ func (s *Server) telemetry(ctx context.Context, _ *struct{}) (*body[api.Telemetr
 			}
 		}
 	})
-	readings := s.read(ctx, config.Topology, telemetryTimeout)
+	readings := s.readFloors(ctx, config.Topology, telemetryTimeout)
 	asking.Wait()
 	t.Regions = each(config.Regions(), func(region string) api.RegionTelemetry { return reserve.Telemetry(region, sold, owing, readings, now) })
 	return reply(t, nil)

@@ -22,7 +22,7 @@ func TestAnEmptyShardMakesNoEntriesAndIsStillHeard(t *testing.T) {
 		before := c.entries()
 		for range 10 {
 			time.Sleep(time.Second)
-			if c.gateway.Summaries(t.Context(), []shard.ID{theShard}, time.Second)[theShard] == nil {
+			if c.gateway.Floors(t.Context(), []shard.ID{theShard}, time.Second)[theShard] == nil {
 				t.Fatal("it was not heard")
 			}
 		}

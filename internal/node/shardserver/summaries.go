@@ -36,8 +36,12 @@ func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration
 }
 
 // Summaries is [Server.Summary] for many shards, and leaves out those that do not answer.
-// A shard that is at rest has no floor, and so answers without an entry.
 func (s *Server) Summaries(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
+	return s.summaries(ctx, ids, "", timeout)
+}
+
+// Floors is [Server.Summaries] for a reading of the reserve. A shard that is at rest has no floor, and so answers without an entry.
+func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
 	return s.summaries(ctx, ids, letRest, timeout)
 }
 
