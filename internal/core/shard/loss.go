@@ -34,7 +34,9 @@ func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 // forget drops the loans, and has the ledger relearn its plans. lease is the longest that a forgotten
 // plan can have.
 func (s *Shard) forget(lease time.Duration) {
+	before := s.ledger.Now.Fast
 	s.ledger.Forget(lease)
+	s.holder.Skip(s.ledger.Now.Fast.Sub(before))
 	s.loans = loans{self: s.id}
 	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
 }

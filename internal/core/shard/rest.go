@@ -7,7 +7,7 @@ const AllOthers ID = 0
 // Such a shard needs no entry until a home, an order, an assignment or a loan comes. See journal/calls-by-node.md.
 func (s *Shard) AtRest() bool {
 	return s.ledger.AtRest() && (s.enrolled() == 0 || s.silent()) && !s.learning() && len(s.suspects) == 0 &&
-		s.loans.lent().outstanding == 0 && s.loans.borrowed().outstanding == 0 && !s.loans.recalling
+		s.away()+s.holder.AtStake == 0 && s.loans.borrowed().outstanding == 0 && !s.loans.recalling
 }
 
 // lendable reports whether the shard has a share that it would lend, if its homes could not fill it.

@@ -69,7 +69,7 @@ func borrowersOf(lender *shard.Summary) (ids []shard.ID) {
 			ids = append(ids, loan.Borrower)
 		}
 	}
-	return ids
+	return append(ids, lender.Standby.Awaited...)
 }
 
 // awaitShards returns once the given shards have their assignments of a fleet config, and each that has borrowed from those has cut its loan.
@@ -103,7 +103,7 @@ func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.
 	for {
 		summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
 		if err == nil && !config.Assignment(id).Later(summary.Assignment) {
-			if !slices.ContainsFunc(lenders, summary.LagsBehind) {
+			if !summary.Standby.Changing && !slices.ContainsFunc(lenders, summary.LagsBehind) {
 				return summary, nil
 			}
 			if !clock.Sleep(ctx, recallPollInterval) {

@@ -13,6 +13,7 @@ import (
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/standby"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -108,8 +109,8 @@ func (n *news) dropRemoved(t topology.Topology) {
 	})
 }
 
-// neighbours returns what one shard needs to know of the others: of all that have been heard, and of its lenders.
-func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment) (all []shard.Neighbour) {
+// neighbours returns what one shard needs to know of the others: of all that have been heard, of its lenders, and of those that have lapsed.
+func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment, lapses ...standby.Lapse) (all []shard.Neighbour) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	ids := slices.Collect(maps.Keys(n.heard))
@@ -117,6 +118,9 @@ func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(
 		if loan.Outstanding() > 0 {
 			ids = append(ids, loan.Lender)
 		}
+	}
+	for i := range lapses {
+		ids = append(ids, lapses[i].Shard)
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
@@ -157,8 +161,8 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 		p.neighboursSentAt = now
 		own, _ := p.server.news.of(p.id)
 		own.Shard = p.id // even before its first summary
-		if fleet.trades(&own.Summary) {
-			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment)
+		if fleet.trades(&own.Summary) || len(e.Standby.Lapses) > 0 {
+			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment, e.Standby.Lapses...)
 		} else {
 			e.Neighbours = fleet.others(&own.Summary)
 		}
@@ -169,21 +173,24 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 func (s *Server) handingOver() bool { return s.CommitInterval() == handover.CommitInterval }
 
 func (s *Server) gatherNews() {
-	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
 	var asking sync.Map
 	for clock.Sleep(s.ctx, s.untilNews()) {
 		s.news.dropRemoved(s.cfg.Topology())
 		for _, node := range s.cfg.Topology().Members() {
-			if node.ID == s.cfg.Mesh.Self() {
-				continue
-			}
-			if _, busy := asking.LoadOrStore(node.ID, true); !busy {
-				s.tasks.Go(func() {
-					defer asking.Delete(node.ID)
-					s.askForNews(node.ID)
-				})
+			if node.ID != s.cfg.Mesh.Self() {
+				s.askOnce(&asking, node.ID, s.askForNews)
 			}
 		}
+	}
+}
+
+// askOnce asks a peer in the background. One that is slow to answer is not asked again meanwhile, and holds up no other.
+func (s *Server) askOnce(asking *sync.Map, peer topology.NodeID, ask func(topology.NodeID)) {
+	if _, busy := asking.LoadOrStore(peer, true); !busy {
+		s.tasks.Go(func() {
+			defer asking.Delete(peer)
+			ask(peer)
+		})
 	}
 }
 
@@ -193,8 +200,13 @@ func (s *Server) untilNews() time.Duration {
 	if s.handingOver() {
 		return handOverInterval - (s.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
-	wall := s.cfg.Clock.Wall()
-	return wall.Truncate(newsInterval).Add(newsInterval).Sub(wall)
+	return s.untilBeat(newsInterval, 0)
+}
+
+// untilBeat returns the time until the wall clock is next so far past a multiple of an interval.
+func (s *Server) untilBeat(interval, past time.Duration) time.Duration {
+	wall := s.cfg.Clock.Wall().Add(-past)
+	return wall.Truncate(interval).Add(interval).Sub(wall)
 }
 
 func (s *Server) askForNews(peer topology.NodeID) {

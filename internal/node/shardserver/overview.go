@@ -40,7 +40,10 @@ func (n *news) overview(now unit.Instant) *overview {
 			o.totals = slices.Insert(o.totals, i, shard.Neighbour{Shard: shard.AllOthers, Epoch: epoch})
 		}
 		o.totals[i].Share += b.Assignment.Share
-		o.totals[i].Overdue += b.Overdue
+		o.totals[i].Overdue += b.overdue(now)
+		for _, taker := range b.Standby.Awaited {
+			o.parties[b.Shard], o.parties[taker] = true, true
+		}
 		o.spareCover = o.spareCover || b.SpareCover > 0 && now.Sub(b.stamped) <= newsTimeout
 		for _, loan := range b.Loans {
 			if loan.Outstanding() > 0 {
@@ -50,6 +53,14 @@ func (n *news) overview(now unit.Instant) *overview {
 	}
 	n.latest.Store(o)
 	return o
+}
+
+// overdue returns what is about to leave a shard. If it has fallen silent, that is all that its takers should get ready for.
+func (b *bulletin) overdue(now unit.Instant) unit.Watts {
+	if age, terms := now.Sub(b.stamped), b.Assignment.Terms; age > terms.Lease/2 && age < terms.Lease+2*terms.CheckIn {
+		return max(b.Overdue, b.Standby.AtStake)
+	}
+	return b.Overdue
 }
 
 // calmAt returns the evidence of calm, with its age at another moment.
@@ -63,7 +74,7 @@ func (o *overview) calmAt(now unit.Instant) ledger.Calm {
 
 // trades reports whether a shard needs to hear of each of the others.
 func (o *overview) trades(own *shard.Summary) bool {
-	return own.Short || own.Lent > 0 || own.Borrowed > 0 || o.parties[own.Shard]
+	return own.Short || len(own.Loans) > 0 || o.parties[own.Shard]
 }
 
 // wakes reports whether a shard at rest has a loan to hear of, or could lend its share.

@@ -6,6 +6,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/standby"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 )
@@ -21,9 +22,10 @@ const (
 
 // A lastEntry is what a proposer committed last.
 type lastEntry struct {
-	term    uint64
-	ended   unit.Instant
-	summary *shard.Summary
+	term           uint64
+	stamped, ended unit.Instant
+	notice         standby.Notice
+	summary        *shard.Summary
 }
 
 // keepTime asks, at each beat, for an entry in every shard that this node leads and that needs one. It is the only timer that an idle shard has.

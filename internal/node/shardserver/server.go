@@ -16,6 +16,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/standby"
 	"prearm/internal/node/notary"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -44,9 +45,10 @@ type Config struct {
 
 // A Server serves one node. It is safe for concurrent use.
 type Server struct {
-	cfg    Config
-	news   news
-	notary *notary.Notary
+	cfg        Config
+	news       news
+	witnessing witnessing
+	notary     *notary.Notary
 
 	entries, checkIns, turnedAway atomic.Uint64
 
@@ -79,6 +81,9 @@ func New(cfg Config) *Server {
 	k.rounds.transits = make(map[topology.NodeID]transit)
 	k.handleCalls()
 	mesh.Handle(cfg.Mesh, newsMethod, k.serveNews)
+	k.witnessing.witness, k.witnessing.tally = standby.NewWitness(cfg.Clock.Now()), standby.Tally{}
+	mesh.Handle(cfg.Mesh, witnessMethod, k.serveWitness)
+	k.tasks.Go(k.renewShares)
 	k.tasks.Go(k.gatherNews)
 	k.tasks.Go(k.keepTime)
 	if cfg.Expiry != nil {
