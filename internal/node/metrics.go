@@ -19,6 +19,8 @@ func (n *Node) metrics() []prometheus.Collector {
 	return []prometheus.Collector{
 		gauge("disk_free_bytes", "Room left for the data folder.", n.diskFree),
 		gauge("clock_offset_seconds", "How far this node's wall clock is ahead of cluster time.", n.clockOffset),
+		gauge("mesh_detours", "Peers that this node reaches only through another, because a link is broken.",
+			func() float64 { return float64(n.mesh.Detours()) }),
 		counter("mesh_refused_connections_total", "Connections to the mesh port from strangers and removed nodes.",
 			func() uint64 { return n.mesh.Stats().Refused }),
 		counter("mesh_refused_calls_total", "Calls between nodes that found too many in flight.",

@@ -9,15 +9,16 @@ import (
 
 type kind byte
 
-// The dialler sends pings, requests and cancels; the other end, the rest.
+// The dialler sends pings, requests, cancels and detours; the other end, the rest.
 const (
 	kindPart    kind = iota // the front of a long body, which a frame of another kind ends
-	kindPing                // a stamp; answered with a ping
+	kindPing                // a stamp, and the peers that the sender lacks; answered with a ping
 	kindRequest             // a method and a body
 	kindCancel              // the caller has stopped waiting
 	kindReply
 	kindFailure // the text of a handler's error
 	kindRemoved // the dialler is no longer a member
+	kindDetour  // all that follows is for the node that call names
 	kinds
 )
 

@@ -3,6 +3,8 @@ package mesh
 import (
 	"bytes"
 	"testing"
+
+	"prearm/protocol/wire"
 )
 
 func FuzzFrames(f *testing.F) {
@@ -34,6 +36,12 @@ func FuzzFrames(f *testing.F) {
 			}
 		}
 	})
+}
+
+func decodeStamp(b []byte) (stamp, error) {
+	r := wire.NewReader(b)
+	s := readStamp(&r)
+	return s, r.End()
 }
 
 func FuzzStamp(f *testing.F) {
