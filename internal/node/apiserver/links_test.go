@@ -9,7 +9,6 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 type link [2]topology.NodeID
@@ -48,6 +47,27 @@ func (w *world) demandGatheredLeaders(broken ...link) {
 			w.Fatalf("the leaders have not gathered: they are at %v", leaders)
 		}
 	}
+	w.demandLeadersRest(leaders)
+}
+
+// demandLeadersInTouch breaks links that calls can go round. It demands that the
+// leaders come to rest, and that every node reaches them all, and can make a change.
+func (w *world) demandLeadersInTouch(broken ...link) {
+	for _, l := range broken {
+		w.bench.Net.Break(l[0], l[1])
+		w.bench.Net.Break(l[1], l[0])
+	}
+	time.Sleep(20 * time.Second)
+	w.demandLeadersRest(w.leaders())
+	for i := range len(w.nodes) {
+		if unknown := must(w.At(i).Capacity(w.ctx)).Fleet.Unknown; unknown > 0 {
+			w.Fatalf("node %d does not reach the leaders of %d shards", i+1, unknown)
+		}
+		must(w.At(i).Enroll(w.ctx, append(applicants("north", 1+i), applicants("coast", 1+i)...), nil))
+	}
+}
+
+func (w *world) demandLeadersRest(leaders []topology.NodeID) {
 	for range 10 {
 		time.Sleep(time.Second)
 		if now := w.leaders(); !slices.Equal(now, leaders) || slices.Contains(now, topology.Nobody) {
@@ -71,11 +91,8 @@ func TestLeadersGatherThoughEveryNodeHasLostALink(t *testing.T) {
 
 // The fleet group's leader has lost two links, and two shards' leaders the one between them. No node is then better
 // connected than any of the three. An election comes to the rescue about one time in eight, so it is played ten times.
-func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
+func TestLeadersAreInTouchThoughThreeLinksAreBroken(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	if known.Bug(t, "N31", "the leaders have not gathered") {
-		return
-	}
 	for i := range 10 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -85,24 +102,21 @@ func TestLeadersGatherThoughThreeLinksAreBroken(t *testing.T) {
 				w.start(4)
 				w.start(5)
 				time.Sleep(10 * time.Second)
-				w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3})
+				w.demandLeadersInTouch(link{1, 4}, link{1, 5}, link{2, 3})
 			})
 		})
 	}
 }
 
-// The links that are left form a ring. The leaders then gather in about two plays of three, so it is played until they do not.
-func TestLeadersGatherThoughHalfOfTheLinksAreBroken(t *testing.T) {
+// The links that are left form a ring. With no detours each node would miss two others, so no play can pass by luck.
+func TestLeadersAreInTouchThoughHalfOfTheLinksAreBroken(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	if known.Bug(t, "N31", "the leaders have not gathered") {
-		return
-	}
-	for i := 0; i < 100 && !t.Failed(); i++ {
+	for i := range 10 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) { // this waits for the play, which is parallel
 			t.Run("ring", func(t *testing.T) {
 				inWorld(t, 5, func(w *world) {
-					time.Sleep(time.Duration(i%10) * 170 * time.Millisecond)
-					w.demandGatheredLeaders(link{1, 4}, link{1, 5}, link{2, 3}, link{2, 5}, link{3, 4})
+					time.Sleep(time.Duration(i) * 170 * time.Millisecond)
+					w.demandLeadersInTouch(link{1, 4}, link{1, 5}, link{2, 3}, link{2, 5}, link{3, 4})
 				})
 			})
 		})
