@@ -2,27 +2,26 @@ package shardserver
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
-	"prearm/internal/sys/clock"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
-var newsMethod = rpc.CBOR[struct{}, []answer]("shard/news")
+var newsMethod = rpc.CBOR[newsQuestion, []answer]("shard/news")
 
 const (
-	// newsInterval is how often a node asks every other node for the summaries of the shards that it leads.
+	// newsInterval is how often a node asks for the summaries of the shards that others lead.
 	newsInterval = 500 * time.Millisecond
 	// handOverInterval, 100 ms, replaces newsInterval while any shard is handing over. That shard commits
 	// at the same interval, and nodes ask halfway between its commits, when its summary is fresh.
@@ -41,6 +40,9 @@ type news struct {
 	// dipUntil is the same for a shard that is in a dip.
 	dipUntil unit.Instant
 
+	// relayUntil is how long this node gathers news for the others that have asked it to.
+	relayUntil atomic.Int64
+
 	latest atomic.Pointer[overview]
 }
 
@@ -48,15 +50,17 @@ type bulletin struct {
 	shard.Summary
 	// stamped is a time on this node's clock, at or before the stamp of the summary's entry, or when the shard was last seen at rest.
 	stamped unit.Instant
-	// from is the node that gave it.
-	from topology.NodeID
+	// from is the leader that gave it, and via is the node that passed it on, if any.
+	from, via topology.NodeID
+	encoded   func() cbor.RawMessage
 }
 
 // An answer is a bulletin on its way to another node. Nodes pull news instead of pushing it, so that
 // the asker can bound its age by its own clock.
 type answer struct {
-	Summary shard.Summary
+	Summary cbor.RawMessage
 	Age     time.Duration
+	From    topology.NodeID
 }
 
 // LastKnown returns the newest summary of a shard that has reached this node.
@@ -76,6 +80,10 @@ func (n *news) of(id shard.ID) (bulletin, bool) {
 }
 
 func (n *news) note(s shard.Summary, stamped unit.Instant, from topology.NodeID) {
+	n.noteVia(s, stamped, from, topology.Nobody)
+}
+
+func (n *news) noteVia(s shard.Summary, stamped unit.Instant, from, via topology.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.heard[s.Shard]
@@ -85,7 +93,12 @@ func (n *news) note(s shard.Summary, stamped unit.Instant, from topology.NodeID)
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	order := cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index))
 	if stillAtRest := order == 0 && s.AtRest && stamped > old.stamped; order > 0 || stillAtRest {
-		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped, from: from}
+		b := &bulletin{Summary: s, stamped: stamped, from: from, via: via}
+		b.encoded = sync.OnceValue(func() cbor.RawMessage {
+			encoded, _ := cbor.Marshal(&b.Summary) // a summary always encodes
+			return encoded
+		})
+		n.heard[s.Shard] = b
 		if s.HandingOver {
 			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsTimeout))
 		}
@@ -102,10 +115,12 @@ func (n *news) dropRemoved(t topology.Topology) {
 	defer n.mu.Unlock()
 	maps.DeleteFunc(n.heard, func(_ shard.ID, b *bulletin) bool {
 		from, _ := t.Node(b.from)
-		if from.State == topology.Removed {
+		via, _ := t.Node(b.via)
+		removed := from.State == topology.Removed || via.State == topology.Removed
+		if removed {
 			n.latest.Store(nil)
 		}
-		return from.State == topology.Removed
+		return removed
 	})
 }
 
@@ -171,70 +186,3 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 
 // handingOver reports whether budget is moving between any shards.
 func (s *Server) handingOver() bool { return s.CommitInterval() == handover.CommitInterval }
-
-func (s *Server) gatherNews() {
-	var asking sync.Map
-	for clock.Sleep(s.ctx, s.untilNews()) {
-		s.news.dropRemoved(s.cfg.Topology())
-		for _, node := range s.cfg.Topology().Members() {
-			if node.ID != s.cfg.Mesh.Self() {
-				s.askOnce(&asking, node.ID, s.askForNews)
-			}
-		}
-	}
-}
-
-// askOnce asks a peer in the background. One that is slow to answer is not asked again meanwhile, and holds up no other.
-func (s *Server) askOnce(asking *sync.Map, peer topology.NodeID, ask func(topology.NodeID)) {
-	if _, busy := asking.LoadOrStore(peer, true); !busy {
-		s.tasks.Go(func() {
-			defer asking.Delete(peer)
-			ask(peer)
-		})
-	}
-}
-
-// untilNews returns the time until peers are next asked. In calm all nodes ask at
-// the same moments of the wall clock, which saves wake-ups.
-func (s *Server) untilNews() time.Duration {
-	if s.handingOver() {
-		return handOverInterval - (s.Time().Sub(0)+handOverInterval/2)%handOverInterval
-	}
-	return s.untilBeat(newsInterval, 0)
-}
-
-// untilBeat returns the time until the wall clock is next so far past a multiple of an interval.
-func (s *Server) untilBeat(interval, past time.Duration) time.Duration {
-	wall := s.cfg.Clock.Wall().Add(-past)
-	return wall.Truncate(interval).Add(interval).Sub(wall)
-}
-
-func (s *Server) askForNews(peer topology.NodeID) {
-	ctx, cancel := context.WithTimeout(s.ctx, newsTimeout)
-	defer cancel()
-	asked := s.cfg.Clock.Now()
-	answers, err := newsMethod.Call(ctx, s.cfg.Mesh.Peer(peer), struct{}{})
-	if err != nil {
-		return // it is asked again soon
-	}
-	for _, a := range answers {
-		if _, exists := s.cfg.Topology().RegionOf(a.Summary.Shard); !exists {
-			continue
-		}
-		age := max(a.Age, 0)
-		s.news.note(a.Summary, asked.Add(-age-plan.Drift(age)), peer)
-	}
-}
-
-func (s *Server) serveNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
-	var led []answer
-	for _, p := range s.held() {
-		if _, leading := p.group.Leading(); !leading {
-			continue
-		}
-		if b, ok := s.news.of(p.id); ok && b.from == s.cfg.Mesh.Self() { // hearsay would outlast its source
-			led = append(led, answer{Summary: b.Summary, Age: s.cfg.Clock.Now().Sub(b.stamped)})
-		}
-	}
-	return led, nil
-}
