@@ -62,16 +62,22 @@ func (l *link) leadsTo(other NodeID) bool {
 	return l.up && !l.detour && l.peer != other && !slices.Contains(l.lacks, other)
 }
 
-// dialDetour connects to the peer through another. Each call tries the next of those that may do.
-func (l *link) dialDetour(ctx context.Context) (*tls.Conn, error) {
+// nextWay returns, in turn, the links that lead to the peer, or nil if none does.
+func (l *link) nextWay() *link {
 	l.mesh.mu.RLock()
 	ways := slices.SortedFunc(maps.Values(l.mesh.links), func(a, b *link) int { return int(a.peer) - int(b.peer) })
 	l.mesh.mu.RUnlock()
 	if ways = slices.DeleteFunc(ways, func(via *link) bool { return !via.leadsTo(l.peer) }); len(ways) == 0 {
-		return nil, errNoDetour
+		return nil
 	}
 	l.detours++
-	via := ways[(l.detours+int(l.peer)+int(l.mesh.self))%len(ways)]
+	return ways[(l.detours+int(l.peer)+int(l.mesh.self))%len(ways)]
+}
+
+func (l *link) dialDetour(ctx context.Context, via *link) (*tls.Conn, error) {
+	if via == nil || !via.leadsTo(l.peer) {
+		return nil, errNoDetour
+	}
 	outer, err := via.dial(ctx)
 	if err != nil {
 		return nil, err

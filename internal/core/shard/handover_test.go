@@ -432,7 +432,7 @@ func TestALoanThatIsNotYetFilledIsRecalledAtOnce(t *testing.T) {
 	w.until("lending", 2*static.Lease, func() bool { return north.Summary().Lent > north.assignment.Share/3 })
 	north.cut = false
 	w.until("recalling the loan", 30*time.Second, func() bool {
-		loan := north.Summary().Loans[0]
+		loan := north.Accounts()[0]
 		return loan.Recalled == loan.Lent
 	})
 }
@@ -454,10 +454,10 @@ func TestARegionWhoseHomesAreComingBackLendsNoMore(t *testing.T) {
 			w.run(tick)
 		}
 		if i == len(north.homes)/10 {
-			lent = north.Summary().Loans[0].Lent
+			lent = north.Accounts()[0].Lent
 		}
 	}
-	if more := north.Summary().Loans[0].Lent - lent; more > 0 {
+	if more := north.Accounts()[0].Lent - lent; more > 0 {
 		t.Errorf("%d W more were lent after a tenth of the homes were back", more)
 	}
 }
