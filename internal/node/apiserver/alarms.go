@@ -45,12 +45,15 @@ func (s *Server) alarms(v *view) []api.Alarm {
 }
 
 func (m metricWriter) alarms(alarms []api.Alarm) {
+	series := func(a api.Alarm, value float64) {
+		m.gauge("alarm", "An alarm that stands now, as this node sees it.", value, "alert", a.Alert, "code", a.Code, "severity", a.Severity, "region", a.Region, "subject", a.Subject)
+	}
+	series(api.Alarm{}, 0)                 // always export one: a missing metric looks the same as a misspelt query
 	standing := make(map[api.Warning]bool) // a series may appear only once
 	for _, a := range alarms {
 		if key := (api.Warning{Code: a.Code, Severity: a.Severity, Region: a.Region, Subject: a.Subject}); !standing[key] {
 			standing[key] = true
-			m.gauge("alarm", "An alarm that stands now, as this node sees it.", 1,
-				"alert", a.Alert, "code", a.Code, "severity", a.Severity, "region", a.Region, "subject", a.Subject)
+			series(a, 1)
 		}
 	}
 }
