@@ -17,9 +17,6 @@ func (d *Device) status(now unit.Instant, q *checkin.Request) (s checkin.Status)
 	default:
 		s.Reason = d.equipment.Reason
 	}
-	if q.Frozen && q.Holding.Watts > 0 {
-		s.Delivering = max(d.delivered(now), 1)
-	}
 	if q.Nonce != 0 || d.exchange.sequence%programInterval == 0 {
 		s.Program = d.config.Program
 	}

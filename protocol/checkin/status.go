@@ -4,7 +4,6 @@ import (
 	"strings"
 	"unicode"
 
-	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -12,8 +11,6 @@ import (
 type Status struct {
 	// Reason is why the device offers nothing, or zero.
 	Reason Reason
-	// Delivering is the power that a running response gives now, or zero if the device does not say. None is sent as 1 W.
-	Delivering unit.Watts
 	// Program names the device's software and its version, as in "maker/1.2". It is left out unless [ValidProgram] accepts it.
 	Program string
 }
@@ -42,9 +39,8 @@ const (
 )
 
 const (
-	optionReason     optionTag = 48
-	optionDelivering optionTag = 49
-	optionProgram    optionTag = 50
+	optionReason  optionTag = 48
+	optionProgram optionTag = 50
 )
 
 const maxProgram = 64
@@ -59,9 +55,6 @@ func (s *Status) appendOptions(b []byte) []byte {
 	if s.Reason != 0 && s.Reason <= MaxReason {
 		b = appendOption(b, optionReason, []byte{byte(s.Reason)})
 	}
-	if s.Delivering > 0 {
-		b = appendOption(b, optionDelivering, wire.Uint(make([]byte, 0, 4), min(s.Delivering, MaxWatts)))
-	}
 	if ValidProgram(s.Program) {
 		b = appendOption(b, optionProgram, wire.Bytes(nil, s.Program))
 	}
@@ -75,8 +68,6 @@ func (s *Status) readOption(tag optionTag, value *wire.Reader) {
 		if reason := value.Uint(); reason <= uint64(MaxReason) {
 			s.Reason = Reason(reason)
 		}
-	case optionDelivering:
-		s.Delivering = unit.Watts(value.UpTo(uint64(MaxWatts)))
 	case optionProgram:
 		if name := string(value.Bytes()); ValidProgram(name) {
 			s.Program = name

@@ -38,7 +38,7 @@ func (s *Shard) sample(c *contact, a *ledger.Account) {
 	q, floor := &s.request, a.Floor()
 	responding := q.Frozen && q.Holding.Watts > 0
 	voted := max(c.voter.votedAgainstAt, c.voter.votedCalmAt) == s.ledger.Now.Fast
-	if !voted || q.HasReports() || floor.Watts == 0 || responding && q.Status.Delivering == 0 {
+	if !voted || q.HasReports() || floor.Watts == 0 || !q.Telemetry.Given {
 		return
 	}
 	if s.samples.open == nil {
@@ -51,7 +51,7 @@ func (s *Shard) sample(c *contact, a *ledger.Account) {
 	}
 	if responding {
 		open.Responding++
-		open.Delivered += min(q.Status.Delivering, c.rating)
+		open.Delivered += min(max(q.Telemetry.Delivered, 0), c.rating)
 	}
 }
 
