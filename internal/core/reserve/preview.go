@@ -12,6 +12,7 @@ import (
 
 // Preview says what would change if one schedule replaced another, and warns where the fleet does not now offer what it would owe.
 func Preview(old, next contract.Schedule, c *api.Capacity, zone *time.Location) api.Preview {
+	old, next = old.AsSold(), next.AsSold()
 	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: []api.PeriodChange{}}
 	differ := func(a, b contract.Contract) bool {
 		return a.Product != b.Product || !maps.Equal(a.Products, b.Products) || !maps.Equal(a.Shares, b.Shares)
@@ -32,6 +33,9 @@ func Preview(old, next contract.Schedule, c *api.Capacity, zone *time.Location) 
 func changedShares(before, after contract.Contract, c *api.Capacity) (changes []api.ShareChange) {
 	for _, r := range c.Regions {
 		change := api.ShareChange{Region: r.Name, Product: after.ProductOf(r.Name).String(), Before: before.Shares[r.Name], After: after.Shares[r.Name]}
+		if after.ProductOf(r.Name).BatteriesOnly {
+			r.Offered -= r.OfferedByLoads
+		}
 		if r.Unknown == 0 {
 			change.Offered = &r.Offered
 		}

@@ -21,6 +21,7 @@ func TestAShiftWithARegionCutOff(t *testing.T) {
 	time.Sleep(time.Until(cut.Add(time.Minute))) // no lease ends sooner
 	s.findAHomeOnItsFallback()
 	s.Click("#mend")
+	s.standARegionDown()
 	s.Click(`nav a[href="#/alarms"]`)
 	s.Await("#past tr", `\d+ (s|min)\s+critical[^]*islands[^]*admin`)
 }
@@ -92,4 +93,20 @@ func (s shift) findAHomeOnItsFallback() {
 	s.Click(`nav a[href="#/alarms"]`)
 	s.Await("#past td", "")
 	s.Photograph("console-alarms")
+}
+
+func (s shift) standARegionDown() {
+	choose := func(button string) {
+		s.Click(`nav a[href="#/contract"]`)
+		s.Click(button)
+		s.Eval(`document.getElementById("where").value = "coast"`)
+		s.Click(".confirm")
+	}
+	choose("#disarm")
+	s.Await(".standing tbody th", "^coast stood down$")
+	s.Click(`nav a[href="#/"]`)
+	s.Await(".regions tbody tr", `^coast\s+none owed`)
+	s.Photograph("console-stood-down")
+	choose("#arm")
+	s.Await(".standing tbody th", "^coast$")
 }

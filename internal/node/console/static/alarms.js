@@ -11,6 +11,7 @@ const TONES = { critical: "alarm", warning: "warning", notice: "quiet" };
 const HISTORY_SHOWN = 500;
 
 const since = (alarm, now) => `since ${now - seconds(alarm.began) < 86400 ? timeOfDay(alarm.began) : dateTime(alarm.began)}`;
+const precedence = (alarm) => (alarm.code === "contract_short" ? Infinity : seconds(alarm.began));
 const acknowledged = (alarm) => `${alarm.acknowledged_by} at ${timeOfDay(alarm.acknowledged)}`;
 
 // acknowledgement says who has seen an alarm, or is a button for whoever may say that they have.
@@ -25,7 +26,7 @@ function acknowledgement(alarm, { watch, user }, outcome) {
 }
 
 // alarmBar shows the worst alarm that nobody has acknowledged, in full colour; or else the worst, muted.
-// Among equals it takes the oldest, which is the likeliest cause of the others.
+// Among equals it takes the oldest, which is the likeliest cause of the others. A short contract is never the cause.
 export function alarmBar(node, context) {
   const { alarms } = context.watch;
   const [body, outcome] = [el("div"), el("p")];
@@ -35,7 +36,7 @@ export function alarmBar(node, context) {
     const standing = alarms.value?.filter((alarm) => alarm.severity !== "notice") ?? [];
     const unseen = standing.filter((alarm) => !alarm.acknowledged_by);
     const candidates = unseen.length ? unseen : standing;
-    const [first] = candidates.filter((alarm) => alarm.severity === candidates[0].severity).sort((a, b) => seconds(a.began) - seconds(b.began));
+    const [first] = candidates.filter((alarm) => alarm.severity === candidates[0].severity).sort((a, b) => precedence(a) - precedence(b));
     const unknown = alarms.old && Boolean(alarms.value || alarms.error);
     node.hidden = !first && !unknown;
     node.className = unknown ? "unknown" : `${first?.severity} ${unseen.length ? "unseen" : "seen"}`.replace("warning", "caution");

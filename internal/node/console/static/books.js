@@ -3,13 +3,14 @@ import { get } from "./api.js";
 import { el, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { percent, powerScale } from "./format.js";
+import { monthPanel } from "./month.js";
 import { dateTime, minute } from "./time.js";
 import { seconds } from "./watch.js";
 
 const HALF_HOUR = 1800;
 const AUDIT_SHOWN = 500;
 
-export function booksPage({ watch, follow }) {
+export function booksPage({ watch, follow, argument }) {
   const parts = [
     ["Availability, last day", () => get("v1/availability"), (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w || p.revision), watch.now)],
     ["Latest changes", extendAudit, audit],
@@ -18,6 +19,7 @@ export function booksPage({ watch, follow }) {
     const node = panel("", title, "", body);
     return { node, update: () => (date(node, feed), show(body, feed, draw)) };
   });
+  parts.unshift(monthPanel({ watch, follow, argument }));
   return {
     node: el("div.books", parts.map((part) => part.node)),
     update: () => parts.forEach((part) => part.update()),

@@ -29,16 +29,16 @@ function midnight(now, days) {
 export function contractPage({ watch, user, follow }) {
   const status = follow(() => get("v1/contract", 5), 3);
   const may = user.role !== "read";
-  const [edit, book] = [["edit", "Change…", editStanding], ["book", "Book a block…", editBlock]]
+  const [edit, book, disarm, arm] = [["edit", "Change…", editStanding], ["book", "Book a block…", editBlock], ["disarm", "Stand down…", standDown], ["arm", "Arm again…", armAgain]]
     .map((/** @type {any[]} */ [id, label, open]) => el("button", { id, onclick: () => open(status, watch.now) }, label));
   const [standing, blocks] = [el("div.stack.scroll"), el("div.scroll", { id: "blocks" })];
   const sold = soldPanel(watch, status);
   const panels = [
-    panel(".standing", "Standing contract", "", standing, el("div.buttons", edit)),
+    panel(".standing", "Standing contract", "", standing, el("div.buttons", edit, disarm, arm)),
     panel(".blocks", "Booked blocks", "", blocks, el("div.buttons", book)),
   ];
 
-  function drawStanding({ contract, changing, unconfirmed }) {
+  function drawStanding({ contract, changing, unconfirmed, stood_down = [] }) {
     const [whole, power] = [total(contract.shares_w), Math.max(...Object.values(contract.shares_w))].map(powerScale);
     const offer = (name) => {
       const region = watch.capacity.value?.regions.find((r) => r.name === name);
@@ -52,7 +52,8 @@ export function contractPage({ watch, user, follow }) {
       ]),
       changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
       table(["Region", "<Product", `Share, ${power.unit}`, "On offer now", "May cover"], regionsOf(contract).map((name) =>
-        [name, productName(productIn(contract, name)), power.text(contract.shares_w[name]), offer(name), `${contract.cover_percent[name]}%`])),
+        [[name, stood_down.includes(name) && el("span.warning", " stood down")], productName(productIn(contract, name)),
+          power.text(contract.shares_w[name]), offer(name), `${contract.cover_percent[name]}%`])),
     ];
   }
 
@@ -69,7 +70,8 @@ export function contractPage({ watch, user, follow }) {
     panels.forEach((node) => date(node, status));
     show(standing, status, drawStanding);
     show(blocks, status, drawBlocks);
-    edit.hidden = book.hidden = !may || !status.value;
+    edit.hidden = book.hidden = disarm.hidden = !may || !status.value;
+    arm.hidden = !may || !status.value?.stood_down;
     sold.update();
   }
   return { node: el("div.contract", sold.node, panels), update };
@@ -188,3 +190,24 @@ function cancelBlock(status, block, capacity) {
     el("div.stack", { id: "preview" }, el("p", `From ${minute(block.from)} to ${minute(block.to)} the standing contract would apply.`), changeTable(regions)),
     { label: "Cancel the block", run: () => remove(`v1/contract/blocks/${block.from}`).then(() => status.refresh()) });
 }
+
+// arming asks for one of some regions, or all of them, and then arms them or stands them down.
+function arming(status, regions, armed, label, effect) {
+  const ALL = " "; // which is no region's name
+  const choice = select({ id: "where" }, [["", "Choose…"], ...regions, [ALL, "All of these"]]);
+  dialog(label, [field("Where", choice), effect], {
+    label,
+    async run() {
+      if (!choice.value) throw new Error("Choose a region.");
+      await put("v1/contract/arming", { regions: choice.value === ALL ? regions : [choice.value], armed });
+      status.refresh();
+    },
+  });
+}
+
+const standDown = (status) => arming(status, regionsOf(status.value.contract), false, "Stand down", [
+  el("p.warning", "Its homes give up their shares as they check in, whatever has been sold. This cancels no sale, so tell the buyer."),
+  el("p", "A home that cannot be reached keeps its plan for a lease, and its fallback until it is heard."),
+]);
+
+const armAgain = (status) => arming(status, status.value.stood_down, true, "Arm again", el("p", "Its homes take up their shares of what is sold as they check in."));

@@ -101,7 +101,7 @@ function deviceOrders(device) {
 
 function deviceSummary(d, watch) {
   return el("div.title",
-    el("h1", nameOf(d), el("small", ` ${kind(d)} in ${d.region}`)),
+    el("h1", nameOf(d), el("small", ` ${kind(d)} in ${d.region}`, d.moving_to && `, moving to ${d.moving_to}`)),
     figures([
       ["State", d.state, "", TONES[d.state]], d.why && ["Offers nothing", el("span", { id: "why" }, d.why)],
       ["Rating", el("span", { id: "rating" }, kW(d.rating_w)), "kW"], ["Offer", kW(d.offer_w), "kW"],

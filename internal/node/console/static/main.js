@@ -15,6 +15,7 @@ import { Feed } from "./feed.js";
 import { duration } from "./format.js";
 import { historyPage } from "./history.js";
 import { overviewPage } from "./overview.js";
+import { regionsPage } from "./regions.js";
 import { verdict } from "./reserve.js";
 import { responseLink } from "./response.js";
 import { rosterPage } from "./roster.js";
@@ -33,7 +34,8 @@ const routes = [
   [/^#\/history(?:\?(.*))?$/, historyPage],
   [/^#\/alarms$/, alarmsPage],
   [/^#\/contract$/, contractPage],
-  [/^#\/books$/, booksPage],
+  [/^#\/books(?:\?(\d{4}-(?:0[1-9]|1[0-2])))?$/, booksPage],
+  [/^#\/regions$/, regionsPage],
   [/^/, overviewPage],
 ];
 

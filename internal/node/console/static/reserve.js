@@ -15,7 +15,7 @@ export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.device
 // judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
 // covered, though never short, while some of it is unheard.
 function judge({ armed_w, share_w, lent_w, unknown_shards }) {
-  if (share_w === 0) return { word: "None sold", tone: "quiet" };
+  if (share_w === 0) return { word: "None owed", tone: "quiet" };
   if (armed_w >= share_w) return { word: "Covered", tone: "" };
   if (unknown_shards > 0) return { word: "Not known", tone: "stale" };
   if (armed_w >= ENOUGH * share_w) return { word: "Just short", tone: "warning" };
@@ -59,7 +59,7 @@ export function verdictPanel({ capacity, cluster }, givesWay) {
     const power = powerScale(fleet.share_w || fleet.offered_w);
     const { enrolled, armed, fallback } = fleet.devices;
     return [
-      el("div.headline",
+      el(`div.headline.${fleet.share_w > 0 ? "" : "idle"}`,
         el(`strong.${tone}`, { id: "verdict" }, word),
         el(`span.${tone}`, { id: "armed" }, heard(fleet, power.text(fleet.armed_w)), el("small", ` ${power.unit} armed`))),
       gauge(fleet, tone, 1.1),
@@ -106,7 +106,7 @@ export function regionsPanel({ capacity }) {
       [el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name), silent && el("small.alarm", " silent"),
         productName(region.product) !== productName(capacity.value.product) && el("small", ` ${productName(region.product)}`)],
       gauge(region, tone),
-      region.share_w > 0 ? el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))) : el("td.quiet", "none sold"),
+      region.share_w > 0 ? el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))) : el("td.quiet", "none owed"),
       power.text(region.share_w),
       heard(region, power.text(region.armed_w)),
       heard(region, power.text(region.ceiling_w)),

@@ -46,7 +46,7 @@ export function rosterPage({ watch, follow, argument }) {
   }, text);
 
   const row = (d) => [
-    deviceLink(d), d.region, kind(d), el(`span.${TONES[d.state]}`, d.state),
+    deviceLink(d), d.moving_to ? `${d.region} → ${d.moving_to}` : d.region, kind(d), el(`span.${TONES[d.state]}`, d.state),
     d.why ? el("span.why", d.why) : d.held ? describe(d.held.curve) : "–",
     kW(d.rating_w), d.why ? el("td.quiet", "–") : kW(d.offer_w), duration(d.lease_left_s), ago(watch, d.heard), el("td.words.quiet", d.program ?? ""), el("td.words.quiet", d.tags?.join(" ") ?? ""),
   ];

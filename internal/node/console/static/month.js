@@ -1,0 +1,47 @@
+// What each region sold, held and delivered in one of the market's months.
+import { get } from "./api.js";
+import { el, fill, panel, table } from "./dom.js";
+import { date, show } from "./feed.js";
+import { fixed, plural, powerScale, UNKNOWN } from "./format.js";
+import { toInput } from "./time.js";
+
+/** @param {string} month such as 2027-01 @param {number} months */
+function shifted(month, months) {
+  const first = new Date(month);
+  return new Date(first.setUTCMonth(first.getUTCMonth() + months)).toISOString().slice(0, 7);
+}
+
+/** The sum of a figure, or NaN if any hour's is not known. @param {any[]} hours @param {string} name */
+const sum = (hours, name) => hours.reduce((total, hour) => total + (hour[name] ?? NaN), 0);
+
+export function monthPanel({ watch, follow, argument }) {
+  const current = toInput(watch.now).slice(0, 7);
+  const month = argument ?? current;
+  const books = follow(() => get(`v1/months/${month}`), 60);
+  const [links, body] = [el("nav.buttons"), el("div.scroll.stack", { id: "month" })];
+  const node = panel(".wide", "The month", "", links, body);
+  fill(links, [-1, 0, 1].map((months) => shifted(month, months)).filter((other) => other <= current)
+    .map((other) => el("a", { href: `#/books?${other}`, "aria-current": other === month && "page" }, other)));
+
+  function update() {
+    date(node, books, books.value && `by ${books.value.time_zone} time`);
+    show(body, books, monthTable);
+  }
+  return { node, update };
+}
+
+function monthTable({ hours, events }) {
+  const scale = powerScale(sum(hours, "held_wh"));
+  const cell = (text) => el(`span.${text === UNKNOWN ? "stale" : ""}`, text);
+  const row = (name, own) => [
+    name, [...new Set(own.flatMap((hour) => hour.products ?? []))].join(", "),
+    ...["sold_wh", "held_wh", "payable_wh"].map((figure) => cell(scale.text(sum(own, figure)))), cell(fixed(sum(own, "delivered_mj") / 3.6e9, 1)),
+  ];
+  const regions = [...new Set(hours.map((hour) => hour.region))];
+  const open = events?.filter((event) => !event.closed) ?? [];
+  return [
+    open.length > 0 && el("p.note", "These figures may change, with ", el("a", { href: "#/events" }, plural(open.length, "statement")), " not yet closed."),
+    table(["Region", "<Products", `Sold, ${scale.unit}h`, "Held", "Payable", "Delivered, kWh"],
+      [row("all", hours), ...regions.map((name) => row(el("span.quiet", name), hours.filter((hour) => hour.region === name)))]),
+  ];
+}
