@@ -18,8 +18,8 @@ unheard. It also found the ninth region clipped off a 1080-line screen, behind a
 for. The table now takes the height that it needs, and the plots give way.
 
 ## Choices
-- **Polling, not the stream.** The console asks four small questions a second or so. A stream that stalls looks like one
-  with nothing to say, so it would need the same watchdog, and three of the four have no stream. The two were not timed
+- **Polling, not the stream.** The console asks five small questions a second or so. A stream that stalls looks like one
+  with nothing to say, so it would need the same watchdog, and four of the five have no stream. The two were not timed
   against each other.
 - **No framework and no build.** A page is a function that returns nodes and an `update`. Text only enters as text, and
   the policy allows no inline script, since the page holds a token.
@@ -29,6 +29,36 @@ for. The table now takes the height that it needs, and the plots give way.
   during a storm. It is asked for only once the event is over.
 - **Two pay factors.** The first event on the page was a clean response that scored 0.00, with an error of 19.5%. The
   plot showed why: the fleet was ahead of the band, and the 2021 method counts early as wrong. Statements now carry both readings.
+
+## What it costs
+Each console used to have its node ask every shard and every node, each second. It now takes the readings that a node makes once a second for all callers. An event's page asks for no draft until 30 s after the end.
+
+`storm-home` cut to 30 s, with 240,000 homes and five nodes of one core, at 418d3278. The runs alternated, with fresh seeds, on 32 cores of a host that had other tenants. `NO_EXPORTS=1 scripts/onlookers` made ten consoles' requests, two consoles to a node.
+
+| | p99 wait, ms | nodes' µs a home in the storm |
+|---|---|---|
+| no console | 4,776; 3,670; 3,732 | 86; 70; 71 |
+| ten consoles | 5,195; 3,592; 3,990 | 87; 69; 68 |
+
+The median is 6.9% higher, and the three pairs are +8.8%, −2.1% and +6.9%. Plain runs differ by 30%, so three pairs cannot prove a bound of 10%. Sharing the readings was not timed by itself.
+
+`experiments/pages` at a million live homes, on the same machine, just after an event, while all of the homes and nodes ran on it:
+
+| | the slowest of five |
+|---|---|
+| the reserve, the cluster, the alarms | 0.27, 0.38, 0.49 s |
+| a page of devices, first or in the last shard | 0.34 s |
+| searches by text, id, cause and time | 0.19 to 0.65 s |
+| an event's series, a home's reports, availability, history, the audit log | 0.17 to 0.34 s |
+
+That cluster was minutes old, so its history was short. The month and the telemetry came later, and were not timed.
+
+## When its node dies
+The page calls another node from the same origin, so that it keeps its token and its plots. Nodes allow that only to each other's origins. Allowing any origin, as a draft did, is safe only as long as no browser holds a client certificate.
+
+## Signing in
+The fleet group's leader redeems the provider's code itself, and logs a session, which is then a token like any other. The other way was to check the provider's own token at each request.
+That needs the provider's keys on a node that has just restarted, perhaps in the very outage that the operator has come to look at, and such a token cannot be revoked here. The test's provider is `oidc-provider`, as a public client.
 
 ## Alerts take the best view
 Every node reports the whole reserve, and one that is cut off reports nothing armed. Summing would count the fleet five
