@@ -36,7 +36,7 @@ func WithProducts(drawn *scenario.Scenario) *scenario.Scenario {
 		for _, r := range drawn.Regions {
 			p := pick(d.rng, common, common, pick(d.rng, quickProducts...))
 			if a.Products[r.Name], a.MW[r.Name] = p, fillable(r, p); d.oneIn(3) && !last {
-				a.MW[r.Name] *= 1 // STANDDOWN
+				a.MW[r.Name] = 0
 			}
 		}
 		s.Amendments = append(s.Amendments, a)
