@@ -119,7 +119,11 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j")
 		for _, region := range regionsOf(m) {
 			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
-				row(h.ID.String(), h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""))
+				device := h.ID.String()
+				if h == (pay.Home{}) {
+					device = ""
+				}
+				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""))
 			})
 		}
 	}))

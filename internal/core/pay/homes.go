@@ -53,7 +53,8 @@ func (hs Homes) Add(more Home) {
 }
 
 // Divide visits each home, in order of name, with its part of a region's month. The parts add up to the region's sums exactly.
-// If the homes were not seen for all that the region held, as before an upgrade, their parts of that are unknown.
+// If the homes were not seen for all that the region held, as before an upgrade, their parts of that are unknown,
+// and the zero Home is visited first with the whole of it.
 func (hs Homes) Divide(hours []api.RegionHour, region string, visit func(Home, Sums)) {
 	whole := Sum(hours, region)
 	var seen, before int64
@@ -67,6 +68,7 @@ func (hs Homes) Divide(hours []api.RegionHour, region string, visit func(Home, S
 		return new(portion(*whole, before+h.Seen, seen) - portion(*whole, before, seen))
 	}
 	if seen/3600+unseenAtMost(hours, region) < *whole.Held*95/100 || seen == 0 && *whole.Held > 0 {
+		visit(Home{}, Sums{Held: whole.Held, Payable: whole.Payable})
 		whole.Held, whole.Payable = nil, nil
 	}
 	for _, h := range slices.SortedFunc(maps.Values(hs), func(a, b Home) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) }) {

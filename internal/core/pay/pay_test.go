@@ -75,9 +75,18 @@ func TestTheHomesPartsAddUpExactly(t *testing.T) {
 	if sum != [2]int64{held, payable} {
 		t.Errorf("the parts add up to %v", sum)
 	}
-	Homes{1: {Seen: 3600 * held / 2}}.Divide(hours, "north", func(_ Home, part Sums) {
-		if part.Held != nil || part.Payable != nil {
-			t.Error("a month of which only half was seen is divided")
+}
+
+func TestWhatCannotBeDividedIsGivenToNoHome(t *testing.T) {
+	hours := []api.RegionHour{{Region: "north", Held: 1000, Payable: new(int64(900))}}
+	for want, homes := range map[string]Homes{
+		`[["",1000,900]]`:                    {},
+		`[["",1000,900],["half",null,null]]`: {1: {ID: 1, Name: "half", Seen: 3600 * 500}},
+	} {
+		var rows [][]any
+		homes.Divide(hours, "north", func(h Home, part Sums) { rows = append(rows, []any{h.Name, part.Held, part.Payable}) })
+		if got, _ := json.Marshal(rows); string(got) != want {
+			t.Errorf("the parts are %s, want %s", got, want)
 		}
-	})
+	}
 }
