@@ -44,4 +44,9 @@ The command signs only what it was told on its command line. Starting from the c
 
 In virtual time, 1,000 to 1,800 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All but `gb-static-ffr` score within 3%.
 Static FCR-D in two regions of only 100 kW, where one charger is 7%, scored 4.3% in one run of two.
-Fault schedules 1 to 16, with each region changing product twice, passed at the first try.
+Fault schedules 1 to 16, with each region changing product twice, passed at the first try. So did 1 to 20 once regions also stood down.
+
+## Over-frequency is not built
+
+`side: high` is refused. Mirroring a curve would be easy, but the product is worth having only *beside* an upward one on the same battery. That needs a second offer, plan and account for each home, and a second ledger for each region.
+The home's import limit must also bound the offer, and no driver reports one.
