@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -55,11 +56,11 @@ func limitNotes(r *checkin.Report, rating unit.Watts) {
 	n.Assumed, n.Unmeasured, n.WayBackPower = min(n.Assumed, r.Energy), min(n.Unmeasured, r.Duration), min(n.WayBackPower, rating)
 }
 
-// Neighbours returns the time from the start of the event before e to that of the one after, as far as a
+// Neighbours returns the time from the start of the event before e to that of the one after, as far as an honest
 // way back could reach from one to the next. It returns the zero Span if there are none so near.
 func (s Surroundings) Neighbours(e Event) (near Span) {
 	near = Span{e.Start, e.Start}
-	for _, dip := range s.meeting(e.Shown().widened(checkin.MaxWayBack)) {
+	for _, dip := range s.meeting(e.Shown().widened(releaseDelay + plan.ReturnWindow)) {
 		if dip.Stay.From < e.Start {
 			near.From = dip.Stay.From
 		} else if dip.Event != e.ID && near.To == e.Start {
