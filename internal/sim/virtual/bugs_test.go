@@ -176,7 +176,7 @@ func TestAHaltedFleetGroupStopsNoShard(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			plant := func(o *operator) error {
-				return plantBug(once(topology.Fleet, contains(`"Amend"`), func(entry []byte) []byte {
+				return plantBug(once(topology.Fleet, contains(`"Propose"`), func(entry []byte) []byte {
 					if cause == "not finished" {
 						<-o.ctx.Done()
 						return entry
