@@ -34,4 +34,7 @@ func (n *Node) WriteContents(ctx context.Context, w io.Writer) error {
 // An Offer is a fleet config on its way to a peer.
 type Offer = offer
 
-func (o *offer) Signed() []byte { return o.signed() }
+func (o *offer) Signed() []byte { return signedText(o.hash()) }
+
+// A Receipt answers an Offer.
+type Receipt = receipt

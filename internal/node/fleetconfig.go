@@ -2,13 +2,14 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/agreement"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
@@ -92,8 +93,8 @@ type provenConfig struct {
 // restarted, since it may have lost its disk. So a node gets the newest config that any reachable
 // peer holds, even if it has no seat in the fleet group, or that group has no leader.
 func (n *Node) spreadFleetConfig() {
-	var held, applied signedConfig
-	couriers := map[mesh.NodeID]chan []*offer{} // one for each node, so that a slow one holds up no other
+	var held, applied *signedOffer
+	couriers := map[mesh.NodeID]chan []*signedOffer{} // one for each node, so that a slow one holds up no other
 	ticker := time.NewTicker(mesh.PingInterval)
 	defer ticker.Stop()
 	for {
@@ -107,13 +108,15 @@ func (n *Node) spreadFleetConfig() {
 		if own.Version == 0 {
 			continue
 		}
-		current := []*offer{held.renew(n, own.Config, offer{Held: true, Proof: own.proof})}
+		held = n.renewOffer(held, own.Config, offer{Held: true, Proof: own.proof})
+		current := []*signedOffer{held}
 		if c := n.applied.Load(); c != nil && c.Newer(own.Config) {
-			current = append(current, applied.renew(n, c, offer{}))
+			applied = n.renewOffer(applied, c, offer{})
+			current = append(current, applied)
 		}
 		for _, node := range n.reachable() {
 			if couriers[node] == nil {
-				due := make(chan []*offer, 1)
+				due := make(chan []*signedOffer, 1)
 				couriers[node] = due
 				n.tasks.Go(func() { n.deliverOffers(node, due) })
 			}
@@ -126,39 +129,71 @@ func (n *Node) spreadFleetConfig() {
 	}
 }
 
-// A signedConfig keeps an offer for as long as its config stays the same.
-type signedConfig struct {
-	config *fleet.Config
-	offer  *offer
+// A signedOffer is an offer with no config in it yet, since each peer may need another patch.
+type signedOffer struct {
+	offer
+	text *agreement.Text
+
+	mu      sync.Mutex
+	patches map[agreement.Hash]*agreement.Patch
 }
 
-func (s *signedConfig) renew(n *Node, c *fleet.Config, o offer) *offer {
-	if c != s.config {
-		o.Config, _ = json.Marshal(c)                                // it came from JSON
-		o.Signature, _ = n.cfg.Identity.Credentials.Sign(o.signed()) // the mesh has used the same key
-		s.config, s.offer = c, &o
+// renewOffer returns the last offer for as long as its config stays the same.
+func (n *Node) renewOffer(last *signedOffer, c *fleet.Config, o offer) *signedOffer {
+	if last != nil && last.text.Config == c {
+		return last
 	}
-	return s.offer
+	text := agreement.Write(c)
+	o.Signature, _ = n.cfg.Identity.Credentials.Sign(signedText(text.Hash)) // the mesh has used the same key
+	return &signedOffer{offer: o, text: text, patches: make(map[agreement.Hash]*agreement.Patch)}
+}
+
+// since returns the offer for a peer that has kept a text, which may be nil.
+func (s *signedOffer) since(kept *agreement.Text) offer {
+	o := s.offer
+	if kept == nil {
+		o.Config = s.text.JSON
+		return o
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.patches[kept.Hash] == nil {
+		s.patches[kept.Hash] = agreement.Diff(kept, s.text)
+	}
+	o.Patch = s.patches[kept.Hash]
+	return o
 }
 
 // A delivery is an offer that a node has heard, and in which of its runs.
 type delivery struct {
-	offer       *offer
+	offer       *signedOffer
 	incarnation uint64
 }
 
-// deliverOffers sends a node the offers that it has yet to hear.
-func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*offer) {
+// deliverOffers sends a node the offers that it has yet to hear. After a failure it sends a whole config.
+func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*signedOffer) {
 	var sent [2]delivery // of the config that is held, and of the one that is applied
+	var kept *agreement.Text
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case offers := <-due:
 			heard, _ := n.mesh.Heard(node)
+			if heard.Incarnation != sent[0].incarnation {
+				kept = nil
+			}
 			for i, o := range offers {
-				if d := (delivery{o, heard.Incarnation}); d != sent[i] && len(askEach(n.ctx, n.mesh, []mesh.NodeID{node}, offerMethod, *o)) > 0 {
+				d := delivery{o, heard.Incarnation}
+				if d == sent[i] {
+					continue
+				}
+				answer, answered := askEach(n.ctx, n.mesh, []mesh.NodeID{node}, offerMethod, o.since(kept))[node]
+				if answered {
 					sent[i] = d
+				}
+				if kept = nil; answer.Kept {
+					kept = o.text
 				}
 			}
 		}

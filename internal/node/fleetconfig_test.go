@@ -212,11 +212,11 @@ func TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig(t *testing.T) {
 		nodes := b.start("/first", "a b c d e")
 		var heard atomic.Pointer[node.Offer]
 		thief := b.impostor("f", func(m *mesh.Mesh) {
-			mesh.Handle(m, node.OfferMethod, func(_ context.Context, _ mesh.NodeID, o node.Offer) (struct{}, error) {
+			mesh.Handle(m, node.OfferMethod, func(_ context.Context, _ mesh.NodeID, o node.Offer) (node.Receipt, error) {
 				if o.Held {
 					heard.Store(&o)
 				}
-				return struct{}{}, nil
+				return node.Receipt{}, nil
 			})
 		})
 		leader := b.leader(nodes)
@@ -253,12 +253,12 @@ func TestANodeThatHangsHoldsUpNoOtherNodesFleetConfig(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
 		b.impostor("f", func(m *mesh.Mesh) {
-			mesh.Handle(m, node.OfferMethod, func(context.Context, mesh.NodeID, node.Offer) (struct{}, error) {
+			mesh.Handle(m, node.OfferMethod, func(context.Context, mesh.NodeID, node.Offer) (node.Receipt, error) {
 				select {
 				case <-time.After(5 * time.Second):
 				case <-b.Context().Done():
 				}
-				return struct{}{}, nil
+				return node.Receipt{}, nil
 			})
 		})
 		for i := range 5 {

@@ -2,80 +2,90 @@ package node
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/rpc"
-	"prearm/internal/core/fleet"
+	"prearm/internal/core/agreement"
 	"prearm/internal/sys/clock"
 )
 
-// A node takes a fleet config when three nodes have signed exactly the same one, and it may be one of the three.
-// A node signs the config that it holds, and a newer one that its seat in the fleet group has
-// applied. So neither a stolen node nor a seat whose state is wrong can put a config in force, even on its own node.
-//
-// It saves the signatures with the config, so one holder can prove a config to all the rest. Without that, nodes
-// that hold different configs could never agree while the fleet group has no leader, nor elect one until they did.
-//
-// Any node that the authority has certified can sign, and not only one with a seat. So a node
-// that was away while every seat moved needs no chain of configs to know whom to trust.
-const (
-	// fleetConfigQuorum is a majority of a group's seats.
-	fleetConfigQuorum = topology.Voters/2 + 1
-	// survivorsQuorum is the quorum for a node that has no fleet config at all, once the authority has named the members.
-	// After the loss of three disks of five, only two are left to offer one. The node cannot know who has
-	// been removed since its identity was written, so it cannot itself tell those from two retired identities.
-	survivorsQuorum = 2
-	// signaturesKept is how many of a node's latest offers are remembered. Seats apply a burst of changes at different times.
-	signaturesKept = 8
-)
+// This file hears other nodes' offers of a fleet config. Package agreement has the rules.
 
-var offerMethod = rpc.JSON[offer, struct{}]("node.config")
+var offerMethod = rpc.JSON[offer, receipt]("node.config")
 
 // An offer is a fleet config that one node vouches for.
 type offer struct {
 	// Config is not decoded, since it is signed as bytes. And a config in a newer format must
-	// reach adopt, which says why the node has to stop.
-	Config    json.RawMessage
+	// reach adopt, which says why the node has to stop. Patch, unless nil, stands in for it.
+	Config    json.RawMessage  `json:",omitempty"`
+	Patch     *agreement.Patch `json:",omitempty"`
 	Signature mesh.Signature
 	// Held says that the sender has it on its disk, and Proof is the signatures on which it took it.
 	Held  bool             `json:",omitempty"`
 	Proof []mesh.Signature `json:",omitempty"`
 }
 
-// signed returns what a signature covers. The certificates are of this cluster alone.
-func (o *offer) signed() []byte {
-	return fmt.Appendf(nil, "prearm fleet config\n%x", sha256.Sum256(o.Config))
+// A receipt answers an offer. Kept says that the next may be a patch of this one.
+type receipt struct{ Kept bool }
+
+func (o *offer) hash() agreement.Hash {
+	if o.Patch != nil {
+		return o.Patch.To
+	}
+	return agreement.HashOf(o.Config)
 }
 
-func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (heard struct{}, _ error) {
-	c := new(fleet.Config)
-	if err := json.Unmarshal(o.Config, c); err != nil {
-		return heard, err
+// signedText returns what a signature covers. The certificates are of this cluster alone.
+func signedText(config agreement.Hash) []byte { return []byte("prearm fleet config\n" + config) }
+
+// offersHeard guards the record of what peers have said.
+type offersHeard struct {
+	sync.Mutex
+	agreement.Record[mesh.Signature]
+}
+
+// note returns an offer's config, and records whether the sender holds it.
+func (h *offersHeard) note(from mesh.NodeID, o *offer) (text *agreement.Text, err error) {
+	hash := o.hash()
+	h.Lock()
+	defer h.Unlock()
+	switch text = h.Kept(hash); {
+	case text != nil:
+	case o.Patch != nil:
+		text, err = o.Patch.Apply(h.Kept(o.Patch.From))
+	default:
+		text, err = agreement.Read(o.Config)
 	}
+	if err != nil {
+		return nil, err
+	}
+	h.Keep(text)
 	if o.Held {
-		n.holders.note(from, c.Edition())
+		h.NoteHeld(from, text.Config.Edition())
+	}
+	return text, nil
+}
+
+func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (receipt, error) {
+	text, err := n.offers.note(from, &o)
+	if err != nil {
+		return receipt{}, err
 	}
 	held := n.fleetConfig.Load()
-	if !c.Newer(held) {
-		return heard, nil
+	if !text.Config.Newer(held) {
+		return receipt{Kept: true}, nil
 	}
-	authority, message := n.cfg.Identity.Credentials.Authority, o.signed()
-	if signer, err := o.Signature.Verify(authority, message); err != nil || signer != from || len(o.Proof) > fleetConfigQuorum {
-		return heard, errors.New("the fleet config is not rightly signed")
+	authority, message := n.cfg.Identity.Credentials.Authority, signedText(text.Hash)
+	if signer, err := o.Signature.Verify(authority, message); err != nil || signer != from || len(o.Proof) > agreement.Quorum {
+		return receipt{}, errors.New("the fleet config is not rightly signed")
 	}
-	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), fleetConfigQuorum
-	if members := n.vouchedFor.Load(); held.Version == 0 && members != nil {
-		maps.DeleteFunc(signers, func(id mesh.NodeID, _ mesh.Signature) bool { return !slices.Contains(*members, id) })
-		quorum = survivorsQuorum
-	}
+	n.offers.Lock()
+	signers := n.offers.NoteSigned(from, text.Hash, o.Signature)
+	n.offers.Unlock()
 	// A proof does not show that a config is recent. A node with none to compare would take an old one from a lone thief.
 	if held.Version > 0 {
 		for _, s := range o.Proof {
@@ -84,18 +94,12 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 			}
 		}
 	}
-	var proof []mesh.Signature
-	for _, id := range slices.Sorted(maps.Keys(signers)) {
-		if peer, _ := held.Topology.Node(id); peer.State != topology.Removed && !signers[id].Predates(peer.Loss) && len(proof) < quorum {
-			proof = append(proof, signers[id])
-		}
-	}
-	if len(proof) == quorum {
-		n.adopt(c, proof)
+	if proof := agreement.Proof(held, signers, n.vouchedFor.Load()); proof != nil {
+		n.adopt(text.Config, proof)
 	} else if held.Version == 0 {
-		return heard, errors.New("its disk is empty, and it waits for more offers") // so that this one is made again
+		return receipt{}, errors.New("its disk is empty, and it waits for more offers") // so that this one is made again
 	}
-	return heard, nil
+	return receipt{Kept: true}, nil
 }
 
 // TakeSurvivorsConfig has a node with an empty disk take the fleet config that any two of the members
@@ -111,50 +115,9 @@ func (n *Node) TakeSurvivorsConfig(ctx context.Context, members []topology.NodeI
 	return nil
 }
 
-// signatures remembers each node's latest signatures of configs that were newer than this node's.
-type signatures struct {
-	mu sync.Mutex
-	by map[mesh.NodeID][]signature // oldest first
-}
-
-type signature struct {
-	message string
-	mesh.Signature
-}
-
-// note records a node's signature, and returns all that are known of the same message.
-func (s *signatures) note(from mesh.NodeID, signed signature) map[mesh.NodeID]mesh.Signature {
-	same := func(other signature) bool { return other.message == signed.message }
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.by == nil {
-		s.by = make(map[mesh.NodeID][]signature)
-	}
-	latest := append(slices.DeleteFunc(s.by[from], same), signed)
-	s.by[from] = latest[max(len(latest)-signaturesKept, 0):]
-	signers := make(map[mesh.NodeID]mesh.Signature)
-	for id, list := range s.by {
-		if i := slices.IndexFunc(list, same); i >= 0 {
-			signers[id] = list[i].Signature
-		}
-	}
-	return signers
-}
-
-// removalNotices remembers the peers that have said that this node was removed. They refuse its
-// connections, so it cannot learn that from a fleet config.
-type removalNotices struct {
-	mu sync.Mutex
-	by map[mesh.NodeID]bool
-}
-
-// confirm records a peer's notice, and reports whether three peers have now given one.
-func (d *removalNotices) confirm(peer mesh.NodeID) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.by == nil {
-		d.by = make(map[mesh.NodeID]bool)
-	}
-	d.by[peer] = true
-	return len(d.by) >= fleetConfigQuorum
+// confirmRemoval is [agreement.Record.NoteRemoved].
+func (h *offersHeard) confirmRemoval(by mesh.NodeID) bool {
+	h.Lock()
+	defer h.Unlock()
+	return h.NoteRemoved(by)
 }
