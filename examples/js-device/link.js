@@ -33,6 +33,8 @@ class Link {
   #greeted = new Set(); // the addresses whose notices have drawn a hello since the last turn
   #nextGateway; // overrides the next turn, after a theft
   #seats; // the numbers of the nodes that hold our shard, once a reply has named them
+  #strangers = 0; // counts the replies that have named a node which the directory lacks
+  #seeking = false; // the hellos under way are for a newer directory alone
 
   constructor({ now, credential, deviceKey, disk, transport, log }) {
     this.#now = now;
@@ -140,19 +142,32 @@ class Link {
     this.#open = undefined;
     if (reply.restart === undefined) {
       this.gateways.answered(gateway, reply.resend);
-      if (reply.gateways) this.gateways.useNumbers(reply.gateways);
+      if (reply.renew || this.#lacksNodes(reply)) { // step 4
+        this.#seeking = !reply.renew;
+        this.#sayHello(gateway);
+      } else if (reply.gateways) {
+        this.gateways.useNumbers(reply.gateways);
+      }
       this.#seats = reply.seats ?? this.#seats;
-      if (reply.renew) this.#sayHello(gateway); // step 4
     } else {
       this.gateways.answered(gateway);
     }
     this.onReply(reply, open.request, open.sentAt);
   }
 
+  // lacksNodes says whether to ask for a newer directory. There may be none, so it asks ever less often.
+  #lacksNodes(reply) {
+    const listed = (number) => number === 0 || this.#trust.directory?.nodes.some((node) => node.number === number);
+    if ([...reply.gateways ?? [], ...reply.seats ?? []].every(listed)) return false;
+    this.#strangers += 1;
+    return Number.isInteger(Math.log2(this.#strangers));
+  }
+
   #takeNotice(gateway, notice, asked) { // step 3
     const awaited = asked === this.#newest || this.#open !== undefined; // on a slow line it has been given up by now
     if (!awaited || !asked?.id.equals(notice.subarray(1)) || this.#greeted.has(gateway.udp)) return;
     this.#greeted.add(gateway.udp);
+    this.#seeking = false;
     this.#sayHello(gateway);
   }
 
@@ -180,6 +195,7 @@ class Link {
     const stolen = old !== undefined && directory.lastTheft > old.serial;
     this.#trust.directory = directory;
     this.#downloads.clear();
+    this.#strangers = 0;
     if (stolen) delete this.#trust.key;
     this.onDirectory(directory);
     this.#disk.sync();
@@ -192,7 +208,7 @@ class Link {
       this.gateways.newRound();
       this.#nextGateway = sameGateway;
       this.onTheft();
-    } else if (sameGateway) {
+    } else if (sameGateway && !(this.#seeking && this.#trust.key)) {
       this.#sayHello(sameGateway);
     }
   }

@@ -3,6 +3,7 @@ package handshake
 import (
 	"bytes"
 	"crypto/rand"
+	"math/bits"
 	"slices"
 
 	"prearm/protocol/checkin"
@@ -88,6 +89,10 @@ type Client struct {
 	// partial has the start of a newer directory from each gateway. On a slow line several are sending
 	// at once, and neither they nor a stolen node may make the device start another's again.
 	partial map[int][]byte
+	// strangers counts the replies that have named a node which the directory lacks.
+	strangers uint
+	// seeking says that the hellos under way are for a newer directory alone, since the key is good.
+	seeking bool
 }
 
 // NewClient returns a client that starts with the directory and the key in kept, if there are any.
@@ -249,13 +254,29 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	if first && c.renewing {
 		c.prepareToReport(reply.Seats, message)
 	}
+	result := Result{Replied: true}
 	switch {
 	case first && reply.Renew:
-		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
-	case first && reply.Gateways != (checkin.Gateways{}) && c.kept.Directory != nil:
-		return Result{Replied: true, Redirected: true, Preferred: c.useGateways(reply.Gateways)}
+		c.seeking, result.Send = false, c.appendHello(nil, gateway)
+	case first && c.kept.Directory != nil:
+		if c.renewing && c.lacksNodes(reply) {
+			c.seeking, result.Send = true, c.appendHello(nil, gateway)
+		} else if reply.Gateways != (checkin.Gateways{}) {
+			result.Redirected, result.Preferred = true, c.useGateways(reply.Gateways)
+		}
 	}
-	return Result{Replied: true}
+	return result
+}
+
+// lacksNodes reports whether to ask for a newer directory, because a reply names
+// a node that is not listed. There may be no newer one, so it asks ever less often.
+func (c *Client) lacksNodes(reply *checkin.Reply) bool {
+	stranger := func(id uint16) bool { return id != 0 && c.kept.Directory.Node(id) == nil }
+	if !slices.ContainsFunc(reply.Gateways[:], stranger) && !slices.ContainsFunc(reply.Seats[:], stranger) {
+		return false
+	}
+	c.strangers++
+	return bits.OnesCount(c.strangers) == 1
 }
 
 // prepareToReport does the next report's public-key arithmetic ahead of the dip.
@@ -298,7 +319,7 @@ func (c *Client) receiveNotice(request []byte, gateway int) Result {
 	if *greeted || !ours {
 		return Result{}
 	}
-	*greeted = true
+	*greeted, c.seeking = true, false
 	return Result{Send: c.appendHello(nil, gateway)}
 }
 
@@ -336,6 +357,10 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
 	c.partial = nil
 	c.useDirectory(d)
+	if !theft && c.seeking && c.key != (seal.Key{}) {
+		c.nonce, c.seeking = Nonce{}, false
+		return Result{Changed: true}
+	}
 	if !theft {
 		return Result{Changed: true, Send: c.appendHello(nil, gateway)}
 	}
@@ -348,7 +373,7 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 
 // useDirectory keeps the gateways that are still listed, and replaces the rest.
 func (c *Client) useDirectory(d *directory.Directory) {
-	c.kept.Directory = d
+	c.kept.Directory, c.strangers = d, 0
 	var gateways [len(c.gateways)]*directory.Node
 	for i, old := range c.gateways {
 		if n := d.At(old.UDP); !slices.Contains(gateways[:], n) {

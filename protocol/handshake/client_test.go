@@ -213,6 +213,35 @@ func TestANodeSteersOnlyAmongTheSigned(t *testing.T) {
 	}
 }
 
+func TestAHomeFetchesTheDirectoryAloneWhenItIsToldOfANewNode(t *testing.T) {
+	grown := newCluster(6)
+	five := directory.Directory{Serial: grown.Directory.Serial, Nodes: grown.Directory.Nodes[:5]}.Sign(grown.Authority.Private())
+	six := directory.Directory{Serial: five.Serial + 1, Nodes: grown.Directory.Nodes}.Sign(grown.Authority.Private())
+	client := newClient(grown, handshake.Kept{Directory: five, Key: grown.Key(home)})
+	hellos := func(checkIns int, reply checkin.Reply) (count int) {
+		for range checkIns {
+			client.Open(&checkin.Request{Number: 1})
+			for message := client.Send(nil, 0); message != nil; message = client.Receive(asking(grown, reply)(message), 0, new(checkin.Reply)).Send {
+				if handshake.IsHello(message) {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	named := checkin.Reply{Gateways: checkin.Gateways{6, 1, 2, 3, 4}}
+	if grown.Directory = five; hellos(15, named) != 4 {
+		t.Error("it does not ask ever less often for a node that is in no directory")
+	}
+	if grown.Directory = six; hellos(3, checkin.Reply{}) != 0 {
+		t.Error("it asks for a directory that it does not need")
+	}
+	const pieces = 2 // one more hello would draw a welcome
+	if count := hellos(3, named); count != pieces || !slices.Contains(gatewaysOf(client), 6) {
+		t.Errorf("after %d hellos its gateways are %v", count, gatewaysOf(client))
+	}
+}
+
 func TestADeviceWhoseGatewaysAreAllGoneTriesTheOthers(t *testing.T) {
 	c := newCluster(15)
 	client, tried := newClient(c, handshake.Kept{Directory: c.Directory, Key: c.Key(home)}), map[uint16]bool{}

@@ -101,7 +101,7 @@ func fields(object []byte) (all []field) {
 		err = decoder.Decode(&value)
 		all = append(all, field{name, object[start:decoder.InputOffset()]})
 	}
-	return all
+	return append(all, field{text: object[decoder.InputOffset():]})
 }
 
 // common returns how many bytes two texts share at their start, and then at their end.

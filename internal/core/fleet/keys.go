@@ -138,8 +138,14 @@ func (s *State) rotate(r Rotate) (string, *Refusal) {
 	return fmt.Sprintf("made the secret of epoch %d", keys.Epoch), nil
 }
 
-// publish takes a newer directory. It also asks for a new secret, which brings
-// every home to a handshake, and so to the directory. If the directory tells of a
+// onlyAdds reports whether a home that keeps the held directory trusts nothing that the next has dropped.
+func onlyAdds(held, next *directory.Directory) bool {
+	dropped := func(n directory.Node) bool { return !slices.Contains(next.Nodes, n) }
+	return next.LastTheft == held.LastTheft && len(next.Nodes) > len(held.Nodes) && !slices.ContainsFunc(held.Nodes, dropped)
+}
+
+// publish takes a newer directory. Unless that only adds nodes, it also asks for a new secret, which
+// brings every home to a handshake, and so to the directory. If the directory tells of a
 // theft, the same step destroys the old secrets and tells the shards.
 func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 	next, err := directory.Open(s.Config.Keys.Authority, signed)
@@ -149,7 +155,8 @@ func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 	if slices.Equal(signed, s.Config.Keys.Directory) {
 		return "", nil
 	}
-	switch held, err := s.Config.Keys.OpenDirectory(); {
+	held, err := s.Config.Keys.OpenDirectory()
+	switch {
 	case err != nil:
 	case next.Serial <= held.Serial:
 		return "", refuse(Conflict, "directory %d is no newer than the cluster's %d: sign another", next.Serial, held.Serial)
@@ -160,8 +167,10 @@ func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 	}
 	keys := s.changeKeys()
 	keys.Directory = signed
+	if err != nil || keys.Skip > 0 || !onlyAdds(held, next) { // after a loss, homes may hold a directory that is forgotten
+		keys.Wanted = true
+	}
 	keys.Skip = 0
-	keys.Wanted = true
 	gateways := make([]string, len(next.Nodes))
 	for i, n := range next.Nodes {
 		gateways[i] = fmt.Sprintf("node %d at %s", n.ID, n.UDP)

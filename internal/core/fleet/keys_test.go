@@ -62,6 +62,26 @@ func TestADirectoryNeverGoesBack(t *testing.T) {
 	g.refuses(publish(1), "no newer")
 }
 
+func TestOnlyADirectoryThatDropsANodeCallsForANewSecret(t *testing.T) {
+	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	for i, step := range []struct {
+		nodes  []directory.Node
+		wanted bool
+	}{
+		{[]directory.Node{{ID: 1}}, true},
+		{[]directory.Node{{ID: 1}, {ID: 2}}, false},
+		{[]directory.Node{{ID: 2}, {ID: 3}, {ID: 4}}, true},
+		{[]directory.Node{{ID: 2, UDP: "elsewhere"}, {ID: 3}, {ID: 4}, {ID: 5}}, true},
+	} {
+		g.must(Command{Rotate: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
+		g.must(Command{Publish: directory.Directory{Serial: uint64(1 + i), Nodes: step.nodes}.Sign(authority).Signed})
+		if g.Config.Keys.Wanted != step.wanted {
+			t.Errorf("after %v, a new secret is wanted: %v", step.nodes, !step.wanted)
+		}
+	}
+}
+
 func TestAnAcceptedLossBarsTheSerialsThatItMayHaveTakenBack(t *testing.T) {
 	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
