@@ -1,6 +1,6 @@
 # N60: checking signatures could collapse a starved leader
 
-- **Status.** The collapse is mended. **Open:** a starved cluster saves reports later than before they were signed, and some leases lapse.
+- **Status.** Fixed, for devices that send [tags](../proof-of-reports.md). A starved cluster still saves late the reports that are only signed.
 - **Found by** a tester of the core, on real processes. The signatures of [S13](S13-what-a-stolen-node-leaves.md) brought it in.
 - **Symptom.** 48,000 homes stormed five nodes that each got under a tenth of a core for 100 s. In three runs 3,661 to 12,913 leases lapsed, and the reserve fell to 85%. Promise 8 says that a storm never collapses the cluster.
 - **Cause.** The leader checked every signature of every gateway's batch before it committed any. Each batch outlasted its gateway's 10 s, and all its work was thrown away, with the plain renewals that it carried.
@@ -11,4 +11,6 @@
 - **Cost.** None unless a batch takes over 4 s to check. Then some reports are saved a check-in later.
 - **Attacked.** The first case was run once more on real processes, on a busy machine. Every promise of `prearm sim check` was kept, and 101.4% was deliverable at the least. But 317 leases lapsed, and the median report took 94 s, so most were saved only after the starving had ended.
   53 homes were still waiting when the run ended, 21 s after it. By reading, a report that is not checked is never called saved.
-- **What is left.** A leader must check each signature (promise 9), and that takes processor time that a starved one lacks. `shardserver.TestAStarvedLeaderLeavesNoReportForALaterCheckIn` is expected to fail.
+- **The rest of the fix.** A report with tags needs no public-key arithmetic, so no limit of time applies to its check. `shardserver.TestAStarvedLeaderLeavesNoReportForALaterCheckIn` was expected to fail, and passes with homes that send them.
+  The run on starved processes has not been repeated.
+- **What is left.** A report with no tags has its signature checked by two nodes, for 2.5 s an entry at most. A home whose report is left over is asked back in 2 to 4 s, and not at its next usual check-in.

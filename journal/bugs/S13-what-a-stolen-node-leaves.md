@@ -35,8 +35,8 @@
   the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. At full size [`storm-kill` went from 1.0 to 3.2 s, and `storm-field` from 3.3 to 9.6 s](../../docs/benchmarks.md#what-the-bug-fixes-cost). Checking signatures in batches would win some back.
 - **Beyond it.** A thief that leads a shard can put what it likes in the log, as can any node that [lies inside Raft](../../docs/security.md#limits).
   Only the leader checks, and a stolen node that goes on running will lead some shards, so the fix stops only a thief that keeps out of Raft.
-- **Still open.** `shardserver.TestAStolenLeaderCannotForgeAReport` is expected to fail: its thief keeps every rule of Raft, and only leaves out the check. The guide's way out is a restore from before the theft, which forgets what was done since.
-  No fix was tried. Every replica would have to check, with the signatures in the log: five times the work, and 66 bytes more for each request. A leader that lies in other ways could still corrupt its shard.
+- **Fixed for a leader too.** It was thought that every replica would have to check every signature. Instead each demands [two nodes' vouchers](../proof-of-reports.md) for an entry, and those nodes check a hash, so the cost above is gone as well.
+  `shardserver.TestAStolenLeaderCannotForgeAReport` was expected to fail, and passes. Its thief keeps every rule of Raft, and tries ten kinds of false entry. A leader that lies in other ways could still corrupt its shard.
 
 ## A report that was thrown away is lost after 42 more
 
