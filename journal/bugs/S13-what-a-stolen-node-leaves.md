@@ -1,6 +1,6 @@
 # S13: five things that a stolen node can do
 
-- **Status.** Open in part. Forged reports are mended unless the thief leads the shard. The two retired identities are mended. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
+- **Status.** Open in part. Forged reports are mended, even if the thief leads the shard. The two retired identities are mended. A wrong time is mended unless the home reboots. A report that was thrown away is still lost after 42 more, and a thief still commands the fleet. The review of 4872d94 read them in the limits of `docs/security.md`. A second reader gave [verdicts](checker.md#proofs-that-no-fix-is-possible) on the first proofs; that of the wrong time is newer.
 - **Found by** the review of 4872d94.
 - **Attacked.** The first fixes by reading only. Then the signatures, and the authority's naming of two survivors:
   - *On real processes,* the drill for a stolen node passed. A cluster became whole after losing two disks, and after losing three: with one of those stopped, after a blackout, and with survivors that differ.

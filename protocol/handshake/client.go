@@ -374,6 +374,9 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 // useDirectory keeps the gateways that are still listed, and replaces the rest.
 func (c *Client) useDirectory(d *directory.Directory) {
 	c.kept.Directory, c.strangers = d, 0
+	if c.pairs.from != nil {
+		c.pairs.follow(c.config.Key, c.pairs.seats, d) // after a restore every node has a new key
+	}
 	var gateways [len(c.gateways)]*directory.Node
 	for i, old := range c.gateways {
 		if n := d.At(old.UDP); !slices.Contains(gateways[:], n) {

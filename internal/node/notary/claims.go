@@ -3,6 +3,7 @@ package notary
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,11 +32,14 @@ type claim struct {
 	place   int // in its batch
 	device  checkin.DeviceID
 	body    []byte
-	proof   checkin.Proof
+	proof   checkin.Proof     // nil if it has none, or if the leader sent only the tag
+	tag     checkin.Tag       // this node's, or zero
 	public  checkin.PublicKey // zero unless the device is enrolled
 	pair    handshake.PairKey
 	verdict verdict
 }
+
+func (c *claim) hasTag() bool { return c.tag != checkin.Tag{} }
 
 func (c *claim) genuine() bool { return c.verdict >= tagged }
 
@@ -48,10 +52,19 @@ type docket struct {
 
 var dockets = sync.Pool{New: func() any { return new(docket) }}
 
-// open returns the docket of a batch as the gateways sent it. Put it back in dockets afterwards.
-func (n *Notary) open(sent shard.Batch) *docket {
+// newDocket returns one with room for a batch of the given size. Put it back in dockets afterwards.
+func (n *Notary) newDocket(size int) *docket {
 	d := dockets.Get().(*docket)
-	*d = docket{batch: d.batch[:0], claims: d.claims[:0], until: n.cfg.Clock.Now().Add(checkingTime)}
+	*d = docket{batch: slices.Grow(d.batch[:0], size), claims: d.claims[:0], until: n.cfg.Clock.Now().Add(checkingTime)}
+	return d
+}
+
+// leastClaim is about the size of the shortest request that has a report, tags and a signature.
+const leastClaim = 160
+
+// open returns the docket of a batch as the gateways sent it.
+func (n *Notary) open(sent shard.Batch) *docket {
+	d := n.newDocket(len(sent))
 	var q checkin.Request
 	var scratch []byte
 	place := 0
@@ -59,7 +72,11 @@ func (n *Notary) open(sent shard.Batch) *docket {
 		body, proof, err := q.DecodeSigned(scratch[:0], request)
 		d.batch = d.batch.Append(id, body)
 		if err == nil && q.HasReports() {
-			d.claims = append(d.claims, claim{place: place, device: id, body: d.batch[len(d.batch)-len(body):], proof: proof})
+			if len(d.claims) == 0 {
+				d.claims = slices.Grow(d.claims, len(sent)/leastClaim)
+			}
+			tag, _ := proof.Tag(n.signer.node)
+			d.claims = append(d.claims, claim{place: place, device: id, body: d.batch[len(d.batch)-len(body):], proof: proof, tag: tag})
 		}
 		scratch, place = body, place+1
 	}
@@ -79,17 +96,17 @@ func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine sha
 	n.pairs.recall(d.claims)
 	var hard []*claim
 	for i := range d.claims {
-		if c := &d.claims[i]; c.proof == nil || c.public == (checkin.PublicKey{}) {
+		if c := &d.claims[i]; c.proof == nil && !c.hasTag() || c.public == (checkin.PublicKey{}) {
 			c.verdict = forged
 		} else if !n.checkTag(c) {
 			hard = append(hard, c)
 		}
 	}
 	n.inTime(ctx, d, hard, func(c *claim) {
-		if _, has := c.proof.Tag(n.signer.node); has && c.pair == (handshake.PairKey{}) {
+		if c.hasTag() && c.pair == (handshake.PairKey{}) {
 			c.pair = n.pairs.learn(c.public)
 		}
-		if !n.checkTag(c) {
+		if !n.checkTag(c) && c.proof != nil {
 			n.checkSignature(c)
 		}
 	})
@@ -102,7 +119,7 @@ func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine sha
 }
 
 func (n *Notary) checkTag(c *claim) bool {
-	if tag, has := c.proof.Tag(n.signer.node); has && c.pair.Made(tag, c.device, c.body) {
+	if c.hasTag() && c.pair.Made(c.tag, c.device, c.body) {
 		c.verdict = tagged
 	}
 	return c.verdict == tagged

@@ -42,7 +42,7 @@ func (n *Notary) Prove(ctx context.Context, id shard.ID, sent shard.Batch, leadi
 		c.Directory, g.tally.Signers = d.Signed, shard.SignersOf(d)
 	}
 	if len(g.docket.claims) > 0 {
-		if err := g.gather(ctx, append(wire.Uint(nil, id), sent...)); err != nil {
+		if err := g.gather(ctx); err != nil {
 			return Case{}, err
 		}
 	}
@@ -61,15 +61,17 @@ type gathering struct {
 	seats           []topology.NodeID // the others, in the order in which to ask them
 	asked, answered int
 	answers         chan shard.Voucher
+	// disputed says that a seat has left out a claim, so that later questions have signatures too. Each seat may get one of those.
+	disputed bool
 }
 
 // gather checks the claims while another seat does. It asks more seats only if that one is slow, or leaves a claim out.
-func (g *gathering) gather(ctx context.Context, question []byte) error {
+func (g *gathering) gather(ctx context.Context) error {
 	asking, stop := context.WithTimeout(ctx, gatheringTime)
 	defer stop()
 	g.seats = g.otherSeats(g.id)
-	g.answers = make(chan shard.Voucher, len(g.seats))
-	g.askNext(asking, question)
+	g.answers = make(chan shard.Voucher, 2*len(g.seats))
+	g.askNext(asking)
 
 	began := time.Now()
 	genuine, err := g.check(ctx, g.id, g.docket)
@@ -87,11 +89,11 @@ func (g *gathering) gather(ctx context.Context, question []byte) error {
 		case v := <-g.answers:
 			if !g.count(ctx, v) {
 				g.shun(topology.NodeID(v.Node))
-				g.askNext(asking, question)
+				g.askNext(asking)
 			}
 		case <-overdue.C:
 			g.shun(g.seats[g.asked-1])
-			g.askNext(asking, question)
+			g.askNext(asking)
 		case <-asking.Done():
 		}
 	}
@@ -118,10 +120,13 @@ func (g *gathering) unproved() (claims []*claim) {
 func (g *gathering) count(ctx context.Context, v shard.Voucher) bool {
 	g.answered++
 	if g.tally.Add(v) {
-		disputed := slices.DeleteFunc(g.unproved(), func(c *claim) bool { return c.verdict == signed || v.Genuine.Has(c.place) })
+		if !g.disputed && len(g.unproved()) > 0 {
+			g.disputed, g.seats = true, append(g.seats, g.seats[:g.asked]...)
+		}
+		denied := slices.DeleteFunc(g.unproved(), func(c *claim) bool { return c.verdict == signed || v.Genuine.Has(c.place) })
 		// Many disputes are more likely the seat's fault, and a second seat's word costs less than their signatures.
-		if len(disputed) <= fewDisputes || len(g.tally.Counted) > 2 {
-			g.inTime(ctx, g.docket, disputed, g.checkSignature)
+		if len(denied) <= fewDisputes || len(g.tally.Counted) > 2 {
+			g.inTime(ctx, g.docket, denied, g.checkSignature)
 		}
 	}
 	return len(g.unproved()) == 0
@@ -131,30 +136,19 @@ func (g *gathering) count(ctx context.Context, v shard.Voucher) bool {
 const fewDisputes = 16
 
 // askNext asks one more seat, if one is left and there is time. Its answer is a voucher that names it, and is not good if the call failed.
-func (g *gathering) askNext(ctx context.Context, question []byte) {
+func (g *gathering) askNext(ctx context.Context) {
 	if g.asked == len(g.seats) || g.asked > 0 && g.cfg.Clock.Now() >= g.docket.until {
 		return
 	}
 	seat := g.seats[g.asked]
 	g.asked++
+	question := g.question(seat)
 	go func() {
 		answer, _ := g.cfg.Mesh.Call(ctx, seat, methodVouch, question)
 		v := shard.ReadVoucher(new(wire.NewReader(answer)))
 		v.Node = uint16(seat)
 		g.answers <- v
 	}()
-}
-
-func (n *Notary) serveVouch(ctx context.Context, _ topology.NodeID, question []byte) ([]byte, error) {
-	r := wire.NewReader(question)
-	id := shard.ID(r.Uint())
-	d := n.open(r.Take(r.Len()))
-	defer dockets.Put(d)
-	genuine, err := n.check(ctx, id, d)
-	if err != nil {
-		return nil, err
-	}
-	return shard.AppendVoucher(nil, n.vouch(d.batch.Hash(id), genuine)), nil
 }
 
 func (n *Notary) shun(seat topology.NodeID) {
@@ -173,19 +167,22 @@ func (n *Notary) otherSeats(id shard.ID) []topology.NodeID {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	rank := func(seat topology.NodeID) int {
-		there, _ := layout.Node(seat)
 		switch at, failed := n.failed[seat]; {
 		case !n.cfg.Mesh.Reachable(seat):
-			return 3
-		case failed && now.Sub(at) < shunningTime:
 			return 2
-		case there.Zone != here.Zone:
+		case failed && now.Sub(at) < shunningTime:
+			return 1
+		}
+		return 0
+	}
+	distance := func(seat topology.NodeID) int {
+		if there, _ := layout.Node(seat); there.Zone != here.Zone {
 			return 1
 		}
 		return 0
 	}
 	slices.SortFunc(seats, func(a, b topology.NodeID) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(uint16(a-self), uint16(b-self)))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(distance(a), distance(b)), cmp.Compare(uint16(a-self), uint16(b-self)))
 	})
 	return seats
 }

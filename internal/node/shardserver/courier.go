@@ -2,11 +2,15 @@ package shardserver
 
 import (
 	"context"
+	"sync"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/packing"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
+
+var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A courier is the mesh as it carries check-ins. It compresses them, and times their transit.
 // A message is a zero, which no packed one begins with, then its sender's cluster time, and its body.
@@ -43,14 +47,14 @@ func (c *courier) Handle(method string, handler func(context.Context, topology.N
 }
 
 func (c *courier) wrap(body []byte) []byte {
-	room := packBuffers.Get().(*[]byte)
-	defer packBuffers.Put(room)
+	room := messageBuffers.Get().(*[]byte)
+	defer messageBuffers.Put(room)
 	*room = append(wire.Uint(append((*room)[:0], 0), c.server.Time()), body...)
-	return pack(*room)
+	return packing.Pack(*room)
 }
 
 func unwrap(message []byte) (body []byte, sent unit.UTC, err error) {
-	if message, err = unpack(message); err != nil {
+	if message, err = packing.Unpack(message); err != nil {
 		return nil, 0, err
 	}
 	r := wire.NewReader(message)

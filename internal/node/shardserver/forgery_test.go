@@ -157,8 +157,10 @@ func TestAStolenLeaderCannotForgeAReport(t *testing.T) {
 		homes := c.enroll(2)
 		p, thief, honest := c.leader(), c.afterLeader(0), c.afterLeader(1)
 		forgery := shard.Batch{}.Append(homes[0].id, aReport())
-		ask := func(batch shard.Batch) shard.Voucher {
-			answer, err := p.server.cfg.Mesh.Call(t.Context(), topology.NodeID(honest), "shard/vouch", append(wire.Uint(nil, theShard), batch...))
+		// ask has an honest seat judge a batch of one request, by what a home is said to have sent.
+		ask := func(batch, sent shard.Batch) shard.Voucher {
+			question := append(wire.Bytes(wire.Fixed(nil, uint64(theShard)), batch), sent[8:]...)
+			answer, err := p.server.cfg.Mesh.Call(t.Context(), topology.NodeID(honest), "shard/vouch", question)
 			c.must(err)
 			return shard.ReadVoucher(new(wire.NewReader(answer)))
 		}
@@ -171,15 +173,21 @@ func TestAStolenLeaderCannotForgeAReport(t *testing.T) {
 		}
 		const retired = 6
 		own, second := voucherBy(thief, thief, forgery), voucherBy(retired, retired, forgery)
-		altered := ask(homes[0].tagged(handshake.NewDeviceKey(), thief))
+		altered := ask(forgery, homes[0].tagged(handshake.NewDeviceKey(), thief))
 		altered.Genuine = own.Genuine
+		another := ask(shard.Batch{}.Append(homes[1].id, aReport()), homes[1].report())
+		if !another.Genuine.Has(0) {
+			t.Fatal("the seat does not vouch for a true report")
+		}
+		otherRequest := homes[0].key.Sign(homes[0].id, (&checkin.Request{Reports: []checkin.Report{{Number: 2}}}).Append(nil))
 
 		propose(listed)
 		propose(listed, own)
 		propose(listed, own, own)
 		propose(listed, own, voucherBy(honest, thief, forgery))
 		propose(listed, own, altered)
-		propose(listed, own, ask(homes[1].report()))
+		propose(listed, own, another)
+		propose(listed, own, ask(forgery, shard.Batch{}.Append(homes[0].id, otherRequest)))
 		propose(listed, own, second)
 		propose(listing(authority, listed.Serial-1, thief, retired), own, second)
 		propose(listing(nodeKey(thief), listed.Serial+1, thief, retired), own, second)

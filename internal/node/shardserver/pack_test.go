@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"prearm/internal/cluster/packing"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -16,7 +17,7 @@ func TestUnpackUndoesPack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		part := rapid.SliceOf(rapid.Byte()).Draw(t, "part")
 		plain := append([]byte{1}, bytes.Repeat(part, rapid.IntRange(0, 1000).Draw(t, "times"))...)
-		if got, err := unpack(pack(plain)); err != nil || !bytes.Equal(got, plain) {
+		if got, err := packing.Unpack(packing.Pack(plain)); err != nil || !bytes.Equal(got, plain) {
 			t.Fatalf("%d bytes came back as %d, with error %v", len(plain), len(got), err)
 		}
 	})
@@ -31,7 +32,7 @@ func TestEntriesAreReadPackedOrNot(t *testing.T) {
 		e.CheckIns = e.CheckIns.Append(id, q.Append(nil))
 	}
 	plain := e.Append(nil)
-	small := pack(plain)
+	small := packing.Pack(plain)
 	if len(small) > len(plain)/2 {
 		t.Errorf("packing left %d bytes of %d", len(small), len(plain))
 	}
@@ -41,9 +42,10 @@ func TestEntriesAreReadPackedOrNot(t *testing.T) {
 			t.Errorf("an entry of %d bytes gave %d reports and error %v, want %d", len(data), reports, err, devices)
 		}
 	}
+	packed := small[0]
 	huge := []byte{packed, 0xff, 0xff, 0xff, 0xff, 0x07}
 	for _, bad := range [][]byte{{packed}, huge, small[:len(small)-1], slices.Concat(small, small)} {
-		if _, err := unpack(bad); err == nil {
+		if _, err := packing.Unpack(bad); err == nil {
 			t.Errorf("unpacked %d bytes of a damaged message", len(bad))
 		}
 	}

@@ -1,4 +1,5 @@
-package shardserver
+// Package packing compresses the large messages and entries of a storm.
+package packing
 
 import (
 	"bytes"
@@ -12,19 +13,19 @@ import (
 )
 
 const (
-	// packed is the first byte of a compressed message. No entry, batch or answer starts with it.
+	// packed is the first byte of a compressed message. No plain one may start with it.
 	packed = 0xff
 	// onePacket is about the bytes that fit in one network packet. A smaller message is not compressed.
 	onePacket = 1300
 )
 
-// packBuffers pools pack's buffers, which must be about three times the size of the compressed result.
+// packBuffers pools Pack's buffers, which must be about three times the size of the compressed result.
 var packBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// pack compresses a message for the network and the log. The requests of one
+// Pack compresses a message for the network and the log. The requests of one
 // moment are much alike, and so are their answers: journal/between-nodes.md.
 // The result shares no memory with plain.
-func pack(plain []byte) []byte {
+func Pack(plain []byte) []byte {
 	if len(plain) < onePacket {
 		return bytes.Clone(plain)
 	}
@@ -34,11 +35,11 @@ func pack(plain []byte) []byte {
 	return append([]byte{packed}, s2.Encode((*room)[:cap(*room)], plain)...)
 }
 
-// unpack undoes pack.
-func unpack(message []byte) ([]byte, error) { return unpackInto(new([]byte), message) }
+// Unpack undoes Pack.
+func Unpack(message []byte) ([]byte, error) { return UnpackInto(new([]byte), message) }
 
-// unpackInto is unpack with a reusable buffer. The result points into scratch or message.
-func unpackInto(scratch *[]byte, message []byte) ([]byte, error) {
+// UnpackInto is Unpack with a reusable buffer. The result points into scratch or message.
+func UnpackInto(scratch *[]byte, message []byte) ([]byte, error) {
 	if len(message) == 0 || message[0] != packed {
 		return message, nil
 	}
