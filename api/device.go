@@ -165,6 +165,9 @@ type Device struct {
 	Revoked  time.Time `json:"revoked,omitzero"`
 	Heard    time.Time `json:"heard,omitzero"`
 
+	MovingTo   string       `json:"moving_to,omitempty" doc:"The region that it is on its way to."`
+	MovedAfter plan.Version `json:"moved_after_version,omitempty" doc:"If it has been moved: the last plan that its previous region granted."`
+
 	RevocationSigned bool `json:"revocation_signed,omitempty" doc:"It is told at its next check-in that it was revoked. A revoked device without this follows its fallback: revoke it again."`
 
 	Offer     unit.Watts           `json:"offer_w"`

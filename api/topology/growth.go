@@ -44,16 +44,21 @@ func (r Region) Open() []checkin.ShardID {
 	return r.Shards
 }
 
-// AddRegion returns t with a region that has no shard yet.
+// AddRegion returns t with a region that has no shard yet, or with a retired one back.
 func (t Topology) AddRegion(name string) (Topology, error) {
 	if _, exists := t.Region(name); exists {
-		return t, nil
+		return t.withRegion(name, func(r *Region) { r.Retired = false }), nil
 	}
 	if len(t.Regions) >= MaxRegions {
 		return t, fmt.Errorf("there are %d regions already, which is the most: use one of them", len(t.Regions))
 	}
 	t.Regions = append(slices.Clip(t.Regions), Region{Name: name})
 	return t, checkName("region", name)
+}
+
+// Retire returns t with a region retired.
+func (t Topology) Retire(name string) Topology {
+	return t.withRegion(name, func(r *Region) { r.Retired, r.Reserved = true, nil })
 }
 
 // Reserve returns t with a region that is to have the shard of a given number. That is for a shard which a restore
@@ -113,6 +118,3 @@ func (t Topology) withRegion(name string, change func(*Region)) Topology {
 	}
 	return t
 }
-
-// ShardOf returns the shard that serves a device.
-func (t Topology) ShardOf(id checkin.DeviceID) checkin.ShardID { return id.Shard() }

@@ -87,6 +87,8 @@ type Region struct {
 	Splits int `json:"splits,omitempty"`
 	// Reserved are the numbers of shards that are to join it.
 	Reserved []checkin.ShardID `json:"reserved,omitempty"`
+	// Retired says that it has no devices and no share. Its shards only keep its history.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // A Topology is the shape of a cluster.
@@ -94,6 +96,7 @@ type Topology struct {
 	Nodes   []Node   `json:"nodes"` // node n is at n-1; the removed stay
 	Regions []Region `json:"regions"`
 	Groups  []Seats  `json:"groups"` // group g is at g
+	Routes  Routes   `json:"routes,omitempty"`
 	// Taken counts the steps taken so far. It makes each topology differ from all earlier ones, so
 	// that a step worked out from an old one is detected.
 	Taken int `json:"taken"`
@@ -119,7 +122,7 @@ func (t Topology) Refound(sites []Site) (Topology, error) {
 			return Topology{}, err
 		}
 	}
-	return Topology{Regions: t.Regions, Groups: make([]Seats, len(t.Groups))}.layOut(sites)
+	return Topology{Regions: t.Regions, Routes: t.Routes, Groups: make([]Seats, len(t.Groups))}.layOut(sites)
 }
 
 func (t Topology) layOut(sites []Site) (Topology, error) {

@@ -31,7 +31,7 @@ import (
 func deviceCommand() *cobra.Command {
 	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
-		deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
+		deviceMoveCommand(), deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func regionCommand() *cobra.Command {
-	return command.Group("region", "List and add regions", regionListCommand(), regionAddCommand())
+	return command.Group("region", "List, add and retire regions", regionListCommand(), regionAddCommand(), regionRetireCommand())
 }
 
 func regionListCommand() *cobra.Command {
@@ -23,6 +23,9 @@ func regionListCommand() *cobra.Command {
 		return s.show(regions, func(t table) {
 			t.row("REGION", "SHARD", "DEVICES", "SHARE MW")
 			for _, r := range regions {
+				if r.Retired {
+					r.Name += " (retired)"
+				}
 				if len(r.Shards) == 0 {
 					t.row(r.Name, "none yet", 0, 0)
 				}
@@ -57,4 +60,19 @@ Enrol those, and then give each region its share with prearm contract set.`,
 	})
 	cmd.Flags().Uint16Var(&shard, "shard", 0, "for a region that a restore forgot: the `NUMBER` of its first shard")
 	return cmd
+}
+
+func regionRetireCommand() *cobra.Command {
+	return byAuthority(&cobra.Command{
+		Use:   "retire NAME",
+		Short: "Retire a region that has no devices and no share",
+		Long: `Retire a region that has no devices and no share. It leaves the contract and the status.
+Its history stays, and prearm region add brings it back.`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		if err := s.RetireRegion(s.ctx, args[0]); err != nil {
+			return err
+		}
+		return s.show(map[string]any{"retired": args[0]}, func(t table) { t.line("retired %s; leave it out of later contracts", args[0]) })
+	})
 }

@@ -11,7 +11,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/core/shard"
-	"prearm/protocol/checkin"
 )
 
 const rosterPage = 10_000
@@ -72,15 +71,8 @@ func deviceTagCommand() *cobra.Command {
 	var list bool
 	cmd := remote(&cobra.Command{
 		Use: "tag NAME|ID [TAG]...", Short: "Replace a device's tags, to search by", Args: cobra.MinimumNArgs(1),
-	}, func(s session, args []string) (err error) {
-		var ids []checkin.DeviceID
-		if list {
-			ids, err = readDeviceIDs(args[0])
-		} else {
-			var d api.Device
-			d, err = s.findDevice(args[0], "")
-			ids = append(ids, d.ID)
-		}
+	}, func(s session, args []string) error {
+		ids, err := s.deviceOrList(args[0], list)
 		if err != nil {
 			return err
 		}

@@ -48,3 +48,20 @@ func (s Schedule) Book(blocks []Block) (Schedule, error) {
 	slices.SortStableFunc(s.Blocks, func(a, b Block) int { return cmp.Compare(a.From, b.From) })
 	return s, nil
 }
+
+// WithoutRegion returns the schedule with no word of a region.
+func (s Schedule) WithoutRegion(name string) Schedule {
+	s.Standing.Shares, s.Standing.Covers = without(s.Standing.Shares, name), without(s.Standing.Covers, name)
+	s.Standing.Products, s.Blocks = without(s.Standing.Products, name), slices.Clone(s.Blocks)
+	for i := range s.Blocks {
+		b := &s.Blocks[i]
+		b.Shares, b.Products = without(b.Shares, name), without(b.Products, name)
+	}
+	return s
+}
+
+func without[V any](byRegion map[string]V, name string) map[string]V {
+	byRegion = maps.Clone(byRegion)
+	delete(byRegion, name)
+	return byRegion
+}

@@ -41,8 +41,10 @@ func (c *Command) subject() string {
 	switch {
 	case c.Reshape != nil:
 		return "nodes/"
-	case c.Extend != nil && c.Extend.Regions != nil:
+	case c.Extend != nil && c.Extend.Regions != nil, c.Retire != nil:
 		return "regions/"
+	case c.Move != nil:
+		return "moves/"
 	case c.Amend != nil, c.Propose != nil, c.NoBlock:
 		return "contract/"
 	case c.Grant != nil:

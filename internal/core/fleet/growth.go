@@ -69,7 +69,7 @@ func (c *Config) Full(r topology.Region, members func(shard.ID) int) bool {
 	for _, id := range r.Open() {
 		sum += members(id)
 	}
-	return len(r.Shards) == 0 || sum > len(r.Open())*c.SplitSize()
+	return !r.Retired && (len(r.Shards) == 0 || sum > len(r.Open())*c.SplitSize())
 }
 
 // SplitSize returns how many members fill a shard.

@@ -62,5 +62,9 @@ func (s *Shard) raiseVersionFloor() {
 	if len(s.roster.members) > 0 {
 		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[0].Enrolled))
 	}
+	for _, stay := range s.roster.stays { // a device that has come from an older shard has been granted plans for longer
+		i, _ := s.roster.positions.Find(stay.Device)
+		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[i].Enrolled))
+	}
 	s.versionFloor = max(s.versionFloor, min(plan.Version(lifetime/versionInterval), maxVersionFloor))
 }

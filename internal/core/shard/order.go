@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"errors"
+	"slices"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -27,7 +28,20 @@ type Order struct {
 	Disown bool `json:",omitempty"`
 
 	Suspension Suspension `json:",omitzero"`
+	Transfer   *Transfer  `json:",omitempty"`
 	Edit       *Edit      `json:",omitempty"`
+}
+
+// Devices returns those that the order must find in its shard. A name is forgotten in every shard that has had it.
+func (o *Order) Devices() []checkin.DeviceID {
+	named := []checkin.DeviceID{o.Suspension.Device}
+	for _, r := range o.Revoke {
+		named = append(named, r.Device)
+	}
+	if o.Edit != nil && !o.Edit.Forget {
+		named = append(named, o.Edit.Devices...)
+	}
+	return slices.DeleteFunc(named, func(id checkin.DeviceID) bool { return id == 0 })
 }
 
 // A Place puts a shard's orders in sequence. The Number alone would not do: it can go back when an epoch
@@ -57,6 +71,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		return nil, s.applySuspension(o.Suspension)
 	case o.Edit != nil:
 		s.edit(o.Edit)
+	case o.Transfer != nil:
+		s.transfer(o.Transfer)
 	}
 	return nil, nil
 }
@@ -76,6 +92,8 @@ func appendOrder(b []byte, o *Order) []byte {
 	}
 	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
+	b = appendTransfer(b, o.Transfer)
+
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
 
@@ -87,6 +105,8 @@ func readOrder(r *wire.Reader) *Order {
 	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
+	o.Transfer = readTransfer(r)
+
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)
 	return o

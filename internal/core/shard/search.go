@@ -135,7 +135,7 @@ const leastIDDigits = 6
 func (s *Shard) Search(q Search) (found Found) {
 	mayBeID := len(q.Text) >= leastIDDigits && strings.Trim(q.Text, "0123456789abcdef") == ""
 	for i := range s.contacts {
-		if q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
+		if s.contacts[i].travel.presence == Gone || q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
 			continue
 		}
 		state, cause := s.standing(i)

@@ -58,7 +58,7 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 		if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
 			return nil, shard.ErrNotEnrolled
 		}
-		devices[id.Shard()] = append(devices[id.Shard()], id)
+		devices[s.shardOf(id)] = append(devices[s.shardOf(id)], id)
 	}
 	err := inParallel(devices, func(id shard.ID, own []checkin.DeviceID) error {
 		_, err := s.cfg.Shards.Enrolments(ctx, id, own)
@@ -106,7 +106,9 @@ func (s *Server) forgetDevice(ctx context.Context, in *DevicePath) (*struct{}, e
 		return nil, conflict("%q is still enrolled: revoke it first", d.Name)
 	}
 	return nil, s.order(ctx, fleet.Command{
-		Note:   fmt.Sprintf("forgot device %v", d.ID),
-		Orders: []fleet.Order{{Shard: d.ID.Shard(), Order: shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{d.ID}, Forget: true}}}},
+		Note: fmt.Sprintf("forgot device %v", d.ID),
+		Orders: each(s.cfg.FleetConfig().Topology.Routes.Of(d.ID).Shards, func(id shard.ID) fleet.Order {
+			return fleet.Order{Shard: id, Order: shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{d.ID}, Forget: true}}}
+		}),
 	})
 }

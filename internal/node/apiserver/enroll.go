@@ -78,7 +78,7 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 		if _, exists := config.Topology.RegionOf(id.Shard()); !exists {
 			return nil, shard.ErrNotEnrolled
 		}
-		rows[id.Shard()] = append(rows[id.Shard()], row)
+		rows[config.Topology.ShardOf(id)] = append(rows[config.Topology.ShardOf(id)], row)
 	}
 	ordered := config.Rollout.Ordered.Terms
 	terms := api.DeviceTerms{Lease: api.InSeconds(ordered.Lease), Sustain: api.InSeconds(ordered.Sustain)}

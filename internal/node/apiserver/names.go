@@ -26,7 +26,8 @@ func ownersOf(applicants []api.Applicant) fleet.KeyOwners {
 
 // vetNames refuses the applicants whose names belong to other regions, or whose public keys to other devices.
 func (s *Server) vetNames(ctx context.Context, applicants []api.Applicant) error {
-	names, err := s.cfg.Fleet.Taken(ctx, namesOf(applicants))
+	moved := func(a api.Applicant) bool { _, is := s.cfg.FleetConfig().Topology.Routes.Named(a.Name); return is } // its first region keeps its name
+	names, err := s.cfg.Fleet.Taken(ctx, namesOf(slices.DeleteFunc(slices.Clone(applicants), moved)))
 	if err != nil {
 		return err
 	}

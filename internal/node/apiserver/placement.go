@@ -127,6 +127,14 @@ func (s *Server) place(ctx context.Context, in api.Applications) (*placement, er
 	p := &placement{make([]checkin.DeviceID, len(in.Devices)), claimed, make(map[shard.ID][]int)}
 	for row, a := range in.Devices {
 		region, _ := t.Region(a.Region)
+		if route, moved := t.Routes.Named(a.Name); moved {
+			if now, _ := t.RegionOf(route.At); now.Name != a.Region {
+				fault := api.DeviceFault(row, fmt.Sprintf("%q is in %s: give that region, or use prearm device move", a.Name, now.Name))
+				return nil, huma.Error409Conflict("a name is taken, so no device was enrolled", details([]api.Fault{fault})...)
+			}
+			p.ids[row] = route.Device
+			continue
+		}
 		p.ids[row] = checkin.Place(a.Name, region.Open())
 		if held, ok := in.HeldIDs[a.Name]; ok {
 			if p.ids[row] = held; held != idIn(held.Shard(), a.Name) || !slices.Contains(region.Shards, t.ShardOf(held)) {
@@ -164,6 +172,13 @@ func (s *Server) findEnrolled(ctx context.Context, applicants []api.Applicant, s
 // findDevice asks every shard of some regions for a name. One that is away matters only if no other has it.
 func (s *Server) findDevice(ctx context.Context, name string, regions []topology.Region) (api.DevicePage, error) {
 	page := api.DevicePage{Devices: []api.Device{}}
+	if route, moved := s.cfg.FleetConfig().Topology.Routes.Named(name); moved {
+		d, err := s.device(ctx, route.Device)
+		if d.Name == name && slices.ContainsFunc(regions, func(r topology.Region) bool { return r.Name == d.Region }) {
+			page.Devices = append(page.Devices, d)
+		}
+		return page, err
+	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	shards := make(map[shard.ID]struct{})

@@ -20,7 +20,7 @@ func (s *Server) regionRoutes() {
 func (s *Server) layout() []api.RegionLayout {
 	config := s.cfg.FleetConfig()
 	return each(config.Topology.Regions, func(r topology.Region) api.RegionLayout {
-		return api.RegionLayout{Name: r.Name, Shards: each(r.Shards, func(id shard.ID) api.ShardLayout {
+		return api.RegionLayout{Name: r.Name, Retired: r.Retired, Shards: each(r.Shards, func(id shard.ID) api.ShardLayout {
 			layout := api.ShardLayout{ID: id, Ordered: config.Assignment(id).Share}
 			if summary, heard := s.cfg.Shards.LastKnown(id); heard {
 				layout.Devices = &summary.Enrolled

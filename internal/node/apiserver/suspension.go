@@ -91,6 +91,6 @@ func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.D
 		c.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
 	}
 	c.AlreadySo = suspend == d.Suspended // it is ordered even so, since an opposite order may be on its way
-	c.Orders = []fleet.Order{{Shard: id.Shard(), Seen: progress[id.Shard()].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
+	c.Orders = []fleet.Order{{Shard: s.shardOf(id), Seen: progress[s.shardOf(id)].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
 	return s.order(ctx, c)
 }

@@ -141,7 +141,7 @@ func (r *replier) elsewhere(id checkin.DeviceID) checkin.Gateways {
 // seats returns the nodes for which a home is to tag its reports. It is not told in a storm.
 func (r *replier) seats(to *request) (seats checkin.Seats) {
 	if !to.reporting && !to.acknowledging {
-		for i, node := range r.layout.Seats(topology.GroupID(to.sender.Device.Shard())) {
+		for i, node := range r.layout.Seats(topology.GroupID(r.layout.ShardOf(to.sender.Device))) {
 			seats[i] = uint16(node)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -38,6 +39,7 @@ type request struct {
 // An arrival is a message on its way through a worker.
 type arrival struct {
 	request
+	shard  shard.ID // that serves its device
 	sealed []byte
 	parsed seal.Message
 	body   []byte
@@ -113,8 +115,11 @@ func (w *worker) take(arrivals []arrival, now unit.Instant) {
 		w.keys = keys
 		w.keyring = seal.NewKeyring(keys.Secrets...)
 	}
+	routes := w.gateway.cfg.Topology().Routes
 	for i := range arrivals {
-		arrivals[i].outcome = w.parse(&arrivals[i], now)
+		a := &arrivals[i]
+		a.outcome = w.parse(a, now)
+		a.shard = routes.ShardOf(a.sender.Device)
 	}
 	w.lookUp(arrivals)
 	w.noteVisitors(arrivals)
@@ -180,7 +185,7 @@ func (w *worker) noteVisitors(arrivals []arrival) {
 // defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
 func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, now unit.Instant) bool {
-	l := g.batchers[a.sender.Device.Shard()]
+	l := g.batchers[a.shard]
 	if a.iv.Attempt() == 0 || l == nil || a.web != nil || !node.Defers(a.iv.Attempt(), l.longestWait(now, a.reporting)) {
 		return false
 	}
@@ -246,7 +251,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
 			a.reply = v.restart(&a.request)
-		case a.outcome == underway && !w.gateway.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now, span):
+		case a.outcome == underway && !w.gateway.batcher(a.shard).add(&a.request, a.body, now, span):
 			v.land(&a.request)
 			a.outcome = Overflow
 		}

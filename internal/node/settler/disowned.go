@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -24,7 +25,7 @@ func (s *Settler) CheckNoneDisowned(ctx context.Context, r *settlement.Revision)
 }
 
 func (s *Settler) checkNoneDisowned(ctx context.Context, _ shard.ID, t task) (checked struct{}, _ error) {
-	disowned, err := s.disownedAfter(ctx, t.Cut)
+	disowned, err := s.disownedAfter(ctx, t)
 	if err != nil || len(disowned) == 0 {
 		return checked, err
 	}
@@ -41,13 +42,27 @@ func (s *Settler) checkNoneDisowned(ctx context.Context, _ shard.ID, t task) (ch
 	return checked, err
 }
 
-func (s *Settler) disownedAfter(ctx context.Context, cut settlement.Cut) (map[checkin.DeviceID]bool, error) {
-	present, err := s.ExtractPage(ctx, cut.Shard, shard.Query{After: cut.Through, Devices: noDevices})
+// disownedAfter returns the devices that a task's cut may pay, and that have been disowned since.
+func (s *Settler) disownedAfter(ctx context.Context, t task) (map[checkin.DeviceID]bool, error) {
 	disowned := map[checkin.DeviceID]bool{}
-	for _, m := range present.Members {
-		if m.DisownedIndex > cut.Through {
-			disowned[m.ID] = true
+	add := func(cut settlement.Cut, movers bool) error {
+		q := timelineQuery
+		q.NoMembers, q.Movers = false, movers
+		present, err := s.ExtractPage(ctx, cut.Shard, q)
+		for _, m := range present.Members {
+			if m.DisownedIndex > cut.Through {
+				disowned[m.ID] = true
+			}
+		}
+		return err
+	}
+	// A device that has moved may be paid in one shard, and disowned in another.
+	if routed := s.FleetConfig().Topology.Routes.Shards(); slices.Contains(routed, t.Cut.Shard) {
+		for _, id := range routed {
+			if err := add(t.Revision.JointCut(id), true); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return disowned, err
+	return disowned, add(t.Cut, false)
 }

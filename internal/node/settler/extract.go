@@ -129,6 +129,9 @@ func (s *Settler) ExtractPage(ctx context.Context, id shard.ID, q shard.Query) (
 	ctx, cancel := s.GiveWay(ctx)
 	defer cancel()
 	x, err := s.Shards.Extract(ctx, id, q)
+	if x.Shard = id; err == nil && q.NoMembers && q.After == 0 && !q.Movers { // a statement goes by its joint cuts instead
+		err = s.addOtherEras(ctx, &x)
+	}
 	if err != nil {
 		return x, fmt.Errorf("reading the reports of shard %d: %w", id, err)
 	}

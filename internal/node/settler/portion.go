@@ -47,6 +47,9 @@ type portion struct {
 
 	// sliced says that the records came in several slices.
 	sliced bool
+	// movers are left out of the shard's own reports. moved are the records of those that it had when the event began.
+	movers *settlement.Movers
+	moved  []*settlement.Folded
 }
 
 // A keeper takes what it needs from some of a shard's records, which are then dropped.
@@ -63,13 +66,14 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 		p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
 		return p, err
 	}
-	var rows [][]settlement.Row
-	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) { rows = append(rows, settlement.Rows(r, t.Region, records)) })
+	var parts [][]settlement.Row
+	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) { parts = append(parts, settlement.Rows(r, t.Region, records)) })
+	rows := slices.Concat(parts...)
 	if err == nil && p.sliced {
-		rows[0], err = s.sorted(ctx, p.Cut, slices.Concat(rows...))
+		rows, err = s.sorted(ctx, p.Cut, rows)
 	}
 	if err == nil {
-		p.Rows = s2.Encode(nil, t.Format.Encode(rows[0]))
+		p.Rows = s2.Encode(nil, t.Format.Encode(rows))
 	}
 	return p, err
 }
@@ -81,7 +85,7 @@ func (s *Settler) sorted(ctx context.Context, cut settlement.Cut, rows []settlem
 	for i := range roster {
 		position[roster[i].ID.String()] = i
 	}
-	slices.SortFunc(rows, func(a, b settlement.Row) int { return position[a.Device] - position[b.Device] })
+	slices.SortStableFunc(rows, func(a, b settlement.Row) int { return position[a.Device] - position[b.Device] })
 	return rows, err
 }
 
@@ -99,7 +103,16 @@ func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
 
 // readPortion folds one shard's reports, and gives the records to keep.
 func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut settlement.Cut, keep keeper) (portion, error) {
-	p := portion{Cut: settlement.Cut{Shard: cut.Shard, Expired: cut.Expired}}
+	p := portion{Cut: settlement.Cut{Shard: cut.Shard, Expired: cut.Expired}, movers: new(settlement.Movers)}
+	if r.IsJoint(cut.Shard) {
+		var err error
+		if p.movers, err = s.readMovers(ctx, r); err != nil {
+			return p, err
+		}
+	}
+	for _, x := range p.movers.Extracts[cut.Shard] {
+		p.moved = append(p.moved, r.Fold(x))
+	}
 	err := s.fill(ctx, r, &p, queryFor(r, cut), keep)
 	return p, err
 }
@@ -130,19 +143,28 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 		p.Cut.Digest += settlement.Digest(f.Records)
 		keep(f.Records)
 	}
+	for _, f := range p.moved {
+		finish(f)
+	}
 	if p.sliced = whole == nil; !p.sliced {
 		finish(whole)
 		return nil
 	}
-	return s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, _ bool) { finish(r.Fold(x)) })
+	return s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, _ bool) { finish(r.Fold(p.movers.LeaveOut(x))) })
 }
 
 // count tallies a shard's records. It returns them too, if they came in one slice.
 func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole *settlement.Folded, err error) {
 	tally = r.NewTally()
+	for _, f := range p.moved {
+		tally.Add(f)
+	}
 	err = s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, more bool) {
 		p.Cut.Through, p.Cut.FirstMinute = x.Through, x.FirstMinute(q)
-		folded := r.Fold(x)
+		if r.IsJoint(p.Cut.Shard) {
+			p.Cut.FirstMinute -= int64(contextMargin / time.Minute) // its movers are read with that margin
+		}
+		folded := r.Fold(p.movers.LeaveOut(x))
 		tally.Add(folded)
 		q.NoParts = q.NoParts || more // the records will be folded again, and counting needs no power
 		if !q.NoParts {

@@ -26,6 +26,7 @@ var (
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
+	whereaboutsCall  = newCall[[]checkin.DeviceID, []shard.Whereabouts]("shard/whereabouts")
 	enrolmentsCall   = newCall[[]checkin.DeviceID, []shard.Member]("shard/enrolments")
 	membersCall      = newCall[page, []shard.Device]("shard/members")
 	searchCall       = newCall[shard.Search, shard.Found]("shard/search")
@@ -78,6 +79,7 @@ func (s *Server) handleCalls() {
 	handleQuery(s, deviceCall, (*shard.Shard).Device)
 	handleQuery(s, enrolmentsCall, (*shard.Shard).Enrolments)
 	handleQuery(s, namedCall, (*shard.Shard).Named)
+	handleQuery(s, whereaboutsCall, (*shard.Shard).Whereabouts)
 	handleQuery(s, vetCall, (*shard.Shard).Vet)
 	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
 		return state.Suspects(limit), nil

@@ -1,0 +1,106 @@
+package topology
+
+import (
+	"cmp"
+	"encoding/base64"
+	"math"
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
+)
+
+// MaxRoutes bounds the devices that have ever been moved. Each adds about 20 bytes to the fleet config.
+const MaxRoutes = 20_000
+
+// A Route says where a device is that has been moved, or is being. Any other is in the shard that its id names.
+type Route struct {
+	Device checkin.DeviceID
+	// At is the shard that serves it, and To, unless zero, the one that is to.
+	At, To checkin.ShardID
+	// Shards are all that may ever have had it, and so may have its reports.
+	Shards []checkin.ShardID
+	// Packed says that its state may be on its way between two shards, and must not be changed.
+	Packed bool
+}
+
+// Routes are in order of the hash of the device's name, and then of its id.
+type Routes []Route
+
+// nameFirst turns an id so that the hash of its name comes first.
+func nameFirst(id checkin.DeviceID) checkin.DeviceID { return id<<16 | id>>48 }
+
+func (rs Routes) search(id checkin.DeviceID) (int, bool) {
+	return slices.BinarySearchFunc(rs, nameFirst(id), func(r Route, key checkin.DeviceID) int { return cmp.Compare(nameFirst(r.Device), key) })
+}
+
+// Of returns a device's route. That of one which has never been moved has only its first shard.
+func (rs Routes) Of(id checkin.DeviceID) Route {
+	if i, moved := rs.search(id); moved {
+		return rs[i]
+	}
+	return Route{Device: id, At: id.Shard(), Shards: []checkin.ShardID{id.Shard()}}
+}
+
+// Named returns the route of the device with a name, if that has been moved.
+func (rs Routes) Named(name string) (Route, bool) {
+	if len(rs) == 0 {
+		return Route{}, false
+	}
+	hash := checkin.Place(name, []checkin.ShardID{0})
+	if i, _ := rs.search(hash); i < len(rs) && rs[i].Device<<16 == hash<<16 {
+		return rs[i], true
+	}
+	return Route{}, false
+}
+
+// With returns the routes with some added or replaced. One with no shards is taken out.
+func (rs Routes) With(changed ...Route) Routes {
+	all := slices.Concat(changed, rs)
+	slices.SortStableFunc(all, func(a, b Route) int { return cmp.Compare(nameFirst(a.Device), nameFirst(b.Device)) })
+	all = slices.CompactFunc(all, func(a, b Route) bool { return a.Device == b.Device })
+	return append(Routes(nil), slices.DeleteFunc(all, func(r Route) bool { return len(r.Shards) == 0 })...)
+}
+
+// Shards returns, in order, every shard that is on some route.
+func (rs Routes) Shards() (all []checkin.ShardID) {
+	for _, r := range rs {
+		all = append(all, r.Shards...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// ShardOf returns the shard that serves a device.
+func (t Topology) ShardOf(id checkin.DeviceID) checkin.ShardID { return t.Routes.ShardOf(id) }
+
+// ShardOf returns the shard that serves a device.
+func (rs Routes) ShardOf(id checkin.DeviceID) checkin.ShardID {
+	if i, moved := rs.search(id); moved {
+		return rs[i].At
+	}
+	return id.Shard()
+}
+
+// MarshalText writes them compactly.
+func (rs Routes) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, wire.List(nil, rs, func(b []byte, r Route) []byte {
+		return wire.Flags(wire.List(wire.Uint(wire.Uint(wire.Fixed(b, r.Device), r.At), r.To), r.Shards, wire.Uint), r.Packed)
+	})), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (rs *Routes) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	shard := func(r *wire.Reader) checkin.ShardID { return checkin.ShardID(r.UpTo(math.MaxUint16)) }
+	r := wire.NewReader(b)
+	*rs = wire.ReadList(&r, func(r *wire.Reader) Route {
+		route := Route{Device: checkin.DeviceID(r.Fixed()), At: shard(r), To: shard(r), Shards: wire.ReadList(r, shard)}
+		r.Flags(&route.Packed)
+		return route
+	})
+	return r.End()
+}

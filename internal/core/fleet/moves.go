@@ -1,0 +1,238 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// The routes in the fleet config say where each moved device is to be. The leader asks the shards where it is, and
+// orders the next step. It remembers nothing, so the same steps finish a move after a change of leader, and mend
+// one that a restore has left half done.
+
+// maxPacked bounds the devices that are between shards at once, and so the parcels in one entry, to about 1 MB.
+const maxPacked = 1000
+
+// A Move sends devices to a region.
+type Move struct {
+	Devices []checkin.DeviceID
+	Region  string
+}
+
+// A Rerouting changes some routes, unless any has changed since the one that it was worked out from.
+type Rerouting struct {
+	Since  uint64
+	Routes topology.Routes `json:",omitempty"`
+}
+
+func (s *State) move(m *Move) (string, *Refusal) {
+	t := s.Config.Topology
+	region, _ := t.Region(m.Region)
+	if region.Retired || len(region.Shards) == 0 {
+		return "", refuse(Invalid, "region %q cannot take devices: use one of %v", m.Region, s.Config.Regions())
+	}
+	var changed []topology.Route
+	for _, id := range m.Devices {
+		r := t.Routes.Of(id)
+		if _, exists := t.RegionOf(r.At); !exists || slices.Contains(region.Shards, cmp.Or(r.To, r.At)) {
+			continue
+		}
+		if been := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }); been >= 0 {
+			r.To = r.Shards[been]
+		} else {
+			r.To = region.Open()[uint64(id)%uint64(len(region.Open()))]
+			r.Shards = append(slices.Clip(r.Shards), r.To)
+		}
+		changed = append(changed, r)
+	}
+	if changed == nil {
+		return "", nil
+	}
+	routes := t.Routes.With(changed...)
+	if len(routes) > topology.MaxRoutes {
+		return "", refuse(Conflict, "over %d devices would have been moved, which is the most: revoke these, and enrol them in their new region", topology.MaxRoutes)
+	}
+	s.Config = s.Config.next()
+	s.Config.setRoutes(routes)
+	return fmt.Sprintf("began to move %d devices to region %q: %v", len(changed), m.Region, m.Devices), nil
+}
+
+func (c *Config) setRoutes(routes topology.Routes) {
+	c.Topology.Routes, c.Rerouted = routes, c.Version
+}
+
+// doubtRoutes has every move checked again. A shard that has forgotten entries may have a device that it had released, or lack one that it had adopted.
+func (c *Config) doubtRoutes() {
+	routes := slices.Clone(c.Topology.Routes)
+	for i := range routes {
+		routes[i].To = cmp.Or(routes[i].To, routes[i].At)
+	}
+	if routes != nil {
+		c.setRoutes(routes)
+	}
+}
+
+func (s *State) reroute(c *Command) *Refusal {
+	if c.Reroute.Since != s.Config.Rerouted {
+		return refuse(Stale, "devices have been moved meanwhile")
+	}
+	if refusal := s.order(c); refusal != nil || c.Reroute.Routes == nil {
+		return refusal
+	}
+	s.Config = s.Config.next()
+	s.Config.setRoutes(s.Config.Topology.Routes.With(c.Reroute.Routes...))
+	return nil
+}
+
+// misses reports whether an order could fail to reach a device that it names, because that has left its shard.
+func (o *Order) misses(routes topology.Routes) bool {
+	if o.Suspension.Action == shard.ResumeAll {
+		return slices.ContainsFunc(routes, func(r topology.Route) bool { return r.Packed })
+	}
+	return routes != nil && slices.ContainsFunc(o.Devices(), func(id checkin.DeviceID) bool {
+		r := routes.Of(id)
+		return r.Packed || r.At != o.Shard
+	})
+}
+
+// OpenMoves returns the routes that are not finished, and whose shards have obeyed every earlier step.
+func (s *State) OpenMoves() (open []topology.Route) {
+	busy := func(id shard.ID) bool {
+		return slices.ContainsFunc(s.Queues[id].Waiting, func(o Order) bool { return o.Transfer != nil })
+	}
+	for _, r := range cmp.Or(s.Config, new(Config)).Topology.Routes {
+		if r.To != 0 && !slices.ContainsFunc(r.Shards, busy) {
+			open = append(open, r)
+		}
+	}
+	return open
+}
+
+// Sightings are what the shards that answered have of some devices.
+type Sightings map[shard.ID]map[checkin.DeviceID]shard.Whereabouts
+
+// NextTransfer returns the command that takes each open move one step on, if all of its shards have answered. It reports false if there is no step to take.
+func (c *Config) NextTransfer(open []topology.Route, seen Sightings) (_ Command, due bool) {
+	p := transferPlan{seen: seen, transfers: make(map[shard.ID]*shard.Transfer)}
+	command := Command{Reroute: &Rerouting{Since: c.Rerouted}}
+	for _, packed := range []bool{true, false} { // those that no shard serves go first
+		for _, r := range open {
+			if r.Packed != packed || slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return seen[id] == nil }) {
+				continue
+			}
+			if next := p.step(r); next.At != r.At || next.To != r.To || next.Packed != r.Packed {
+				command.Reroute.Routes = append(command.Reroute.Routes, next)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.transfers)) {
+		command.Orders = append(command.Orders, Order{Shard: id, Order: shard.Order{Transfer: p.transfers[id]}})
+	}
+	return command, command.Orders != nil || command.Reroute.Routes != nil
+}
+
+type transferPlan struct {
+	seen      Sightings
+	transfers map[shard.ID]*shard.Transfer
+	packed    int
+}
+
+func (p *transferPlan) of(id shard.ID) *shard.Transfer {
+	if p.transfers[id] == nil {
+		p.transfers[id] = new(shard.Transfer)
+	}
+	return p.transfers[id]
+}
+
+// hasRoom reports whether one more device may be packed.
+func (p *transferPlan) hasRoom() bool {
+	p.packed++
+	return p.packed <= maxPacked
+}
+
+// step plans one device's next step, and returns its route afterwards. No shard adopts it until every other has let it go.
+func (p *transferPlan) step(r topology.Route) topology.Route {
+	in := func(id shard.ID) shard.Presence { return p.seen[id][r.Device].Presence }
+	if i := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return in(id) == shard.Expelled }); i >= 0 && in(r.To) != shard.Expelled {
+		r.To = r.Shards[i] // it stays where it was revoked
+	}
+	held := false
+	for _, id := range r.Shards {
+		switch presence := in(id); {
+		case id == r.To, presence == shard.Gone, presence == shard.Absent, presence == shard.Expelled:
+			continue
+		case presence == shard.Here:
+			p.of(id).Leave = append(p.of(id).Leave, r.Device)
+		case presence == shard.Ready && p.hasRoom():
+			p.of(id).Release, r.Packed = append(p.of(id).Release, r.Device), true
+		}
+		if held = true; in(r.At) == shard.Absent || in(r.At) == shard.Gone {
+			r.At = id
+		}
+	}
+	if held {
+		return r
+	}
+	return p.arrive(r, in(r.To))
+}
+
+// arrive is step for a device that no other shard serves.
+func (p *transferPlan) arrive(r topology.Route, there shard.Presence) topology.Route {
+	var newest shard.Whereabouts
+	for _, id := range r.Shards {
+		if w := p.seen[id][r.Device]; w.Parcel != nil && w.Moves >= newest.Moves {
+			newest = w
+		}
+	}
+	switch {
+	case there == shard.Here, there == shard.Expelled:
+		r.At, r.To, r.Packed = r.To, 0, false
+	case there == shard.Leaving, there == shard.Ready:
+		p.of(r.To).Stay = append(p.of(r.To).Stay, r.Device)
+	case newest.Parcel == nil: // its enrolment has been forgotten
+		return topology.Route{Device: r.Device}
+	case p.hasRoom():
+		p.of(r.To).Adopt, r.Packed = append(p.of(r.To).Adopt, newest.Parcel), true
+	}
+	return r
+}
+
+// A Retirement ends a region that has no devices and no share. Its shards stay, with its history.
+type Retirement struct {
+	Region string
+	// Seen is how many orders each of its shards had obeyed before it was found to be empty.
+	Seen map[shard.ID]uint64 `json:",omitempty"`
+}
+
+func (s *State) retire(x *Retirement) (string, *Refusal) {
+	c := s.Config.next()
+	region, exists := c.Topology.Region(x.Region)
+	_, sold := c.Schedule.ShareRange(x.Region)
+	switch {
+	case !exists:
+		return "", refuse(Unknown, "unknown region %q: use one of %v", x.Region, c.Regions())
+	case region.Retired:
+		return "", nil
+	case len(c.Regions()) == 1:
+		return "", refuse(Conflict, "%q is the only region: add another first", x.Region)
+	case sold > 0:
+		return "", refuse(Conflict, "region %q has a share of up to %g MW: set it to 0, in every block too", x.Region, sold.MW())
+	case c.Rollout.Limit[x.Region] > 0 || c.Proposal != nil:
+		return "", refuse(Conflict, "the contract is still changing: try again when prearm status no longer says so")
+	case slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool { return slices.Contains(region.Shards, r.To) }):
+		return "", refuse(Conflict, "devices are moving to region %q: move them elsewhere", x.Region)
+	case slices.ContainsFunc(region.Shards, func(id shard.ID) bool { return x.Seen[id] != s.Queues[id].last() }):
+		return "", refuse(Stale, "devices may have come to region %q meanwhile: try again", x.Region)
+	}
+	c.Topology = c.Topology.Retire(x.Region)
+	c.Schedule = c.Schedule.WithoutRegion(x.Region)
+	c.editShares(func(shares map[string]unit.Watts) { delete(shares, x.Region) })
+	s.Config = c
+	return fmt.Sprintf("retired region %q", x.Region), nil
+}

@@ -1,0 +1,246 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// A home goes from one shard to another in three steps. It is stood down to a plan of no watts, so that no budget
+// has to go with it. It is released, after which its old shard serves it no more. And its new shard adopts its state.
+// The old shard keeps that state, and the reports that it saved. See journal/moves.md.
+
+// A Presence is how a shard stands to a device.
+type Presence uint8
+
+// The presences. A contact has only the first three.
+const (
+	Here     Presence = iota
+	Leaving           // it is being stood down
+	Gone              // it has been released
+	Ready             // it is leaving, and holds nothing
+	Expelled          // it is revoked
+	Absent
+)
+
+// A Transfer takes some devices one step each. Repeating it changes nothing.
+type Transfer struct {
+	// Stay undoes Leave.
+	Leave, Stay, Release []checkin.DeviceID `json:",omitempty"`
+	// Adopt has the parcels of devices that other shards have released.
+	Adopt [][]byte `json:",omitempty"`
+}
+
+// travel is the part of a contact that is about its moves.
+type travel struct {
+	presence Presence
+	// suspended says that it was when it was released.
+	suspended bool
+	moves     uint32
+	// after is the last version that it was granted before its last move.
+	after plan.Version
+}
+
+// A Stay is a device's time in a shard. It is noted when the device arrives, or first leaves the shard that enrolled it.
+type Stay struct {
+	Device checkin.DeviceID
+	Index  uint64 // of the entry that noted it
+	// Moves is how many came before it, and Since the time of the last of those.
+	Moves uint32
+	Since unit.UTC
+}
+
+// Whereabouts are what a shard has of a device.
+type Whereabouts struct {
+	Presence Presence
+	Moves    uint32
+	// Parcel, if it is gone, is all of its state.
+	Parcel []byte
+}
+
+// Whereabouts returns those of some devices.
+func (s *Shard) Whereabouts(devices []checkin.DeviceID) ([]Whereabouts, error) {
+	all := make([]Whereabouts, len(devices))
+	for n, id := range devices {
+		i, presence := s.presence(id)
+		if all[n].Presence = presence; presence == Gone {
+			all[n].Moves, all[n].Parcel = s.contacts[i].travel.moves, s.pack(i)
+		}
+	}
+	return all, nil
+}
+
+func (s *Shard) presence(id checkin.DeviceID) (position int, _ Presence) {
+	i, known := s.roster.positions.Find(id)
+	switch {
+	case !known:
+		return 0, Absent
+	case s.roster.members[i].Revoked != 0:
+		return i, Expelled
+	case s.contacts[i].travel.presence == Leaving && s.holdsNothing(i):
+		return i, Ready
+	}
+	return i, s.contacts[i].travel.presence
+}
+
+// holdsNothing reports whether a device is in no plan's watts (promise 5), and is not known to be in the middle of a dip.
+func (s *Shard) holdsNothing(position int) bool {
+	a := s.ledger.Account(position)
+	return a.Ceiling().Watts == 0 && (!a.Frozen || !a.Sure() || a.FalseResponse)
+}
+
+func (s *Shard) transfer(t *Transfer) {
+	for _, id := range t.Leave {
+		if i, presence := s.presence(id); presence == Here {
+			s.contacts[i].travel.presence = Leaving
+		}
+	}
+	for _, id := range t.Stay {
+		if i, presence := s.presence(id); presence == Leaving || presence == Ready {
+			s.contacts[i].travel.presence = Here
+		}
+	}
+	for _, id := range t.Release {
+		if i, presence := s.presence(id); presence == Ready {
+			c := &s.contacts[i]
+			c.travel.presence, c.travel.suspended = Gone, c.suspended
+			s.stopServing(i)
+			if c.travel.moves == 0 {
+				s.roster.stays = append(s.roster.stays, Stay{Device: id, Index: s.index})
+			}
+		}
+	}
+	s.expireSuspects()
+	for _, packed := range t.Adopt {
+		if p, err := unpack(packed); err == nil {
+			s.adopt(p)
+		}
+	}
+}
+
+// A parcel is a device's state. Its contact's times count from when it was packed, since no two shards share a clock.
+type parcel struct {
+	member  Member
+	contact contact
+	// held and sent are its plans, so that a request which is sent again gets the same answer (promise 3).
+	held, sent plan.Plan
+}
+
+// pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
+func (s *Shard) pack(position int) []byte {
+	m, c, a := s.roster.members[position], s.contacts[position], s.ledger.Account(position)
+	m.Earliest, _ = m.Told(&s.timeline)
+	c.filing.quotaFull -= s.ledger.Now.Slow
+	c.filing.activeUntil -= s.age
+	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), c), a.Held.Plan), a.Sent.Plan)
+}
+
+func unpack(packed []byte) (parcel, error) {
+	r := wire.NewReader(packed)
+	p := parcel{member: readMember(&r), contact: readContact(&r), held: checkin.ReadPlan(&r), sent: checkin.ReadPlan(&r)}
+	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
+		r.Fail()
+	}
+	return p, r.End()
+}
+
+func (s *Shard) adopt(p parcel) {
+	m, c := p.member, p.contact
+	i, presence := s.presence(m.ID)
+	switch presence {
+	case Absent:
+		if i, m.Index = len(s.contacts), s.index; i == 0 {
+			s.roster.openedAt = s.ledger.Now.Slow
+		}
+		s.roster.add(m)
+		s.ledger.Open(m.Kind, 0)
+		s.contacts = append(s.contacts, contact{})
+	case Gone:
+		s.roster.readmit(i, m.Rating, s.index)
+	default:
+		return
+	}
+	suspended := c.travel.suspended
+	c.id, c.rating, c.voter, c.breaches, c.suspended = m.ID, m.Rating, voter{}, 0, false
+	c.travel = travel{moves: c.travel.moves + 1, after: c.granted}
+	c.filing.quotaFull += s.ledger.Now.Slow
+	c.filing.activeUntil += s.age
+	s.contacts[i] = c
+	s.setSuspended(i, suspended)
+	s.countPooled(i, +1)
+	s.ledger.Receive(i, p.held, p.sent)
+	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))
+	s.roster.stays = append(s.roster.stays, Stay{Device: m.ID, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
+}
+
+// readmit counts a member again that had gone. Its rating may have been raised meanwhile.
+func (r *roster) readmit(position int, rating unit.Watts, index uint64) {
+	m := &r.members[position]
+	if at := slices.Index(r.leaving, position); at >= 0 {
+		r.leaving = slices.Delete(r.leaving, at, at+1)
+		r.uncount(m.Rating)
+	}
+	if rating != m.Rating {
+		r.raises = append(r.raises, raise{position, index, m.Rating})
+	}
+	m.Rating, r.largest = rating, max(r.largest, rating)
+	r.ratings[rating]++
+	r.unserved--
+}
+
+// staysThrough returns the stays that had been noted by a log entry.
+func (r *roster) staysThrough(index uint64) []Stay {
+	return slices.DeleteFunc(slices.Clone(r.stays), func(s Stay) bool { return s.Index > index })
+}
+
+// Movers returns the devices of the extract's stays.
+func (x *Extract) Movers() map[checkin.DeviceID]bool {
+	movers := make(map[checkin.DeviceID]bool, len(x.Stays))
+	for _, s := range x.Stays {
+		movers[s.Device] = true
+	}
+	return movers
+}
+
+func (t travel) append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Flags(wire.Uint(b, t.presence), t.suspended), t.moves), t.after)
+}
+
+func readTravel(r *wire.Reader) travel {
+	t := travel{presence: Presence(r.UpTo(uint64(Gone)))}
+	r.Flags(&t.suspended)
+	t.moves, t.after = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
+	return t
+}
+
+func appendStay(b []byte, s Stay) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Fixed(b, s.Device), s.Index), s.Moves), s.Since)
+}
+
+func readStay(r *wire.Reader) Stay {
+	return Stay{Device: checkin.DeviceID(r.Fixed()), Index: r.Uint(), Moves: uint32(r.UpTo(math.MaxUint32)), Since: unit.UTC(r.Uint())}
+}
+
+// appendTransfer appends a transfer, or nil.
+func appendTransfer(b []byte, t *Transfer) []byte {
+	if b = wire.Flags(b, t != nil); t == nil {
+		return b
+	}
+	b = wire.List(wire.List(wire.List(b, t.Leave, wire.Fixed), t.Stay, wire.Fixed), t.Release, wire.Fixed)
+	return wire.List(b, t.Adopt, wire.Bytes)
+}
+
+func readTransfer(r *wire.Reader) *Transfer {
+	var present bool
+	if r.Flags(&present); !present {
+		return nil
+	}
+	ids := func() []checkin.DeviceID {
+		return wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })
+	}
+	return &Transfer{Leave: ids(), Stay: ids(), Release: ids(), Adopt: wire.ReadList(r, (*wire.Reader).Bytes)}
+}

@@ -1,0 +1,84 @@
+package settler
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
+)
+
+// cutJointly cuts the logs of the shards between which devices have moved, before any is read. So each portion
+// sees the same moves. It returns the cuts that are left, since a shard that does not answer is lacking.
+func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut) (left []settlement.Cut) {
+	routed := s.FleetConfig().Topology.Routes.Shards()
+	var asking sync.WaitGroup
+	for i := range cuts {
+		if cut := &cuts[i]; slices.Contains(routed, cut.Shard) {
+			asking.Go(func() {
+				x, _ := s.ExtractPage(ctx, cut.Shard, timelineQuery) // Through stays zero if it fails
+				cut.Through = x.Through
+			})
+		}
+	}
+	asking.Wait()
+	for _, cut := range cuts {
+		switch {
+		case cut.Through != 0:
+			r.Joint = append(r.Joint, cut)
+		case slices.Contains(routed, cut.Shard):
+			r.Lacking = append(r.Lacking, cut.Shard)
+			continue
+		}
+		left = append(left, cut)
+	}
+	return left
+}
+
+// timelineQuery asks for only the end of a shard's log, and its timeline.
+var timelineQuery = shard.Query{After: 1 << 62, Devices: noDevices, NoMembers: true}
+
+// readMovers reads the devices that have moved, from all of a revision's joint cuts.
+func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision) (*settlement.Movers, error) {
+	own := make([][]shard.Extract, len(r.Joint))
+	var reading errgroup.Group
+	reading.SetLimit(workers)
+	for i, cut := range r.Joint {
+		q := queryFor(r, cut)
+		q.Movers, q.From, q.To = true, q.From.Add(-contextMargin), q.To.Add(contextMargin)
+		reading.Go(func() error {
+			return s.Slices(ctx, cut.Shard, &q, func(x *shard.Extract, _ bool) { own[i] = append(own[i], *x) })
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	return r.GatherMovers(slices.Concat(own...)), nil
+}
+
+// addOtherEras lets an extract date the reports that moved devices had dated by their earlier shards.
+func (s *Settler) addOtherEras(ctx context.Context, x *shard.Extract) error {
+	routes := s.FleetConfig().Topology.Routes
+	asked := []shard.ID{x.Shard}
+	var others []timeline.Timeline
+	for i := 0; i < len(x.Reports) && routes != nil; i++ {
+		if f := &x.Reports[i]; !x.Timeline.Has(f.Report.Dating.Era) {
+			for _, id := range routes.Of(f.Device).Shards {
+				if slices.Contains(asked, id) {
+					continue
+				}
+				other, err := s.Shards.Extract(ctx, id, timelineQuery)
+				if err != nil {
+					return err
+				}
+				asked, others = append(asked, id), append(others, other.Timeline)
+			}
+		}
+	}
+	x.Timeline = x.Timeline.Beside(others)
+	return nil
+}
