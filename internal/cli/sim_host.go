@@ -20,7 +20,7 @@ import (
 )
 
 type simHostFlags struct {
-	index, count        int
+	index, count, step  int
 	scale               float64
 	profile, out, start string
 	pprof               string
@@ -42,6 +42,7 @@ fleet to be armed. The slice's history is left in OUT/history.`,
 	flags := cmd.Flags()
 	flags.IntVar(&f.index, "index", 0, "which slice to play, from 0")
 	flags.IntVar(&f.count, "of", 1, "how many slices there are")
+	flags.IntVar(&f.step, "step", 0, "play the devices that this step of growth enrols, from 1")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the scenario's devices by this")
 	flags.StringVar(&f.profile, "profile", "", "the operator's profile `FILE`")
 	flags.StringSliceVar(&f.gateways, "gateways", nil, "the nodes' UDP addresses (default: those that enrolment names)")
@@ -64,7 +65,7 @@ func (f *simHostFlags) run(cmd *cobra.Command, path string) error {
 	if err := os.MkdirAll(f.out, 0o755); err != nil {
 		return err
 	}
-	disk, err := os.Create(filepath.Join(f.out, fmt.Sprintf("host-%d.disk", f.index)))
+	disk, err := os.Create(filepath.Join(f.out, fmt.Sprintf("host-%d.disk", config.Number())))
 	if err != nil {
 		return err
 	}
@@ -110,6 +111,7 @@ func (f *simHostFlags) config(path string) (c host.Config, err error) {
 		Scenario: s.Scaled(f.scale),
 		Index:    f.index,
 		Count:    f.count,
+		Step:     f.step,
 		Enroller: cluster,
 		Clock:    clock.NewRuntime(),
 		Listen:   host.Listen,

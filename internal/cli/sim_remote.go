@@ -85,6 +85,9 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 			if err != nil {
 				return err
 			}
+			if len(s.Growth) > 0 {
+				return fmt.Errorf("%s has growth, which is played only on one machine: use prearm sim run", s.Name)
+			}
 			if r.Hosts < 1 || r.Hosts > min(10_000, s.Devices()) {
 				return fmt.Errorf("--hosts %d: give 1 to %d", r.Hosts, min(10_000, s.Devices()))
 			}

@@ -64,7 +64,7 @@ func (d *device) missedStorms(from, to int) {
 		storm := d.storms[s]
 		clearDip := slices.ContainsFunc(d.activating, func(m demand) bool { return m.meets(storm) })
 		excused := slices.ContainsFunc(d.during(storm), func(m moment) bool { return !m.on || m.active })
-		if clearDip && !excused && storm.to < min(d.until, d.misreadsFrom) {
+		if clearDip && !excused && !d.joinedAfter(storm.to) && storm.to < min(d.until, d.misreadsFrom) {
 			d.addWait(s, storm.to, forever, forever, noFreshPlan)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 // not changed once read. Its times count from the run's zero.
 type world struct {
 	history.Run
+	moves map[uint64][]history.Move // by device
 	hosts []history.Host
 	books history.Settlement
 	// These are by node, and each is sorted.
@@ -110,7 +111,7 @@ func (w *world) derive() error {
 	if w.Duration <= 0 || len(w.Regions) == 0 {
 		return errors.New("run.json gives no duration or no regions")
 	}
-	if err := errors.Join(w.takeCuts(), w.takeContracts()); err != nil {
+	if err := errors.Join(w.takeCuts(), w.takeMoves(), w.takeContracts()); err != nil {
 		return err
 	}
 	w.margin = 0.001 + neverSigmas*w.NoiseHz

@@ -40,6 +40,8 @@ type Run struct {
 	Products []Product `json:"products,omitempty"`
 	// Changes are the later contracts, in order.
 	Changes []Change `json:"changes,omitempty"`
+	// Moves are in order.
+	Moves []Move `json:"moves,omitempty"`
 
 	// Frequency is the grid's, as points joined by straight lines. It is constant before the first and
 	// after the last.
@@ -95,6 +97,13 @@ type Product struct {
 	BatteriesOnly bool    `json:"batteries_only,omitempty"`
 }
 
+// A Move says that a device's plans after some version are another region's.
+type Move struct {
+	Device uint64 `json:"device"`
+	After  uint64 `json:"after"`
+	Region int    `json:"region"` // its place in Run.Regions
+}
+
 // A Point is the true frequency at a time since Zero.
 type Point struct {
 	At time.Duration `json:"at_ns"`
@@ -138,6 +147,8 @@ func ReadRun(folder Folder) (Run, error) { return readJSON[Run](folder, "run.jso
 type Host struct {
 	Index int `json:"index"`
 	Lanes int `json:"lanes"`
+	// Late says that its devices were enrolled during the run, before they were introduced.
+	Late bool `json:"late,omitempty"`
 	// GivesNotes says that its devices give notes with their reports, and that its lanes record each true baseline.
 	GivesNotes bool `json:"gives_notes,omitempty"`
 	// Lag is the most that it ran behind true time, from Zero on.

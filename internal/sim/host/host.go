@@ -35,7 +35,9 @@ type Config struct {
 	Scenario *scenario.Scenario
 	// The host plays every Count-th device, starting from Index.
 	Index, Count int
-	Enroller     Enroller
+	// Step, unless zero, makes those the devices that a step of growth enrols, counting from 1.
+	Step     int
+	Enroller Enroller
 	// Gateways, if any, replace the ones that each device is given at enrolment.
 	Gateways []netip.AddrPort
 
@@ -58,7 +60,12 @@ type Config struct {
 	PacketRate int
 }
 
+// Number tells the host from all others of its run.
+func (c Config) Number() int { return c.Step*maxHosts + c.Index }
+
 const (
+	// maxHosts is the most that play the devices of one step, or of time zero.
+	maxHosts = 10_000
 	// maxLane is the most devices in a lane. A reply to each of them fits in a socket buffer of 4 MB.
 	maxLane = 5000
 	// minLane is the fewest devices for which another lane is worth its goroutine.
@@ -106,6 +113,9 @@ func (w *world) hertz(t history.Time) float64 {
 func Start(ctx context.Context, config Config) (*Host, error) {
 	if config.Index < 0 || config.Index >= config.Count {
 		return nil, fmt.Errorf("host %d of %d: count hosts from 0", config.Index, config.Count)
+	}
+	if config.Step < 0 || config.Step > len(config.Scenario.Growth) {
+		return nil, fmt.Errorf("step %d: the scenario has %d steps of growth", config.Step, len(config.Scenario.Growth))
 	}
 	config.Grain = cmp.Or(config.Grain, 5*time.Millisecond)
 	h := &Host{
@@ -206,7 +216,7 @@ func (h *Host) Close() error {
 	if err != nil || h.config.History == nil {
 		return err
 	}
-	return history.WriteHost(h.config.History, history.Host{Index: h.config.Index, Lanes: len(h.lanes), GivesNotes: true, Lag: h.Stats().Lag})
+	return history.WriteHost(h.config.History, history.Host{Index: h.config.Number(), Late: h.config.Step > 0, Lanes: len(h.lanes), GivesNotes: true, Lag: h.Stats().Lag})
 }
 
 func (h *Host) closeLanes() (err error) {

@@ -81,7 +81,7 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 	l := &lane{
 		host:      h,
 		sites:     make([]site, len(members)),
-		random:    rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Index)), uint64(index))),
+		random:    rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Number())), uint64(index))),
 		now:       h.now(),
 		struck:    make([]bool, len(s.Faults)),
 		in:        udp.NewBatch(burst, seal.MaxDatagram),
@@ -100,7 +100,7 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		folder = discardFolder{}
 	}
 	var err error
-	if l.record, err = history.NewLane(folder, h.config.Index, index); err != nil {
+	if l.record, err = history.NewLane(folder, h.config.Number(), index); err != nil {
 		return nil, err
 	}
 	if l.conn, err = h.config.Listen(); err != nil {
@@ -190,7 +190,7 @@ func (l *lane) strike() {
 		}
 		l.struck[i] = true
 		switch {
-		case f.Do.CutsPower():
+		case f.Do.CutsPower() && l.world.zero.Add(f.At) >= l.host.began:
 			l.outage(f, firstFault+uint64(i))
 		case f.Do == scenario.CutRegion && f.Share > 0:
 			l.recordCut(i)

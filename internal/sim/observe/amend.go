@@ -40,7 +40,7 @@ func (o *Observer) amend(ctx context.Context) {
 // so one that the cluster never accepts fails the run.
 func (o *Observer) sell(ctx context.Context, due time.Duration, c api.Contract) {
 	for {
-		_, err := o.client.SetContract(ctx, c)
+		_, err := o.client.SetContract(ctx, o.forRegionsSoFar(ctx, c))
 		if err == nil {
 			o.mu.Lock()
 			o.taken[due] = time.Since(o.zero)

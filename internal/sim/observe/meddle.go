@@ -83,7 +83,7 @@ func (o *Observer) noteMeddling(name string, err error) {
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusInternalServerError {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.meddled = errors.Join(o.meddled, fmt.Errorf("a request to %s met an internal error: %w", name, err))
+		o.failures = errors.Join(o.failures, fmt.Errorf("a request to %s met an internal error: %w", name, err))
 	}
 }
 

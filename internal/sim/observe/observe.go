@@ -25,6 +25,8 @@ type Observer struct {
 	PollEvery time.Duration
 	// Reboots says that a node which a fault stops loses power, and with it its monotonic clock.
 	Reboots bool
+	// AddNode, unless nil, admits and starts a node that the scenario adds.
+	AddNode func(ctx context.Context, node int) error
 
 	scenario *scenario.Scenario
 	client   *client.Client
@@ -33,14 +35,15 @@ type Observer struct {
 	epoch    time.Time
 	begun    chan struct{}
 
-	mu      sync.Mutex
-	zero    time.Time // zero until Begin
-	calls   []history.Call
-	faults  []history.Fault
-	struck  map[int]int                     // a scenario's fault to its place in faults
-	leaders map[string]int                  // by region
-	taken   map[time.Duration]time.Duration // when the API confirmed the contract that was due at each time
-	meddled error                           // the internal errors that a meddle fault met
+	mu       sync.Mutex
+	zero     time.Time // zero until Begin
+	calls    []history.Call
+	faults   []history.Fault
+	struck   map[int]int                     // a scenario's fault to its place in faults
+	leaders  map[string]int                  // by region
+	taken    map[time.Duration]time.Duration // when the API confirmed the contract that was due at each time
+	moves    []history.Move
+	failures error // the internal errors that a meddle fault met, and the growth that was not finished
 }
 
 // New returns an observer that logs its progress to chatter.
@@ -77,6 +80,13 @@ func (o *Observer) Watch(ctx context.Context) {
 	}
 	if len(o.scenario.Amendments) > 0 {
 		all.Go(func() { o.amend(ctx) })
+	}
+	if len(o.scenario.Growth) > 0 {
+		all.Go(func() { o.eachStep(ctx, o.addRegions) })
+		all.Go(func() { o.eachStep(ctx, o.moveDevices) })
+	}
+	if o.AddNode != nil {
+		all.Go(func() { o.eachStep(ctx, o.addNodes) })
 	}
 	if o.scenario.Uses(scenario.Upgrade) {
 		all.Go(func() { o.commitUpgrade(ctx) })
@@ -127,10 +137,10 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
 		SlowRestore: s.Contract.SlowRestore || slices.ContainsFunc(s.Products(), contract.Product.NeedsSlowRestore),
 		NoiseHz:     s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
-		Products: definitions(s, s.Sales()[0]),
+		Products: definitions(s, s.Sales()[0]), Moves: o.moves,
 	}
 	for _, r := range s.Regions {
-		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share(), Cover: &s.Contract.Cover})
+		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: s.EnrolledBy(len(s.Growth), r), Share: r.Share(), Cover: &s.Contract.Cover})
 	}
 	if s.Frequency.At(0) != s.Frequency.Nominal() {
 		run.Frequency = []history.Point{{At: -1, Hz: s.Frequency.Nominal()}, {At: 0, Hz: s.Frequency.At(0)}}
@@ -149,5 +159,5 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		run.Faults = append(run.Faults, played)
 	}
 	slices.SortStableFunc(run.Faults, func(a, b history.Fault) int { return int(a.From - b.From) })
-	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls), o.meddled)
+	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls), o.failures)
 }

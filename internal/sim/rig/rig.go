@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
@@ -49,6 +50,8 @@ type Cluster struct {
 	Empowered client.Profile
 	Ports     proc.Ports
 
+	cfg       Config
+	authority bootstrap.Authority
 	gates     [][]link.Gate // by sender and receiver
 	links     sync.WaitGroup
 	stopLinks context.CancelFunc
@@ -64,13 +67,19 @@ func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 		}
 	}
 	spec := bootstrap.Spec{
-		Nodes:    sites,
-		Envelope: bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease, Products: s.Products()},
-		Contract: bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
+		Nodes:     sites,
+		ShardSize: s.Cluster.ShardSize,
+		Envelope:  bootstrap.EnvelopeSpec{Lease: s.Contract.LongestLease, Products: s.Products()},
+		Contract:  bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
 	spec.Envelope.SlowRestore = &s.Contract.SlowRestore
 	for _, r := range s.Regions {
-		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW, Product: r.Product})
+		switch {
+		case len(s.Growth) == 0:
+			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW, Product: r.Product})
+		case r.Devices > 0: // a fleet that grows states no size
+			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, MW: r.MW, Product: r.Product})
+		}
 	}
 	return spec
 }
@@ -84,7 +93,7 @@ func ZoneName(n int) string { return fmt.Sprintf("zone-%d", n) }
 // New creates a cluster, and starts none of its nodes.
 func New(cfg Config) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Cluster{ProfilePath: bootstrap.ProfilePath(cfg.Dir), stopLinks: cancel}
+	c := &Cluster{ProfilePath: bootstrap.ProfilePath(cfg.Dir), cfg: cfg, stopLinks: cancel}
 	if err := c.found(ctx, cfg); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -92,7 +101,7 @@ func New(cfg Config) (*Cluster, error) {
 }
 
 func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
-	sites := make([]topology.Site, cfg.Scenario.Cluster.Nodes)
+	sites := make([]topology.Site, cfg.Scenario.NodesBy(len(cfg.Scenario.Growth)))
 	for i := range sites {
 		name := NodeName(i)
 		n := &Node{name: name, data: nodedir.DataPath(cfg.Dir, name), offsetFile: filepath.Join(cfg.Dir, name+".clock")}
@@ -121,7 +130,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
-	if err := bootstrap.Init(Spec(cfg.Scenario, sites), cfg.Dir); err != nil {
+	if err := bootstrap.Init(Spec(cfg.Scenario, sites[:cfg.Scenario.Cluster.Nodes]), cfg.Dir); err != nil {
 		return err
 	}
 	if err := c.limitPackets(cfg); err != nil {
@@ -130,11 +139,11 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 	if c.Profile, err = client.LoadProfile(c.ProfilePath); err != nil {
 		return err
 	}
-	authority, err := bootstrap.LoadAuthority(vfs.Default, bootstrap.AuthorityPath(cfg.Dir))
+	c.authority, err = bootstrap.LoadAuthority(vfs.Default, bootstrap.AuthorityPath(cfg.Dir))
 	if err != nil {
 		return err
 	}
-	if c.Empowered, err = authority.Empower(c.Profile); err != nil {
+	if c.Empowered, err = c.authority.Empower(c.Profile); err != nil {
 		return err
 	}
 	// Proxies add latency, so only a run that needs them has them.
@@ -189,11 +198,26 @@ func (c *Cluster) startProxies(ctx context.Context, sites []topology.Site, layou
 // Sever sets whether what one node sends to another is lost. The scenario must have an isolate fault.
 func (c *Cluster) Sever(from, to int, lost bool) { c.gates[from][to].Shut(lost) }
 
-// Start starts every node and waits for formed, but not if a node ends first.
+// First returns the nodes that the cluster is founded with.
+func (c *Cluster) First() []*Node { return c.Nodes[:c.cfg.Scenario.Cluster.Nodes] }
+
+// Add admits one of the other nodes, and starts it. The client must have the authority's powers.
+func (c *Cluster) Add(ctx context.Context, operator *client.Client, node int) error {
+	newcomer := api.JoinRequest{Site: c.Nodes[node].Site}
+	if layout := c.cfg.Scenario.Cluster; layout.Zones > 1 {
+		newcomer.Zone = ZoneName(layout.Zone(node))
+	}
+	if _, err := c.authority.Admit(ctx, operator, newcomer, vfs.Default, c.cfg.Dir); err != nil {
+		return err
+	}
+	return c.Nodes[node].Start()
+}
+
+// Start starts the first nodes and waits for formed, but not if a node ends first.
 func (c *Cluster) Start(ctx context.Context, formed func(ctx context.Context, timeout time.Duration) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	for _, n := range c.Nodes {
+	for _, n := range c.First() {
 		if err := n.Start(); err != nil {
 			return err
 		}

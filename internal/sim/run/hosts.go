@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"prearm/internal/sim/proc"
+	"prearm/internal/sys/clock"
 )
 
 const (
@@ -42,16 +44,36 @@ func shareCores(nodes, each int) (nodeCores [][]int, hostCores []int, err error)
 	return slices.Collect(slices.Chunk(cores[:nodes*each], each)), cores[nodes*each:], nil
 }
 
-func (c *runner) startHosts() (err error) {
+// startLateHosts starts the hosts of each step of growth, at its time.
+func (c *runner) startLateHosts(ctx context.Context, zero time.Time, background *sync.WaitGroup, fail context.CancelCauseFunc) {
+	for i, step := range c.scenario.Growth {
+		if step.Devices() == 0 || !clock.Sleep(ctx, time.Until(zero.Add(step.At))) {
+			continue
+		}
+		before := len(c.late)
+		if err := c.startHosts(&c.late, i+1, step.Devices()); err != nil {
+			fail(err)
+		}
+		if err := c.late[before:].begin(zero); err != nil {
+			fail(err)
+		}
+		for _, h := range c.late[before:] {
+			background.Go(func() { h.guard(ctx, fail) })
+		}
+	}
+}
+
+// startHosts starts the hosts for the devices of a step, or with step 0 those of time zero.
+func (c *runner) startHosts(started *hosts, step, devices int) (err error) {
 	count := c.Hosts
 	if count == 0 {
-		count = (c.scenario.Devices()-1)/devicesPerHost + 1
+		count = (devices-1)/devicesPerHost + 1
 	}
 	for i := range count {
-		h := host{name: fmt.Sprintf("host-%d", i)}
+		h := host{name: fmt.Sprintf("host-%d", len(c.hosts)+len(c.late))}
 		args := []string{
 			"sim", "host", c.Out.Scenario(), "--index", strconv.Itoa(i), "--of", strconv.Itoa(count),
-			"--profile", c.cluster.ProfilePath, "--out", string(c.Out), "--start", "-",
+			"--profile", c.cluster.ProfilePath, "--out", string(c.Out), "--start", "-", "--step", strconv.Itoa(step),
 		}
 		if c.Profile {
 			if h.pprof, err = c.cluster.Ports.Next(); err != nil {
@@ -63,7 +85,7 @@ func (c *runner) startHosts() (err error) {
 		if h.Process, err = proc.Start(proc.Command{Path: c.Program, Args: args, Log: log, Cores: c.hostCores}); err != nil {
 			return err
 		}
-		c.hosts = append(c.hosts, h)
+		*started = append(*started, h)
 	}
 	return nil
 }

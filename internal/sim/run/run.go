@@ -62,6 +62,7 @@ type runner struct {
 	hostCores []int
 	cluster   *rig.Cluster
 	hosts     hosts
+	late      hosts // play the devices that are enrolled during the run
 	observer  *observe.Observer
 	player    *fault.Player
 	usage     usage
@@ -89,7 +90,10 @@ func (c *runner) build() error {
 	if c.Ideal && c.scenario.LimitsPackets() {
 		return errors.New("the ideal has no limit on its packets: take packets_per_s and throttle out of the scenario")
 	}
-	nodeCores, hostCores, err := shareCores(c.scenario.Cluster.Nodes, c.NodeCores)
+	if c.Ideal && len(c.scenario.Growth) > 0 {
+		return errors.New("the ideal enrols and moves no device: take growth out of the scenario")
+	}
+	nodeCores, hostCores, err := shareCores(c.scenario.NodesBy(len(c.scenario.Growth)), c.NodeCores)
 	if err != nil {
 		return err
 	}
@@ -115,17 +119,21 @@ func (c *runner) conduct(ctx context.Context) error {
 	defer api.Close()
 	c.observer = observe.New(c.scenario, api, c.Chatter)
 	c.observer.PollEvery = c.Poll
-	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, SetRate: c.cluster.SetRate, Report: c.observer.Note}
+	c.observer.AddNode = func(ctx context.Context, node int) error { return c.cluster.Add(ctx, api, node) }
+	// Faults strike only the first nodes. If a later one leads, one of those is struck.
+	leader := func(region string) int { return c.observer.Leader(region) % c.scenario.Cluster.Nodes }
+	target := fault.Cluster{Leader: leader, Sever: c.cluster.Sever, SetRate: c.cluster.SetRate, Report: c.observer.Note}
 	if c.NodeCores > 0 {
 		target.Crowd = c.cluster.Crowd
 	}
-	for _, n := range c.cluster.Nodes {
+	for _, n := range c.cluster.First() {
 		target.Nodes = append(target.Nodes, n)
 	}
 	if c.player, err = fault.NewPlayer(c.scenario, target); err != nil {
 		return err
 	}
-	if err := c.play(ctx); err != nil {
+	err = c.play(ctx)
+	if c.hosts = append(c.hosts, c.late...); err != nil {
 		return err
 	}
 	if err := c.hosts.wait(ctx); err != nil {
@@ -144,7 +152,7 @@ func (c *runner) play(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
-	c.log.Printf("%s: %d devices, %d nodes, %v", c.scenario.Name, c.scenario.Devices(), len(c.cluster.Nodes), c.scenario.Duration)
+	c.log.Printf("%s: %d devices, %d nodes, %v", c.scenario.Name, c.scenario.Devices(), len(c.cluster.First()), c.scenario.Duration)
 	if err := c.arm(ctx, &background, fail); err != nil {
 		return err
 	}
@@ -159,6 +167,7 @@ func (c *runner) play(ctx context.Context) error {
 		return err
 	}
 	background.Go(func() { c.usage.sample(ctx, zero, c.cluster.Nodes, c.hosts) })
+	background.Go(func() { c.startLateHosts(ctx, zero, &background, fail) })
 	if c.Profile {
 		background.Go(func() { c.profile(ctx, zero) })
 	}
@@ -178,7 +187,7 @@ func (c *runner) arm(ctx context.Context, background *sync.WaitGroup, fail conte
 		return err
 	}
 	background.Go(func() { c.observer.Watch(ctx) })
-	if err := c.startHosts(); err != nil {
+	if err := c.startHosts(&c.hosts, 0, c.scenario.Devices()); err != nil {
 		return err
 	}
 	for _, h := range c.hosts {

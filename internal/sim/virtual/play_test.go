@@ -135,7 +135,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	if err := errors.Join(err, observer.AwaitCluster(ctx, settleTimeout)); err != nil {
 		return err
 	}
-	devices, err := startDevices(ctx, s, c, record)
+	devices, err := startDevices(ctx, s, 0, c, record)
 	if err != nil {
 		return err
 	}
@@ -147,10 +147,11 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		zero := time.Now().Add(player.Lead())
 		observer.Begin(zero)
 		devices.SetZero(zero)
-		finish := c.operate(ctx, zero, devices, observer.Note, chores)
+		late := playLateDevices(ctx, s, c, record, zero)
+		finish := c.operate(ctx, zero, devices, observer.Note, append(addNodes(s), chores...))
 		err = player.Play(ctx, zero)
 		awaitEnd(ctx, s, c, devices, zero)
-		err = errors.Join(err, finish())
+		err = errors.Join(err, finish(), late.Wait())
 	}
 	stop()
 	watching.Wait()
@@ -203,14 +204,14 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	time.Sleep(time.Until(zero.Add(s.Duration)))
 }
 
-func startDevices(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder) (*host.Host, error) {
+func startDevices(ctx context.Context, s *scenario.Scenario, step int, c *cluster, record history.Folder) (*host.Host, error) {
 	flash, err := vfs.NewMem().OpenReadWrite("flash", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	port := uint16(0)
+	port := uint16(100 * step)
 	return host.Start(ctx, host.Config{
-		Scenario: s, Count: 1, Enroller: c.client, Clock: clock.NewRuntime(), Disk: flash, History: record, Grain: 20 * time.Millisecond,
+		Scenario: s, Count: 1, Step: step, Enroller: c.client, Clock: clock.NewRuntime(), Disk: flash, History: record, Grain: 20 * time.Millisecond,
 		Listen: func() (udp.Conn, error) {
 			port++
 			return c.udp.listen(netip.AddrPortFrom(homes, port), nil), nil
