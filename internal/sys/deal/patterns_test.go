@@ -3,19 +3,22 @@ package main
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
 func TestEveryCaseIsInExactlyOnePart(t *testing.T) {
-	for last := '!'; last < 0x200; last++ {
-		matches := 0
-		for _, part := range parts {
-			if regexp.MustCompile(part).MatchString("case" + string(last)) {
-				matches++
+	for _, parts := range [][]string{byEnding, byLength()} {
+		for last := '!'; last < 0x200; last++ {
+			name, matches := strings.Repeat("x", int(last)%40)+string(last), 0
+			for _, part := range parts {
+				if regexp.MustCompile(part).MatchString(name) {
+					matches++
+				}
 			}
-		}
-		if matches != 1 {
-			t.Errorf("a case that ends in %q is in %d parts", last, matches)
+			if matches != 1 {
+				t.Errorf("the case %q is in %d parts", name, matches)
+			}
 		}
 	}
 }
@@ -29,7 +32,7 @@ func TestOnlyTheCasesThatWereAskedForArePlayed(t *testing.T) {
 
 func TestTheLongestTestsStartFirst(t *testing.T) {
 	got := patterns([]string{"TestQuick", "TestFaultSchedules"}, "")
-	if len(got) != len(parts)+1 || got[0] != "^TestFaultSchedules$/"+parts[0] || got[len(parts)] != "^TestQuick$" {
+	if len(got) != len(byEnding)+1 || got[0] != "^TestFaultSchedules$/"+byEnding[0] || got[len(byEnding)] != "^TestQuick$" {
 		t.Errorf("got %q", got)
 	}
 }
