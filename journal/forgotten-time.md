@@ -22,10 +22,10 @@ The narrower default also narrows a thief: the drills' hour-long lease was refus
 
 **`TestTheDrillForAStolenNode` then failed, under 8 orders of 12.** Two leases after the last step the fleet was armed, at 101%, but the change back to the true contract still waited for one shard.
 That shard allowed for another 6% of hidden power until the loads of the last dip were back, so it rightly did not say that it fitted. Nothing made it cut, since the plans alone were within their marks.
-Two attempts failed: counting hidden power when the planner decides to cut, and the default envelope with a thief that keeps to it. We then guessed, wrongly, that the drill asked too much.
+Two attempts failed: counting hidden power when the planner decides to cut, and the default envelope with a thief that keeps to it. We then guessed that the drill asked too much, which was only a part of it.
 A shard that is over its budget already lowers all three marks for responses that exceed their plans. Hidden power is the same thing, and with it counted there all 12 orders pass.
 Counting all of it took a shard with many silent homes to no reserve at all, which a unit test caught. It counts only while the plans can stay at 97%.
-Then 11 orders pass. In the twelfth the thief's responses are 13% of the share, so no shard could both fit and be whole until they end. Promise 5 allows that wait, and the drill does not.
+Then 11 orders pass. In the twelfth the thief's responses are 13% of the share, so no shard could both fit and be whole until they end. Promise 5 allows that wait. So the drill still demands 97 to 105% within two leases, but the end of the change only once those loads are back, 14 s later.
 
 **A plan rose all the same.** Once the checker judged valid plans apart from responses, `TestARestorePublishesALoanThatResponsesStillHold` had 105,591 W against a limit of 96,610 W.
 We first suspected the unknown loans below, but it failed with the same figures without them. A responding home's plan is renewed at its response's watts, unless the shard is over its budget, and a learning shard never calls itself over.

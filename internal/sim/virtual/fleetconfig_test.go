@@ -385,7 +385,7 @@ func TestAContractThatIsInForceIsNotSkipped(t *testing.T) {
 		follower := o.machines[(leader+1)%len(o.machines)].life.node
 		before := follower.FleetConfig()
 		_ = setShare("north", 60_000)(&operator{cluster: o.cluster, ctx: asking})
-		for end := time.Now().Add(time.Second); follower.FleetConfig() == before; time.Sleep(100 * time.Microsecond) {
+		for end := time.Now().Add(time.Second); follower.FleetConfig() == before || follower.FleetConfig().Proposal != nil; time.Sleep(100 * time.Microsecond) {
 			if time.Now().After(end) {
 				return errors.New("the contract did not come into force")
 			}
