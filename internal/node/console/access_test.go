@@ -5,13 +5,11 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"prearm/api/client"
 	"prearm/internal/cli/clitest"
-	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/console/browser"
 	"prearm/internal/sys/depth"
 )
@@ -91,7 +89,7 @@ func TestPeopleSignInThroughARealProvider(t *testing.T) {
 	}
 	s := newShift(t, 1000)
 	issuer, stopProvider := startProvider(t, s.demo.URL+"/")
-	s.run("sign-in", "set", issuer, "--client-id", "console", "--role", "control-room=operate,visitors=read", "--authority", bootstrap.AuthorityPath(filepath.Dir(filepath.Dir(s.demo.Profile))))
+	s.run("sign-in", "set", issuer, "--client-id", "console", "--role", "control-room=operate,visitors=read", "--authority", s.authority())
 
 	s.Visit(s.demo.URL + "/?code=a-strangers&state=x")
 	s.Await("#refusal", "did not begin in this tab")

@@ -29,11 +29,11 @@ export function regionsPage({ watch, follow }) {
 
 function telemetryTable({ regions }) {
   const power = powerScale(Math.max(...regions.map((r) => r.sold_w || Math.abs(r.power_w))));
-  return table(["Region", "<Product", `Sold, ${power.unit}`, "Held", "Baseline", "Activated", "Power", "Endurance", "Homes metered"], regions.map((r) => [
+  return table(["Region", "<Product", `Sold, ${power.unit}`, "Held", "Baseline", "Activated", "As of", "Power", "Endurance", "Homes metered"], regions.map((r) => [
     link(r.region), r.product, power.text(r.sold_w),
     ...known(r.whole, [
       power.text(r.held_w), power.text(r.baseline_w), el(`span.${r.activated_w ? "active" : "quiet"}`, r.activated_estimated && "≈ ", power.text(r.activated_w)),
-      power.text(r.power_w), `≈ ${duration(r.endurance_s)}`, count(r.metered_devices),
+      `${duration(r.activated_age_s)} ago`, power.text(r.power_w), `≈ ${duration(r.endurance_s)}`, count(r.metered_devices),
     ]),
   ]));
 }

@@ -7,8 +7,9 @@ const server = createServer();
 await new Promise((resolve) => server.listen(0, "127.0.0.1", resolve));
 const issuer = `http://127.0.0.1:${server.address().port}`;
 
+const client_secret = process.env.PREARM_OIDC_CLIENT_SECRET; // the nodes read it too
 const provider = new Provider(issuer, {
-  clients: [{ client_id: "console", token_endpoint_auth_method: "none", redirect_uris: [process.argv[2]] }],
+  clients: [{ client_id: "console", ...(client_secret ? { client_secret } : { token_endpoint_auth_method: "none" }), redirect_uris: [process.argv[2]] }],
   claims: { email: ["email", "email_verified"], groups: ["groups"] },
   conformIdTokenClaims: false,
   findAccount(_, id) {
