@@ -58,7 +58,7 @@ The page calls another node from the same origin, so that it keeps its token and
 
 ## Signing in
 The fleet group's leader redeems the provider's code itself, and logs a session, which is then a token like any other. The other way was to check the provider's own token at each request.
-That needs the provider's keys on a node that has just restarted, perhaps in the very outage that the operator has come to look at, and such a token cannot be revoked here. The test's provider is `oidc-provider`, as a public client.
+That needs the provider's keys on a node that has just restarted, perhaps in the very outage that the operator has come to look at, and such a token cannot be revoked here. The test's provider is `oidc-provider`, tried both with and without a client secret.
 
 ## Alerts take the best view
 Every node reports the whole reserve, and one that is cut off reports nothing armed. Summing would count the fleet five

@@ -23,5 +23,8 @@ Against the simulator's true delivery, with 2,000 homes in virtual time, as a pa
 | static | 62 and 58 homes | 3.9 and 3.8 s | −1.0% and −1.0% |
 | droop, at 49.6 Hz | 55 and 50 homes | 3.0 and 2.7 s | +1.7% and +2.5% |
 
+With FCR-D in one region and static in the others, the console first said 64% of what was owed, for a healthy fleet. The event had begun at 49.9 Hz, and the static regions' samples began before their own trigger.
+A sample now counts only if it began after its region last started to owe.
+
 ## What it leaves out
 Homes on their fallback, and those that send no telemetry. A shard that is cut off from its homes is taken to be like the others. A liar can spoil its own part of one sample in every ten seconds. That can move the estimate, by up to that home's rating times the scale.

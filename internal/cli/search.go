@@ -92,7 +92,7 @@ func deviceRerateCommand() *cobra.Command {
 
 A lower rating holds from its next check-in. One above the highest that it has had needs the
 authority. The device keeps within its credential, so for that, enrol it again with the new
-rating, and give it the credential that you get.`,
+rating, give it the credential that you get, and probe it again.`,
 		Args: cobra.ExactArgs(2),
 	}, func(s session, args []string) error {
 		rating, err := parseWatts(args[1])

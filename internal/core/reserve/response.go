@@ -37,7 +37,7 @@ func estimate(owing settlement.Owing, sold contract.Contract, readings []Reading
 		part := float64(owing.Owed[r.Region]) / float64(max(sold.Shares[r.Region], 1))
 		due := part * float64(r.Floor[plan.Deepest])
 		wholeDue += due
-		if sample.From <= max(owing.Crossing, now.Add(-staleAfter)) || sample.Floor[plan.Deepest] <= 0 || sample.Devices <= 0 {
+		if sample.From <= max(owing.Crossing, owing.Since[r.Region], now.Add(-staleAfter)) || sample.Floor[plan.Deepest] <= 0 || sample.Devices <= 0 {
 			continue
 		}
 		// Under a line only some homes owe anything at this frequency, and chance decides how many of those are sampled.

@@ -15,8 +15,9 @@ const longestMemory = 2 * time.Hour
 type Owing struct {
 	Event        EventID
 	Crossing, At unit.UTC
-	// Owed is by region.
-	Owed map[string]unit.Watts
+	// Owed is by region. Since is when that last rose from nothing, which is after the crossing if its product begins deeper.
+	Owed  map[string]unit.Watts
+	Since map[string]unit.UTC
 }
 
 // Owing returns what a contract owes at the last sample that is not after a time.
@@ -31,14 +32,15 @@ func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
 		return Owing{}
 	}
 	trace = trace[trace.search(max(e.Crossing, at.Add(-longestMemory))):]
-	o := Owing{Event: e.ID, Crossing: e.Crossing, At: at, Owed: make(map[string]unit.Watts)}
-	perMegawatt := make(map[contract.Product]unit.Watts)
+	o := Owing{Event: e.ID, Crossing: e.Crossing, At: at, Owed: make(map[string]unit.Watts), Since: make(map[string]unit.UTC)}
+	perMegawatt, since := make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.UTC)
 	for region, share := range sold.Shares {
 		product := sold.ProductOf(region)
 		if _, known := perMegawatt[product]; !known {
-			perMegawatt[product] = productOf(product, e.Band).owedAfter(trace, unit.Megawatt)
+			perMegawatt[product], since[product] = productOf(product, e.Band).owedAfter(trace, unit.Megawatt)
 		}
 		o.Owed[region] = share * perMegawatt[product] / unit.Megawatt
+		o.Since[region] = since[product]
 		running = running || o.Owed[region] > 0
 	}
 	if !running {
@@ -47,8 +49,8 @@ func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
 	return o
 }
 
-// owedAfter returns what a share owes at the end of a trace. Each sample counts until the next.
-func (p Product) owedAfter(trace Trace, share unit.Watts) unit.Watts {
+// owedAfter returns what a share owes at the end of a trace, and since when it has owed something, or nothing. Each sample counts until the next.
+func (p Product) owedAfter(trace Trace, share unit.Watts) (unit.Watts, unit.UTC) {
 	var depths []unit.Millihertz
 	t := trace[0].At
 	for i, next := range trace[1:] {
@@ -57,5 +59,11 @@ func (p Product) owedAfter(trace Trace, share unit.Watts) unit.Watts {
 		}
 	}
 	depths = append(depths, p.depth(trace[len(trace)-1].Frequency))
-	return p.owed(depths, share)[len(depths)-1]
+	owed := p.owed(depths, share)
+	last := len(owed) - 1
+	first := last
+	for first > 0 && (owed[first-1] > 0) == (owed[last] > 0) {
+		first--
+	}
+	return owed[last], trace[0].At.Add(time.Duration(first) * Tick)
 }

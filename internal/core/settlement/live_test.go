@@ -20,6 +20,9 @@ func TestWhatEachProductOwesWhileAnEventRuns(t *testing.T) {
 		Shares:   map[string]unit.Watts{"static": 1000, "droop": 1000, "timed": 1000},
 		Products: map[string]contract.Product{"droop": contract.Droop, "timed": contract.NordicFFR},
 	}
+	if since := m.Owing(sold, second(3)).Since; since["static"] != start || since["timed"] != second(1) {
+		t.Errorf("they have owed since %v", since)
+	}
 	for at, want := range map[int][3]unit.Watts{0: {1000, 100, 0}, 1: {1000, 500, 1000}, 3: {1000, 0, 1000}, 20: {0, 0, 1000}, 40: {}} {
 		o := m.Owing(sold, second(at))
 		if got := [3]unit.Watts{o.Owed["static"], o.Owed["droop"], o.Owed["timed"]}; got != want || (o.Event == 0) != (at == 40) {

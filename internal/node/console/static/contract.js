@@ -156,7 +156,8 @@ function editBlock(status, now) {
 
 function changeTable(regions) {
   const power = powerScale(Math.max(...regions.map((r) => r.after_w)));
-  return table(["Region", "<Product", `Before, ${power.unit}`, "After", "On offer now"], regions.map((r) => [
+  const same = (r) => Number(r.after_w === r.before_w);
+  return table(["Region", "<Product", `Before, ${power.unit}`, "After", "On offer now"], regions.toSorted((a, b) => same(a) - same(b)).map((r) => [
     r.region, r.product, power.text(r.before_w), el(r.after_w === r.before_w ? "span.quiet" : "b", power.text(r.after_w)),
     el(`span.${r.offered_w < r.after_w ? "warning" : ""}`, power.text(r.offered_w)),
   ]));
