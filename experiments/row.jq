@@ -19,5 +19,6 @@ def figure(name; f): select(. != null and . != 0) | "\(name) \(f)";
   ($cost.report_cpu_us | figure("report-us"; round)),
   ($cost.calm_cores | figure("calm-cores"; hundredths)),
   ($cost.calm_cores_busiest_node | figure("busiest"; hundredths)),
+  ($cost.end_cores | figure("end-cores"; hundredths)),
   ($cost.settle_s | figure("settle"; round))
 ] | join(" ")

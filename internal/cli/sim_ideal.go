@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"prearm/internal/core/storm"
 	"prearm/internal/node"
 	"prearm/internal/sim/ideal"
 	"prearm/internal/sim/run"
@@ -18,6 +20,7 @@ import (
 
 func simIdealCommand() *cobra.Command {
 	var data, listen string
+	var resend time.Duration
 	terms := scenario.Default().Contract
 	cmd := &cobra.Command{
 		Use:   "ideal --data DIR --listen HOST:PORT",
@@ -37,7 +40,7 @@ real devices reach it. prearm sim run --ideal starts it for you.`,
 				return err
 			}
 			context.AfterFunc(cmd.Context(), func() { _ = conn.Close() }) // which is what ends Serve
-			ideal.Serve(conn, secrets, contract.NewTerms(terms.Product, terms.Lease, terms.Sustain))
+			ideal.Serve(conn, secrets, contract.NewTerms(terms.Product, terms.Lease, terms.Sustain), resend)
 			return nil
 		},
 	}
@@ -45,6 +48,7 @@ real devices reach it. prearm sim run --ideal starts it for you.`,
 	cmd.Flags().StringVar(&listen, "listen", "", "the `HOST:PORT` at which it took packets")
 	cmd.Flags().DurationVar(&terms.Lease, "lease", terms.Lease, "the lease of each plan")
 	cmd.Flags().DurationVar(&terms.Sustain, "sustain", terms.Sustain, "the sustain time of each plan")
+	cmd.Flags().DurationVar(&resend, "resend", storm.MinResendDelay, "how soon homes resend: on a slow link, give the time that it takes to carry all reports")
 	return command.MustGive(cmd, "data", "listen")
 }
 

@@ -49,6 +49,8 @@ type Plan struct {
 	// Homes is how many homes prefer each node. Mean is the equal part.
 	Homes map[topology.NodeID]float64
 	Mean  float64
+	// Seats is how many shards with homes the mean node holds. Only [Plan.With] sets it.
+	Seats float64
 
 	shards map[checkin.ShardID]*division
 }
@@ -195,6 +197,7 @@ func (p *Plan) With(homes Sizes) *Plan {
 				actual.Homes[node] += float64(homes[id]) * d.homes[i] / d.total
 			}
 		}
+		actual.Seats += float64(min(homes[id], 1)*topology.Voters) / float64(len(p.Homes))
 		actual.Mean += float64(homes[id]) / float64(len(p.Homes))
 	}
 	return actual

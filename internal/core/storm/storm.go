@@ -36,9 +36,11 @@ type Machine struct {
 // A storm costs a node packets and work for each home that prefers it. Replicating the shards costs
 // every node alike: as much as replicationPart of the mean node's homes do.
 const (
-	packetsPerHome  = 4.2
-	workPerHome     = 19 * time.Microsecond
+	packetsPerHome  = 6 // two of them between nodes
+	workPerHome     = 28 * time.Microsecond
 	replicationPart = 0.25
+	// workPerSeat is what a replica of a shard costs over a whole storm, however few homes it has.
+	workPerSeat = 8 * time.Millisecond
 	// usualRate stands in for a rate that is not known.
 	usualRate PacketRate = 600_000
 )
@@ -72,6 +74,8 @@ type Node struct {
 	Machine
 	// Homes is how many prefer it, and Mean how many prefer the mean node.
 	Homes, Mean float64
+	// Seats is how many shards with homes the mean node holds.
+	Seats float64
 }
 
 // Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
@@ -166,7 +170,8 @@ const (
 // and sending that reply. If it is longer than the estimate, this node or a peer is slower than
 // expected, and took is used instead.
 func (n Node) ResendDelay(took time.Duration) time.Duration {
-	expected := max(Length(n.HomeCost(), n.Homes, n.Mean)*reportsPercent/100-resendLead, MinResendDelay)
+	length := Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
+	expected := max(length*reportsPercent/100-resendLead, MinResendDelay)
 	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
 	return min(max(expected, measured), maxResendDelay)
 }

@@ -100,9 +100,8 @@ func (vs *deviceCache) enter(c *request) *cachedDevice {
 		}
 	}
 	v := vs.at(c.position)
-	if !c.visitor {
-		v.key = c.key
-	} else if v.epoch != c.sender.Epoch {
+	v.key = c.key
+	if c.visitor {
 		v.key = seal.Key{}
 	}
 	v.epoch = c.sender.Epoch

@@ -151,5 +151,5 @@ func (r *replier) seats(to *request) (seats checkin.Seats) {
 // describe returns what the storm policy needs to know of this node.
 func (g *Gateway) describe() storm.Node {
 	plan := g.cfg.Plan()
-	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean}
+	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats}
 }

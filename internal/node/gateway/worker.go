@@ -28,7 +28,7 @@ type request struct {
 	reporting     bool
 	renewing      bool // it holds a lease, and neither reports nor acknowledges
 	frozen        bool
-	visitor       bool // its key was not cached, and its device should prefer another gateway
+	visitor       bool // its device is known to be meant for another gateway
 	protocol      checkin.Protocol
 	iv            seal.IV
 	key           seal.Key
@@ -122,7 +122,6 @@ func (w *worker) take(arrivals []arrival, now unit.Instant) {
 		a.shard = routes.ShardOf(a.sender.Device)
 	}
 	w.lookUp(arrivals)
-	w.noteVisitors(arrivals)
 	w.bodies = w.bodies[:0]
 	for i := range arrivals {
 		if a := &arrivals[i]; a.outcome == pending {
@@ -173,15 +172,6 @@ func (w *worker) lookUp(arrivals []arrival) {
 	}
 }
 
-func (w *worker) noteVisitors(arrivals []arrival) {
-	for i := range arrivals {
-		if a := &arrivals[i]; a.outcome == pending && a.key == (seal.Key{}) {
-			w.begin()
-			a.visitor = w.elsewhere(a.sender.Device) != checkin.Gateways{}
-		}
-	}
-}
-
 // defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
 func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, now unit.Instant) bool {
@@ -194,7 +184,8 @@ func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, n
 
 // open checks a request's seal, and reads its body.
 func (w *worker) open(a *arrival) Outcome {
-	if a.key == (seal.Key{}) {
+	uncached := a.key == seal.Key{}
+	if uncached {
 		key, known := w.keyring.Key(a.sender)
 		if !known {
 			w.gateway.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
@@ -222,6 +213,10 @@ func (w *worker) open(a *arrival) Outcome {
 	a.frozen = q.Frozen
 	a.reporting = len(q.Reports) > 0
 	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
+	if uncached || a.renewing {
+		w.begin()
+		a.visitor = w.elsewhere(a.sender.Device) != checkin.Gateways{}
+	}
 	return pending
 }
 

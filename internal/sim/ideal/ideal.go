@@ -19,19 +19,15 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	batchSize = 128
-	// resendDelay is the least that a real node ever asks for. It suffices here, since nothing queues.
-	resendDelay = 300 * time.Millisecond
-)
+const batchSize = 128
 
-// Serve answers on every core until conn is closed.
-func Serve(conn udp.Conn, secrets []seal.Secret, terms contract.Terms) {
+// Serve answers on every core until conn is closed. It tells homes to resend after the given time.
+func Serve(conn udp.Conn, secrets []seal.Secret, terms contract.Terms, resend time.Duration) {
 	var receiving sync.Mutex // a Conn has one reader at a time
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			w := worker{keyring: seal.NewKeyring(secrets...), terms: terms}
+			w := worker{keyring: seal.NewKeyring(secrets...), terms: terms, resend: resend}
 			batch := udp.NewBatch(batchSize, seal.MaxDatagram)
 			for {
 				receiving.Lock()
@@ -50,6 +46,7 @@ func Serve(conn udp.Conn, secrets []seal.Secret, terms contract.Terms) {
 type worker struct {
 	keyring *seal.Keyring
 	terms   contract.Terms
+	resend  time.Duration
 
 	// Scratch.
 	request      checkin.Request
@@ -99,7 +96,7 @@ func (w *worker) agree(q *checkin.Request, now unit.UTC) checkin.Reply {
 	period := w.terms.CheckIn
 	reply := checkin.Reply{
 		Number: q.Number, Recorded: q.Version, Time: now,
-		Next: period*3/4 + rand.N(period/2), Resend: resendDelay,
+		Next: period*3/4 + rand.N(period/2), Resend: w.resend,
 	}
 	reply.PartSaved = q.Part != nil
 	if len(q.Reports) > 0 {

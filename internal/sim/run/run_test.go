@@ -74,7 +74,7 @@ func TestCalmAndStormAreCostedApart(t *testing.T) {
 	want := Cost{
 		CalmSeconds: 10.8, CalmCores: 0.3, CalmWrittenMB: 3, PeakRSSMB: 300,
 		StormNetMicros: 8.3 / 0.24, StormMicros: (8.3 + 5.3*0.3) / 0.24, StormWrittenMB: 15.9, Busiest: 4.83 / 2.53,
-		CalmNodeCores: 0.1, ReportMicros: 8.3 / 0.24, Storms: []StormCost{{Micros: (8.3 + 5.3*0.3) / 0.24, PeakRSSMB: 300}},
+		CalmNodeCores: 0.1, EndCores: 0.3, ReportMicros: 8.3 / 0.24, Storms: []StormCost{{Micros: (8.3 + 5.3*0.3) / 0.24, PeakRSSMB: 300}},
 	}
 	if diff := cmp.Diff(want, u.cost(storm(t)), cmpopts.EquateApprox(0.001, 0)); diff != "" {
 		t.Error(diff)

@@ -2,6 +2,7 @@ package run
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,6 +21,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// stormWindow is how long after a release the nodes' work counts as the storm's.
 	stormWindow = 5 * time.Second
+	// lastCalm is how much of the end of a run is taken for calm.
+	lastCalm = 2 * time.Second
 	// stormLead is how early a noisy reading may release a device.
 	stormLead = 300 * time.Millisecond
 )
@@ -71,6 +74,8 @@ type Cost struct {
 	CalmWrittenMB float64 `json:"calm_written_mb_per_s"`
 	// CalmNodeCores is the busiest node's part of CalmCores.
 	CalmNodeCores float64 `json:"calm_cores_busiest_node"`
+	// EndCores is like CalmCores, for the last seconds of a run with no faults.
+	EndCores float64 `json:"end_cores"`
 	// The storm is the five seconds after the first release. The work of calm goes on during it:
 	// StormMicros includes that work, and StormNetMicros subtracts it.
 	StormNetMicros float64 `json:"storm_net_cpu_us_per_device"`
@@ -158,8 +163,13 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 			c.Busiest = float64(slices.Max(storm.cpus)) / float64(median)
 		}
 		c.Storms = u.storms(s)
+		// A new cluster is still measuring itself, so the end of the run may be calmer than its start.
+		if end := u.between(s.Duration-lastCalm, s.Duration); end.length > 0 && len(s.Faults) == 0 {
+			c.EndCores = end.cpu.Seconds() / end.length.Seconds()
+		}
+		calm := min(c.CalmCores, cmp.Or(c.EndCores, c.CalmCores))
 		rest := u.between(release-stormLead, s.Duration)
-		c.ReportMicros = (float64(rest.cpu.Microseconds()) - c.CalmCores*float64(rest.length.Microseconds())) / float64(s.Devices()*len(c.Storms))
+		c.ReportMicros = (float64(rest.cpu.Microseconds()) - calm*float64(rest.length.Microseconds())) / float64(s.Devices()*len(c.Storms))
 	}
 	return c
 }
