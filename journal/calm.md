@@ -2,6 +2,7 @@
 
 **Today** a calm shard commits every 200 ms, logs each renewal whole, and reads its sockets outside Go's poller. The targets of 0.4 cores and 15 GB of writes a day were withdrawn,
 and [what only they paid for is gone](#what-was-taken-out-again). From "Waking together" on, this page describes df663d5.
+[Calls by node](calls-by-node.md) and [a node's memory](node-memory.md) have the later work.
 
 **Problem.** At 240,000 devices calm is 12,000 renewals a second, and the five nodes together should use under one
 core. The first version used 1.45. A renewal's real work is about 15 µs, so five sixths of that was something else.
