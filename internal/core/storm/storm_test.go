@@ -57,16 +57,16 @@ func TestGatewaysForwardTogether(t *testing.T) {
 }
 
 func TestTheResendDelayFollowsTheCrowdAndTheMachine(t *testing.T) {
-	usual := even(48_000, 1, 400_000)
+	usual := even(40_000, 1, 400_000)
 	delay := usual.ResendDelay(0)
 	busier := usual
 	busier.Homes *= 2
 	for why, holds := range map[string]bool{
 		"a node with no homes names the least":   even(0, 1, 0).ResendDelay(3*UrgentInterval) == MinResendDelay,
 		"a huge crowd gets the most":             even(5_000_000, 4, 0).ResendDelay(0) == maxResendDelay,
-		"more cores shorten it":                  even(48_000, 4, 400_000).ResendDelay(0) < delay,
-		"less than a core counts as one":         even(48_000, 0.05, 400_000).ResendDelay(0) == delay,
-		"a slower link lengthens it":             even(48_000, 1, 100_000).ResendDelay(0) > delay,
+		"more cores shorten it":                  even(40_000, 4, 400_000).ResendDelay(0) < delay,
+		"less than a core counts as one":         even(40_000, 0.05, 400_000).ResendDelay(0) == delay,
+		"a slower link lengthens it":             even(40_000, 1, 100_000).ResendDelay(0) > delay,
 		"more than the equal part lengthens it":  busier.ResendDelay(0) > delay,
 		"a slow reply is believed":               usual.ResendDelay(2*delay) == 2*delay,
 		"a reply that waited an election is not": usual.ResendDelay(time.Minute) == 3*delay,
