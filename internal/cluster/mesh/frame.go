@@ -1,10 +1,12 @@
 package mesh
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
+	"sync"
 )
 
 type kind byte
@@ -45,13 +47,13 @@ var errMalformed = errors.New("malformed frame")
 type decoder struct {
 	from    io.Reader
 	heard   func() // called for every frame
-	partial map[uint64][]byte
+	partial map[uint64][][]byte
 	held    int // bytes in partial
 	scratch [headerSize + 255]byte
 }
 
 func newDecoder(from io.Reader, heard func()) *decoder {
-	return &decoder{from: from, heard: heard, partial: make(map[uint64][]byte)}
+	return &decoder{from: from, heard: heard, partial: make(map[uint64][][]byte)}
 }
 
 // next returns the next whole message, whose body is the caller's to keep.
@@ -65,12 +67,15 @@ func (d *decoder) next() (message, error) {
 		if m.kind != kindPart {
 			return m, nil
 		}
-		d.partial[m.call] = m.body
+		d.partial[m.call] = append(d.partial[m.call], m.body)
 		d.held += len(m.body)
 	}
 }
 
-// frame reads one frame onto the end of its message's earlier parts.
+// parts pools the buffers in which the front of a long body waits, so that the whole is allocated only once.
+var parts = sync.Pool{New: func() any { return new([maxPart]byte) }}
+
+// frame reads one frame. If that ends a message, it has the earlier parts in front.
 func (d *decoder) frame() (message, error) {
 	header := d.scratch[:headerSize]
 	if _, err := io.ReadFull(d.from, header); err != nil {
@@ -80,20 +85,27 @@ func (d *decoder) frame() (message, error) {
 	method := d.scratch[headerSize:][:header[9]]
 	size := int(binary.BigEndian.Uint32(header[10:]))
 	front := d.partial[m.call]
-	if m.kind >= kinds || size > maxPart || len(front)+size > MaxBody || d.held > maxPartial ||
+	if m.kind >= kinds || size > maxPart || len(front)*maxPart+size > MaxBody || d.held > maxPartial ||
 		m.kind == kindPart && size != maxPart {
 		return message{}, errMalformed
 	}
-	delete(d.partial, m.call)
-	d.held -= len(front)
 	if _, err := io.ReadFull(d.from, method); err != nil {
 		return message{}, err
 	}
-	if cap(front)-len(front) < size {
-		front = slices.Grow(front, max(size, len(front))) // doubles, where append would add a quarter
-	}
 	m.method = string(method)
-	m.body = front[:len(front)+size]
-	_, err := io.ReadFull(d.from, m.body[len(front):])
+	if m.kind == kindPart {
+		m.body = parts.Get().(*[maxPart]byte)[:]
+	} else {
+		m.body = slices.Grow(m.body, size)[:size]
+	}
+	_, err := io.ReadFull(d.from, m.body)
+	if m.kind != kindPart && len(front) > 0 {
+		m.body = bytes.Join(append(front, m.body), nil)
+		for _, part := range front {
+			parts.Put((*[maxPart]byte)(part))
+		}
+		delete(d.partial, m.call)
+		d.held -= len(front) * maxPart
+	}
 	return m, err
 }

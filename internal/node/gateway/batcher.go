@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"runtime"
+	"slices"
 	"time"
 
 	"prearm/internal/core/shard"
@@ -86,7 +87,11 @@ func (b *batcher) begin(at beat) time.Duration {
 
 // parcel returns the batch that is being served.
 func (b *batcher) parcel() shard.Parcel {
-	b.bodies = b.bodies[:0]
+	size := 0
+	for _, p := range b.serving.pages {
+		size += len(p.bodies)
+	}
+	b.bodies = slices.Grow(b.bodies[:0], size)
 	for _, p := range b.serving.pages {
 		b.bodies = append(b.bodies, p.bodies...)
 	}

@@ -57,6 +57,9 @@ func (q *queue) add(r *request, body []byte, now unit.Instant) bool {
 		}
 		fresh := pages.Get().(*page)
 		fresh.begun = now
+		if !q.empty() { // it is likely to fill as the last did
+			fresh.bodies = slices.Grow(fresh.bodies, len(q.pages[len(q.pages)-1].bodies)*9/8)
+		}
 		q.pages = append(q.pages, fresh)
 	}
 	last := q.pages[len(q.pages)-1]
