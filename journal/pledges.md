@@ -16,7 +16,7 @@ The [census](census.md) must wait, because of this history: A and B are down, an
 
 1. C stops dealing with all but D and E. It then tells both its term and last entry, and again each second. They keep that in memory only.
 2. A restarted C that hears the same pledge from both takes as its barrier the highest of the pledge's, D's, E's and its own.
-3. Before C deals with a third node again, one of the two must have forgotten the pledge.
+3. Before C deals with a third node again, one of the two must have forgotten the pledge. The operator's word that one is stopped will do, if it comes after the last renewal ([why](second-readings.md)).
 4. Each start of a replica has a random number. A witness shows a pledge only to the first new number that asks.
 5. A witness takes a pledge only with the token from its last answer.
 
@@ -28,7 +28,7 @@ Rule 5 stops a delayed message from bringing a pledge back. No timer matters to 
 |---|---|
 | rule 1, dealing with no other | `TestAPledgedSeatSavesNothingWithoutItsWitnesses` |
 | rule 1, the last entry | `TestAPledgeTellsOfWhatTheWitnessesLack` |
-| rule 2, both witnesses; rule 4 | `TestAPledgeThatHasEndedExcusesNoCensus` |
+| rule 2, both witnesses; rule 3, the last renewal; rule 4 | `TestAPledgeThatHasEndedExcusesNoCensus` |
 | rule 5 | `TestAPledgeThatComesLateIsNotHeld` |
 
 **What it costs.** Some availability is traded, as N14's proof says that it must be: not *every* three can always commit. If A and B were only cut off, and come back within about 0.2 s of both D and E going, C cannot take its pledge back.

@@ -42,7 +42,7 @@ func readPledge(r *wire.Reader) pledge {
 type bond struct {
 	witnesses []NodeID
 	held      atomic.Bool // both said so, when last asked
-	void      atomic.Bool // the operator has declared one of them stopped
+	void      atomic.Bool // the operator has declared one of them stopped, since the last renewal
 }
 
 // shuns reports whether a pledge forbids dealing with a node.
@@ -97,6 +97,7 @@ func (rep *Replica) keepPledge(b *bond) {
 		}
 	}
 	b.held.Store(false)
+	b.void.Store(false) // a witness that was declared stopped may have started since, and been given the pledge again
 	forgets := func(witness NodeID) bool {
 		_, _, err := rep.tellWitness(witness, 0, pledge{})
 		return err == nil

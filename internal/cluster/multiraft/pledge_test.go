@@ -42,17 +42,24 @@ func TestWithTwoNodesDownTheOthersMayRestartInTurn(t *testing.T) {
 
 // Node 3 pledges to 1 and 2, saves reports with 4 and 5 alone, and comes back with its disk from before that.
 func TestAPledgeThatHasEndedExcusesNoCensus(t *testing.T) {
-	for _, how := range []string{"taken back from one witness", "made by the run before last"} {
+	for _, how := range []string{"taken back from one witness", "made by the run before last", "renewed to a witness that was declared stopped"} {
 		t.Run(how, func(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				c.settle()
 				c.net.split(4, 5)
 				c.awaitPledges(3)
 				old := c.image(3)
-				if how == "made by the run before last" {
+				switch how {
+				case "made by the run before last":
 					c.kill(3)
 					c.start(3)
-				} else {
+				case "renewed to a witness that was declared stopped":
+					c.kill(1)
+					c.decide(Decision{Stopped: []NodeID{1}})
+					time.Sleep(3 * time.Second)
+					c.start(1)
+					c.awaitPledges(3)
+				default:
 					c.breakLinks([2]NodeID{3, 2})
 					time.Sleep(2 * time.Second)
 				}

@@ -42,6 +42,7 @@ var safeguards = []safeguard{
 	without("shunning others while pledged", "TestAPledgedSeat", here("Replica.checkFence", "rep.bond.Load().shuns(node)", "false")),
 	without("both witnesses", "TestAPledgeThatHasEnded/taken", here("survey.pledgedBarrier", "== maxFaults", "== 1")),
 	without("one heir to a pledge", "TestAPledgeThatHasEnded/made", here("testimony.show", " && w.heir == 0", "")),
+	without("the expiry of a declaration", "TestAPledgeThatHasEnded/renewed", here("Replica.keepPledge", "b.void.Store(false)", "")),
 	without("the log in a pledge", "TestAPledgeTells", here("survey.pledgedBarrier", "a.pledge.barrier.last", "b.last")),
 	without("the token of a pledge", "TestAPledgeThatComesLate", here("Replica.servePledge", " || token != t.seats[from].token", "")),
 	without("the fence", "TestASeatsFormerHolder", here("Replica.checkFence", " || seats[seat] != node", "")),
