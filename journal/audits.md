@@ -4,7 +4,7 @@
 
 ## Open
 
-The bugs that are open are in the README's [known issues](../README.md#known-issues), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
+The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
 [The last audit](#the-audit-at-5a52152) failed in four schedules, which are B237, B238 and C235. Fourteen bugs were mended or narrowed after it, and it has not been run since.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.

@@ -53,7 +53,7 @@ revisions. Earlier revisions stay as they are. This needs the cluster's authorit
 	})
 	form.addFlags(cmd)
 	// --replace corrects a wrong recording. It is off because it forgets trace and revises statements: turn it on only if
-	// the meter was wrong. Its gain was not measured. See journal/meter.md.
+	// the meter was wrong. See journal/meter.md.
 	cmd.Flags().BoolVar(&replace, "replace", false, "forget what the meter said of the same period")
 	replacementFlags(cmd, &recording)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
@@ -89,11 +89,10 @@ func meterEraseCommand() *cobra.Command {
 func replacementFlags(cmd *cobra.Command, r *api.Recording) {
 	cmd.Flags().StringVar(&r.Reason, "reason", "", "what was wrong, for the audit log")
 	// --reopen lets the correction reach closed statements. It is off because those may have been paid: turn it on if they
-	// are to be billed again. Its gain was not measured. See journal/meter.md.
+	// are to be billed again. See journal/meter.md.
 	cmd.Flags().BoolVar(&r.Reopen, "reopen", false, "reopen the period's closed statements")
 	// --forged undoes a thief's readings of the clocks. It is off because true readings are what places reports: turn it
-	// on only after a meter's token was stolen. Its gain was not measured. See
-	// journal/bugs/S10-forged-readings-of-clocks.md.
+	// on only after a meter's token was stolen. See journal/bugs/S10-forged-readings-of-clocks.md.
 	cmd.Flags().BoolVar(&r.Forged, "forged", false, "also forget the readings of the nodes' clocks that were posted in the period, as by a stolen token")
 }
 

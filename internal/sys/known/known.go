@@ -14,7 +14,7 @@ import (
 // playing names the test that this process is to play in earnest.
 const playing = "PREARM_KNOWN"
 
-// Bug marks t as showing the bug with that name in the README's known issues. It comes first in the test:
+// Bug marks t as showing the bug with that name in docs/known-issues.md. It comes first in the test:
 //
 //	if known.Bug(t, "N7", "still counts as a copy") {
 //		return
