@@ -1,7 +1,7 @@
 # Moving seats, not changing membership
 
-**Today** every group has five fixed seats, and Raft's membership never changes. To move a seat, the fleet group first vacates it, and then fills it with a node that starts as if
-its disk were wiped. At most four groups move at once. Growth, draining and replacement all work so.
+**Today** every group has five fixed seats, and Raft's membership never changes. A seat that leaves a running node is [inherited](#inheriting), so the group can lose any two nodes throughout.
+A dead node's seat is first vacated, and then filled with a node that starts as if its disk were wiped. At most four groups move at once.
 
 **The problem.** A cluster must grow from 5 nodes to 15, give a machine back, and replace one that has died, while devices
 check in. Each means that some group's five voters live on other nodes than before.
@@ -46,8 +46,32 @@ move with years of history. In virtual time (`internal/sim/virtual/upkeep_test.g
 under drawn kills, pauses and partitions broke no promise.
 
 **What it costs.**
-- While a seat moves its group has four voters, and can lose one more, not two. With years of history that lasts as long as the copy.
+- While a seat is vacant its group has four voters, and can lose one more, not two. With years of history that lasts as long as the copy.
 - If the leaver leads, the group has an election. The library's leadership transfer has an open bug, so we do not use it.
 - A fill waits for all four other holders. If one of them is dead too, replace it as well, and both go ahead.
 - Load is counted in seats. Shards differ in size, and nothing weighs that.
 - Gateways follow later than seats: a device asks for them once in 16 renewals, about five minutes.
+
+## Inheriting
+
+**The problem** was the first of those costs ([N14](bugs/N14-two-failures-while-a-seat-moves.md)). The newcomer's census needs three peers. So if two nodes died during a move, the group stopped, though the leaver was running and had everything.
+
+| option | verdict |
+|---|---|
+| Copy the history first, and then vacate and fill as before | The gap shrinks to 2 s, but stays |
+| Joint consensus, which etcd's library has | Not built. Six replicas would touch the census, pledges, holds, hashes and losses, which all count to five |
+| The leaver hands over its term and last index | Built once and withdrawn, for two ways of losing entries |
+| **The leaver hands over everything, after a fence** | Chosen |
+
+A move is three changes to the topology (`api/topology/moves.go`; `heir.go` and `leaver.go` in `multiraft`).
+
+1. **Begin** names an heir, which copies the leaver's history. The leaver serves on. A peer that knows of the move says so in its answers, and a leaver that hears that fails its census.
+   When all four peers know, the leaver's present run is therefore its last. It then promises its *estate* to the first run of the heir that asks.
+2. **Pass** gives the heir the seat, only after that promise. The leaver stops for good, and sends its term, barrier, snapshot and log. The heir votes as soon as they are synced.
+3. **End** lets the leaver delete its files. It waits until the other four know of the pass. Before a pass, it calls the move off.
+
+**Why it holds.** The withdrawn design failed if the leaver was rolled back and passed a census among peers that had not heard. Here they have all heard *before* the seat passes, while the group is whole, so the fence costs no gap.
+It also failed if a stale hand-over reached an heir that had already served and been rolled back. Here the estate goes to one run, chosen before any heir could serve.
+If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped or the other four have shut it out. That counts as one of the two failures.
+
+**What it costs.** A third commit for each move, so about half a second more for each round. The seat is silent while the snapshot and the log are copied, but needs no third node to come back.

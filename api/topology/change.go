@@ -70,6 +70,9 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 	next := t.withState(dead.ID, Removed)
 	for _, g := range t.Held(dead.ID) {
 		next = next.withHolder(g, slices.Index(t.Groups[g][:], dead.ID), Nobody)
+		if m := t.Move(g); m.Leaver == dead.ID || m.Heir == dead.ID {
+			next = next.withoutMove(g)
+		}
 		if next.Groups[g].vacant() > Voters/2 {
 			return t, fmt.Errorf("replacing %q would leave %v without a majority: let the last replacement finish, or use prearm recover if three of its machines are gone for good", name, g)
 		}
@@ -83,38 +86,43 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 	return next, nil
 }
 
-// A Step vacates a seat (To is Nobody) or fills one (From is Nobody). A seat
-// never passes straight from one node to another: see [Topology.Steps].
+// A Step vacates a seat (To is Nobody), fills one (From is Nobody), or is a Stage of a [Move]. See [Topology.Steps].
 type Step struct {
 	Group GroupID `json:"group"`
 	Seat  int     `json:"seat"`
 	From  NodeID  `json:"from"`
 	To    NodeID  `json:"to"`
+	Stage Stage   `json:"stage,omitempty"`
 }
 
 // Take returns t after the steps, or an error if any of them does not fit.
 func (t Topology) Take(steps ...Step) (Topology, error) {
 	next := t
 	for _, s := range steps {
-		if !next.fits(s) {
+		var fits bool
+		if next, fits = next.take(s); !fits {
 			return t, fmt.Errorf("seat %d of %v cannot go from node %d to node %d", s.Seat, s.Group, s.From, s.To)
 		}
-		next = next.withHolder(s.Group, s.Seat, s.To)
 		next.Taken++
 	}
 	return next, nil
 }
 
-func (t Topology) fits(s Step) bool {
-	if int(s.Group) >= len(t.Groups) || s.Seat < 0 || s.Seat >= Voters || t.Groups[s.Group][s.Seat] != s.From {
-		return false
+func (t Topology) take(s Step) (_ Topology, fits bool) {
+	if int(s.Group) >= len(t.Groups) || s.Seat < 0 || s.Seat >= Voters {
+		return t, false
+	}
+	if s.Stage != "" {
+		return t.takeStage(s)
 	}
 	seats := t.Groups[s.Group]
 	if s.To == Nobody {
-		return seats.vacant() == 0
+		fits = seats.vacant() == 0 && t.Move(s.Group).ID == 0
+	} else {
+		to, _ := t.Node(s.To)
+		fits = s.From == Nobody && to.State == Active && t.SeatOf(s.Group, s.To) < 0
 	}
-	to, _ := t.Node(s.To)
-	return s.From == Nobody && to.State == Active && !seats.Has(s.To)
+	return t.withHolder(s.Group, s.Seat, s.To), fits && seats[s.Seat] == s.From
 }
 
 func (s Seats) vacant() int {

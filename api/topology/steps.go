@@ -5,12 +5,12 @@ import (
 	"slices"
 )
 
-// maxMoves is the most groups that may be short of a seat at once because of moves. It bounds how much
+// maxMoves is the most groups whose seats may be moving at once. It bounds how much
 // history is being copied at a time.
 const maxMoves = 4
 
-// A Survey lists, for each node, the groups in which its seat has caught up. It has an entry only for
-// a node that has this topology, or a later one, on its disk.
+// A Survey lists, for each node, the groups in which its seat has caught up, or it is ready as the heir of a [Move].
+// It has an entry only for a node that has this topology, or a later one, on its disk.
 type Survey map[NodeID][]GroupID
 
 // Steps returns the steps that can safely be taken now to fill vacant seats, empty the draining nodes,
@@ -18,7 +18,8 @@ type Survey map[NodeID][]GroupID
 // even if a seat must stay vacant meanwhile. Take them and call Steps again until there are none. Then
 // two nodes of one zone differ by at most one seat, and so do any two between which a seat could move.
 //
-// A seat is vacated only while the other four have caught up. It is filled only once all of the
+// A seat is taken from its holder only while the other four have caught up. If the holder has too, that is
+// a [Move]. Otherwise the seat is vacated. It is filled only once all of the
 // group's other holders know that it is vacant. From then on its old holder is fenced: even if it is
 // still running, no peer will take its votes. To Raft, the new holder is then just a node that has
 // lost its disk (promise 6).
@@ -32,6 +33,11 @@ func (t Topology) Steps(survey Survey) []Step {
 		}
 		if !m.complete(GroupID(g), seats) {
 			unsettled++
+		}
+	}
+	for _, move := range t.Moves {
+		if step, ok := m.advance(move); ok {
+			steps = append(steps, step)
 		}
 	}
 	for _, g := range m.crowdedFirst() {
@@ -55,6 +61,9 @@ func (t Topology) perfectSurvey() Survey {
 	for _, n := range t.Members() {
 		survey[n.ID] = t.Held(n.ID)
 	}
+	for _, move := range t.Moves {
+		survey[move.Heir] = append(survey[move.Heir], move.Group)
+	}
 	return survey
 }
 
@@ -73,17 +82,18 @@ func (t Topology) newMover(survey Survey) mover {
 			m.load[holder]++
 		}
 	}
+	for _, move := range t.Moves {
+		m.load[t.Groups[move.Group][move.Seat]]--
+		m.load[move.Heir]++
+	}
 	return m
 }
 
 // nextHolder returns the least loaded node that could take one of a group's seats.
 func (m mover) nextHolder(seats Seats, seat int) NodeID {
-	others := seats
-	others[seat] = Nobody
 	best := Nobody
 	for _, id := range m.active {
-		_, heard := m.survey[id]
-		if !heard || seats.Has(id) || m.layout.seatsIn(m.layout.zoneOf(id), others) >= m.zoneLimit {
+		if !m.mayTake(id, seats, seat) {
 			continue
 		}
 		if best == Nobody || m.load[id] < m.load[best] {
@@ -91,6 +101,26 @@ func (m mover) nextHolder(seats Seats, seat int) NodeID {
 		}
 	}
 	return best
+}
+
+func (m mover) mayTake(id NodeID, seats Seats, seat int) bool {
+	others := seats
+	others[seat] = Nobody
+	_, heard := m.survey[id]
+	node, _ := m.layout.Node(id)
+	return heard && node.State == Active && !seats.Has(id) && m.layout.seatsIn(m.layout.zoneOf(id), others) < m.zoneLimit
+}
+
+// allKnow reports whether every holder has this topology on its disk.
+func (m mover) allKnow(seats Seats) bool {
+	return !slices.ContainsFunc(seats[:], func(holder NodeID) bool {
+		_, knows := m.survey[holder]
+		return holder != Nobody && !knows
+	})
+}
+
+func (m mover) othersCaughtUp(g GroupID, leaver NodeID) bool {
+	return !slices.ContainsFunc(m.layout.Groups[g][:], func(holder NodeID) bool { return holder != leaver && !m.caughtUp(holder, g) })
 }
 
 // crowds reports whether a holder's zone has too many of a group's seats.
@@ -113,10 +143,10 @@ func (m mover) crowdedFirst() []GroupID {
 
 func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.survey[id], g) }
 
-// complete reports whether every seat is held and has caught up. A draining holder need not have
+// complete reports whether every seat is held and has caught up, and none is moving. A draining holder need not have
 // caught up, since it may be dead.
 func (m mover) complete(g GroupID, seats Seats) bool {
-	return !slices.ContainsFunc(seats[:], func(id NodeID) bool {
+	return m.layout.Move(g).ID == 0 && !slices.ContainsFunc(seats[:], func(id NodeID) bool {
 		return id == Nobody || slices.Contains(m.active, id) && !m.caughtUp(id, g)
 	})
 }
@@ -131,12 +161,7 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 		return Step{}, false
 	}
 	m.load[successor]++
-	for _, holder := range seats {
-		if _, fenced := m.survey[holder]; holder != Nobody && !fenced {
-			return Step{}, false
-		}
-	}
-	return Step{Group: g, Seat: seat, To: successor}, true
+	return Step{Group: g, Seat: seat, To: successor}, m.allKnow(seats) && m.layout.Move(g).ID == 0
 }
 
 // vacate returns a step that takes a seat from the holder with the highest leavePriority, among those
@@ -150,12 +175,14 @@ func (m mover) vacate(g GroupID, seats Seats) (Step, bool) {
 	for _, leaver := range leavers {
 		seat := slices.Index(seats[:], leaver)
 		successor := m.nextHolder(seats, seat)
-		behind := slices.ContainsFunc(seats[:], func(holder NodeID) bool { return holder != leaver && !m.caughtUp(holder, g) })
-		if successor == Nobody || behind || m.leavePriority(leaver, g) < m.load[successor]+2 {
+		if successor == Nobody || !m.othersCaughtUp(g, leaver) || m.leavePriority(leaver, g) < m.load[successor]+2 {
 			continue
 		}
 		m.load[leaver]--
 		m.load[successor]++
+		if m.caughtUp(leaver, g) {
+			return Step{Group: g, Seat: seat, From: leaver, To: successor, Stage: Begin}, true
+		}
 		return Step{Group: g, Seat: seat, From: leaver}, true
 	}
 	return Step{}, false

@@ -38,11 +38,9 @@ func cluster(nodes, shards int) Topology {
 
 // healthy is the survey of a cluster in which all but the dead have caught up.
 func healthy(t Topology, dead ...NodeID) Survey {
-	survey := Survey{}
-	for _, n := range t.Members() {
-		if !slices.Contains(dead, n.ID) {
-			survey[n.ID] = t.Held(n.ID)
-		}
+	survey := t.perfectSurvey()
+	for _, id := range dead {
+		delete(survey, id)
 	}
 	return survey
 }
@@ -55,7 +53,7 @@ func settle(t Topology, dead ...NodeID) (_ Topology, moved int) {
 			return t, moved
 		}
 		for _, s := range steps {
-			if s.To != Nobody {
+			if s.To != Nobody && s.Stage != Begin && s.Stage != End {
 				moved++
 			}
 		}
@@ -178,12 +176,13 @@ func TestEveryStepIsSafeAndTheEndIsEven(t *testing.T) {
 				survey[id] = survey[id][1:]
 			}
 			for _, s := range top.Steps(survey) {
+				calledOff := s.Stage == End && top.Groups[s.Group][s.Seat] == s.From
 				for seat, holder := range top.Groups[s.Group] {
 					caughtUp, knows := survey[holder]
-					if seat != s.Seat && s.To == Nobody && !slices.Contains(caughtUp, s.Group) {
+					if seat != s.Seat && s.From != Nobody && s.Stage != End && !slices.Contains(caughtUp, s.Group) {
 						t.Fatalf("%+v, while node %d has not caught up", s, holder)
 					}
-					if s.To != Nobody && holder != Nobody && !knows {
+					if seat != s.Seat && s.To != Nobody && !calledOff && holder != Nobody && !knows {
 						t.Fatalf("%+v, while node %d may heed the old holder", s, holder)
 					}
 				}

@@ -163,7 +163,7 @@ func TestNoStepCrowdsAZone(t *testing.T) {
 			silent := rapid.SliceOfN(rapid.SampledFrom(top.active()), 0, 3).Draw(t, "silent")
 			for _, s := range top.Steps(healthy(top, silent...)) {
 				top = must(top.Take(s))
-				if s.To == Nobody {
+				if s.To == Nobody || s.Stage == Begin || s.Stage == End {
 					continue
 				}
 				if held := heldBeside(top, s.To, top.Groups[s.Group]); held > max(2, bestPossible(top)) {

@@ -26,7 +26,6 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // startWatched starts nodes of the first cluster, whose disks first give each use to onUse.
@@ -123,17 +122,25 @@ func TestAConfirmedChangeOfTheFleetConfigComesIntoForce(t *testing.T) {
 // A node is drained, so its seat in the fleet group moves. All power fails when two nodes have saved a
 // step of the move, and the others are still writing it. No disk is damaged, and all six boot again.
 func TestAClusterComesBackFromABlackoutInTheMiddleOfAMove(t *testing.T) {
-	vacated := func(seats topology.Seats) bool { return seats.Has(topology.Nobody) }
-	filled := func(seats topology.Seats) bool { return seats.Has(6) }
+	always := func(topology.Topology) bool { return true }
+	vacated := func(t topology.Topology) bool { return t.Seats(topology.Fleet).Has(topology.Nobody) }
+	filled := func(t topology.Topology) bool { return t.Seats(topology.Fleet).Has(6) }
+	begun := func(t topology.Topology) bool { return t.Move(topology.Fleet).ID != 0 }
+	ended := func(t topology.Topology) bool { return !begun(t) }
 	for _, c := range []struct {
 		step    string
-		before  func(topology.Seats) bool // the slow disks stall once this is so
-		taken   func(topology.Seats) bool
+		before  func(topology.Topology) bool // the slow disks stall once this is so
+		taken   func(topology.Topology) bool
 		savedBy string
 	}{
-		{"vacate", func(topology.Seats) bool { return true }, vacated, "a b"},
+		{"vacate", always, vacated, "a b"},
 		{"fill", vacated, filled, "a"},
 		{"fill", vacated, filled, "a b"},
+		{"begin", always, begun, "a b"},
+		{"pass", begun, filled, "a"},
+		{"pass", begun, filled, "a b"},
+		{"pass", begun, filled, "a e f"},
+		{"end", filled, ended, "a b"},
 	} {
 		t.Run(c.step+" saved by "+c.savedBy, func(t *testing.T) {
 			onBench(t, func(b bench) {
@@ -155,14 +162,18 @@ func TestAClusterComesBackFromABlackoutInTheMiddleOfAMove(t *testing.T) {
 					}
 				}
 				_, authority := b.clients()
+				if c.step == "vacate" || c.step == "fill" { // which are for a node that is down
+					nodes[4].Close()
+					nodes = slices.Delete(nodes, 4, 5)
+				}
 				b.must(authority.DrainNode(b.Context(), "e"))
 				for _, n := range nodes {
 					await(n, func(t topology.Topology) bool {
-						return t.Nodes[4].State == topology.Draining && c.before(t.Seats(topology.Fleet))
+						return t.Nodes[4].State == topology.Draining && c.before(t)
 					})
 				}
 				stalling.Store(true)
-				await(nodes[0], func(t topology.Topology) bool { return c.taken(t.Seats(topology.Fleet)) })
+				await(nodes[0], c.taken)
 				time.Sleep(5 * time.Millisecond)
 				var closing sync.WaitGroup
 				for _, n := range nodes {
@@ -308,16 +319,13 @@ func TestABackupHasEveryChangeThatWasConfirmedBeforeIt(t *testing.T) {
 	})
 }
 
-// A node is drained, and two others die just as its seat in the fleet group has been vacated. Four of the six still run.
+// A node is drained, and two others die just as its seat in the fleet group has been taken from it. Four of the six still run.
 func TestAnyTwoNodesMayFailWhileASeatMoves(t *testing.T) {
-	if known.Bug(t, "N14", "the fleet group has no leader") {
-		return
-	}
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e f")
 		_, authority := b.clients()
 		b.must(authority.DrainNode(b.Context(), "e"))
-		for end := time.Now().Add(10 * time.Second); !nodes[3].Topology().Seats(topology.Fleet).Has(topology.Nobody); time.Sleep(time.Millisecond) {
+		for end := time.Now().Add(10 * time.Second); nodes[3].Topology().Seats(topology.Fleet).Has(nodes[4].Self().ID); time.Sleep(time.Millisecond) {
 			if time.Now().After(end) {
 				b.Fatal("no seat moves")
 			}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,9 +38,9 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 		return nil
 	}
 	before := n.seated.Load()
-	for i, seats := range c.Topology.Groups {
+	for i := range c.Topology.Groups {
 		g := topology.GroupID(i)
-		had, has := slices.Index(seatsIn(before, g), n.self.ID), slices.Index(seats[:], n.self.ID)
+		had, has := before.Topology.SeatOf(g, n.self.ID), c.Topology.SeatOf(g, n.self.ID)
 		var err error
 		// At the start, drop what a crash may have left of a seat that has moved.
 		if had >= 0 && had != has || before.Version == 0 && has < 0 {
@@ -54,7 +53,7 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 			err = n.openSeat(g)
 		}
 		// A seat cannot be opened once a newer fleet config has taken it away.
-		if err != nil && (has < 0 || n.topology().Seats(g).Has(n.self.ID)) {
+		if err != nil && (has < 0 || n.topology().SeatOf(g, n.self.ID) >= 0) {
 			return fmt.Errorf("%v: %w", g, err)
 		}
 	}
@@ -84,15 +83,10 @@ func (n *Node) refill(g topology.GroupID) error {
 	if err := n.dropSeat(g); err != nil {
 		return err
 	}
-	if err := n.openSeat(g); err != nil && n.topology().Seats(g).Has(n.self.ID) {
+	if err := n.openSeat(g); err != nil && n.topology().SeatOf(g, n.self.ID) >= 0 {
 		return fmt.Errorf("%v: %w", g, err)
 	}
 	return nil
-}
-
-func seatsIn(c *fleet.Config, g topology.GroupID) []topology.NodeID {
-	seats := c.Topology.Seats(g)
-	return seats[:]
 }
 
 func (n *Node) openSeat(g topology.GroupID) error {
@@ -154,7 +148,7 @@ func (n *Node) surveySeats(ctx context.Context, c *fleet.Config) topology.Survey
 		}
 		survey[id] = nil
 		for _, seat := range r.Seats {
-			if seat.CaughtUp {
+			if seat.CaughtUp || seat.ReadyFor != 0 && seat.ReadyFor == c.Topology.Move(seat.Group).ID {
 				survey[id] = append(survey[id], seat.Group)
 			}
 		}
@@ -178,10 +172,16 @@ func (n *Node) step(c *fleet.Config) error {
 func describe(t topology.Topology, steps []topology.Step) string {
 	var words []string
 	for _, s := range steps {
-		if to, ok := t.Node(s.To); ok {
+		from, _ := t.Node(s.From)
+		to, _ := t.Node(s.To)
+		switch {
+		case s.Stage == topology.Begin:
+			words = append(words, fmt.Sprintf("began to move seat %d of %v from %s to %s", s.Seat, s.Group, from.Name, to.Name))
+		case s.Stage == topology.End:
+			words = append(words, fmt.Sprintf("ended the move of seat %d of %v", s.Seat, s.Group))
+		case s.To != topology.Nobody:
 			words = append(words, fmt.Sprintf("gave seat %d of %v to %s", s.Seat, s.Group, to.Name))
-		} else {
-			from, _ := t.Node(s.From)
+		default:
 			words = append(words, fmt.Sprintf("took seat %d of %v from %s", s.Seat, s.Group, from.Name))
 		}
 	}

@@ -2,11 +2,13 @@
 
 Found by the review of 4872d94, in the README's claim.
 
-## While a seat moves: open
+## While a seat moves: fixed
+
+The new holder now [inherits from the old one](../seats.md#inheriting), and needs no other node for that. Both ways of losing entries that are listed below are closed, and have a test each. The rest of this section is from before.
 
 - **Symptom.** If two more of a group's nodes die while one of its seats moves, it stops until one is back. If both are gone for good, the operator must accept a loss. A move takes about 2 s, and with years of history as long as the copy.
 - **Cause.** A move first [vacates the seat](../seats.md), so the group has four voters, and needs three.
-- **Test.** `node.TestAnyTwoNodesMayFailWhileASeatMoves` is expected to fail.
+- **Test.** `node.TestAnyTwoNodesMayFailWhileASeatMoves` was expected to fail, and now passes.
 - **What was considered.** Letting the newcomer vote at once is unsafe: the leaver and the two that died may have committed an entry that the other two lack. Handing the seat over in one step gives [two leaders](../seats.md).
 - **What was built, and withdrawn.** The step that vacates a seat named an heir. The leaver stopped, and gave the heir a *baton*: its term and last index. With that the heir voted at once, with no census, and so with no quorum.
   The test passed 30 times in 30. With two nodes killed under load at nine moments of the move, with and without two cut links, the group found a leader in 36 runs of 36, against 4 without it.

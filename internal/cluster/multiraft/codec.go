@@ -163,6 +163,8 @@ type peerStatus struct {
 	last              position
 	loss              raftstore.Loss // the newest that it has saved
 	seats             topology.Seats // as it knows them
+	move              uint64         // the id of the group's move, as far as it knows
+	leaver            NodeID         // of that move
 	passedCensus      bool           // past its own census
 	leading           bool
 	resigned          bool   // it leads only until another can
@@ -178,6 +180,7 @@ func (s peerStatus) encode() []byte {
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
+	b = wire.Uint(wire.Uint(b, s.move), s.leaver)
 	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected)
 }
 
@@ -187,6 +190,7 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
+	s.move, s.leaver = r.Uint(), NodeID(r.UpTo(math.MaxUint16))
 	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected)
 	return s, r.End()
 }

@@ -132,11 +132,7 @@ func (rep *Replica) carryOut(node raftNode, ready raft.Ready) (answer *raftpb.Me
 	if at := ready.Snapshot.GetMetadata(); at.GetIndex() != 0 { // which install has saved
 		rep.store.Log.Reset(position{Term: at.GetTerm(), Index: at.GetIndex()})
 	}
-	for _, e := range ready.Entries {
-		entry := logEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
-		rep.watchForSkip(&entry)
-		rep.store.Log.Append(entry)
-	}
+	rep.appendToLog(ready.Entries)
 	for _, m := range ready.Messages {
 		switch seat := seatOf(m.GetTo()); m.GetType() {
 		case raftpb.MsgApp:
@@ -153,6 +149,14 @@ func (rep *Replica) carryOut(node raftNode, ready raft.Ready) (answer *raftpb.Me
 		}
 	}
 	return answer
+}
+
+func (rep *Replica) appendToLog(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		entry := logEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
+		rep.watchForSkip(&entry)
+		rep.store.Log.Append(entry)
+	}
 }
 
 func positionIn(m *raftpb.Message) position {

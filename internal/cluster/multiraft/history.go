@@ -61,15 +61,20 @@ func (rep *Replica) sendHistory(ctx context.Context, seat int, through uint64) e
 		if err := r.End(); err != nil || held >= through {
 			return err
 		}
-		after, err := rep.store.Shelf.Last(held)
-		if err != nil {
-			return err
-		}
-		next, err = rep.readHistory(after, through)
+		next, err = rep.nextChunk(held, through)
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// nextChunk returns the chunk for a replica whose history is whole up to held.
+func (rep *Replica) nextChunk(held, through uint64) (historyChunk, error) {
+	after, err := rep.store.Shelf.Last(held)
+	if err != nil {
+		return historyChunk{}, err
+	}
+	return rep.readHistory(after, through)
 }
 
 func (rep *Replica) serveHistory(ctx context.Context, _ int, r *wire.Reader) ([]byte, error) {

@@ -77,6 +77,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.Mesh.Handle(methodProbe, h.serveProbe)
 	h.Mesh.OnReset(h.probeNow)
 	h.Mesh.Handle(methodAppend, h.serveAppends)
+	h.Mesh.Handle(methodInherit, h.serveHeir)
 	h.serve(methodVote, (*Replica).serveVote)
 	h.serve(methodInstall, (*Replica).serveInstall)
 	h.serve(methodHistory, (*Replica).serveHistory)
@@ -102,8 +103,7 @@ func newHost(cfg Config, l limits) *Host {
 // return an empty machine. The shelf takes the group's history, or is nil if it
 // keeps none. Calls of Open, Close and Drop for one group must not overlap.
 func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf) (*Replica, error) {
-	seats := h.Topology().Seats(id)
-	seat := slices.Index(seats[:], h.self)
+	seat := h.Topology().SeatOf(id, h.self)
 	if seat < 0 {
 		return nil, fmt.Errorf("%v: %w", id, errNoSeat)
 	}

@@ -117,7 +117,7 @@ func (l *line) call(request []byte, batch []outgoing) {
 	for _, o := range batch {
 		request = o.append(o.rep.addressOf(o.seat).append(request))
 	}
-	ctx, cancel := context.WithTimeout(l.host.ctx, appendTimeout+transferTime(request))
+	ctx, cancel := context.WithTimeout(l.host.ctx, appendTimeout+transferTime(len(request)))
 	defer cancel()
 	reply, _ := l.host.Mesh.Call(ctx, l.peer, methodAppend, request) // a failure reads as refusals
 	l.mu.Lock()

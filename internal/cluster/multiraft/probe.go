@@ -86,6 +86,7 @@ func (h *Host) runTicker() {
 		h.checkLinks()
 		h.probePeers()
 		h.checkPledges()
+		h.checkLeavers()
 		signal(h.rollCallDue)
 		select {
 		case due := <-ticker.C:

@@ -19,6 +19,9 @@ func (rep *Replica) Status() Status {
 	if b := rep.bond.Load(); b != nil {
 		s.Pledged = b.held.Load()
 	}
+	if rep.seats()[rep.seat] != rep.host.self {
+		s.ReadyFor = int(rep.preparedFor.Load())
+	}
 	s.Halt = rep.halted.Load()
 	s.Divergence = rep.host.divergence(rep.id)
 	s.Agreed = rep.comparison.agreed.Load()

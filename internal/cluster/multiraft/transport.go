@@ -32,7 +32,7 @@ func (rep *Replica) call(ctx context.Context, to int, method string, body func([
 		return nil, err
 	}
 	request := body(rep.addressOf(to).append(nil))
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+transferTime(request))
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+transferTime(len(request)))
 	defer cancel()
 	reply, err := rep.host.Mesh.Call(ctx, node, method, request)
 	if err != nil {
@@ -48,7 +48,7 @@ func (rep *Replica) checkFence(seat int, node NodeID) error {
 	if rep.ctx.Err() != nil {
 		return context.Cause(rep.ctx)
 	}
-	if seats := rep.seats(); node == topology.Nobody || seats[seat] != node || seats[rep.seat] != rep.host.self {
+	if seats := rep.seats(); node == topology.Nobody || seats[seat] != node || seats[rep.seat] != rep.host.self || rep.will.left.Load() {
 		return errFenced
 	}
 	if rep.bond.Load().shuns(node) {
@@ -62,6 +62,6 @@ func (rep *Replica) addressOf(seat int) address {
 }
 
 // transferTime is how much longer a large request may take.
-func transferTime(request []byte) time.Duration {
-	return time.Duration(len(request)/slowestTransfer) * time.Second
+func transferTime(bytes int) time.Duration {
+	return time.Duration(bytes/slowestTransfer) * time.Second
 }

@@ -1,0 +1,134 @@
+package multiraft
+
+import (
+	"errors"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/raftstore"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/wire"
+)
+
+// A seat's new holder could come in by a census, like an emptied disk. But that takes three peers, so a group
+// that lost two nodes meanwhile would stop. So the heir of a [topology.Move] takes over the leaver's memory.
+//
+//  1. It copies the leaver's history, while the leaver still serves.
+//  2. Once the other four know of the move, none will vouch for the leaver in a census. So its present run is its last.
+//     The leaver then promises its estate to one run of the heir, and only after that does the seat pass.
+//  3. The leaver, which has now stopped for good, gives that run its vote, snapshot and log.
+//
+// So one process at a time has the seat, and none has forgotten anything (promise 6). A leaver or an
+// heir that restarts breaks the chain, and the heir takes a census after all. journal/seats.md has the argument.
+
+// inherit returns the barrier of an heir that has taken over from the leaver.
+// It returns nil once the replica may take a census in place of that, or is closed.
+func (e *elector) inherit() *voteBarrier {
+	rep := e.rep
+	for again := true; again; again = clock.Sleep(rep.ctx, censusRetryDelay) {
+		layout := rep.host.Topology()
+		switch move, holds := layout.Move(rep.id), layout.Seats(rep.id)[rep.seat] == rep.host.self; {
+		case move.Heir != rep.host.self && holds:
+			return nil
+		case move.Heir != rep.host.self: // it is about to be dropped
+		case !holds:
+			e.waiting.Store(&waitReason{reason: "it is copying the history from the seat's holder"})
+			if rep.preparedFor.Load() != int64(move.ID) && rep.prepare(move) {
+				rep.preparedFor.Store(int64(move.ID))
+			}
+		default:
+			e.waiting.Store(&waitReason{"it is taking over from the seat's last holder", []NodeID{move.Leaver}})
+			if barrier, err := rep.takeOver(move); err == nil || e.allAnswer() {
+				return barrier
+			}
+		}
+	}
+	return nil
+}
+
+// allAnswer reports whether the other four take this node for the seat's holder, and so shut out the last.
+func (e *elector) allAnswer() bool {
+	s := e.surveyPeers(censusTimeout, func(survey) bool { return false })
+	return !slices.Contains(s.answers[:], nil)
+}
+
+func (rep *Replica) askLeaver(move topology.Move, q heirsRequest) (wire.Reader, error) {
+	q.group, q.move, q.run = rep.id, uint64(move.ID), rep.elector.run
+	reply, err := rep.host.callHeirsMethod(rep.ctx, move.Leaver, q)
+	return wire.NewReader(reply), err
+}
+
+// prepare copies the history so far, and reports whether the seat may then pass.
+func (rep *Replica) prepare(move topology.Move) (ready bool) {
+	r, err := rep.askLeaver(move, heirsRequest{want: wantPromise})
+	through := r.Uint()
+	r.Flags(&ready)
+	return err == nil && r.End() == nil && rep.copyHistory(move, through) == nil && ready
+}
+
+func (rep *Replica) copyHistory(move topology.Move, through uint64) error {
+	for {
+		held, err := rep.historyHeld()
+		if err != nil || held >= through {
+			return err
+		}
+		r, err := rep.askLeaver(move, heirsRequest{want: wantHistory, from: held})
+		p := readChunk(&r)
+		if p.after > held || p.through <= held {
+			r.Fail()
+		}
+		if err := errors.Join(err, r.End()); err != nil {
+			return err
+		}
+		if err := rep.saveHistoryInTurn(rep.ctx, p); err != nil {
+			return err
+		}
+	}
+}
+
+// takeOver fetches the leaver's estate. It returns nil, and no error, if the leaver has stopped and has none for this run.
+func (rep *Replica) takeOver(move topology.Move) (*voteBarrier, error) {
+	var whole []byte
+	for part := (snapshotPart{}); !part.last; whole = append(whole, part.data...) {
+		r, err := rep.askLeaver(move, heirsRequest{want: wantEstate, from: uint64(len(whole))})
+		if err != nil || r.Len() == 0 {
+			return nil, err
+		}
+		if part = readSnapshotPart(&r); r.End() != nil {
+			return nil, r.End()
+		}
+	}
+	e, err := decodeEstate(whole)
+	if err != nil || rep.store.Last().Index != 0 || rep.store.Loss().Number > e.loss.Number {
+		return nil, err
+	}
+	if err := rep.copyHistory(move, e.log.after.Index); err != nil {
+		return nil, err
+	}
+	if err := rep.adopt(e); err != nil {
+		return nil, err
+	}
+	return &voteBarrier{e.log.term, raftstore.Later(e.required, rep.store.Last())}, nil
+}
+
+// adopt saves an estate. The leaver's vote is not needed, since the barrier bars any other in that term.
+func (rep *Replica) adopt(e estate) error {
+	if err := rep.acquire(rep.ctx, rep.applying); err != nil { // as hearOfLoss does
+		return err
+	}
+	defer func() { <-rep.applying }()
+	if held, err := rep.historyHeld(); err != nil || held < e.log.after.Index { // word of a loss has cut it
+		return errors.Join(err, errNotReady)
+	}
+	if e.loss.Number > rep.store.Loss().Number {
+		if err := rep.store.SaveLoss(e.loss, e.log.after.Index); err != nil {
+			return err
+		}
+	}
+	if err := rep.store.SaveSnapshot(e.log.after, e.snapshot); err != nil {
+		return err
+	}
+	rep.store.Log.Reset(e.log.after)
+	rep.appendToLog(e.log.entries)
+	return rep.store.Log.Unsynced().Wait(rep.ctx)
+}

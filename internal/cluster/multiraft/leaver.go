@@ -1,0 +1,146 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/raftstore"
+	"prearm/protocol/wire"
+)
+
+// This is the leaver's side of a move. See heir.go.
+
+const methodInherit = "replica.inherit"
+
+// What an heir asks for.
+const (
+	wantPromise = iota
+	wantHistory // after an index
+	wantEstate  // from an offset
+)
+
+type heirsRequest struct {
+	group                 GroupID
+	move, run, want, from uint64
+}
+
+func (h *Host) callHeirsMethod(ctx context.Context, leaver NodeID, q heirsRequest) ([]byte, error) {
+	if !h.reaches(leaver) {
+		return nil, errNotReady
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+transferTime(h.limits.part))
+	defer cancel()
+	return h.Mesh.Call(ctx, leaver, methodInherit, wire.Uint(wire.Uint(wire.Fixed(wire.Uint(wire.Uint(nil, q.group), q.move), q.run), q.want), q.from))
+}
+
+// An estate is all that a leaver remembers, but for its history.
+type estate struct {
+	loss     raftstore.Loss
+	required position      // by its own barrier
+	log      appendRequest // its term, and the entries after its snapshot
+	snapshot []byte
+}
+
+func (e estate) encode() []byte {
+	return wire.Bytes(e.log.append(e.required.Append(e.loss.Append(nil))), e.snapshot)
+}
+
+func decodeEstate(b []byte) (estate, error) {
+	r := wire.NewReader(b)
+	e := estate{raftstore.ReadLoss(&r), raftstore.ReadPosition(&r), readAppendRequest(&r), r.Bytes()}
+	return e, r.End()
+}
+
+// A will is a leaver's part in a move.
+type will struct {
+	promise atomic.Pointer[heirsRequest] // names the move, and the run that is to inherit
+	// left says that the seat has passed to another. This run never takes part again, whatever the topology comes to say.
+	left   atomic.Bool
+	estate []byte // encoded, once it has been asked for; rep.following guards it
+}
+
+func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	q := heirsRequest{readGroup(&r), r.Uint(), r.Fixed(), r.UpTo(wantEstate), r.Uint()}
+	layout, rep := h.Topology(), h.Replica(q.group)
+	move := layout.Move(q.group)
+	if r.End() != nil || uint64(move.ID) != q.move || move.Heir != node || move.Leaver != h.self || rep == nil || rep.ctx.Err() != nil || !rep.enter() {
+		return nil, errNoSeat
+	}
+	defer rep.work.Done()
+	switch through := rep.store.SnapshotPosition().Index; {
+	case q.want == wantPromise:
+		return wire.Flags(wire.Uint(nil, through), rep.promiseEstate(q)), nil
+	case q.want == wantHistory && rep.store.Shelf != nil && !rep.comparison.outvoted.Load():
+		p, err := rep.nextChunk(min(q.from, through), through)
+		return p.append(nil), err
+	case q.want == wantEstate && layout.Seats(q.group)[rep.seat] == node:
+		return rep.giveEstate(ctx, q)
+	}
+	return nil, errNotReady
+}
+
+// promiseEstate reports whether the estate is promised, which it is to the first run that asks once the other four know of the move.
+func (rep *Replica) promiseEstate(q heirsRequest) bool {
+	old := rep.will.promise.Load()
+	if old != nil && old.move == q.move {
+		return true
+	}
+	if !rep.caughtUp() {
+		return false
+	}
+	s := rep.elector.surveyPeers(censusTimeout, func(survey) bool { return false })
+	unaware := func(a *peerStatus) bool { return a == nil || a.move != q.move }
+	return !slices.ContainsFunc(s.answers[:], unaware) && rep.will.promise.CompareAndSwap(old, &q)
+}
+
+// giveEstate stops the replica for good, and returns a part of its estate, or nothing if the asker is to have none.
+func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, error) {
+	w := &rep.will
+	w.left.Store(true)
+	// A pledge would bind the heir too, which could not take it back.
+	if p := w.promise.Load(); p == nil || p.move != q.move || p.run != q.run || rep.halted.Load() != nil || rep.bond.Load() != nil {
+		return nil, nil
+	}
+	if err := rep.acquire(ctx, rep.following); err != nil {
+		return nil, err
+	}
+	defer func() { <-rep.following }()
+	if w.estate == nil {
+		at, state, err := rep.store.ReadSnapshot()
+		if err != nil {
+			return nil, err
+		}
+		entries, err := raftLog{rep.store}.Entries(at.Index+1, rep.store.Last().Index+1, math.MaxUint64)
+		if err != nil {
+			return nil, err
+		}
+		log := appendRequest{term: rep.term(), after: at, entries: entries}
+		w.estate = estate{rep.store.Loss(), rep.elector.barrier.Load().last, log, state}.encode()
+	}
+	return rep.host.limits.partOf(w.estate, int(min(q.from, uint64(len(w.estate))))).append(nil), nil
+}
+
+// isLeaving reports whether anyone who answered knows the asker to be the leaver of a move.
+func (s survey) isLeaving(self NodeID) bool {
+	return slices.ContainsFunc(s.answers[:], func(a *peerStatus) bool { return a != nil && a.leaver == self })
+}
+
+// checkLeavers empties, at every tick, any replica that has left its seat and is given it again: by a
+// later move, if its node missed the time between, or by an accepted loss that has undone this one.
+func (h *Host) checkLeavers() {
+	for _, rep := range h.openReplicas() {
+		if rep.will.left.Load() && rep.ctx.Err() == nil && isWanted(h.Topology(), rep) {
+			rep.silence(errors.New("it had given up this seat, and is being emptied"))
+			h.work.Go(func() { h.Refill(rep.id) })
+		}
+	}
+}
+
+func isWanted(layout topology.Topology, rep *Replica) bool {
+	return layout.Seats(rep.id)[rep.seat] == rep.host.self || layout.Move(rep.id).Heir == rep.host.self
+}
