@@ -14,7 +14,8 @@
 | **Watch four, take the rest in turn, and pass on doubts** | Chosen (`watch.go`). A doubt only makes others look for themselves, so a false one costs two probes a node |
 
 In virtual time a node makes 41 calls a second among 5 nodes, and 60 among 15 or more. All of 12 nodes know the next leader 0.61 s after the last is cut off, against 0.5 s among five.
-A node probes everyone for 3 s after any peer comes or goes, because a leader's choice to make way compares what the nodes reach, and figures that are 3 s old would mislead it.
+A leader's choice to make way compares what the nodes reach, and figures that are 3 s old would mislead it. So at first a node probed everyone for 3 s after any peer came or went.
+That was a mistake: 60 processes on eight busy cores kept each other late, and so on alert, at 1,500 packets a second each. A node now compares itself only with peers that have just answered.
 
 **What it costs.** One broken link between nodes that do not watch each other is noticed when its turn comes: within 3.3 s among 60.
 

@@ -53,7 +53,7 @@ func (rep *Replica) outreached() bool {
 			continue
 		}
 		ownSeats++
-		if p.steady(now) {
+		if p.comparable(now) {
 			widest = max(widest, p.steadyReach)
 		}
 	}

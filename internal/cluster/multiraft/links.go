@@ -35,7 +35,7 @@ func (h *Host) checkLinks() {
 			// The others come to it. If it also went to them, they could change places for ever.
 			better = p.steadyReach > reached && p.leaders >= leaders
 		}
-		if better && p.steady(now) && reached < len(h.peers) {
+		if better && p.comparable(now) && reached < len(h.peers) {
 			return
 		}
 	}

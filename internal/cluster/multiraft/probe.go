@@ -38,7 +38,8 @@ type peer struct {
 
 	up, everUp bool
 	upSince    uint64 // the tick at which it came up
-	answeredAt uint64 // the tick of its last answer, or a later one at which it owed none
+	answeredAt uint64 // repliedAt, or a later tick at which it owed no answer
+	repliedAt  uint64 // the tick of its last answer, and so of the probeReply
 	asked      bool   // a probe of it is in flight
 	doubtedAt  uint64 // the tick at which it was last reported for being late
 	probeReply
@@ -56,7 +57,7 @@ func (p *peer) note(answered bool, now uint64) {
 			p.upSince = now
 		}
 		p.everUp = true
-		p.answeredAt = now
+		p.answeredAt, p.repliedAt = now, now
 	}
 	p.up = answered
 }
@@ -64,6 +65,9 @@ func (p *peer) note(answered bool, now uint64) {
 func (p *peer) steady(now uint64) bool {
 	return p.up && now-p.upSince >= steadyPeerTicks && p.answeredWithin(recentAnswerTicks, now)
 }
+
+// comparable reports whether a node may go by what the peer says that it reaches.
+func (p *peer) comparable(now uint64) bool { return p.steady(now) && p.repliedAt == p.answeredAt }
 
 // well reports whether the peer has been up for wellPeerTicks, and reaches at least so many nodes.
 func (p *peer) well(now uint64, reach int) bool {
@@ -106,20 +110,18 @@ func (h *Host) probePeers() {
 	h.setPeers(ring)
 	now := h.ticks.Load()
 	if h.disk.stalled.Load() >= int64(alertStall) {
-		h.alert() // it is about to compare its disk with theirs
+		h.rota.alertUntil = now + alertTicks
 	}
 	watched, inTurn := h.rota.choose(ring)
 	for _, id := range ring {
 		p, watches := h.peers[id], slices.Contains(watched, id)
-		switch silent := now - p.answeredAt; {
-		case p.up && silent >= lostPeerTicks:
-			p.up = false
-			h.alert()
-			h.doubt(id)
-		case p.up && watches && silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks:
+		silent := now - p.answeredAt
+		late, lost := silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks, silent >= lostPeerTicks
+		if p.up && watches && (late || lost) {
 			p.doubtedAt = now
 			h.doubt(id)
 		}
+		p.up = p.up && !lost
 		if watches || !p.up || now < h.rota.alertUntil || slices.Contains(inTurn, id) {
 			signal(p.probeDue)
 		} else if !p.asked {
@@ -146,7 +148,6 @@ func (h *Host) setPeers(others []NodeID) {
 		if !slices.Contains(others, id) {
 			p.stop()
 			delete(h.peers, id)
-			h.alert()
 		}
 	}
 }
@@ -170,9 +171,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 
 		h.mu.Lock()
 		changed := p.up != (err == nil) || !maps.Equal(p.claims, answer.claims)
-		if p.asked = false; p.up != (err == nil) {
-			h.alert()
-		}
+		p.asked = false
 		p.note(err == nil, h.ticks.Load())
 		p.probeReply = answer
 		if changed {

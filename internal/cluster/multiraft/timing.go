@@ -35,7 +35,7 @@ const (
 	// back: a probe that was lost takes 1 s to fail. The second is well short of 0.5 s.
 	steadyPeerTicks   = 12
 	recentAnswerTicks = 2
-	// For alertTicks, or 3 s, after a peer comes or goes, or its own disk has stalled for alertStall, a node probes all the others.
+	// For alertTicks, or 3 s, after its own disk has stalled for alertStall, a node probes all the others. It reports a peer as late no more often.
 	alertTicks = 30
 	alertStall = time.Second
 	// wellPeerTicks, or 10 s, is how long a peer must have been up before devices' resends are left to it.

@@ -7,7 +7,6 @@ import (
 // If every node probed every other at every tick, a node's packets would grow with the cluster. So in calm it
 // watches four, and takes the rest in turn, two at a tick. With up to seven nodes that is all of them. A peer counts as
 // answering until a probe of it goes unanswered. When a watched one is late, its watcher tells everyone to look.
-// And after any change a node probes all for a while, since its choices then go by what the others reach.
 
 const (
 	watchedPeers = 4
@@ -17,11 +16,8 @@ const (
 // A rota says whom a node probes. The host's lock guards it.
 type rota struct {
 	turn       int
-	alertUntil uint64 // the tick until which it probes all
+	alertUntil uint64 // the tick until which it probes all, to compare its stalled disk with theirs
 }
-
-// alert has every peer probed at every tick, for a while. The caller holds h.mu.
-func (h *Host) alert() { h.rota.alertUntil = h.ticks.Load() + alertTicks }
 
 // choose returns whom to watch and whose turn it is, of the others in a ring that starts after this node. The watched
 // are spread round the ring, so that each node has four watchers, and not all of them at its own site.
