@@ -34,3 +34,6 @@ Voters are told that the election was invited, or they would start a rival one a
 
 A node's *strain* is how late its 100 ms ticker runs, on average. It sheds its groups once that has been over 20 ms, and four times the median node's, for 5 s. In a storm all nodes are late together, and a pause counts as one late tick.
 It sheds by transfers and not by standing aside, so a false alarm costs little.
+
+**False alarms of a slow disk.** Sixty nodes on eight busy cores raised 17 while they formed, with no disk slowed. We did not establish by which rule. One had a leader stand aside if it reached a bare majority and syncs took over 0.1 s,
+and a busy processor brings about both. But if all three disks are alike, no other leader would commit sooner. So that rule now also needs one disk to be four times slower than another, and the warning gives its figures.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"prearm/api/topology"
 )
 
 // A disk counts as slow only in relation to the others. If every disk takes a second
@@ -21,8 +23,13 @@ func (d *diskGauge) lag() time.Duration { return time.Duration(max(d.latest.Load
 
 // majorityLag is the lag of the third fastest disk within reach, which every commit waits for.
 func (rep *Replica) majorityLag() time.Duration {
+	_, lag := rep.lags()
+	return lag
+}
+
+func (rep *Replica) lags() (least, majority time.Duration) {
 	h, seats := rep.host, rep.seats()
-	lags := []time.Duration{h.disk.lag()}
+	lags := append(make([]time.Duration, 0, topology.Voters+1), h.disk.lag())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, node := range seats {
@@ -31,7 +38,7 @@ func (rep *Replica) majorityLag() time.Duration {
 		}
 	}
 	slices.Sort(lags)
-	return lags[min(maxFaults, len(lags)-1)]
+	return lags[0], lags[min(maxFaults, len(lags)-1)]
 }
 
 // outreached reports whether the replica reaches a bare majority, and so must wait for
@@ -80,12 +87,12 @@ func (h *Host) checkDisk() {
 // updateSlow marks the replica slow if its own disk has stalled while the majority's
 // have not, or if it must wait for a slow disk that another leader could do without.
 func (rep *Replica) updateSlow(stalled time.Duration) {
-	lag := rep.majorityLag()
+	least, lag := rep.lags()
 	ownDiskSlow := stalled >= slowWriteTicks*probeInterval && stalled > slowRatio*lag
-	badlyPlaced := lag >= probeInterval && rep.outreached()
+	badlyPlaced := lag >= probeInterval && lag > slowRatio*least && rep.outreached()
 	slow := ownDiskSlow || badlyPlaced
 	wasSlow := rep.slow.Swap(slow)
 	if slow && !wasSlow {
-		rep.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
+		rep.log.Warn("a slow disk holds this seat up, which will not lead until that changes", "own_stall", stalled, "majority_lag", lag)
 	}
 }
