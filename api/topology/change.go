@@ -70,7 +70,7 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 	next := t.withState(dead.ID, Removed)
 	for _, g := range t.Held(dead.ID) {
 		next = next.withHolder(g, slices.Index(t.Groups[g][:], dead.ID), Nobody)
-		if m := t.Move(g); m.Leaver == dead.ID || m.Heir == dead.ID {
+		if m := t.SeatMove(g); m.Leaver == dead.ID || m.Heir == dead.ID {
 			next = next.withoutMove(g)
 		}
 		if next.Groups[g].vacant() > Voters/2 {
@@ -86,7 +86,7 @@ func (t Topology) Replace(name string, with Site) (Topology, error) {
 	return next, nil
 }
 
-// A Step vacates a seat (To is Nobody), fills one (From is Nobody), or is a Stage of a [Move]. See [Topology.Steps].
+// A Step vacates a seat (To is Nobody), fills one (From is Nobody), or is a Stage of a [SeatMove]. See [Topology.Steps].
 type Step struct {
 	Group GroupID `json:"group"`
 	Seat  int     `json:"seat"`
@@ -117,7 +117,7 @@ func (t Topology) take(s Step) (_ Topology, fits bool) {
 	}
 	seats := t.Groups[s.Group]
 	if s.To == Nobody {
-		fits = seats.vacant() == 0 && t.Move(s.Group).ID == 0
+		fits = seats.vacant() == 0 && t.SeatMove(s.Group).ID == 0
 	} else {
 		to, _ := t.Node(s.To)
 		fits = s.From == Nobody && to.State == Active && t.SeatOf(s.Group, s.To) < 0

@@ -2,10 +2,10 @@ package topology
 
 import "slices"
 
-// A Move is a seat on its way from a running node to another. The heir first copies the leaver's history,
+// A SeatMove is a seat on its way from a running node to another. The heir first copies the leaver's history,
 // while the leaver still holds the seat. The seat then passes, and the heir takes over from the leaver
 // alone, so that the group can lose any two nodes throughout. A group has one move at a time.
-type Move struct {
+type SeatMove struct {
 	// ID tells it from every other. It is never zero.
 	ID     int     `json:"id"`
 	Group  GroupID `json:"group"`
@@ -14,7 +14,7 @@ type Move struct {
 	Heir   NodeID  `json:"heir"`
 }
 
-// A Stage is what a [Step] does to a [Move].
+// A Stage is what a [Step] does to a [SeatMove].
 type Stage string
 
 // A move that ends before the seat has passed is called off.
@@ -24,33 +24,33 @@ const (
 	End   Stage = "end"
 )
 
-// Move returns a group's move, or the zero value if it has none.
-func (t Topology) Move(g GroupID) Move {
-	if i := slices.IndexFunc(t.Moves, func(m Move) bool { return m.Group == g }); i >= 0 {
-		return t.Moves[i]
+// SeatMove returns a group's move, or the zero value if it has none.
+func (t Topology) SeatMove(g GroupID) SeatMove {
+	if i := slices.IndexFunc(t.SeatMoves, func(m SeatMove) bool { return m.Group == g }); i >= 0 {
+		return t.SeatMoves[i]
 	}
-	return Move{}
+	return SeatMove{}
 }
 
 // SeatOf returns the seat of a group for which a node runs a replica, as its holder, heir or leaver; or else -1.
 func (t Topology) SeatOf(g GroupID, id NodeID) int {
-	if m := t.Move(g); m.ID != 0 && (m.Leaver == id || m.Heir == id) {
+	if m := t.SeatMove(g); m.ID != 0 && (m.Leaver == id || m.Heir == id) {
 		return m.Seat
 	}
 	seats := t.Seats(g)
 	return slices.Index(seats[:], id)
 }
 
-func (m Move) step(stage Stage) Step {
+func (m SeatMove) step(stage Stage) Step {
 	return Step{Group: m.Group, Seat: m.Seat, From: m.Leaver, To: m.Heir, Stage: stage}
 }
 
 // takeStage is [Topology.Take] for one step of a move.
 func (t Topology) takeStage(s Step) (_ Topology, fits bool) {
-	m, seats := t.Move(s.Group), t.Groups[s.Group]
+	m, seats := t.SeatMove(s.Group), t.Groups[s.Group]
 	switch s.Stage {
 	case Begin:
-		t.Moves = append(slices.Clip(t.Moves), Move{t.Taken + 1, s.Group, s.Seat, s.From, s.To})
+		t.SeatMoves = append(slices.Clip(t.SeatMoves), SeatMove{t.Taken + 1, s.Group, s.Seat, s.From, s.To})
 		return t, m.ID == 0 && seats[s.Seat] == s.From && seats.vacant() == 0 && !seats.Has(s.To) && slices.Contains(t.active(), s.To)
 	case Pass:
 		return t.withHolder(s.Group, s.Seat, s.To), m.ID != 0 && s == m.step(Pass) && seats[s.Seat] == s.From
@@ -60,18 +60,18 @@ func (t Topology) takeStage(s Step) (_ Topology, fits bool) {
 }
 
 func (t Topology) withoutMove(g GroupID) Topology {
-	var rest []Move // nil if there are none, as in JSON
-	for _, m := range t.Moves {
+	var rest []SeatMove // nil if there are none, as in JSON
+	for _, m := range t.SeatMoves {
 		if m.Group != g {
 			rest = append(rest, m)
 		}
 	}
-	t.Moves = rest
+	t.SeatMoves = rest
 	return t
 }
 
 // advance returns a move's next step, if it can be taken now.
-func (m mover) advance(move Move) (Step, bool) {
+func (m mover) advance(move SeatMove) (Step, bool) {
 	g, seats := move.Group, m.layout.Groups[move.Group]
 	if seats[move.Seat] == move.Heir {
 		// Once it ends, the heir may come in by a census, which needs the leaver to be fenced as for a vacant seat.

@@ -9,7 +9,7 @@ import (
 // history is being copied at a time.
 const maxMoves = 4
 
-// A Survey lists, for each node, the groups in which its seat has caught up, or it is ready as the heir of a [Move].
+// A Survey lists, for each node, the groups in which its seat has caught up, or it is ready as the heir of a [SeatMove].
 // It has an entry only for a node that has this topology, or a later one, on its disk.
 type Survey map[NodeID][]GroupID
 
@@ -19,7 +19,7 @@ type Survey map[NodeID][]GroupID
 // two nodes of one zone differ by at most one seat, and so do any two between which a seat could move.
 //
 // A seat is taken from its holder only while the other four have caught up. If the holder has too, that is
-// a [Move]. Otherwise the seat is vacated. It is filled only once all of the
+// a [SeatMove]. Otherwise the seat is vacated. It is filled only once all of the
 // group's other holders know that it is vacant. From then on its old holder is fenced: even if it is
 // still running, no peer will take its votes. To Raft, the new holder is then just a node that has
 // lost its disk (promise 6).
@@ -35,7 +35,7 @@ func (t Topology) Steps(survey Survey) []Step {
 			unsettled++
 		}
 	}
-	for _, move := range t.Moves {
+	for _, move := range t.SeatMoves {
 		if step, ok := m.advance(move); ok {
 			steps = append(steps, step)
 		}
@@ -61,7 +61,7 @@ func (t Topology) perfectSurvey() Survey {
 	for _, n := range t.Members() {
 		survey[n.ID] = t.Held(n.ID)
 	}
-	for _, move := range t.Moves {
+	for _, move := range t.SeatMoves {
 		survey[move.Heir] = append(survey[move.Heir], move.Group)
 	}
 	return survey
@@ -82,7 +82,7 @@ func (t Topology) newMover(survey Survey) mover {
 			m.load[holder]++
 		}
 	}
-	for _, move := range t.Moves {
+	for _, move := range t.SeatMoves {
 		m.load[t.Groups[move.Group][move.Seat]]--
 		m.load[move.Heir]++
 	}
@@ -146,7 +146,7 @@ func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.su
 // complete reports whether every seat is held and has caught up, and none is moving. A draining holder need not have
 // caught up, since it may be dead.
 func (m mover) complete(g GroupID, seats Seats) bool {
-	return m.layout.Move(g).ID == 0 && !slices.ContainsFunc(seats[:], func(id NodeID) bool {
+	return m.layout.SeatMove(g).ID == 0 && !slices.ContainsFunc(seats[:], func(id NodeID) bool {
 		return id == Nobody || slices.Contains(m.active, id) && !m.caughtUp(id, g)
 	})
 }
@@ -161,7 +161,7 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 		return Step{}, false
 	}
 	m.load[successor]++
-	return Step{Group: g, Seat: seat, To: successor}, m.allKnow(seats) && m.layout.Move(g).ID == 0
+	return Step{Group: g, Seat: seat, To: successor}, m.allKnow(seats) && m.layout.SeatMove(g).ID == 0
 }
 
 // vacate returns a step that takes a seat from the holder with the highest leavePriority, among those

@@ -97,8 +97,8 @@ type Topology struct {
 	Regions []Region `json:"regions"`
 	Groups  []Seats  `json:"groups"` // group g is at g
 	Routes  Routes   `json:"routes,omitempty"`
-	// Moves are the seats that are on their way from one running node to another.
-	Moves []Move `json:"moves,omitempty"`
+	// SeatMoves are the seats that are on their way from one running node to another.
+	SeatMoves []SeatMove `json:"seat_moves,omitempty"`
 	// Taken counts the steps taken so far. It makes each topology differ from all earlier ones, so
 	// that a step worked out from an old one is detected.
 	Taken int `json:"taken"`

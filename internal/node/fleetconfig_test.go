@@ -125,7 +125,7 @@ func TestAClusterComesBackFromABlackoutInTheMiddleOfAMove(t *testing.T) {
 	always := func(topology.Topology) bool { return true }
 	vacated := func(t topology.Topology) bool { return t.Seats(topology.Fleet).Has(topology.Nobody) }
 	filled := func(t topology.Topology) bool { return t.Seats(topology.Fleet).Has(6) }
-	begun := func(t topology.Topology) bool { return t.Move(topology.Fleet).ID != 0 }
+	begun := func(t topology.Topology) bool { return t.SeatMove(topology.Fleet).ID != 0 }
 	ended := func(t topology.Topology) bool { return !begun(t) }
 	for _, c := range []struct {
 		step    string

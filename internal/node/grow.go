@@ -38,7 +38,7 @@ func (n *Node) split(c *fleet.Config) error {
 	survey := n.surveySeats(ctx, c)
 	var asking errgroup.Group
 	for g := range topology.GroupID(len(c.Topology.Groups)) {
-		if c.Topology.Spare(g) && c.Topology.Move(g).Heir != n.self.ID && survey.CaughtUp(c.Topology, g) { // nodes pass on no news of a spare
+		if c.Topology.Spare(g) && c.Topology.SeatMove(g).Heir != n.self.ID && survey.CaughtUp(c.Topology, g) { // nodes pass on no news of a spare
 			asking.Go(func() error {
 				_, err := n.shardServer.Summary(ctx, shard.ID(g), moveInterval)
 				return err

@@ -148,7 +148,7 @@ func (n *Node) surveySeats(ctx context.Context, c *fleet.Config) topology.Survey
 		}
 		survey[id] = nil
 		for _, seat := range r.Seats {
-			if seat.CaughtUp || seat.ReadyFor != 0 && seat.ReadyFor == c.Topology.Move(seat.Group).ID {
+			if seat.CaughtUp || seat.ReadyFor != 0 && seat.ReadyFor == c.Topology.SeatMove(seat.Group).ID {
 				survey[id] = append(survey[id], seat.Group)
 			}
 		}

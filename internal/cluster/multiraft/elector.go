@@ -107,7 +107,7 @@ func (e *elector) ownStatus() peerStatus {
 	lead := rep.leadership.Load()
 	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss()}
 	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.standsAside()
-	move := rep.host.Topology().Move(rep.id)
+	move := rep.host.Topology().SeatMove(rep.id)
 	s.move, s.leaver = uint64(move.ID), move.Leaver
 	s.resigned = rep.replaceable()
 	s.badlyConnected = rep.host.badlyConnected()

@@ -11,7 +11,7 @@ import (
 )
 
 // A seat's new holder could come in by a census, like an emptied disk. But that takes three peers, so a group
-// that lost two nodes meanwhile would stop. So the heir of a [topology.Move] takes over the leaver's memory.
+// that lost two nodes meanwhile would stop. So the heir of a [topology.SeatMove] takes over the leaver's memory.
 //
 //  1. It copies the leaver's history, while the leaver still serves.
 //  2. Once the other four know of the move, none will vouch for the leaver in a census. So its present run is its last.
@@ -27,7 +27,7 @@ func (e *elector) inherit() *voteBarrier {
 	rep := e.rep
 	for again := true; again; again = clock.Sleep(rep.ctx, censusRetryDelay) {
 		layout := rep.host.Topology()
-		switch move, holds := layout.Move(rep.id), layout.Seats(rep.id)[rep.seat] == rep.host.self; {
+		switch move, holds := layout.SeatMove(rep.id), layout.Seats(rep.id)[rep.seat] == rep.host.self; {
 		case move.Heir != rep.host.self && holds:
 			return nil
 		case move.Heir != rep.host.self: // it is about to be dropped
@@ -52,21 +52,21 @@ func (e *elector) allAnswer() bool {
 	return !slices.Contains(s.answers[:], nil)
 }
 
-func (rep *Replica) askLeaver(move topology.Move, q heirsRequest) (wire.Reader, error) {
+func (rep *Replica) askLeaver(move topology.SeatMove, q heirsRequest) (wire.Reader, error) {
 	q.group, q.move, q.run = rep.id, uint64(move.ID), rep.elector.run
 	reply, err := rep.host.callHeirsMethod(rep.ctx, move.Leaver, q)
 	return wire.NewReader(reply), err
 }
 
 // prepare copies the history so far, and reports whether the seat may then pass.
-func (rep *Replica) prepare(move topology.Move) (ready bool) {
+func (rep *Replica) prepare(move topology.SeatMove) (ready bool) {
 	r, err := rep.askLeaver(move, heirsRequest{want: wantPromise})
 	through := r.Uint()
 	r.Flags(&ready)
 	return err == nil && r.End() == nil && rep.copyHistory(move, through) == nil && ready
 }
 
-func (rep *Replica) copyHistory(move topology.Move, through uint64) error {
+func (rep *Replica) copyHistory(move topology.SeatMove, through uint64) error {
 	for {
 		held, err := rep.historyHeld()
 		if err != nil || held >= through {
@@ -87,7 +87,7 @@ func (rep *Replica) copyHistory(move topology.Move, through uint64) error {
 }
 
 // takeOver fetches the leaver's estate. It returns nil, and no error, if the leaver has stopped and has none for this run.
-func (rep *Replica) takeOver(move topology.Move) (*voteBarrier, error) {
+func (rep *Replica) takeOver(move topology.SeatMove) (*voteBarrier, error) {
 	var whole []byte
 	for part := (snapshotPart{}); !part.last; whole = append(whole, part.data...) {
 		r, err := rep.askLeaver(move, heirsRequest{want: wantEstate, from: uint64(len(whole))})

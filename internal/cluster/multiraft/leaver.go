@@ -67,7 +67,7 @@ func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]by
 	r := wire.NewReader(request)
 	q := heirsRequest{readGroup(&r), r.Uint(), r.Fixed(), r.UpTo(wantEstate), r.Uint()}
 	layout, rep := h.Topology(), h.Replica(q.group)
-	move := layout.Move(q.group)
+	move := layout.SeatMove(q.group)
 	if r.End() != nil || uint64(move.ID) != q.move || move.Heir != node || move.Leaver != h.self || rep == nil || rep.ctx.Err() != nil || !rep.enter() {
 		return nil, errNoSeat
 	}
@@ -142,5 +142,5 @@ func (h *Host) checkLeavers() {
 }
 
 func isWanted(layout topology.Topology, rep *Replica) bool {
-	return layout.Seats(rep.id)[rep.seat] == rep.host.self || layout.Move(rep.id).Heir == rep.host.self
+	return layout.Seats(rep.id)[rep.seat] == rep.host.self || layout.SeatMove(rep.id).Heir == rep.host.self
 }
