@@ -75,3 +75,6 @@ It also failed if a stale hand-over reached an heir that had already served and 
 If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped or the other four have shut it out. That counts as one of the two failures.
 
 **What it costs.** A third commit for each move, so about half a second more for each round. The seat is silent while the snapshot and the log are copied, but needs no third node to come back.
+
+**What it broke.** A smaller contract is first proposed, and recorded a second later if the fleet config has not changed. A step every half second kept it from ever finishing while seats moved, and `TestSeatsMoveThroughFaults` saw it taken 12 s late.
+Seats now stand still while a proposal does.

@@ -131,6 +131,9 @@ func (n *Node) moveSeats() {
 		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
 			continue
 		}
+		if c.Proposal != nil {
+			continue // each step would make that change of contract start again
+		}
 		if c.Topology.AtRest() {
 			atRest = c
 		} else if err := n.step(c); err != nil && n.ctx.Err() == nil {
