@@ -35,40 +35,15 @@ type Mark struct {
 // Turn returns the turn that a change may name if it is sent now.
 func (s *State) Turn() Turn { return Turn{s.Config.Edition().Epoch, s.Fence.Last} }
 
-// subject returns what a command touches, as a path that covers all those below it. It is empty for a
-// command that can undo no other.
-func (c *Command) subject() string {
+func (c *Command) extensionSubject() string {
+	if c.Extend.Regions == nil {
+		return ""
+	}
+	return "regions/"
+}
+
+func (c *Command) ordersSubject() string {
 	switch {
-	case c.Reshape != nil:
-		return "nodes/"
-	case c.Extend != nil && c.Extend.Regions != nil, c.Retire != nil:
-		return "regions/"
-	case c.Move != nil:
-		return "moves/"
-	case c.Amend != nil, c.Propose != nil, c.NoBlock:
-		return "contract/"
-	case c.Grant != nil:
-		return tokenSubject(c.Grant.Name)
-	case c.Withdraw != "":
-		return tokenSubject(c.Withdraw)
-	case c.ResetTokens != nil:
-		return "tokens/"
-	case c.PostsMeter(), c.Replace != nil:
-		return "meter/"
-	case c.Link != nil, c.TrustWall != nil:
-		return "clock/"
-	case c.Declare != nil:
-		return "declarations/"
-	case c.Exclude != nil:
-		return fmt.Sprintf("exclusions/%d/%v/", c.Exclude.Event, c.Exclude.Device)
-	case c.Close != nil:
-		return fmt.Sprintf("closings/%d/", c.Close.Event)
-	case c.Reopen != 0:
-		return fmt.Sprintf("closings/%d/", c.Reopen)
-	case c.Retain != nil:
-		return "retention/"
-	case c.Bar != nil:
-		return fmt.Sprintf("bars/%v/", c.Bar.Device)
 	case len(c.Orders) > 0 && c.Orders[0].Edit != nil:
 		return "edits/"
 	case len(c.Orders) == 0 || c.Orders[0].Suspension.Action == 0:

@@ -149,3 +149,17 @@ func (c *Config) cutsPlans(next contract.Schedule, t unit.UTC) bool {
 	}
 	return false
 }
+
+func (s *State) retractIfProposed(c *Command) (string, *Refusal) {
+	if !s.Config.Proposes(*c.Retract) || s.Config.ProposalInDoubt() {
+		return "", nil
+	}
+	return s.retract(s.now(c)), nil
+}
+
+func (s *State) findNoBlock(c *Command) (string, *Refusal) {
+	if c.IfVersion != s.Config.Version {
+		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
+	}
+	return "", nil
+}
