@@ -182,9 +182,13 @@ func (seed seeder) writeData(disk vfs.FS, dir, cluster string, config *fleet.Con
 	if err != nil {
 		return err
 	}
-	err = seed(data, slices.DeleteFunc(config.Topology.Held(n.ID), config.Topology.Spare))
+	err = seed(data, seededOn(config, n))
 	if err == nil {
 		err = data.SaveFleetConfig(config)
 	}
 	return errors.Join(err, data.Close())
+}
+
+func seededOn(config *fleet.Config, n topology.Node) []topology.GroupID {
+	return slices.DeleteFunc(config.Topology.Held(n.ID), config.Topology.Spare)
 }
