@@ -40,6 +40,13 @@ A job can take minutes, so it has no timeout. The asker reads an empty page ever
 
 All together, the same run of 20,000 homes used 5.7 s, or 40 µs a record. Both were single runs on a busy machine.
 
+On seven separate machines, at 01cb53e5, `busy` was settled and fetched in **51 s** (one run).
+
+## Neighbours that were too far
+
+A statement read the event before it from up to five minutes away, which is the longest way back that a report can claim. Retention keeps whatever a statement has read, so two tests' exports had no reports.
+No honest way back lasts over 75 s, and only those neighbours are read now.
+
 ## What is left
 
 It is four times the roofline. A leader still encodes an extract and decodes it again, and a report in memory is nearly 300 bytes, so most of a home's reports miss the cache.

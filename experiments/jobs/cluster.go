@@ -20,10 +20,11 @@ import (
 const nodes = 5
 
 type cluster struct {
-	root  string
-	ports proc.Ports
-	pprof [nodes]string
-	nodes [nodes]*proc.Process
+	root         string
+	newestBackup string
+	ports        proc.Ports
+	pprof        [nodes]string
+	nodes        [nodes]*proc.Process
 	// out is the last command's output, and used is the processor time of all commands so far.
 	out  bytes.Buffer
 	used time.Duration

@@ -7,6 +7,7 @@
 package main
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"log"
@@ -100,8 +101,8 @@ func (c *cluster) statements() {
 		log.Panicf("%d homes delivered, of %d", delivered, *homes)
 	}
 	for event := 2; event <= *dips; event++ {
-		check(os.Remove("event.csv"))
-		c.job(fmt.Sprint("settle and export ", event), fmt.Sprintf("settle %d --csv event.csv --series series-%[1]d.csv", event))
+		c.job(fmt.Sprint("settle and export ", event), fmt.Sprintf("settle %d --csv later.csv --series series-%[1]d.csv", event))
+		check(os.Remove("later.csv"))
 	}
 	c.job("exclude one home", "device exclude home-7 --event 1 --reason test")
 	c.job("close", "settle 1 --close --accept-gap test")
@@ -117,11 +118,15 @@ func (c *cluster) revoke() {
 	c.job(fmt.Sprint("revoke ", *revoked), "device revoke-list revoked --authority c/operator/authority.json")
 }
 
-func (c *cluster) backup() { c.job("backup", "backup backup") }
+func (c *cluster) backup() {
+	c.job("backup", "backup backup")
+	c.newestBackup = "backup"
+}
 
 // increment takes an incremental backup, and has one node restore its part of it.
 func (c *cluster) increment() {
 	c.job("incremental backup", "backup increment --since backup")
+	c.newestBackup = "increment"
 	fmt.Printf("it has %d MB, of %d\n", must(os.Stat("increment")).Size()/1e6, must(os.Stat("backup")).Size()/1e6)
 	c.job("tickets", "restore increment --tickets --authority c/operator/authority.json --out tickets")
 	c.job("restore one node", "restore-node increment --ticket tickets/n0/ticket.json --data tickets/n0/data")
@@ -147,7 +152,7 @@ func (c *cluster) restore() {
 		n.Kill()
 		check(os.RemoveAll(fmt.Sprint("c/n", i)))
 	}
-	c.job("restore", "restore backup --authority c/operator/authority.json --out restored")
+	c.job("restore", "restore "+c.newestBackup+" --authority c/operator/authority.json --out restored")
 	c.root = "restored"
 	for i := range nodes {
 		c.start(i)
@@ -155,4 +160,10 @@ func (c *cluster) restore() {
 	c.timed("start", c.whole)
 	writeRoster("one.csv", *homes, 1)
 	c.timed("until enrolment works", func() error { return retry(func() error { return c.run("device enroll one.csv --out one") }) })
+	if before, err := os.ReadFile("event.csv"); err == nil {
+		check(c.run("settle 1 --revision 1 --csv again.csv"))
+		if !bytes.Equal(before, must(os.ReadFile("again.csv"))) {
+			log.Panic("the restored cluster has another statement")
+		}
+	}
 }

@@ -1,0 +1,66 @@
+# An operator's jobs, at 2.4 million homes
+
+## The problem
+
+On four shared cores, 7561ec7a took 187 s to enrol 2.4 million homes, 47 s to restart a node and 8 s to exclude one home, and revoked 37 a second. We aimed at five times faster.
+
+## Measured
+
+`experiments/jobs` runs five real nodes, and times each job through the command line, and so through the API. It checks that every home's record is there.
+
+**2.4 million homes in 48 shards.** One run of each, side by side on a quiet machine, with 16 cores each for the nodes and the command. In seconds:
+
+| | 7561ec7a | f67f1cbe | |
+|---|---|---|---|
+| enrol | 103 | 88 | missed |
+| settle | 5.6 | 2.5 | |
+| export CSV | 6.3 | 2.5 | |
+| export Parquet | 6.1 | 8.1 | slower: see below |
+| exclude one home | 4.7 | 1.2 | |
+| close | 6.5 | 1.5 | |
+| strays | 9.1 | 1.0 | |
+| revoke, a second | 250 | 14,700 | of 500, and of 50,000 |
+| backup; incremental | 9.3 | 8.4; 5.9 | 593 and 463 MB, with one event |
+| restart; refill | 5.8; 6.7 | 6.6; 5.8 | missed |
+| restore | 5.7 | 10.7 | slower: see below |
+| then start; until enrolment works | 7.0; 32 | 5.9; 9.8 | |
+
+**240,000 homes.** Three runs of each in turn, on four cores of a busy machine.
+
+| | 7561ec7a | 8f4ebbc0 |
+|---|---|---|
+| enrol | 14, 18, 15 | 26, 35, 21 |
+| settle | 1.7, 2.3, 1.1 | 0.9, 0.7, 0.5 |
+| export CSV | 2.0, 4.4, 1.3 | 1.2, 1.0, 1.3 |
+| export Parquet | 1.7, 4.1, 1.3 | 1.9, 2.0, 2.2 |
+| exclude one home | 1.7, 2.6, 1.4 | 0.6, 1.1, 0.5 |
+| close | 2.1, 3.6, 1.5 | 0.8, 1.1, 0.8 |
+| strays | 2.3, 2.6, 1.5 | 0.7, 1.0, 0.5 |
+| revoke, a second | 120, 120, 125 | 6,250, 5,260, 5,560 |
+
+## What did it
+
+**Revoking.** Each revocation took two reads of its shard and three log entries, and a shard obeys one order at a time. One order now has many devices, and one request up to 1,000.
+What remains is mostly a signature to make and to check for each. Merging orders in the queue was the other way, but it leaves the requests and the reads.
+The price is that one audit entry names them all, in the same words, with semicolons between. A restore reads both forms.
+
+**Statements** are [worked out on the leaders](settling-on-the-leaders.md). Excluding a home is still one whole settling.
+
+**Enrolment after a restore** waits for every name to be claimed again. Eight shards are now read at once, into [a cheaper register](ten-years-of-books.md).
+
+## What was missed
+
+**Enrolling** is bound by the processor, and two thirds of that is new: each of a home's five seats works out its pair key, 52 s of 78 for 240,000 homes. That is what makes a storm cheap, and it takes half of each node's cores.
+Here five nodes share their cores, so it takes them all, and at 240,000 enrolling is slower than it was. Putting it off would move it onto the homes' handshakes, or into their first storm.
+The rest is about 100 µs a home, and no part is over a fifth: JSON in the API, JSON in the fleet group's log, and growing the shards' arrays.
+The client now has eight requests in flight, and writes credentials while the next are enrolled. Neither was measured by itself.
+
+**A restart** was not worked on. It reads 48 snapshots, and starts the pairing again.
+
+**Two jobs got slower.** Parquet's rows now cross the network, and one goroutine both decoded and wrote them. A restore decoded each snapshot five times, one after another, as it always had; we did not find what made that dearer.
+Decoding now overlaps writing, and a restore decodes each snapshot once, on every core. At 120,000 homes that took Parquet from 0.5 s to 0.4, and a restore from 0.8 s to 0.6 (one run). Neither was timed again at 2.4 million.
+
+## A list that fitted only in parts
+
+A dry run checked each 10,000 devices alone, so a file of 250,001 for one shard was refused only after 240,001 had been enrolled.
+Each part's answer now says how many devices are new, and a last dry run checks their sum against the tokens' limit and the disks. A shard that fills because it cannot split still stops a list partway.
