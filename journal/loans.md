@@ -26,6 +26,21 @@ late of a loan, so the budgets never add up to more than the contract.
 
 At first the cover came 17 s after the region's floor had emptied, and we called that hole unavoidable. Most of it [was not](hand-over.md).
 
+## Repaid loans
+
+An account used to stay in both summaries for ever, so each hand-over made the news larger for good. Deleting it would need a handshake, since its totals are what makes a late message harmless.
+So the totals stay in the shard, and only leave its summary. The lender leaves an account out once nothing is outstanding, and the borrower once the lender has.
+A new loan goes on from the old totals, and brings both back.
+
+Five real nodes had 100 regions, of which 30 were cut off for 50 s. One run each:
+
+| kB a second from a node | before the cut | after repayment | loans |
+|---|---|---|---|
+| at 7561ec7a | 551 | 958 | 1,608 |
+| left out | 469 | 478 | 2,100 |
+
+In the cut itself a node sent 4.3 MB a second, since each lender still lends to every shard with cover to spare. We left that.
+
 ## A dip as the cut heals
 
 The borrowers' loads stay off for up to 45 s after the release, and their shares stay in the ceiling. At first every share was cut a little, so the loan

@@ -9,6 +9,8 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/health"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
 	"prearm/protocol/contract"
 )
 
@@ -39,6 +41,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) [
 				"Homes in %s may hold fallbacks of %.3f MW, which is over %d%% of its share.", r.Name, r.Fallbacks.MW(), contract.FallbackPercent)
 		}
 	}
+	warnOfWithheld(&w, c.Regions, readings)
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
@@ -106,6 +109,25 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 	if r.Lent > 0 {
 		w.Add("region_covered", api.Notice, r.Name, "Nothing: it takes its share back when it can fill it.",
 			"Other regions have taken on %.2f MW of the share of %s.", r.Lent.MW(), r.Name)
+	}
+}
+
+// warnOfWithheld names the regions that leave a part of their share unarmed, because other shards may have taken it over.
+func warnOfWithheld(w *health.Warnings, regions []api.Region, readings []Reading) {
+	withheld, awaited := make(map[string]unit.Watts), make(map[string][]shard.ID)
+	for i := range readings {
+		if r := &readings[i]; r.Heard && r.Standby.Withheld > 0 {
+			withheld[r.Region] += r.Standby.Withheld
+			awaited[r.Region] = append(awaited[r.Region], r.Standby.Awaited...)
+		}
+	}
+	for _, r := range regions {
+		if watts := withheld[r.Name]; watts > 0 {
+			slices.Sort(awaited[r.Name])
+			w.Add("share_withheld", api.Degraded, r.Name, "Bring back the nodes of those shards, or mend the network between them.",
+				"%s was out of touch with half of the nodes for a lease. It leaves %.2f MW unarmed until shards %v say what they took over.",
+				r.Name, watts.MW(), slices.Compact(awaited[r.Name]))
+		}
 	}
 }
 
