@@ -148,3 +148,12 @@ func TestAnUnheardBorrowersOldLoanIsNotPublishedOverItsCover(t *testing.T) {
 		t.Errorf("the south is published as covering %d W, over its limit of %d W", south.Borrowed, south.BorrowLimit)
 	}
 }
+
+func TestAWithheldShareIsWarnedOf(t *testing.T) {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
+	summary := shard.Summary{Shard: 1, Standby: shard.Standby{Withheld: unit.Megawatt, Awaited: []shard.ID{3, 2}}}
+	c := capacityOf(config, []Reading{{Region: "north", Heard: true, Known: true, Summary: summary}}, 1)
+	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "1.00 MW unarmed until shards [2 3]") }) {
+		t.Errorf("the warnings are %+v", c.Warnings)
+	}
+}
