@@ -10,8 +10,8 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/health"
 	"prearm/internal/core/shard"
-	"prearm/protocol/unit"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 const (
