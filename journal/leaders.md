@@ -17,6 +17,8 @@ In virtual time a node makes 41 calls a second among 5 nodes, and 60 among 15 or
 A leader's choice to make way compares what the nodes reach, and figures that are 3 s old would mislead it. So at first a node probed everyone for 3 s after any peer came or went.
 That was a mistake: 60 processes on eight busy cores kept each other late, and so on alert, at 1,500 packets a second each. A node now compares itself only with peers that have just answered.
 
+As processes on eight cores, with 200 idle shards and the mesh's own pings made sparse too, a node sends 219 packets a second among 5 nodes and 315 among 60. The sixty were whole after 5.3 s, and then used 1.9 cores in all. Each is one run.
+
 **What it costs.** One broken link between nodes that do not watch each other is noticed when its turn comes: within 3.3 s among 60.
 
 ## Evening out the leading

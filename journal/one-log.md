@@ -54,6 +54,22 @@ In the storm's profile, 31% was signatures, and 21% was under the library's goro
 **Sleep, or a roll call?** We meant an idle group to send nothing. But then a follower that restarts empty, or has missed an append, needs a way to wake its leader, and a leader whose followers are all
 in their census never learns that it should step down. An empty append twice a second covers all three, for about 20 bytes a follower.
 
+## What it gains by itself
+
+Seven node processes with 101 groups and no homes, on four cores of a busy machine. The commits just before and after the change ran in turn, three times. Idle shards still made entries then. Figures are for one node.
+
+| | 30666b48, hashicorp/raft | bc432444, one log |
+|---|---|---|
+| cores | 0.183, 0.170, 0.201 | 0.160, 0.155, 0.157 |
+| packets a second | 915, 785, 936 | 423, 416, 404 |
+| disk writes, GB a day | 65, 60, 63 | 37, 36, 32 |
+| memory, MB | 87, 87, 88 | 61, 60, 60 |
+
+**We expected far more of the processor.** We did not profile that idle cluster. Once idle shards also stopped making entries, a node with 201 seats used 0.04 cores.
+
+We have no timing of a storm for this change alone. The run at the top of this page, repeated at ec2c1bd2 with other changes in too, used 2.1 cores in calm and wrote 3.4 MB a second. In its storm, writing the log fell from 12% of the profile to 6%.
+Its p99 was *worse*, 21 s against 7.9. Both were single runs on a machine with a load of about 100, where the nodes got 0.47 and 0.64 of a core each, so neither wait says much.
+
 ## Snapshots in parts
 
 A snapshot was one message, so above 268 MB a group could be neither backed up nor refilled. Both now send 4 MB at a time, and a backup's file has it in as many frames.
