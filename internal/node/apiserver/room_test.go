@@ -69,9 +69,9 @@ func TestTheExpectedStormFollowsTheDevicesEnrolled(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			for node := range 7 {
-				// A home costs its node 1 to 26 µs, by the machine, and the coast's shard has five gateways.
+				// A home costs its node 2 to 52 µs, by the machine, and the coast's shard has five gateways.
 				got := must(w.At(node).Cluster(w.ctx)).ExpectedStorm
-				if least, most := api.Seconds(devices)*0.2e-6, api.Seconds(devices)*7e-6; got < least || got > most {
+				if least, most := api.Seconds(devices)*0.4e-6, api.Seconds(devices)*14e-6; got < least || got > most {
 					w.Errorf("with %d devices, node %d expects %v s, want %v to %v", devices, node, got, least, most)
 				}
 			}
