@@ -19,3 +19,8 @@ The Nordic rules let an operator demand live power, baseline, activated and held
 
 We meant to use one. The module proxy refused all four Go stacks that we asked for, and `c104` had no build for our Python. A station that only gives measured values needs three types of ASDU and the link's window and timers, which came to 350 lines.
 The test's control station is built on Scapy's IEC 104 layer, so the encoding is checked by other people's code. Its link logic is ours, so the window and the timers are checked only against our own reading of the standard.
+
+## The cost
+
+`BenchmarkStorm` applies a storm's check-ins to one shard. With telemetry in them, the median of seven alternate runs went from 1,558 to 1,634 ns a home for `static`, and from 1,583 to 1,672 for `droop`: about 5%.
+The machine was busy and the ranges overlap. That is the shard's part alone; a whole storm was not timed with and without.
