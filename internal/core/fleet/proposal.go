@@ -57,7 +57,9 @@ func (c *Config) HeldAt(now Now) *Config {
 		return c
 	}
 	held, least := *c, c.proposed(now)
-	held.Rollout.Ordered, held.Rollout.Due.Shares = c.Rollout.begin(least, now.Cluster).Ordered, least.Shares
+	held.Rollout.Ordered = c.Rollout.begin(least, now.Cluster).Ordered
+	due := &held.Rollout.Due
+	due.Shares, due.Product, due.Products = least.Shares, least.Product, least.Products
 	return &held
 }
 

@@ -31,7 +31,7 @@ func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.No
 	c := capacityOf(config.HeldAt(now), readings, began)
 	c.Warnings = append(c.Warnings, orderedWarnings(config, began)...)
 	if config.Proposal != nil {
-		showProposal(&c, config.At(now))
+		showProposal(&c, config.At(now), readings, began)
 	}
 	return c
 }

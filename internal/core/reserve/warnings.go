@@ -155,14 +155,13 @@ func warnOfSuspects(w *health.Warnings, fleet api.Headcount, readings []Reading)
 	}
 }
 
-// showProposal adds to a reading whose shares are those that are held. sold is the fleet config with the recorded ones.
+// showProposal adds to a reading whose shares and products are those that are held. sold is the fleet config with the recorded ones.
 // This node cannot tell whether the proposal has been recorded since, so shortfalls count from the larger.
-func showProposal(c *api.Capacity, sold *fleet.Config) {
-	due := sold.Rollout.Due
-	c.Fleet.Shortfall = max(due.Total()-c.Fleet.Armed, 0)
+func showProposal(c *api.Capacity, sold *fleet.Config, readings []Reading, now unit.UTC) {
+	recorded := capacityOf(sold, readings, now)
+	c.Fleet.Shortfall = recorded.Fleet.Shortfall
 	for i := range c.Regions {
-		r := &c.Regions[i]
-		r.Shortfall = max(due.Shares[r.Name]-r.Armed, 0)
+		c.Regions[i].Shortfall = recorded.Regions[i].Shortfall
 	}
 	severity, remedy := api.Notice, "Nothing: it is recorded once its shards hold it."
 	if sold.ProposalInDoubt() {
@@ -173,6 +172,6 @@ func showProposal(c *api.Capacity, sold *fleet.Config) {
 	w := health.Warnings(c.Warnings)
 	w.Add("contract_proposed", severity, "", remedy,
 		"Shards keep within a proposed contract, of %.2f MW now, that this node has not seen recorded. The last that it saw recorded has %.2f MW.",
-		c.Fleet.Share.MW(), due.Total().MW())
+		c.Fleet.Share.MW(), recorded.Fleet.Share.MW())
 	c.Warnings = w.WorstFirst()
 }
