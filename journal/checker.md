@@ -258,3 +258,8 @@ A cut of some of a region's homes excused any shortfall of the whole region. It 
 that only an early response is old, that `contained` allows an excess only near a fault, and that a fall is measured at any frequency above the release level.
 
 `faulty-sensors` has 5% of its sensors fail again, as it first had, and `sustain-ends` demands the promised 2.5% a second. `just-outlasted` still allows 3%, since it misses 2.5% now and then: that is [H20](bugs/H20-uneven-ends-of-the-sustain-time.md).
+
+## A hand-back of no length
+
+A thief's plan reached a home in a second dip, at the very instant at which its first response ended. The device handed its battery back, commanded it again, and rightly said that its baseline was not read at rest.
+The checker keeps no moment of no length, so it saw one unbroken command, and raised a false alarm for 36 records of 2,000. It now notes when a setpoint last rose from zero. A doubt after a command that merely changed still fails.

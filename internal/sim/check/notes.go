@@ -106,7 +106,7 @@ func (d *device) calledAgainSoon(s span) bool {
 		if m.asked == 0 {
 			continue
 		}
-		if m.from > handedBack {
+		if m.from == m.commanded {
 			soon = m.from < handedBack+restsWithin+d.host.Lag
 		}
 		if handedBack = m.to; soon && m.to > s.from {

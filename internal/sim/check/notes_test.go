@@ -11,6 +11,14 @@ func drew(s float64, w unit.Watts) fact {
 	return fact{s, func(l *history.Lane, at history.Time, i int) { l.Drew(at, i, w) }}
 }
 
+// commandedAgain sets a home that gives 1,000 W to another setpoint, and back at the same instant.
+func commandedAgain(s float64, between unit.Watts) fact {
+	return fact{s, func(l *history.Lane, at history.Time, i int) {
+		l.Power(at, i, between, 1000)
+		l.Power(at, i, 1000, 1000)
+	}}
+}
+
 // noted has every home charge at 400 W before it gives its 1,000 W, and gives each record true notes. The first home,
 // whose record is then changed, is handed back 20 s after the release.
 func noted(change func(*home, *history.Row)) func(*story, *home) {
@@ -34,6 +42,12 @@ var falseNotes = []doctoring{
 	{"its baseline is not what the home drew", "energy", "baseline of 450 W, but drew 400 W", noted(func(_ *home, r *history.Row) { r.Baseline = 450 })},
 	{"and a caveat does not excuse that", "energy", "baseline of 450 W", noted(func(_ *home, r *history.Row) { r.Baseline, r.Notes.Unsettled = 450, true })},
 	{"it doubts a baseline that was read at rest", "energy", "at rest before every command", noted(func(_ *home, r *history.Row) { r.Notes.Unsettled = true })},
+	{"or after a command that only changed", "energy", "at rest before every command", noted(func(h *home, r *history.Row) {
+		h.facts["twice"], r.Notes.Unsettled = commandedAgain(15, 999), true
+	})},
+	{"it may doubt one after a hand-back of no length", "", "", noted(func(h *home, r *history.Row) {
+		h.facts["twice"], r.Notes.Unsettled = commandedAgain(15, 0), true
+	})},
 	{"it passes stopped charging for metered", "energy", "says that 0 J is assumed", noted(func(_ *home, r *history.Row) { r.Notes.Assumed = 0 })},
 	{"or metered export for assumed", "energy", "says that 7950 J is assumed", noted(func(_ *home, r *history.Row) { r.Notes.Assumed = 7950 * unit.Joule })},
 	{"it has unmeasured time, with no gap", "energy", "no reading failed", noted(func(_ *home, r *history.Row) { r.Notes.Unmeasured = 100 * time.Millisecond })},
