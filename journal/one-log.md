@@ -32,6 +32,7 @@ In the storm's profile, 31% was signatures, and 21% was under the library's goro
 - **A random number in the replica's folder marks its records.** So founding or dropping a group is one change to a folder, and needs no open log.
 - **Syncs overlap.** With one at a time, a commit would wait for the sync under way and then its own, where separate files had taken one. A batch begins 1 ms after the last, or an eighth of a sync later on a slow disk.
   They end in order, since Linux reports a lost page to only one of them.
+- **A start syncs the folders.** A second reader found that a killed process can leave a new file or a rename unsynced. The next one saved entries that hung on it, and a power cut then took them all.
 - **Format 1's files** are read by 130 lines of our own, so neither hashicorp module is linked. Saving the folder's number is what completes the conversion.
 
 ## The calls (`internal/cluster/multiraft/line.go`)

@@ -86,6 +86,9 @@ func OpenWAL(f Folder, guard WALGuard, segmentSize int) (*WAL, error) {
 	}
 	w, err := ReadWAL(f)
 	if err == nil {
+		err = f.parent().sync() // a killed process may have only made this folder, or a replica's beside it
+	}
+	if err == nil {
 		err = w.resume()
 	}
 	if err != nil {
