@@ -15,6 +15,6 @@ A trial as a user could not sell tomorrow. An earlier `contract book`, which is 
 | 0 MW of one product, in an hour sold for another | Last wins. FFR's results come after FCR-D's, and would undo them | Leave the sale |
 | Times with no zone | UTC | The market's zone if one is set, and otherwise refuse |
 | Overselling | A warning, which a nightly script never reads | The commands refuse without `--oversell`. The API takes it, since a contract is set before homes enrol |
-| `disarm` | A contract of 0 MW. It would wait for every shard, just when one may be away, and the books would say that nothing was sold | A list that `Schedule.At` applies and the books ignore |
+| `disarm` | A contract of 0 MW. It would wait for every shard, just when one may be away, and the books would say that nothing was sold | A list that `Schedule.At` applies and the books ignore. A command of its own sets it: as an amendment it [went round the proposal](held-before-recorded.md#attacked) |
 
 The hour before the clocks go forward ends at a time that never was, and files write it as 02:00 or as 03:00. The repeated hour is written as 02:00 to 02:00, or twice as 02:00 to 03:00. All four are read.

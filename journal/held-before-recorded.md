@@ -54,3 +54,14 @@ After a cut at the wrong moment, a shard is short of a contract that stands, unt
 - `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` moves a cut towards the worst moment, 100 times.
 - `apiserver.TestAShardThatHoldsAnUnrecordedShareSaysSoAndGetsItsOwnBack` has the 503, the warning and the healing.
 - `fleet/proposal_test.go` has the rules. `fleet.TestAChangeSoonAfterAShorterLeaseAllowsForTheOldPlans` booked its block with the shorter lease, which is refused. It books it earlier, with the same assertions.
+
+## Attacked
+
+A second reader found two ways round it. Both came from `disarm`, which was built at the same time, as an amendment of the schedule that waited for no shard.
+
+| way round | what happened | mended by |
+|---|---|---|
+| Cut a shard off, stand its region down, and then set a smaller share | The stood-down region had no share to lose, so no shard was asked, and the smaller share was recorded. The shard had heard of neither, and went on granting the larger: C61 again | `TakenFrom` compares what is *sold*. Test: `apiserver.TestAStandDownLetsNoSmallerShareBeRecordedUnheard` |
+| Restore a backup, and then run `disarm` or `arm` | An amendment says that the operator has seen the contract. So the restored one, which may have been replaced after the backup, counted as confirmed, and a proposal that was held in doubt was dropped | Arming is a command of its own, which touches only the list of regions. Test: `fleet.TestAStandDownConfirmsNoRestoredContract` |
+
+The same reading found that a stood-down region was left out when choosing which dips are events. Those go by what is sold too.

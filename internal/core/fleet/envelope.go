@@ -62,7 +62,7 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 func (s *State) watch() {
 	var watches settlement.Watches
 	for _, from := range append([]unit.UTC{s.Time}, s.Config.Schedule.Edges(s.Time, unit.LastUTC)...) {
-		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.At(from), from))
+		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.AsSold().At(from), from))
 	}
 	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
 		watches[0].From = 0 // a recording may be older than the cluster

@@ -48,6 +48,10 @@ var kinds = []kind{
 		when: "Amend", with: "IfVersion", needs: Operate, config: true, subject: about("contract/"),
 		do: func(s *State, c *Command) (string, *Refusal) { return s.amend(*c.Amend, c.IfVersion, s.now(c)) },
 	},
+	{
+		when: "Arm", needs: Operate, config: true, subject: about("contract/"),
+		do: func(s *State, c *Command) (string, *Refusal) { return s.arm(c.Arm, s.now(c)) },
+	},
 	{when: "NoBlock", with: "IfVersion", needs: Operate, config: true, subject: about("contract/"), do: (*State).findNoBlock},
 	{when: "Advance", do: func(s *State, c *Command) (string, *Refusal) { return s.advance(c.Advance, s.now(c)), nil }},
 	{when: "Widen", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.widen(c.Widen) }},

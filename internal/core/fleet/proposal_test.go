@@ -136,3 +136,16 @@ func TestOnlyABlockThatCutsIntoLongPlansIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandDownConfirmsNoRestoredContract(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 600, 100)}})
+	g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+	for _, want := range []unit.Watts{0, 300} {
+		g.must(Command{Arm: &Arming{[]string{"north"}, want > 0}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		if got := g.asked(1, 0).Share; got != want || !g.Sales.Unconfirmed {
+			t.Errorf("a shard of the north has %d W, want %d W; the contract is unconfirmed: %v", got, want, g.Sales.Unconfirmed)
+		}
+	}
+}

@@ -37,15 +37,6 @@ func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[
 
 // setArming changes no sale, so it waits for no shard. One that is away stands down when it hears.
 func (s *Server) setArming(ctx context.Context, in *body[api.Arming]) (*body[api.ContractStatus], error) {
-	for {
-		config := s.cfg.FleetConfig()
-		schedule := config.Schedule.StandDown(in.Body.Regions, !in.Body.Armed)
-		err := s.do(ctx, fleet.Command{ID: changeID(ctx, "arming", in.Body), Amend: &schedule, IfVersion: config.Version})
-		if !isConflict(err) {
-			return reply(s.contractStatus(), err)
-		}
-		if err := s.cfg.Fleet.CatchUp(ctx); err != nil {
-			return nil, err
-		}
-	}
+	err := s.doOnce(ctx, fleet.Command{Arm: &fleet.Arming{Regions: in.Body.Regions, Armed: in.Body.Armed}})
+	return reply(s.contractStatus(), err)
 }

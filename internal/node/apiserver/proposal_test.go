@@ -52,3 +52,22 @@ func TestAShardThatHoldsAnUnrecordedShareSaysSoAndGetsItsOwnBack(t *testing.T) {
 		}
 	})
 }
+
+// A stand-down waits for no shard, so it says nothing of what one that is cut off still grants.
+func TestAStandDownLetsNoSmallerShareBeRecordedUnheard(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 9, func(w *world) {
+		far, outsider := w.coastsMajority()
+		near := w.At(outsider - 1)
+		for node := range w.nodes {
+			if !slices.Contains(far, node) {
+				w.isolate(node, far...)
+			}
+		}
+		time.Sleep(5 * time.Second)
+		sold := must(near.SetArmed(w.ctx, false, "coast")).Contract
+		sold.Shares["coast"] = share.Percent(60)
+		_, err := near.SetContract(w.ctx, sold)
+		w.refused(err, http.StatusServiceUnavailable, "would have to give something up")
+	})
+}
