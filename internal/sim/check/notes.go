@@ -101,15 +101,9 @@ func (d *device) addTrueNotes(t *trueNotes, r *report) {
 
 // calledAgainSoon reports whether any command that is in force in a span began soon after a hand-back.
 func (d *device) calledAgainSoon(s span) bool {
-	handedBack, soon := -forever, false
-	for _, m := range d.during(span{-forever, s.to}) {
-		if m.asked == 0 {
-			continue
-		}
-		if m.from == m.commanded {
-			soon = m.from < handedBack+restsWithin+d.host.Lag
-		}
-		if handedBack = m.to; soon && m.to > s.from {
+	for i := 1; i < len(d.commands); i++ {
+		c := d.commands[i]
+		if inForce := c.meets(s) || s.has(c.from); inForce && c.from < d.commands[i-1].to+restsWithin+d.host.Lag {
 			return true
 		}
 	}

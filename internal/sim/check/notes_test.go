@@ -19,6 +19,20 @@ func commandedAgain(s float64, between unit.Watts) fact {
 	}}
 }
 
+// calledForAnInstant has the owner opt out just as the home is commanded, so many times, and has its record doubt its baseline.
+func calledForAnInstant(times int) func(*home, *history.Row) {
+	return func(h *home, r *history.Row) {
+		h.facts["full"] = fact{11.3, func(l *history.Lane, at history.Time, i int) {
+			for range times {
+				l.Power(at, i, 1000, 0)
+				l.Power(at, i, 0, 0)
+			}
+		}}
+		h.facts["opts out"] = limited(11.301, history.OptOut)
+		r.Energy, r.Notes = 0, history.Notes{Given: true, Unsettled: true}
+	}
+}
+
 // noted has every home charge at 400 W before it gives its 1,000 W, and gives each record true notes. The first home,
 // whose record is then changed, is handed back 20 s after the release.
 func noted(change func(*home, *history.Row)) func(*story, *home) {
@@ -48,6 +62,8 @@ var falseNotes = []doctoring{
 	{"it may doubt one after a hand-back of no length", "", "", noted(func(h *home, r *history.Row) {
 		h.facts["twice"], r.Notes.Unsettled = commandedAgain(15, 0), true
 	})},
+	{"or after a command of no length that came soon", "", "", noted(calledForAnInstant(2))},
+	{"but not after the first command, however short", "energy", "at rest before every command", noted(calledForAnInstant(1))},
 	{"it passes stopped charging for metered", "energy", "says that 0 J is assumed", noted(func(_ *home, r *history.Row) { r.Notes.Assumed = 0 })},
 	{"or metered export for assumed", "energy", "says that 7950 J is assumed", noted(func(_ *home, r *history.Row) { r.Notes.Assumed = 7950 * unit.Joule })},
 	{"it has unmeasured time, with no gap", "energy", "no reading failed", noted(func(_ *home, r *history.Row) { r.Notes.Unmeasured = 100 * time.Millisecond })},
