@@ -157,7 +157,7 @@ func noMajority(t *testing.T) {
 	t.Logf("99%% re-armed %v after the nodes came back", late)
 }
 
-// oneShard loses its majority, while every other group keeps one.
+// oneShard loses its majority, while every other group keeps one. The other shards take over its share.
 func oneShard(t *testing.T) {
 	s := shipped(t, "no-majority")
 	o := play(t, s, powerLoss)
@@ -165,13 +165,30 @@ func oneShard(t *testing.T) {
 	o.demand(t, o.Dips[0].OnFallback == 0 && o.Dips[1].OnFallback == s.Regions[0].Devices, "the dips were answered so: %+v", o.Dips)
 	o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
 	for i, r := range o.Regions {
-		o.demand(t, r.BorrowedMax == 0, "%s borrowed", r.Name)
+		o.demand(t, r.BorrowedMax <= 0.25 && (i > 0 || r.BorrowedMax == 0), "%s borrowed %v of its share", r.Name, r.BorrowedMax)
 		o.demand(t, i == 0 || r.DeliverableMin >= 0.97-r.DeviceRating, "%s suffered too", r.Name)
 	}
+	o.demandTakeover(t, s)
 	outage := check.Millis(s.Faults[0].For.Milliseconds())
 	late := o.Storms[1].WaitMS.P999 - check.Millis(1000*(s.Faults[0].Until().Seconds()-o.Storms[1].AtS))
 	o.demand(t, late <= 15_000, "99%% of the region were re-armed only %v after the nodes came back", late)
 	o.demand(t, o.Recoveries[0].ReportedMS-outage <= 60_000, "the share was back only after %v", o.Recoveries[0].ReportedMS-outage)
+}
+
+// demandTakeover demands that others borrow no more than the first region's share, and only from a lease after
+// the first fault until a minute after its end; and that the fleet reports 97% from 15 s after that lease.
+func (o outcome) demandTakeover(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	lapsed, back := s.Faults[0].At+s.Contract.Lease, s.Faults[0].Until()+time.Minute
+	for i, borrowed := range o.Series.Fleet.Borrowed {
+		at := time.Duration(float64(i) * o.Series.StepS * float64(time.Second))
+		if borrowed > o.Regions[0].MW || borrowed > 0 && (at < lapsed || at > back) {
+			t.Fatalf("%v MW was borrowed at %v", borrowed, at)
+		}
+		if reported := o.Series.Fleet.Reported[i] / s.Share().MW(); reported < 0.97 && at > lapsed+15*time.Second {
+			t.Fatalf("%v of the contract was reported at %v", reported, at)
+		}
+	}
 }
 
 func powerCut(t *testing.T) {
