@@ -350,3 +350,68 @@ On a faster set, earlier builds with nearly the same rules gave:
 |---|---|---|
 | An ailing node adds at most 1 s over a kill | at most 0.28 s, in 36 cases in virtual time | met |
 | 99% are done within 4 s of the end of a cut or an outage | at most 3.7 s, in virtual time | met |
+
+## Before reports were vouched for
+
+These were the benchmarks of b633552, and of the commits that added signatures.
+
+The *wait* runs from the end of an event until a device knows that its report is saved and its fresh plan recorded. The targets are for its p99.
+Except where it says otherwise, this page has every run of b633552, in turn with df663d5, which gave every node an equal part of the homes. Each run had a fresh seed, kept every promise, and held every region at 97%.
+Figures are p99 in seconds, in the order run. Misses are in bold.
+
+### b633552 on one machine
+
+240,000 devices and five nodes, on a 32-core AMD EPYC virtual machine that ran nothing else. Each commit used its own simulator.
+
+```text
+experiments/row PREARM storm-field 1
+```
+
+That moves the dip forward and ends the run 8 s after the release, when up to 13 devices were not done. They count as waiting for ever. The one-core rows ran two at a time, on 16 cores each.
+
+| | cores a node | target | df663d5 | b633552 | node CPU for a device, µs: df663d5; b633552 |
+|---|---|---|---|---|---|
+| `storm` | 4 | 1 | 0.80, 0.73, 0.72 | 0.73, 0.76, 0.73 | 50, 43, 42; 50, 50, 52 |
+| `storm-kill` | 4 | 2 | 0.95, 0.96, 0.95 | 0.95, 0.96, 1.00 | 41, 43, 42; 47, 47, 49 |
+| `storm-home-kill` | 1 | 3.5 | 2.79, 2.66, 3.04 | 3.12, 3.17, 3.19 | 43, 39, 47; 42, 47, 46 |
+| `storm-field` | 1 | 2.6 | **3.02, 2.89, 3.08** | **3.23, 3.34, 3.26** | 47, 43, 50; 53, 57, 53 |
+
+**On one core the newer commit is slower, by 14% and 8% in the medians.** The cause has not been traced. Its first resend comes later, and its calm costs more, which the five seconds of CPU include.
+
+#### What the bug fixes cost
+
+These ran in turn on such a machine, one at a time, before and after [the fixes](bugs/README.md). No difference shows.
+
+| | cores a node | 4872d94 | 207bdce | node CPU for a device, µs: 4872d94; 207bdce |
+|---|---|---|---|---|
+| `storm-kill` | 4 | 1.00, 1.04, 0.92 | 1.00, 0.96, 1.00 | 51, 51, 49; 52, 52, 50 |
+| `storm-field` | 1 | **3.27, 3.41, 3.17** | **3.24, 3.26, 3.33** | 55, 58, 48; 55, 53, 56 |
+
+Then homes began to [sign their reports](bugs/S13-what-a-stolen-node-leaves.md#forged-reports-stayed-in-the-books), and **the wait is now about three times as long.** These too ran in turn on such a machine, and kept every promise.
+Many other fixes lie between each pair of commits, so not all of the difference need be the signatures'.
+
+| | cores a node | commits | before | after | node CPU for a device, µs: before; after |
+|---|---|---|---|---|---|
+| `storm-kill` | 4 | 4872d94, efc0263 | 0.99, 0.92, 0.96 | **3.24, 3.26, 3.16** | 48, 47, 49; 171, 169, 171 |
+| `storm-field` | 1 | ad17c4c, a1ab1ee | **3.70, 3.23, 3.32** | **9.50, 9.96, 9.64** | 63, 49, 52; 102, 102, 101, which is all that one core has in those 5 s |
+| `storm-kill` | 4 | 4872d94, 4e8a253 | 0.96, 0.96, 0.96 | **3.10, 3.21, 3.30** | 48, 53, 49; 173, 174, 176 |
+| `storm-field` | 1 | 4872d94, 4e8a253 | **3.58, 3.31, 3.32** | **9.63, 10.41, 9.29** | 61, 55, 58; 100, 101, 101 |
+
+The last two rows have all of the fixes. For the last, the run was made 12 s longer, on both commits. As `experiments/row` plays it, it ends 8 s after the release, when 9%, 16% and 41% of the homes were still waiting.
+The slowest of those three shared its host's processors with other work.
+
+Every other figure on this page is from before the signatures. Expect every target here to be missed.
+
+### b633552 on separate machines
+
+`growth` has 2.4 million devices, on 15 nodes of 4 cores and 40 hosts of 3, by [this procedure](../docs/simulator.md#on-many-machines). The machines are virtual, with an MTU of 1500.
+All of their packets pass through a tunnel that uses their cores, and speeds differ from set to set. These runs were all on one set, and `growth` was ended 18 s after the release.
+
+| | target | df663d5 | b633552 | ratio of the medians |
+|---|---|---|---|---|
+| `growth`: the wait | 4.8, or a ratio of 0.65 | 6.19, 6.15, 6.05 | **5.49, 5.82, 5.69** | **0.92** |
+| `growth`: saved | 3, or 0.45 | 5.50, 5.39, 5.39 | **3.97, 3.73, 3.87** | **0.72** |
+| `growth-kill`, with node 4 killed | 5.5 | | **6.00** | |
+
+The median home now waits longer, 3.8 s against 3.2, because it holds its acknowledgement. In the storm these machines carried about 190,000 packets a second each.
+The homes' own 4.4 packets therefore need 3.7 s, before any round trip and any traffic between nodes. [The journal](uneven-machines.md#what-remains) has what limits the rest.

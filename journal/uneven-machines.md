@@ -111,4 +111,4 @@ A unit test found it: some nodes were done after 0.65 of the storm. The ring fit
 - **Parts do not yet hold still on real machines.** Homes were moved two to six times in the two minutes of enrolling and arming.
 - With fewer shards than nodes, the sets of gateways may allow no part within a third to three times the equal one.
 - Probes, pings and news still go between every pair of nodes. A tunnel's drops are still sent again by a rule of their own.
-- On one core a node the storm is [slower than it was](../docs/benchmarks.md#on-one-machine).
+- On one core a node the storm is [slower than it was](earlier-benchmarks.md#b633552-on-one-machine).
