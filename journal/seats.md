@@ -78,3 +78,7 @@ If either process restarts, the heir takes an ordinary census, once the leaver s
 
 **What it broke.** A smaller contract is first proposed, and recorded a second later if the fleet config has not changed. A step every half second kept it from ever finishing while seats moved, and `TestSeatsMoveThroughFaults` saw it taken 12 s late.
 Seats now stand still while a proposal does.
+That stopped them for good after a restore, which holds a proposal until the contract is set again: no node could be drained or replaced. A second reader found it, and they stand still only for a proposal's first 30 s (`node.TestAProposalThatARestoreHoldsStopsNoSeat`).
+
+**Attacked,** by reading, with no other find. We tried: an append or a vote that is in flight as the estate is taken (the fence is checked again after the sync); a leaver that restarts twice, with an old disk, beside a peer with another;
+an heir that restarts half way through adopting; a leaver that is pledged, or is a witness; and an heir that takes the leaver's pledge for its census.

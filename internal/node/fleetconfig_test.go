@@ -43,13 +43,15 @@ func (b bench) startWatched(names string, onUse func(name string, op errorfs.Op)
 }
 
 // clients returns one with the first token, and one with the authority too.
-func (b bench) clients() (operator, authority *client.Client) {
+func (b bench) clients() (operator, authority *client.Client) { return b.clientsOf("/first") }
+
+func (b bench) clientsOf(dir string) (operator, authority *client.Client) {
 	var profile client.Profile
-	b.must(json.Unmarshal([]byte(b.read(bootstrap.ProfilePath("/first"))), &profile))
+	b.must(json.Unmarshal([]byte(b.read(bootstrap.ProfilePath(dir))), &profile))
 	operator, err := client.NewWithDialer(profile, b.Dial)
 	b.must(err)
 	b.Cleanup(operator.Close)
-	empowered, err := b.authority("/first").Empower(profile)
+	empowered, err := b.authority(dir).Empower(profile)
 	b.must(err)
 	authority, err = client.NewWithDialer(empowered, b.Dial)
 	b.must(err)

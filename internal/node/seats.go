@@ -131,7 +131,7 @@ func (n *Node) moveSeats() {
 		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
 			continue
 		}
-		if c.Proposal != nil {
+		if c.ProposalIsFresh(n.mesh.Time()) {
 			continue // each step would make that change of contract start again
 		}
 		if c.Topology.AtRest() {

@@ -33,6 +33,9 @@ func (s *State) extend(x *Extension) (string, *Refusal) {
 		if slices.Contains(c.Regions(), name) {
 			continue
 		}
+		if c.ProposalInDoubt() {
+			return "", refuse(Conflict, "a change of the contract may have been forgotten: set the contract again first")
+		}
 		if c.Proposal != nil {
 			return "", refuse(Conflict, "a change of the contract waits for its shards: try again")
 		}

@@ -44,6 +44,11 @@ func (c *Config) ProposalLapsed(now unit.UTC) bool {
 	return c.Proposal != nil && !c.ProposalInDoubt() && now.Sub(c.Proposal.Since).Abs() >= min(c.Rollout.Due.Lease, maxProposalAge)
 }
 
+// ProposalIsFresh reports whether there is a proposal that a request may still be about to record. One that is in doubt outlives its request.
+func (c *Config) ProposalIsFresh(now unit.UTC) bool {
+	return c.Proposal != nil && now.Sub(c.Proposal.Since).Abs() < maxProposalAge
+}
+
 // proposed returns the contract that is due, cut down to what the proposal asks for.
 func (c *Config) proposed(now Now) contract.Contract {
 	other := Config{Schedule: c.Proposal.Schedule}
