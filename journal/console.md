@@ -60,6 +60,14 @@ The page calls another node from the same origin, so that it keeps its token and
 The fleet group's leader redeems the provider's code itself, and logs a session, which is then a token like any other. The other way was to check the provider's own token at each request.
 That needs the provider's keys on a node that has just restarted, perhaps in the very outage that the operator has come to look at, and such a token cannot be revoked here. The test's provider is `oidc-provider`, tried both with and without a client secret.
 
+**Attacked** by a second reader, by reading. Three things were mended.
+
+- A sign-in changes the fleet config, and a change of contract starts again whenever that does. Tokens' changes are limited, but sign-ins only to two a second for each node. So someone who may only read could have held up every change of contract. Each person gets four a minute.
+- `jörg@` and `järg@` had one name in the audit log, and ended each other's sessions. A name that has to be changed ends in a hash.
+- The steps for a stolen node left its address among those to which the provider sends codes, and its thief with the client's secret.
+
+These held: a token or a peer that logs a `SignIn` or a `Provider`, a code for another tab or nonce, an unverified address, a sign-in that races a change of roles, and a session across a restore. An administrator's session can make a token that outlives it, as any administrator's token can.
+
 ## Alerts take the best view
 Every node reports the whole reserve, and one that is cut off reports nothing armed. Summing would count the fleet five
 times, and a rule for each node would page for a node's blindness. Rules take the maximum over nodes; one test has a

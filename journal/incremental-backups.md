@@ -23,6 +23,8 @@ It is off by default: the guide tells operators to delete old backups, and that 
 
 **What is left.** The snapshots are whole each time, 230 bytes a device. Groups are still fetched one after another, through one node.
 
+**Attacked** by a second reader, by reading: a group that is whole in the middle of a chain, a last block that retention has deleted, a backup written over the one that it follows, and a shard that is added meanwhile. None loses a report.
+
 ## Each node restores its own part
 
 | option | result |

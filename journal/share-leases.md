@@ -63,6 +63,11 @@ a takeover that does not wait for calm, and a return that forgets what was taken
 - After all machines reboot, every lease has lapsed, since nothing bounds the time. Homes keep their plans, and get no new one until the takers have answered, or for 5 s at most.
 - With five or six nodes there is no lease: a majority of them holds a majority of every group.
 
+## Attacked
+
+A second reader tried these, by reading, and none broke promise 5: a renewal that is delayed past a lapse; a deposed leader's notice to a witness that has restarted, or whose machine has rebooted; a minority that still has a lease of an earlier form;
+a taker that returns while others divide its part; and a taker's own lapse after it has borrowed. A stolen seat can forge a lapse of its own shard, which is within what a stolen node can do anyway.
+
 ## Wrong turns
 
 - The first design booked the takeover at both ends as a fixed loan, with no word from the taker. That is neat, but fixed parts lose the dead takers' third.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"regexp"
@@ -18,6 +19,9 @@ const (
 	// Beyond these bounds, for one person and for all, the oldest session ends.
 	maxSessionsEach = 4
 	maxSessions     = 256
+	// One person may begin only maxSessionsEach in a signInPeriod. Each changes the fleet config,
+	// and a stream of those would make every change of the contract start again.
+	signInPeriod = time.Minute
 
 	maxGroups = 64
 )
@@ -85,9 +89,14 @@ func (s *State) setProvider(p *Provider) (string, *Refusal) {
 var unfitForName = regexp.MustCompile(`[^A-Za-z0-9_.@+-]`)
 
 // SessionName returns the audit log's name for a person. No token's name has a colon, so none can pass for it.
+// One that has to be changed or cut ends in a hash, so that no two people share it.
 func SessionName(person string) string {
-	name := "oidc:" + unfitForName.ReplaceAllString(person, "_")
-	return name[:min(len(name), 128)]
+	const longest = 128
+	name := unfitForName.ReplaceAllString(person, "_")
+	if name = name[:min(len(name), longest)]; name != person {
+		name += fmt.Sprintf("~%.8x", sha256.Sum256([]byte(person)))
+	}
+	return "oidc:" + name
 }
 
 // A SignIn begins a session. The leader has had it vouched for by the Provider, with the given groups.
@@ -112,6 +121,9 @@ func (s *State) signIn(in *SignIn) (string, *Refusal) {
 	for _, old := range slices.Backward(s.Config.Sessions) {
 		if old.Name == session.Name {
 			own++
+			if own > maxSessionsEach && s.Time.Sub(old.Created).Abs() < signInPeriod {
+				return "", refuse(Busy, "%s has just signed in %d times: wait a minute", in.Name, maxSessionsEach)
+			}
 		}
 		if old.Expires > s.Time && len(sessions) < maxSessions && (old.Name != session.Name || own <= maxSessionsEach) {
 			sessions = append(sessions, old)

@@ -9,7 +9,7 @@ import (
 func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 	s := State{Config: &Config{Tokens: []Token{NewToken(FirstToken, Administer, "admin", 1)}}}
 	apply := func(c Command) *Refusal {
-		c.Time = 1000
+		c.Time = s.Time.Add(signInPeriod / maxSessionsEach)
 		entry, _ := json.Marshal(c)
 		return s.Apply(entry)
 	}
@@ -23,7 +23,7 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 		return Command{SignIn: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(secret)}}
 	}
 	works := func(secret string) bool {
-		_, refusal := s.Config.Authorize(HashSecret(secret), Operate, 2000)
+		_, refusal := s.Config.Authorize(HashSecret(secret), Operate, s.Time)
 		return refusal == nil
 	}
 
@@ -49,4 +49,18 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 			t.Errorf("a session outlived %+v", end)
 		}
 	}
+}
+
+func TestOnePersonCannotKeepTheFleetConfigChanging(t *testing.T) {
+	g := founded(t)
+	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Read}}
+	signIn := func(person string) Command {
+		return Command{SignIn: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(person)}}
+	}
+	g.must(Command{Provider: provider})
+	for range maxSessionsEach {
+		g.must(signIn("jörg@example.com"))
+	}
+	g.refuses(signIn("jörg@example.com"), "wait a minute")
+	g.must(signIn("järg@example.com")) // who is another person
 }
