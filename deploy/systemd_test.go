@@ -15,7 +15,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	need(t, "systemd-analyze", "apt-get install systemd")
 	self, err := os.Executable()
 	check(t, err)
-	for _, name := range []string{"prearm-node.service", "prearm-agent.service"} {
+	for _, name := range []string{"prearm-node.service", "prearm-agent.service", "prearm-meter.service"} {
 		unit := filepath.Join(t.TempDir(), name)
 		check(t, os.WriteFile(unit, []byte(regexp.MustCompile(`/usr/bin/prearm\S*`).ReplaceAllLiteralString(read(t, "systemd", name), self)), 0o644))
 		// A setting that systemd does not know is only a warning.
