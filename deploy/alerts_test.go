@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"prearm/internal/core/alarm"
+	"prearm/internal/core/health"
+	"prearm/protocol/unit"
 )
 
 // series maps a metric and its labels to promtool's notation for its samples,
@@ -158,6 +161,18 @@ func names(pattern, text string) []string {
 	}
 	slices.Sort(found)
 	return slices.Compact(found)
+}
+
+func TestAlarmsAndAlertsHaveTheSameThresholds(t *testing.T) {
+	file := read(t, "prometheus/alerts.yml")
+	for pattern, want := range map[string]float64{
+		`prearm_disk_free_bytes < (\S+)`:             health.SpareDisk,
+		`abs\(prearm_clock_offset_seconds\) > (\S+)`: unit.StepTolerance.Seconds(),
+	} {
+		if got, err := strconv.ParseFloat(strings.Join(names(pattern, file), " "), 64); err != nil || got != want {
+			t.Errorf("%s is %v in the rule, and %v in the alarm: %v", pattern, got, want, err)
+		}
+	}
 }
 
 func TestAlarmsAndAlertsAgree(t *testing.T) {

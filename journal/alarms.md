@@ -17,7 +17,14 @@ The rules were spread over a dozen files of `apiserver`, between its handlers. T
 
 Our first table left out `region_unheard`, so the loss of a quorum paged twice. The test with a real Prometheus found that.
 
-They still differ in two thresholds: Prometheus warns at 5 GB of disk and at a clock 0.5 s out, and the nodes later. Three rules about rates are in Prometheus alone.
+Two thresholds differed at first, so Prometheus could page while the console was calm. A test now holds each pair together.
+
+| | Prometheus | the nodes | chosen |
+|---|---|---|---|
+| disk | 5 GB | 1.1 GB | Both at 5 GB: a notice that becomes a warning after the rule's five minutes, and at once under 1.1 GB. Lowering the rule would leave too little time to grow a volume |
+| clock | 0.5 s | 1 s | Both at 1 s, which is the least that cluster time takes for a step |
+
+Three rules about rates are in Prometheus alone.
 
 ## Who watches
 If every node looked, calls would grow as the square of the cluster. So only the leader does, unless there is none. Then the five that could be elected do, and the winner records what it saw, so the loss of the quorum is itself in the history.

@@ -186,7 +186,7 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B free. A node stops when its disk is full."
 
       - alert: PrearmClockOff
-        expr: abs(prearm_clock_offset_seconds) > 0.5
+        expr: abs(prearm_clock_offset_seconds) > 1
         for: 1m
         labels: { severity: warning }
         annotations:

@@ -47,7 +47,7 @@ var Rules = map[string]Rule{
 	"seat_halted":         {Alert: "PrearmSeatHalted"},
 	"seat_diverged":       {Alert: "PrearmSeatDiverged"},
 	"states_disputed":     {Alert: "PrearmStatesDisputed"},
-	"disk_low":            {Alert: "PrearmDiskLow"},
+	"disk_low":            {"PrearmDiskLow", 5 * time.Minute},
 	"clock_wrong":         {Alert: "PrearmClockOff"},
 	"time_stepped":        {Alert: "PrearmTimeInDoubt"},
 	"meter_clock_differs": {Alert: "PrearmTimeInDoubt"},

@@ -17,11 +17,18 @@ func emptyDiskWarnings(c *fleet.Config, nodes Nodes) (w Warnings) {
 	return w
 }
 
-// roomWarnings warns of disks that are nearly full.
+// SpareDisk is how many bytes a node should have free. PrearmDiskLow has the same number.
+const SpareDisk = 5e9
+
+// roomWarnings tells of disks that are filling, and warns at once of those that are nearly full.
 func roomWarnings(f Facts) (w Warnings) {
 	for _, n := range f.Config.Topology.Members() {
-		if free := f.Nodes[n.ID].DiskFree; free != nil && *free < f.LowDisk {
-			w.Add("disk_low", api.Degraded, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
+		if free := f.Nodes[n.ID].DiskFree; free != nil && *free < SpareDisk {
+			severity := api.Notice
+			if *free < f.LowDisk {
+				severity = api.Degraded
+			}
+			w.Add("disk_low", severity, "", "Grow the volume, or use prearm retention export. A node whose disk is full stops.",
 				"Node %s has %d MB of disk left.", n.Name, *free/1e6)
 			w.About(n.Name)
 		}

@@ -50,7 +50,7 @@ type Facts struct {
 	Cluster *api.Cluster
 	Config  *fleet.Config
 	Nodes   Nodes
-	// LowDisk is how few free bytes are worth a warning.
+	// LowDisk is how few free bytes are worth a warning at once.
 	LowDisk uint64
 }
 

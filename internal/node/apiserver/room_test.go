@@ -35,7 +35,7 @@ func (w *world) severityOf(code string) string {
 func TestEnrolmentStopsBeforeTheDisksFill(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		disk := &smallDisk{FS: w.bench.Disk}
-		disk.free.Store(2e9)
+		disk.free.Store(6e9)
 		w.stop(1, 2, 3, 4, 5)
 		w.bench.View = disk
 		for id := range topology.NodeID(5) {
@@ -45,6 +45,11 @@ func TestEnrolmentStopsBeforeTheDisksFill(t *testing.T) {
 		must(w.Enroll(w.ctx, applicants("north", 10), nil))
 		if got := w.severityOf("disk_low"); got != "" {
 			w.Errorf("with room, the disks are %s", got)
+		}
+
+		disk.free.Store(2e9)
+		if got := w.severityOf("disk_low"); got != api.Notice {
+			w.Errorf("with less room than Prometheus asks for, the disks are %q", got)
 		}
 
 		disk.free.Store(540e6)
