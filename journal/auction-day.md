@@ -4,7 +4,7 @@
 
 ## The problem
 
-A trial as a user could not sell tomorrow. An earlier `contract book`, which is in `experiments/shelved.patch.gz`, made whole blocks in the client, so a second file, for SE4, set SE3's sale to 0. And 500 MW was booked on a 3 MW fleet without a word.
+A trial as a user could not sell tomorrow. An earlier `contract book`, in [the shelved work](shelved-work.md), made whole blocks in the client, so a second file, for SE4, set SE3's sale to 0. And 500 MW was booked on a 3 MW fleet without a word.
 
 ## Choices
 

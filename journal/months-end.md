@@ -11,7 +11,7 @@ Markets pay for hours armed. We had energy by event, and availability for the wh
 | | state for each home | cost of a check-in | |
 |---|---|---|---|
 | By hour | 744 numbers a month | none | Not built. At 240,000 homes it is 179 million numbers a month, which belong in the archive and not in a snapshot |
-| An exact integral by month, in the ledger | 8 bytes in each account | two multiplications, and a larger account | Built once, in `experiments/shelved.patch.gz`. It did not add up to availability once a clock was corrected or a device disowned |
+| An exact integral by month, in the ledger | 8 bytes in each account | two multiplications, and a larger account | Built once, in [the shelved work](shelved-work.md). It did not add up to availability once a clock was corrected or a device disowned |
 | **A look at every floor each 20 s, used only as weights** | 8 bytes, and about 5 for each past month | none | Chosen. The parts add up by construction, to the watt-hour |
 
 A month has 130,000 looks, so chance is far below a tenth of a percent for a home that holds anything most days. The price is that a home which held only in cheap hours is paid at the month's mean price.

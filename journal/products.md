@@ -10,7 +10,7 @@ We read the rules of thirteen products. None triggers at a fixed 49.8 Hz, and ou
 
 | | cost | |
 |---|---|---|
-| A checksum in each request, and the rules in the reply to a wrong one | 6 bytes | Built once, in `experiments/shelved.patch.gz`. A home could change rules only with a plan of no watts, so a change of product emptied the reserve for up to three check-in periods |
+| A checksum in each request, and the rules in the reply to a wrong one | 6 bytes | Built once, in [the shelved work](shelved-work.md). A home could change rules only with a plan of no watts, so a change of product emptied the reserve for up to three check-in periods |
 | A number in each curve, and a table in the credential | 1 byte | Not built. No product could be added without a visit |
 | **The rules in each curve** | none for `static` and `droop`; 7 bytes a curve otherwise | Chosen |
 
