@@ -96,7 +96,7 @@ func (s *Shard) holdsNothing(position int) bool {
 func (s *Shard) transfer(t *Transfer) {
 	for _, id := range t.Leave {
 		if i, presence := s.presence(id); presence == Here {
-			s.contacts[i].travel.presence = Leaving
+			s.contacts[i].travel.presence, s.roster.leaversWaitUntil = Leaving, 0
 		}
 	}
 	for _, id := range t.Stay {

@@ -14,7 +14,7 @@ growth:
   - {at: 1s, move: {from: north, to: south, devices: 30}}
   - {at: 22s, enroll: {north: 10, hill: 60}}
   - {at: 30s, enroll: {north: 200}, nodes: 1}
-  - {at: 70s, move: {from: south, to: hill, devices: 6}}
+  - {at: 70s, move: {from: south, to: hill, devices: 50}}
   - {at: 89s, move: {from: north, to: south, devices: 40}}
 amendments:
   - {at: 40s, mw: {hill: 0.03}}
