@@ -71,6 +71,17 @@ func (rs Routes) Shards() (all []checkin.ShardID) {
 	return slices.Compact(all)
 }
 
+// Partners returns, in order, every shard that is on a route with the given one. That one is among them, if any is.
+func (rs Routes) Partners(id checkin.ShardID) (partners []checkin.ShardID) {
+	for _, r := range rs {
+		if slices.Contains(r.Shards, id) {
+			partners = append(partners, r.Shards...)
+		}
+	}
+	slices.Sort(partners)
+	return slices.Compact(partners)
+}
+
 // ShardOf returns the shard that serves a device.
 func (t Topology) ShardOf(id checkin.DeviceID) checkin.ShardID { return t.Routes.ShardOf(id) }
 

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -10,12 +11,15 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// Movers are the devices that have been in more than one shard. Each has its reports in all of those, and
-// one record (promise 4), in the shard that it was in when the event began.
+// Movers are the devices that have been both in one shard and in another. Each has its reports in all of its
+// shards, and one record (promise 4), in the one that it was in when the event began.
 type Movers struct {
-	// Extracts are those to fold for each shard, beside its own.
-	Extracts map[shard.ID][]*shard.Extract
-	devices  map[checkin.DeviceID]*shard.Extract
+	// Extracts are those for the shard to fold, beside its own.
+	Extracts []*shard.Extract
+	// devices has the extract of each, or nil if its record is another shard's.
+	devices map[checkin.DeviceID]*shard.Extract
+	// byRoute has the extracts by their devices' shards, in order of arrival.
+	byRoute map[string]*shard.Extract
 }
 
 // A visit is a stay, and the extract of its shard.
@@ -25,14 +29,12 @@ type visit struct {
 	member *shard.Member
 }
 
-// GatherMovers sorts out the answers of the revision's [Revision.Joint] cuts to a query for movers.
-// A wrong clock can put a record in the wrong region, but never in two or in none.
-func (r *Revision) GatherMovers(extracts []shard.Extract) *Movers {
+// GatherMovers sorts out a shard's movers. The extracts answer a query for movers, from the [Revision.Joint] cuts of that
+// shard and of its partners. A wrong clock can put a record in the wrong region, but never in two or in none.
+func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
 	visits := make(map[checkin.DeviceID][]visit)
-	var timelines []timeline.Timeline
 	for i := range extracts {
 		x, members := &extracts[i], make(map[checkin.DeviceID]*shard.Member)
-		timelines = append(timelines, x.Timeline)
 		for j := range x.Members {
 			members[x.Members[j].ID] = &x.Members[j]
 		}
@@ -43,44 +45,64 @@ func (r *Revision) GatherMovers(extracts []shard.Extract) *Movers {
 			}
 		}
 	}
-	m := &Movers{make(map[shard.ID][]*shard.Extract), make(map[checkin.DeviceID]*shard.Extract)}
+	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract)}
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
-		m.add(visits[id], r.Event, timelines)
+		slices.SortStableFunc(visits[id], func(a, b visit) int { return cmp.Compare(a.Moves, b.Moves) })
+		if m.devices[id] = nil; ownerOf(visits[id], r.Event) == own {
+			m.add(visits[id])
+		}
 	}
 	for i := range extracts {
-		for _, f := range extracts[i].Reports {
-			if x := m.devices[f.Device]; x != nil {
-				x.Reports = append(x.Reports, f)
+		journeys := extracts[i].Journeys()
+		for _, f := range slices.Concat(extracts[i].Reports, extracts[i].Parts) {
+			switch x := m.devices[f.Device]; {
+			case x == nil:
+			case f.Report.Partial:
+				x.Parts = append(x.Parts, journeys.Along(f))
+			default:
+				x.Reports = append(x.Reports, journeys.Along(f))
 			}
 		}
+	}
+	for _, x := range m.Extracts {
+		x.JoinJourneys()
 	}
 	return m
 }
 
-// add puts a device in an extract of its owner's. That has the timeline and the gaps of its first shard, which date its enrolment.
-func (m *Movers) add(visits []visit, e Event, timelines []timeline.Timeline) {
-	slices.SortStableFunc(visits, func(a, b visit) int { return cmp.Compare(a.Moves, b.Moves) })
-	first, owner, member, used := visits[0].in, visits[0].in.Shard, *visits[0].member, 0
+func ownerOf(visits []visit, e Event) shard.ID {
+	owner := visits[0].in.Shard
 	for _, v := range visits {
 		if v.Since <= e.Crossing {
 			owner = v.in.Shard
 		}
+	}
+	return owner
+}
+
+// add puts a device in an extract. That has the timeline and the gaps of its first shard, which date its enrolment, and the timelines of its others.
+func (m *Movers) add(visits []visit) {
+	first, member, used := visits[0].in, *visits[0].member, 0
+	var route []shard.ID
+	var timelines []timeline.Timeline
+	for _, v := range visits {
 		member.Follow(v.member, &v.in.Timeline)
 		used = max(used, v.in.Allowance[member.ID])
+		route, timelines = append(route, v.in.Shard), append(timelines, v.in.Timeline)
 	}
-	i := slices.IndexFunc(m.Extracts[owner], func(x *shard.Extract) bool { return x.Shard == first.Shard })
-	if i < 0 {
-		x := &shard.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Gaps: first.Gaps, Allowance: shard.Allowance{}}
-		i, m.Extracts[owner] = len(m.Extracts[owner]), append(m.Extracts[owner], x)
+	key := fmt.Sprint(route)
+	x := m.byRoute[key]
+	if x == nil {
+		x = &shard.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Gaps: first.Gaps, Allowance: shard.Allowance{}}
+		m.Extracts, m.byRoute[key] = append(m.Extracts, x), x
 	}
-	x := m.Extracts[owner][i]
 	x.Members, x.Allowance[member.ID], m.devices[member.ID] = append(x.Members, member), used, x
 }
 
 // LeaveOut takes the movers out of a shard's own extract.
 func (m *Movers) LeaveOut(x *shard.Extract) *shard.Extract {
 	if len(m.devices) > 0 {
-		x.Members = slices.DeleteFunc(x.Members, func(member shard.Member) bool { return m.devices[member.ID] != nil })
+		x.Members = slices.DeleteFunc(x.Members, func(member shard.Member) bool { _, moved := m.devices[member.ID]; return moved })
 	}
 	return x
 }

@@ -37,20 +37,28 @@ type devicesStub struct {
 
 // DropWithdrawn drops the reports that a later withdrawal names, and notes the withdrawals.
 func (x *Extract) DropWithdrawn() {
+	for i := range x.Parts {
+		if f := &x.Parts[i]; isWithdrawal(&f.Report) {
+			x.Withdrawals = append(x.Withdrawals, *f)
+		}
+	}
+	x.Drop(x.Withdrawals, nil)
+}
+
+// Drop drops the reports that are named by a later one of some withdrawals, which are placed along the same journeys.
+func (x *Extract) Drop(withdrawals []Filed, journeys Journeys) {
 	type key struct {
 		devicesStub
 		crossing unit.UTC
 	}
 	keyOf := func(f *Filed) key { return key{devicesStub{f.Device, stubOf(&f.Report)}, f.Report.Crossing} }
 	withdrawnAt := map[key]uint64{}
-	for i := range x.Parts {
-		if f := &x.Parts[i]; isWithdrawal(&f.Report) {
-			withdrawnAt[keyOf(f)] = f.Index
-			x.Withdrawals = append(x.Withdrawals, *f)
-		}
+	for i := range withdrawals {
+		w := &withdrawals[i]
+		withdrawnAt[keyOf(w)] = max(withdrawnAt[keyOf(w)], w.Index)
 	}
 	if len(withdrawnAt) > 0 {
-		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return f.Index <= withdrawnAt[keyOf(&f)] })
+		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return journeys.Along(f).Index <= withdrawnAt[keyOf(&f)] })
 	}
 }
 

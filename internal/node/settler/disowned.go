@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -57,11 +56,9 @@ func (s *Settler) disownedAfter(ctx context.Context, t task) (map[checkin.Device
 		return err
 	}
 	// A device that has moved may be paid in one shard, and disowned in another.
-	if routed := s.FleetConfig().Topology.Routes.Shards(); slices.Contains(routed, t.Cut.Shard) {
-		for _, id := range routed {
-			if err := add(t.Revision.JointCut(id), true); err != nil {
-				return nil, err
-			}
+	for _, id := range s.FleetConfig().Topology.Routes.Partners(t.Cut.Shard) {
+		if err := add(t.Revision.JointCut(id), true); err != nil {
+			return nil, err
 		}
 	}
 	return disowned, add(t.Cut, false)

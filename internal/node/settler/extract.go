@@ -108,12 +108,28 @@ func (s *Settler) slice(ctx context.Context, id shard.ID, q shard.Query, first c
 		if page.More == 0 {
 			whole.Members = slices.DeleteFunc(whole.Members, func(m shard.Member) bool { return !q.Devices.Holds(m.ID) })
 			whole.Allowance = allowance
-			whole.JoinParts()
+			if !q.Movers { // whose parts and withdrawals may be of reports in other shards
+				whole.JoinParts()
+			}
 			return whole, q.Devices.End, nil
 		}
 		q.After = page.More
 		q.Through = page.Through
 		q.NoMembers = true
+	}
+}
+
+// eachPage visits the pages of the answer to a query, as they were saved.
+func (s *Settler) eachPage(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+	for {
+		page, err := s.ExtractPage(ctx, id, q)
+		if err != nil {
+			return err
+		}
+		if visit(&page); page.More == 0 {
+			return nil
+		}
+		q.After, q.Through = page.More, page.Through
 	}
 }
 

@@ -1,6 +1,7 @@
 package settler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -42,12 +43,16 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 // timelineQuery asks for only the end of a shard's log, and its timeline.
 var timelineQuery = shard.Query{After: 1 << 62, Devices: noDevices, NoMembers: true}
 
-// readMovers reads the devices that have moved, from all of a revision's joint cuts.
-func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision) (*settlement.Movers, error) {
+// readMovers reads the devices that have moved to or from a shard. Routes only grow, so the present ones name every shard that had them.
+func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID) (*settlement.Movers, error) {
+	partners := s.FleetConfig().Topology.Routes.Partners(id)
 	own := make([][]shard.Extract, len(r.Joint))
 	var reading errgroup.Group
 	reading.SetLimit(workers)
 	for i, cut := range r.Joint {
+		if !slices.Contains(partners, cut.Shard) {
+			continue
+		}
 		q := queryFor(r, cut)
 		q.Movers, q.From, q.To = true, q.From.Add(-contextMargin), q.To.Add(contextMargin)
 		reading.Go(func() error {
@@ -57,7 +62,44 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision) (*sett
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
-	return r.GatherMovers(slices.Concat(own...)), nil
+	return r.GatherMovers(id, slices.Concat(own...)), nil
+}
+
+// Standing is [Settler.Slices], less the reports that other shards have withdrawn.
+func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+	var failure error
+	err := s.Slices(ctx, id, &q, func(x *shard.Extract, _ bool) {
+		if failure = cmp.Or(failure, s.DropWithdrawnElsewhere(ctx, x, q)); failure == nil {
+			visit(x)
+		}
+	})
+	return cmp.Or(err, failure)
+}
+
+// DropWithdrawnElsewhere drops from the answer to a query the reports that their homes have dated again in other shards (promise 10).
+func (s *Settler) DropWithdrawnElsewhere(ctx context.Context, x *shard.Extract, q shard.Query) error {
+	if len(x.Reports) == 0 {
+		return nil
+	}
+	var own shard.Journeys
+	var withdrawals []shard.Filed
+	q.Movers, q.NoParts, q.Through = true, true, 0
+	for _, id := range s.FleetConfig().Topology.Routes.Partners(x.Shard) {
+		err := s.eachPage(ctx, id, q, func(page *shard.Extract) {
+			journeys := page.Journeys()
+			if id == x.Shard {
+				own = journeys
+			}
+			for _, w := range page.Parts {
+				withdrawals = append(withdrawals, journeys.Along(w))
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	x.Drop(withdrawals, own)
+	return nil
 }
 
 // addOtherEras lets an extract date the reports that moved devices had dated by their earlier shards.

@@ -106,11 +106,11 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 	p := portion{Cut: settlement.Cut{Shard: cut.Shard, Expired: cut.Expired}, movers: new(settlement.Movers)}
 	if r.IsJoint(cut.Shard) {
 		var err error
-		if p.movers, err = s.readMovers(ctx, r); err != nil {
+		if p.movers, err = s.readMovers(ctx, r, cut.Shard); err != nil {
 			return p, err
 		}
 	}
-	for _, x := range p.movers.Extracts[cut.Shard] {
+	for _, x := range p.movers.Extracts {
 		p.moved = append(p.moved, r.Fold(x))
 	}
 	err := s.fill(ctx, r, &p, queryFor(r, cut), keep)
@@ -177,16 +177,8 @@ func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion,
 // search allows for an event whose clock was wrong. It reads the shard's whole archive for the reports that a portion misses.
 func (s *Settler) search(ctx context.Context, r *settlement.Revision, p *portion, search *settlement.Search) error {
 	q := shard.Query{To: settlement.LastTime, Through: p.Cut.Through, Expired: p.Cut.Expired, NoMembers: true, NoParts: true, Clocks: r.Around.Clocks}
-	for {
-		page, err := s.ExtractPage(ctx, p.Cut.Shard, q)
-		if err != nil {
-			return err
-		}
-		search.Add(&page)
-		if page.More == 0 {
-			break
-		}
-		q.After = page.More
+	if err := s.eachPage(ctx, p.Cut.Shard, q, search.Add); err != nil {
+		return err
 	}
 	if earliest, changed := search.Finish(); changed {
 		p.Cut.FirstMinute = min(p.Cut.FirstMinute, shard.Minute(earliest))
