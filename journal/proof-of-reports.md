@@ -95,6 +95,12 @@ Almost half was taking batches apart, twice. And the whole batch went to the sec
   A storm just after a start pays for the missing keys as it would have for signatures. Keeping them on disk would spare that, and has not been built. They take 48 bytes a home, and a map's slack.
 - **Devices with no tags** have each signature checked twice, where it was once. Nothing less binds a leader.
 
+## Attacked
+
+A second reader tried these, by reading, and none got a forgery filed in a home's own shard: one signature under two nodes' names, a finding of another shard or batch, a verdict that is remembered for another key,
+a body that reads differently to a seat and to a replica, fields outside the reports that could change a stored one, and an order that gives an enrolled home another key.
+A saved report stays saved through `recover` and a restore, which keep the authority's key, and whose directory is newer than any shard's.
+
 ## Wrong guesses
 
 - That a faster X25519 was to be had. CIRCL's took 47 and 63 µs, the standard library's 49 and 51, and Edwards arithmetic 50 and 52.

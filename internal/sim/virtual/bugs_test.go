@@ -196,6 +196,29 @@ func TestAHaltedFleetGroupStopsNoShard(t *testing.T) {
 	}
 }
 
+// The north has come down to the proposal, and stays short until the entry is skipped. It then gets its own share back.
+func TestAFleetGroupThatHaltsAsItRecordsASmallerShareLetsNoLeaseLapse(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	t.Parallel()
+	saysSo := func(o *operator) error {
+		c, err := o.client.Capacity(o.ctx)
+		if err == nil && !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "contract_proposed" && w.Severity == api.Critical }) {
+			err = fmt.Errorf("the warnings are %+v", c.Warnings)
+		}
+		return err
+	}
+	s := upkeep("halted-sale")
+	s.Duration = 70 * time.Second
+	o := play(t, s, crash,
+		at(8*time.Second), plantBug(once(topology.Fleet, contains(`"Amend"`), func([]byte) []byte { panic("a bug") }), allFive...), setShareInVain,
+		at(42*time.Second), saysSo, on(kill, 4), skipAsAdvised("fleet", "panic: a bug"),
+		at(50*time.Second), on(start, 4), spread(10*time.Second, allFive...),
+		audited(1, "had fleet skip entry"), audited(0, "set the contract"), inForce(110_000),
+	)
+	o.demandHistory(t)
+	o.demand(t, o.LapsedDevices == 0, "%d devices' leases ran out", o.LapsedDevices)
+}
+
 // The north's shard halts in its storm. Its reports are sent again, and none is lost.
 func TestAHaltedShardStopsNoOther(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,40 @@
+# A second reading of the checker and the tests, from 5260cf87 on
+
+This goes on from [the first](promise-check/second-reading.md). The reader is a model, and wrote none of these changes but those marked *own*.
+Every change to `internal/sim/check`, `promises/checker`, `.ci` and `scripts` was read whole. In other tests, every hunk that removes a line was.
+
+## The checkers
+
+| commit | change | verdict |
+|---|---|---|
+| 8d47b922 | products come from their definitions | As strict for static and droop, which have the same levels and limits. **Looser in one new case:** see below. With a thief's sustain time, a load may take 75 s where it had 45 |
+| 42ba2bc7 | a latched line may ask for nothing until it has first asked for something | sound. `act` still judges what it owes |
+| 695229ec | a fallback is the one that came with the plan on the disk | sound: two are allowed only after a power cut that may have undone a write. The credential still bounds its watts |
+| 82e54ee4 | a moved home counts in its new region; a late home needs no record of an earlier dip | sound. Only a late host's homes are excused, and both have a doctored history |
+| d877d1be, 3191bd04 (*own*) | a hand-back, or a command, may last no time | sound: such a record rightly doubts its baseline. Three doctored histories still fail |
+
+**While regions sell different products,** a change lets the fleet have each region's greatest share of a product. If two regions swap static and droop, that is twice either contract's static.
+The sum of all products still keeps to the larger contract, and each region to its own curves. But the fleet's own limit for a product then adds little to the regions'.
+The rollout needs this, since watts that one product frees may go to another. [The promises](../docs/promises.md) say so. It is less than "each product within 105% of its own curve" would mean for the fleet.
+
+## Tests that demand less
+
+| test | demanded | demands | verdict |
+|---|---|---|---|
+| two that halt the fleet group at a change of contract (be426fe0) | no region is short, with the halt at the sale | the same, with the halt at the proposal | The halt at the sale had lost its test. It has one again, `TestAFleetGroupThatHaltsAsItRecordsASmallerShareLetsNoLeaseLapse`. The region is short until the skip, which is [the proposal's cost](held-before-recorded.md#the-cost) |
+| the drill for a stolen node (cd9efc43) | the change is over two leases after the last step | the share is armed by then, and the change is over by the last dip | as ruled: a change lasts until earlier responses end |
+| two races of an enrolment and a smaller share; the refusal of a share under five times the fallbacks (695229ec) | fallbacks are never over 20% | they are within it once homes have checked in | a changed design. A silent home's are counted, and warned of |
+| the device's property test (643282dc) | 45 s after any release | 75 s, if the release comes after the sustain time | as the protocol says. It reads that moment from the device, so only the checker and `letgo_test.go` would see it wrong |
+| N31's two (7abc8418) | leaders gather; they were marked as failing | every node reaches every leader, and makes a change | what a user needs, by another mechanism. The ring is played 10 times, not 100 |
+
+## Tests that are as strict
+
+- **Planted bugs.** Two need a second edit, since a second guard hides the first. Each must still break the same promise in the same scenario.
+- **Raft's safeguards.** Five went with the library whose bugs they guarded. The rest name their new places, and there are more than before.
+- **The expected storm** has both bounds doubled, as the constant was. The resend delay's fixture has 40,000 homes, to stay under the cap, and compares only delays with each other.
+- **The command that writes over a file** checks for the copy after every run, where it checked after every second one.
+- **The audit's volume** is larger, and the trial fills whatever is free.
+- **A restart that would wait** comes before the pledge, and gains the case after it. N14's tests wait for the seat to leave, since it is never vacant.
+- **The ten forgeries** include the one that they replace.
+- **The cores' imports** gain two codecs, `net/netip` and `api`, none of which has a clock, a socket or a disk.
+- **Sessions** (*own*): that test's sign-ins come 15 s apart, since faster ones are refused.
