@@ -168,6 +168,8 @@ func (n *Node) notaryKeys() notary.Keys {
 		Own:       n.cfg.Identity.SigningKey,
 		Authority: func() checkin.PublicKey { return n.fleetConfig.Load().Keys.Authority },
 		Directory: func() *directory.Directory { return n.gatewayKeys.Load().Directory },
+		Disk:      n.folder.Disk,
+		Dir:       n.folder.Path(nodedir.PairKeysDir),
 	}
 }
 

@@ -160,10 +160,26 @@ func (s *Shard) Prove(e *Entry, authority checkin.PublicKey, verify Verifier) {
 	e.Proved = new(t.Proved)
 }
 
-// PublicKeys returns the keys of up to limit members, in order of enrolment, from a position. A revoked member's is zero.
-func (s *Shard) PublicKeys(from, limit int) (keys []checkin.PublicKey) {
-	for i := from; i < min(from+limit, len(s.roster.members)); i++ {
-		keys = append(keys, s.PublicKey(s.roster.members[i].ID))
+// Claimant returns a device's position in the roster, and its key. That is zero if it is unknown or revoked.
+func (s *Shard) Claimant(id checkin.DeviceID) (position int, _ checkin.PublicKey) {
+	i, ok := s.roster.positions.Find(id)
+	if !ok || s.roster.members[i].Revoked != 0 {
+		return 0, checkin.PublicKey{}
+	}
+	return i, s.roster.members[i].PublicKey
+}
+
+// Members returns the size of the roster. It only grows, and no position's key ever changes.
+func (s *Shard) Members() int { return len(s.roster.members) }
+
+// HasCheckedIn reports whether the member at a position has ever been heard.
+func (s *Shard) HasCheckedIn(position int) bool { return s.contacts[position].heard != 0 }
+
+// EnrolledKeys returns the keys of up to limit members, revoked or not, from a position.
+func (s *Shard) EnrolledKeys(from, limit int) []checkin.PublicKey {
+	keys := make([]checkin.PublicKey, max(min(limit, len(s.roster.members)-from), 0))
+	for i := range keys {
+		keys[i] = s.roster.members[from+i].PublicKey
 	}
 	return keys
 }

@@ -109,6 +109,7 @@ func (m metricWriter) traffic(s *Server) {
 	const full = "Calls that found a queue full."
 	m.counter("unsigned_reports_total", "Requests whose reports were dropped, since no enrolled device had signed them.", stats.Proofs.Forged)
 	m.counter("signature_checks_total", "Devices' signatures that were checked, since their requests had no good tag.", stats.Proofs.Signatures)
+	m.counter("pair_keys_total", "Pair keys that were worked out, and not read from the disk.", stats.Proofs.Paired)
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
 	m.counter("queue_refusals_total", full, s.ordersTurnedAway.Load(), "queue", "orders")
 	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {

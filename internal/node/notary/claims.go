@@ -29,14 +29,15 @@ const (
 
 // A claim is a request that carries reports.
 type claim struct {
-	place   int // in its batch
-	device  checkin.DeviceID
-	body    []byte
-	proof   checkin.Proof     // nil if it has none, or if the leader sent only the tag
-	tag     checkin.Tag       // this node's, or zero
-	public  checkin.PublicKey // zero unless the device is enrolled
-	pair    handshake.PairKey
-	verdict verdict
+	place    int // in its batch
+	device   checkin.DeviceID
+	body     []byte
+	proof    checkin.Proof     // nil if it has none, or if the leader sent only the tag
+	tag      checkin.Tag       // this node's, or zero
+	public   checkin.PublicKey // zero unless the device is enrolled
+	position int               // in the roster
+	pair     handshake.PairKey
+	verdict  verdict
 }
 
 func (c *claim) hasTag() bool { return c.tag != checkin.Tag{} }
@@ -85,15 +86,18 @@ func (n *Notary) open(sent shard.Batch) *docket {
 
 // check gives each claim its verdict, and returns those that are genuine.
 func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine shard.Marks, _ error) {
+	var keys *table
 	err := n.cfg.Read(ctx, id, func(state *shard.Shard) {
+		keys = n.pairs.tableOf(id, state)
 		for i := range d.claims {
-			d.claims[i].public = state.PublicKey(d.claims[i].device)
+			c := &d.claims[i]
+			c.position, c.public = state.Claimant(c.device)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	n.pairs.recall(d.claims)
+	keys.recall(d.claims)
 	var hard []*claim
 	for i := range d.claims {
 		if c := &d.claims[i]; c.proof == nil && !c.hasTag() || c.public == (checkin.PublicKey{}) {
@@ -104,7 +108,7 @@ func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine sha
 	}
 	n.inTime(ctx, d, hard, func(c *claim) {
 		if c.hasTag() && c.pair == (handshake.PairKey{}) {
-			c.pair = n.pairs.learn(c.public)
+			c.pair = n.pairs.learn(keys, c.position, c.public)
 		}
 		if !n.checkTag(c) && c.proof != nil {
 			n.checkSignature(c)

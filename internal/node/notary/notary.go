@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/shard"
@@ -24,6 +26,9 @@ type Keys struct {
 	Authority func() checkin.PublicKey
 	// Directory returns the newest that the node knows, or nil.
 	Directory func() *directory.Directory
+	// Disk, unless nil, keeps the pair keys in Dir.
+	Disk vfs.FS
+	Dir  string
 }
 
 // Config holds a Notary's dependencies.
@@ -42,6 +47,7 @@ type Config struct {
 type Notary struct {
 	cfg      Config
 	pairs    pairs
+	files    pairFiles
 	signer   signer
 	verdicts verdicts
 
@@ -54,7 +60,7 @@ type Notary struct {
 
 // New returns a notary that answers its peers. Run [Notary.Pair] beside it.
 func New(cfg Config) *Notary {
-	n := &Notary{cfg: cfg, failed: map[topology.NodeID]unit.Instant{}}
+	n := &Notary{cfg: cfg, files: newPairFiles(cfg.Disk, cfg.Dir, cfg.Own), failed: map[topology.NodeID]unit.Instant{}}
 	n.pairs.init(cfg.Own)
 	n.signer.node, n.signer.key = uint16(cfg.Mesh.Self()), cfg.Own.Private()
 	cfg.Mesh.Handle(methodVouch, n.serveVouch)
@@ -67,9 +73,11 @@ type Stats struct {
 	Forged uint64
 	// Signatures counts the devices' signatures that it checked, for want of a good tag.
 	Signatures uint64
+	// Paired counts the pair keys that it worked out.
+	Paired uint64
 }
 
 // Stats returns the counts so far.
 func (n *Notary) Stats() Stats {
-	return Stats{Forged: n.forged.Load(), Signatures: n.signatures.Load()}
+	return Stats{Forged: n.forged.Load(), Signatures: n.signatures.Load(), Paired: n.pairs.agreed.Load()}
 }

@@ -2,24 +2,27 @@ package notary
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
+	"prearm/protocol/unit"
 )
 
-// A pair key takes as long to work out as a signature to check, but only once. So a node works out those
-// of all its homes in the background, on half of its cores, and keeps them in memory.
+// A pair key takes as long to work out as a signature to check. So a node works out each only once, in the
+// background and on half of its cores, and keeps it on disk. See journal/pair-keys.md.
 
 const (
-	// rosterPage is how many members' keys are read at once.
-	rosterPage = 1024
+	// pageKeys is how many keys are looked over, and stored, at once.
+	pageKeys = 1024
 	// stint is how many keys a core works out between rests: about 3 ms of work.
 	stint = 64
 	// calmRest and busyRest are those rests. In a storm pairing takes a tenth of the cores that it uses.
@@ -27,59 +30,103 @@ const (
 	busyRest = 30 * time.Millisecond
 	// passRest is the least time between two readings of a roster.
 	passRest = 200 * time.Millisecond
+	// enrolmentLull is how long after an enrolment another is expected. Until then only homes that have
+	// checked in are paired. The others have not been told their seats, so they can make no tag.
+	enrolmentLull = time.Second
 )
 
-// pairs are the keys that this node shares with homes. They are found by the home's public key, so none goes
-// stale, whatever becomes of the home or its shard. There is one for each home that the node has held since it started.
+// pairs are the keys that this node shares with homes.
 type pairs struct {
 	agree func(checkin.PublicKey) handshake.PairKey
 
-	mu   sync.RWMutex
-	keys map[checkin.PublicKey]handshake.PairKey
-	// changed has each shard whose roster is to be read, once.
-	changed []shard.ID
+	mu     sync.Mutex
+	tables map[shard.ID]*table
+	// changed has the shards whose rosters are yet to be looked at.
+	changed map[shard.ID]bool
+	// enrollingUntil is enrolmentLull after the last enrolment.
+	enrollingUntil unit.Instant
 
 	wake    chan struct{}
 	working atomic.Bool
+	agreed  atomic.Uint64
+}
+
+// A table holds the keys of one replica's members, by their positions in its roster. Those never
+// change, but a state that is read from a snapshot may have others. So that gets a table of its own.
+type table struct {
+	state weak.Pointer[shard.Shard]
+
+	mu   sync.Mutex
+	keys []handshake.PairKey
+	// unsaved has the first position of each page that has keys which its file lacks.
+	unsaved map[int]bool
+
+	// Only [Notary.Pair] uses the rest. sought counts the members that have been looked for in the file.
+	sought int
+	// done is the first position of the first page that may lack keys.
+	done int
 }
 
 func (p *pairs) init(own handshake.SigningKey) {
-	p.agree, p.keys, p.wake = own.Pairing(), map[checkin.PublicKey]handshake.PairKey{}, make(chan struct{}, 1)
+	p.agree, p.wake = own.Pairing(), make(chan struct{}, 1)
+	p.tables, p.changed = map[shard.ID]*table{}, map[shard.ID]bool{}
+}
+
+// tableOf returns a state's table, with room for all of its members. The state must be held for reading.
+func (p *pairs) tableOf(id shard.ID, state *shard.Shard) *table {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t := p.tables[id]
+	if t == nil || t.state.Value() != state {
+		t = &table{state: weak.Make(state), unsaved: map[int]bool{}}
+		p.tables[id] = t
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keys = append(t.keys, make([]handshake.PairKey, state.Members()-len(t.keys))...)
+	return t
 }
 
 // recall gives claims the keys that are known.
-func (p *pairs) recall(claims []claim) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
+func (t *table) recall(claims []claim) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for i := range claims {
-		claims[i].pair = p.keys[claims[i].public]
+		if c := &claims[i]; c.public != (checkin.PublicKey{}) {
+			c.pair = t.keys[c.position]
+		}
 	}
 }
 
-func (p *pairs) learn(public checkin.PublicKey) handshake.PairKey {
+func (p *pairs) learn(t *table, position int, public checkin.PublicKey) handshake.PairKey {
 	key := p.agree(public)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.keys[public] = key
+	p.agreed.Add(1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keys[position], t.unsaved[position-position%pageKeys] = key, true
 	return key
 }
 
-func (p *pairs) unknown(keys []checkin.PublicKey) []checkin.PublicKey {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return slices.DeleteFunc(keys, func(public checkin.PublicKey) bool {
-		_, known := p.keys[public]
-		return known || public == checkin.PublicKey{}
-	})
+// lacking returns the positions in a page that have no key, and whether it has any that are not saved.
+func (t *table) lacking(first int) (positions []int, unsaved bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := first; i < min(first+pageKeys, len(t.keys)); i++ {
+		if t.keys[i] == (handshake.PairKey{}) {
+			positions = append(positions, i)
+		}
+	}
+	return positions, t.unsaved[first]
 }
 
-// NoteRoster says that a shard may have new members. It does not block.
-func (n *Notary) NoteRoster(id shard.ID) {
+// NoteRoster says that a shard may have new members, and whether they have just been enrolled. It does not block.
+func (n *Notary) NoteRoster(id shard.ID, enrolled bool) {
 	p := &n.pairs
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !slices.Contains(p.changed, id) {
-		p.changed = append(p.changed, id)
+	p.changed[id] = true
+	if enrolled {
+		p.enrollingUntil = n.cfg.Clock.Now().Add(enrolmentLull)
 	}
 	select {
 	case p.wake <- struct{}{}:
@@ -87,11 +134,18 @@ func (n *Notary) NoteRoster(id shard.ID) {
 	}
 }
 
-func (p *pairs) takeChanged() (changed []shard.ID) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	changed, p.changed = p.changed, nil
-	return changed
+// Forget drops the keys of a shard in which this node has given up its seat.
+func (n *Notary) Forget(id shard.ID) {
+	n.pairs.mu.Lock()
+	delete(n.pairs.tables, id)
+	n.pairs.mu.Unlock()
+	n.files.remove(id)
+}
+
+func (n *Notary) enrolling() bool {
+	n.pairs.mu.Lock()
+	defer n.pairs.mu.Unlock()
+	return n.cfg.Clock.Now() < n.pairs.enrollingUntil
 }
 
 // Pairing reports whether the node is working out many keys, and so has less time to spare than it will have in a storm.
@@ -99,39 +153,139 @@ func (n *Notary) Pairing() bool { return n.pairs.working.Load() }
 
 // Pair works out new members' keys until the context ends. One that it misses is worked out when its home first reports.
 func (n *Notary) Pair(ctx context.Context) {
+	p := pairer{Notary: n, unfinished: map[shard.ID]bool{}}
+	var pass <-chan time.Time // nil unless one is due
 	for {
 		select {
-		case <-n.pairs.wake:
 		case <-ctx.Done():
 			return
+		case <-n.pairs.wake:
+			p.loadChanged(ctx)
+		case <-pass:
+			pass = nil
+			for _, id := range slices.Sorted(maps.Keys(p.unfinished)) {
+				delete(p.unfinished, id)
+				p.pairShard(ctx, id)
+			}
 		}
-		clock.Sleep(ctx, passRest)
-		for _, id := range n.pairs.takeChanged() {
-			n.pairShard(ctx, id)
+		if len(p.unfinished) == 0 {
+			n.pairs.working.Store(false)
+		} else if pass == nil {
+			pass = time.After(passRest)
 		}
-		n.pairs.working.Store(false)
 	}
 }
 
-func (n *Notary) pairShard(ctx context.Context, id shard.ID) {
-	cores := max(runtime.GOMAXPROCS(0)/2, 1)
-	for from := 0; ; from += rosterPage {
-		var page []checkin.PublicKey
-		if n.cfg.Read(ctx, id, func(state *shard.Shard) { page = state.PublicKeys(from, rosterPage) }) != nil || len(page) == 0 {
+type pairer struct {
+	*Notary
+	unfinished map[shard.ID]bool
+}
+
+// loadChanged takes note of the rosters that have changed, and reads the keys that are stored for their new members.
+func (p *pairer) loadChanged(ctx context.Context) {
+	p.pairs.mu.Lock()
+	changed := slices.Sorted(maps.Keys(p.pairs.changed))
+	clear(p.pairs.changed)
+	p.pairs.mu.Unlock()
+	for _, id := range changed {
+		p.unfinished[id] = true
+		p.load(ctx, id)
+	}
+}
+
+// load returns a shard's table, with whatever its file has for it, or nil if the shard cannot be read.
+// The file may have even a new member's key, since a node that starts applies its log again.
+func (p *pairer) load(ctx context.Context, id shard.ID) (t *table) {
+	var first int
+	var members []checkin.PublicKey
+	_ = p.cfg.Read(ctx, id, func(state *shard.Shard) {
+		if t = p.pairs.tableOf(id, state); t.sought < state.Members() {
+			first, t.sought = t.sought-t.sought%pageKeys, state.Members()
+			members = state.EnrolledKeys(first, t.sought)
+		}
+	})
+	if members != nil {
+		p.files.read(id, first, members, t.fill)
+	}
+	return t
+}
+
+func (t *table) fill(position int, key handshake.PairKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keys[position] = key
+}
+
+// pairShard goes once through the pages that may lack keys.
+func (p *pairer) pairShard(ctx context.Context, id shard.ID) {
+	t := p.load(ctx, id)
+	if t == nil {
+		return
+	}
+	for first := t.done; ; first += pageKeys {
+		p.loadChanged(ctx) // stored keys wait for no others
+		page := p.readPage(ctx, id, t, first)
+		if page.putOff {
+			p.unfinished[id] = true
+		}
+		if page.members != nil {
+			p.pairPage(ctx, t, page)
+			p.files.write(id, first, page.members, t.takePage(first, len(page.members)))
+		}
+		if !page.full {
 			return
 		}
-		for keys := range slices.Chunk(n.pairs.unknown(page), cores*stint) {
-			if len(keys) >= stint {
-				n.pairs.working.Store(true)
-			}
-			inParallel(cores, keys, func(public checkin.PublicKey) { n.pairs.learn(public) }, func() bool { return ctx.Err() == nil })
-			rest := calmRest
-			if n.cfg.Busy() {
-				rest = busyRest
-			}
-			if !clock.Sleep(ctx, rest) {
-				return
-			}
+		if t.done == first && !page.putOff {
+			t.done += pageKeys
 		}
 	}
+}
+
+// A page is the work that one stretch of a roster needs.
+type page struct {
+	first   int
+	members []checkin.PublicKey // nil unless there is something to pair or save
+	due     []int               // positions
+	// putOff says that others wait for the enrolment to end, and full that the roster does not end in this page.
+	putOff, full bool
+}
+
+func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int) page {
+	page, enrolling := page{first: first}, p.enrolling()
+	_ = p.cfg.Read(ctx, id, func(state *shard.Shard) {
+		if page.putOff = p.pairs.tableOf(id, state) != t; page.putOff {
+			return
+		}
+		lacking, unsaved := t.lacking(first)
+		page.due = slices.DeleteFunc(lacking, func(position int) bool { return enrolling && !state.HasCheckedIn(position) })
+		page.putOff, page.full = len(page.due) < len(lacking), first+pageKeys <= state.Members()
+		if unsaved || len(page.due) > 0 {
+			page.members = state.EnrolledKeys(first, pageKeys)
+		}
+	})
+	return page
+}
+
+func (p *pairer) pairPage(ctx context.Context, t *table, page page) {
+	cores := max(runtime.GOMAXPROCS(0)/2, 1)
+	learn := func(position int) { p.pairs.learn(t, position, page.members[position-page.first]) }
+	for positions := range slices.Chunk(page.due, cores*stint) {
+		if len(positions) >= stint {
+			p.pairs.working.Store(true)
+		}
+		inParallel(cores, positions, learn, func() bool { return ctx.Err() == nil })
+		rest := calmRest
+		if p.cfg.Busy() {
+			rest = busyRest
+		}
+		clock.Sleep(ctx, rest)
+	}
+}
+
+// takePage returns a copy of some keys, and takes them to be saved.
+func (t *table) takePage(first, n int) []handshake.PairKey {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.unsaved, first)
+	return slices.Clone(t.keys[first : first+n])
 }

@@ -97,7 +97,7 @@ func (s *Server) Open(id shard.ID) error {
 	shelf, leads := s.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
 	empty := func() multiraft.Machine {
 		m := newMachine(id, s.cfg.Keys.Authority(), s.cfg.Build, leads)
-		m.verify, m.noteRoster = s.notary.Verify, func() { s.notary.NoteRoster(id) }
+		m.verify, m.noteRoster = s.notary.Verify, func(enrolled bool) { s.notary.NoteRoster(id, enrolled) }
 		return m
 	}
 	group, err := s.cfg.Host.Open(topology.GroupID(id), empty, shelf)
@@ -116,7 +116,7 @@ func (s *Server) Open(id shard.ID) error {
 	return nil
 }
 
-// Release gives up a seat, and leaves its files as they are.
+// Release gives up a seat and its pair keys, and leaves its other files as they are.
 func (s *Server) Release(id shard.ID) {
 	s.mu.Lock()
 	p := s.proposers[id]
@@ -125,6 +125,9 @@ func (s *Server) Release(id shard.ID) {
 	if p != nil {
 		p.leave()
 		s.cfg.Host.Close(topology.GroupID(id))
+	}
+	if s.ctx.Err() == nil { // a node that stops will want them again
+		s.notary.Forget(id)
 	}
 }
 
