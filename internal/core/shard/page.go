@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// pageBytes is how much of the archive one call reads. A shard's storm is about 3 MB.
+	// pageBytes is how much of the archive one call reads, once it is unpacked. A shard's storm is about 3 MB.
 	pageBytes = 8 << 20
 
 	// A device's allowance is counted in points of power, with reportWeight more for
@@ -34,7 +34,8 @@ func (p *Page) Add(index uint64, block []byte) error {
 		p.More = index - 1
 		return ErrPageFull
 	}
-	p.bytes += len(block)
+	size, _ := plainSize(block)
+	p.bytes += size
 	return nil
 }
 
