@@ -27,6 +27,7 @@ func (r JoinRequest) Describes(s topology.Site) bool {
 type Admission struct {
 	Node     topology.NodeID   `json:"node"`
 	Topology topology.Topology `json:"topology"`
+	Format   int               `json:"format,omitempty" doc:"The cluster's. It is left out in format 1."`
 }
 
 // A Decision is the operator's instruction to replicas that are waiting at their start for other

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
@@ -328,7 +329,7 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 			grown := reshape(func(t topology.Topology) (topology.Topology, error) {
 				return t.Replace(old, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 			})
-			b.must(b.authority("/first").WriteIdentity(b.Disk, "/first", grown, topology.NodeID(len(grown.Nodes))))
+			b.must(b.authority("/first").WriteIdentity(b.Disk, "/first", api.Admission{Node: topology.NodeID(len(grown.Nodes)), Topology: grown}))
 			nodes = append(nodes, b.start("/first", name)...)
 			time.Sleep(5 * time.Second)
 		}

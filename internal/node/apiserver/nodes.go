@@ -17,6 +17,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/protocol/unit"
 )
 
@@ -117,7 +118,7 @@ func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
 	if added, err := t.Named(n.Name); err == nil && !replacing && n.Describes(added.Site) {
-		return reply(api.Admission{Node: added.ID, Topology: t}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
+		return reply(api.Admission{Node: added.ID, Topology: t, Format: int(format.Current)}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
 	}
 	if n.Replaces == "" {
 		t, err = s.reshape(ctx, 0, fmt.Sprintf("added node %q", n.Name),
@@ -126,7 +127,7 @@ func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[
 		t, err = s.reshape(ctx, 0, fmt.Sprintf("replaced node %q with %q", n.Replaces, n.Name),
 			func(t topology.Topology) (topology.Topology, error) { return t.Replace(n.Replaces, n.Site) })
 	}
-	return reply(api.Admission{Node: topology.NodeID(len(t.Nodes)), Topology: t}, err)
+	return reply(api.Admission{Node: topology.NodeID(len(t.Nodes)), Topology: t, Format: int(format.Current)}, err)
 }
 
 func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error) {

@@ -9,9 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"prearm/api"
 	"prearm/api/client"
-	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/format"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
@@ -105,8 +106,8 @@ func (a Authority) Empower(p client.Profile) (client.Profile, error) {
 }
 
 // WriteIdentity makes a node's folder under dir, with its identity in it.
-func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, id topology.NodeID) error {
-	n, _ := t.Node(id)
+func (a Authority) WriteIdentity(disk vfs.FS, dir string, admitted api.Admission) error {
+	n, _ := admitted.Topology.Node(admitted.Node)
 	host, _, err := net.SplitHostPort(n.API)
 	if err != nil {
 		return err
@@ -123,5 +124,8 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err := durable.MakeDir(vfsdisk.Of(disk), disk.PathDir(path)); err != nil {
 		return err
 	}
-	return nodedir.WriteSecret(disk, path, nodedir.Identity{Credentials: credentials, SigningKey: a.nodeKey(n), BackupRecipient: backupKey.Recipient().String(), Topology: t})
+	return nodedir.WriteSecret(disk, path, nodedir.Identity{
+		Credentials: credentials, SigningKey: a.nodeKey(n), BackupRecipient: backupKey.Recipient().String(),
+		Topology: admitted.Topology, Format: format.Number(admitted.Format),
+	})
 }

@@ -167,7 +167,7 @@ func (f founding) writeOperator() error {
 }
 
 func (f founding) writeNode(n topology.Node, fill filler) error {
-	if err := f.authority.WriteIdentity(f.disk, f.dir, f.config.Topology, n.ID); err != nil {
+	if err := f.authority.WriteIdentity(f.disk, f.dir, api.Admission{Node: n.ID, Topology: f.config.Topology, Format: int(format.Current)}); err != nil {
 		return err
 	}
 	return fill(f, n)

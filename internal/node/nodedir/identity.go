@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/format"
 	"prearm/protocol/handshake"
 )
 
@@ -29,6 +30,8 @@ type Identity struct {
 	// Topology is the cluster as it was when this node joined. It gives the
 	// node's own addresses, and where to look for peers after a loss of data.
 	Topology topology.Topology `json:"topology"`
+	// Format is the cluster's when this node joined. Format 1 wrote none, and refuses an identity that has one.
+	Format format.Number `json:"format,omitempty"`
 }
 
 // LoadIdentity reads an identity file.
