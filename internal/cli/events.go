@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sys/command"
 )
 
@@ -126,8 +127,11 @@ func (s session) replaceMeter(recording api.Recording) error {
 }
 
 func eventsCommand() *cobra.Command {
-	return remote(&cobra.Command{Use: "events", Short: "List frequency events and their statements"}, func(s session, _ []string) error {
-		events, err := s.Events(s.ctx)
+	var newest uint16
+	cmd := &cobra.Command{Use: "events", Short: "List frequency events and their statements"}
+	cmd.Flags().Uint16Var(&newest, "newest", 0, "list only the newest `N` (default all)")
+	return remote(cmd, func(s session, _ []string) error {
+		events, err := s.ListEvents(s.ctx, client.EventFilter{Newest: int(newest)})
 		if err != nil {
 			return err
 		}

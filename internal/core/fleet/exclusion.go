@@ -100,3 +100,12 @@ func (b *Books) refuseMovingExclusions(overwritten []settlement.Event) *Refusal 
 	}
 	return nil
 }
+
+// dropExpiredExclusions drops those of the events that can have no next revision. Each revision has its own.
+func (b *Books) dropExpiredExclusions() {
+	for _, e := range b.Meter.Events {
+		if e.Closed && e.Reports().From < b.exportedBefore() {
+			delete(b.Exclusions, e.ID)
+		}
+	}
+}

@@ -100,14 +100,15 @@ var kinds = []kind{
 	{when: "TrustWall", subject: about("clock/"), do: func(s *State, c *Command) (string, *Refusal) { return s.trustWall(*c.TrustWall), nil }},
 	{when: "Declare", subject: about("declarations/"), do: func(s *State, c *Command) (string, *Refusal) { return s.declare(c.Declare, s.moment()) }},
 	{when: "Armed", do: func(s *State, c *Command) (string, *Refusal) { return "", s.recordArmed(c.Armed) }},
-	{when: "Revise", needs: Operate, do: (*State).reviseIfKept},
+	{when: "Shelve", do: func(s *State, c *Command) (string, *Refusal) { return "", s.shelve(c.Shelve) }},
+	{when: "Revise", with: "Shelved", needs: Operate, do: (*State).reviseIfKept},
 	{
 		when: "Exclude", needs: Operate,
 		subject: func(c *Command) string { return fmt.Sprintf("exclusions/%d/%v/", c.Exclude.Event, c.Exclude.Device) },
 		do:      func(s *State, c *Command) (string, *Refusal) { return s.exclude(c.Exclude, c.Bearer != nil) },
 	},
 	{
-		when: "Close", needs: Operate,
+		when: "Close", with: "Shelved", needs: Operate,
 		subject: func(c *Command) string { return fmt.Sprintf("closings/%d/", c.Close.Event) },
 		do:      func(s *State, c *Command) (string, *Refusal) { return s.close(*c.Close, s.Config.Epoch) },
 	},

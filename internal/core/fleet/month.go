@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"slices"
+
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 )
@@ -25,10 +27,7 @@ func (b *Books) Month(span settlement.Span) Month {
 			m.Sales = append(m.Sales, sale)
 		}
 	}
-	for _, c := range b.Latest(0) {
-		if c.Event.Crossing < span.To && c.Event.End >= span.From {
-			m.Events = append(m.Events, c)
-		}
-	}
+	outside := func(e settlement.Event) bool { return e.Crossing >= span.To || e.End < span.From }
+	m.Events = b.briefly(slices.DeleteFunc(slices.Clone(b.Meter.Events), outside), false)
 	return m
 }

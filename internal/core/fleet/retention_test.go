@@ -14,7 +14,7 @@ func (g *group) expiry() Command {
 	due := g.Expiring(g.now.Add(-g.Config.Retention.Period))
 	cut := shard.Expiry{Through: uint64(g.now)}
 	return Command{Expire: &Expire{
-		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions(),
+		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions,
 		Shards: map[shard.ID]shard.Expiry{1: cut, 2: cut, 3: cut},
 	}}
 }

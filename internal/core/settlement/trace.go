@@ -121,11 +121,11 @@ func (tr Trace) merged(more Trace) Trace {
 }
 
 // Sum is a checksum, by which a statement knows the trace that it was made from.
-func (tr Trace) Sum() uint32 { return crc32.ChecksumIEEE(tr.encode()) }
+func (tr Trace) Sum() uint32 { return crc32.ChecksumIEEE(tr.Encode()) }
 
-// encode writes differences, which take two or three bytes a sample.
-func (tr Trace) encode() []byte {
-	var b []byte
+// Encode writes differences, which take two or three bytes a sample.
+func (tr Trace) Encode() []byte {
+	b := make([]byte, 0, 7*len(tr)/2)
 	var last Sample
 	for _, s := range tr {
 		b = wire.Int(wire.Uint(b, s.At-last.At), s.Frequency-last.Frequency)
@@ -136,7 +136,7 @@ func (tr Trace) encode() []byte {
 
 // MarshalText writes the trace compactly.
 func (tr Trace) MarshalText() ([]byte, error) {
-	return base64.StdEncoding.AppendEncode(nil, tr.encode()), nil
+	return base64.StdEncoding.AppendEncode(nil, tr.Encode()), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
@@ -145,6 +145,11 @@ func (tr *Trace) UnmarshalText(text []byte) error {
 	if err != nil {
 		return err
 	}
+	return tr.Decode(b)
+}
+
+// Decode reads what Encode wrote.
+func (tr *Trace) Decode(b []byte) error {
 	const highest = 1 << 20
 	*tr = nil
 	r := wire.NewReader(b)

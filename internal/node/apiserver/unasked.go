@@ -31,7 +31,7 @@ func (s *Server) SettleUnasked(ctx context.Context) {
 func (s *Server) settleDue(ctx context.Context, due map[settlement.EventID]time.Time) map[settlement.EventID]time.Time {
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
-	cases, err := s.cfg.Fleet.Events(ctx, settleReach)
+	cases, err := s.cfg.Fleet.Events(ctx, fleet.Listing{Limit: settleReach, Bare: true})
 	if err != nil {
 		return due
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"prearm/api/topology"
@@ -16,12 +17,12 @@ import (
 // These calls read the fleet group's books.
 var (
 	caseCall         = newCall[settlement.EventID, fleet.Case]("fleet.case")
-	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
+	eventsCall       = newCall[fleet.Listing, []fleet.Case]("fleet.events")
 	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
 	claimedCall      = newCall[fleet.Names, fleet.NameKeys]("fleet.claimed")
 	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
 	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
-	closedCall       = newCall[settlement.Span, []settlement.Revision]("fleet.closed")
+	closedCall       = newCall[fleet.ClosedQuery, []settlement.Revision]("fleet.closed")
 	expiringCall     = newCall[unit.UTC, fleet.Expiring]("fleet.expiring")
 	monthCall        = newCall[settlement.Span, fleet.Month]("fleet.month")
 	exportsCall      = newCall[struct{}, []fleet.Export]("fleet.exports")
@@ -62,11 +63,16 @@ func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*fleet.Books, Q) (
 				if state.Config == nil {
 					return answer, multiraft.ErrNotLeader // until the cluster has been founded
 				}
-				answer, refusal := read(&state.Books, question)
-				if refusal != nil {
+				var lacking error
+				answer, refusal := read(state.WithShelf(func(slip fleet.Slip) []settlement.Revision {
+					_, revisions, err := s.fetch(slip)
+					lacking = cmp.Or(lacking, err)
+					return revisions
+				}), question)
+				if refusal != nil && lacking == nil {
 					return answer, refusal
 				}
-				return answer, nil
+				return answer, lacking
 			})
 		})
 		return reply, cmp.Or(unread, err)
@@ -91,9 +97,22 @@ func (s *Server) Case(ctx context.Context, id settlement.EventID) (fleet.Case, e
 	return caseCall.Ask(ctx, s.cfg.Host, topology.Fleet, id)
 }
 
-// Events is [fleet.Books.Latest].
-func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
-	return eventsCall.Ask(ctx, s.cfg.Host, topology.Fleet, limit)
+// Events is [fleet.Books.Latest], a page at a time. A limit of zero is none.
+func (s *Server) Events(ctx context.Context, l fleet.Listing) (cases []fleet.Case, _ error) {
+	var pages [][]fleet.Case
+	for left := cmp.Or(l.Limit, math.MaxInt); left > 0; left -= l.Limit {
+		l.Limit = min(left, fleet.EventsPerPage)
+		page, err := eventsCall.Ask(ctx, s.cfg.Host, topology.Fleet, l)
+		if err != nil {
+			return nil, err
+		}
+		if pages = append(pages, page); len(page) < l.Limit {
+			break
+		}
+		l.Before = page[0].Event.Start
+	}
+	slices.Reverse(pages)
+	return slices.Concat(pages...), nil
 }
 
 // Taken is [fleet.Books.Taken].
@@ -116,9 +135,15 @@ func (s *Server) Surroundings(ctx context.Context, span settlement.Span) (settle
 	return surroundingsCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
-// Closed is [fleet.Books.Closed].
-func (s *Server) Closed(ctx context.Context, span settlement.Span) ([]settlement.Revision, error) {
-	return closedCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
+// Closed is [fleet.Books.Closed], with all of its pages.
+func (s *Server) Closed(ctx context.Context, q fleet.ClosedQuery) (final []settlement.Revision, _ error) {
+	for {
+		page, err := closedCall.Ask(ctx, s.cfg.Host, topology.Fleet, q)
+		if final = append(final, page...); err != nil || len(page) < fleet.EventsPerPage {
+			return final, err
+		}
+		q.After = page[len(page)-1].Event.Start
+	}
 }
 
 // Expiring is [fleet.Books.Expiring].
