@@ -41,7 +41,7 @@ That is why nothing has to wait, and why it costs the same for one dip as for a 
 - **The home still signs.** The signature is read only when a tag is missing or wrong: from a device of the first release, after a reboot, or when seats have moved. So no such case needs another round trip, and a new device works with an old cluster.
   Its nonce is made in calm, which leaves a hash and a multiplication for the storm. It costs 66 bytes on the way to the leader. Neither it nor the tags enter the log.
 - **Pair keys are agreed, not sent.** Both sides have the other's public key already. So there is no message to lose, and no state to replicate, back up, restore or hand to another shard. An old disk changes nothing, and nor does a rotation of the traffic secrets.
-  A node finds a key by the home's public key, so none can go stale.
+  A stored key is taken only beside the public key that it was made from, so none can go stale.
 - **Homes are told their seats.** With more than five nodes, a shard's gateways are not its seats. It costs 7 bytes in each reply in calm.
 - **The shard keeps the directory's keys.** Replicas must agree on whose vouchers count, so a leader logs each newer directory. Each replica checks it against its own copy of the authority's key. Trusting the first that was logged would let a thief who led a new shard own it for good.
 - **The leader asks one seat, in its own zone if it can.** That adds one round trip to an entry with reports. Letting the gateway vouch would save that for most reports, but not for those whose gateway leads, and they would set the p99.
@@ -92,7 +92,7 @@ Almost half was taking batches apart, twice. And the whole batch went to the sec
 
 - **Pair keys.** Each seat takes one X25519 for each home, when it is enrolled and whenever the node starts: 250 µs a home in all, or 36 s of a core for each of `busy`'s nodes. None of it is in the figures above.
   Over a month of 20 dips a day that is 0.4 µs a report. But it was two thirds of the nodes' CPU while 240,000 homes were enrolled, and a simulated run of that size takes about 12 s longer to start.
-  A storm just after a start pays for the missing keys as it would have for signatures. Keeping them on disk would spare that, and has not been built. They take 48 bytes a home, and a map's slack.
+  A storm just after a start pays for the missing keys as it would have for signatures. They took 48 bytes a home, and a map's slack. [All of that has since been changed](pair-keys.md).
 - **Devices with no tags** have each signature checked twice, where it was once. Nothing less binds a leader.
 
 ## Attacked

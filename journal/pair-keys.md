@@ -1,0 +1,1 @@
+# Pair keys: once, and not during an enrolment
