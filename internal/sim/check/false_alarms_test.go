@@ -56,6 +56,41 @@ func fallbacksTakeOver(s *story, fallback plan.Curve) (late []*home) {
 	return late
 }
 
+// stillOffUnder has a load of 1 kW stay off from the first dip until after the second. In that one it holds a larger droop
+// plan, which asks for less, and whose lease ends at 62 s. Later, another home's line of 1 kW is raised.
+func stillOffUnder(s *story, h *home, c plan.Curve, raisedAt float64, by unit.Watts) {
+	secondDip(s, 8)
+	droop(s)
+	line := plan.Curve{Watts: 1000, Shape: plan.Line}
+	reports := func(h *home, joules float64) {
+		report := checkin.Report{Number: 2, Version: 20, Crossing: utc(61.1), Energy: unit.FromJoules(joules)}
+		h.facts["report 2"], s.books.Events[1].Rows[h.ID-1].Energy = sent(69.26, 5, 20, report), report.Energy
+	}
+	for _, other := range s.homes {
+		other.facts["began 2"], other.facts["full 2"] = began(61.1, 20, line), power(62, 667)
+		reports(other, 4836)
+	}
+	for _, call := range s.calls[60:] {
+		call.Regions[0].Armed = 90_000
+	}
+	h.Rating, h.facts["full"] = 8000, power(12, 1000)
+	h.arm(plan.Curve{Watts: 1000, Level: 15}, 120)
+	h.facts["responds"] = responds(11.85)
+	reply := granting(3, 20, c, 42.75)
+	reply.Saved, reply.Recorded = 1, 10
+	h.facts["fresh grant"], h.facts["fresh plan"], h.facts["began 2"] = got(19.45, reply), holds(19.451, 20, c), began(61.1, 20, c)
+	delete(h.facts, "restored")
+	delete(h.facts, "full 2")
+	h.move("restored 2", 75)
+	reports(h, 8150)
+
+	other := s.homes[1]
+	line.Watts += by
+	other.Rating, other.facts["able"] = 8000, able(-6, 8000)
+	other.facts["asks"], other.facts["raise"] = sent(raisedAt-0.1, 6, 20), got(raisedAt, granting(6, 30, line, 120))
+	other.facts["takes"] = holds(raisedAt+0.001, 30, line)
+}
+
 // rounded has a home whose line asks for so little that its setpoint is zero when the contract's sustain
 // time of 3 s ends. It asks for power again at 16 s.
 func rounded(s *story, h *home) {
@@ -166,6 +201,16 @@ var falseAlarms = []doctoring{
 		for _, h := range fallbacksTakeOver(s, plan.Curve{Watts: 1000, Shape: plan.Line}) {
 			h.facts["still off"] = power(62, 1000)
 		}
+	}},
+
+	{"a step that is never crossed ends with its lease, though the load is off", "", "", func(s *story, h *home) {
+		stillOffUnder(s, h, plan.Curve{Watts: 4000, Level: 30}, 70, 3000)
+	}},
+	{"a line that asks for less than is off ends at the release", "", "", func(s *story, h *home) {
+		stillOffUnder(s, h, plan.Curve{Watts: 1400, Shape: plan.Line}, 70, 3900)
+	}},
+	{"but the earlier response stays in force, in its own shape", "overshoot", "at 49.65 Hz", func(s *story, h *home) {
+		stillOffUnder(s, h, plan.Curve{Watts: 1400, Shape: plan.Line}, 70, 4100)
 	}},
 
 	{"a response outlasts the contract's sustain time, as its plan may", "", "", rounded},

@@ -130,7 +130,7 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 		if !d.life.Switched {
 			power.least = min(power.least, float64(m.asked)) // it may have yet to obey a fall
 		}
-		if m.carried.Watts > 0 {
+		if m.active && m.carried.Watts > 0 && m.asked > m.follows.Watts {
 			power.least = 0 // it steps down when the earlier response ends
 		}
 	}
