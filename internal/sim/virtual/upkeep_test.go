@@ -369,10 +369,10 @@ func TestARestoreTakesNoDeviceBackAndLocksNoneOut(t *testing.T) {
 
 // movingFaults draws faults for a cluster whose seats move, and returns the time
 // of the first. A seat on the move is one damaged disk, so these damage none.
-func movingFaults(seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
+func movingFaults(t *testing.T, seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
 	base := upkeep("moves")
 	base.Cluster.Nodes = nodes
-	s := chaos.Draw(base, seed)
+	s := keptOr(t, chaos.Draw(base, seed))
 	first := s.Duration
 	for i := range s.Faults {
 		f := &s.Faults[i]
@@ -393,12 +393,12 @@ func TestSeatsMoveThroughFaults(t *testing.T) {
 		how, early := []death{crash, powerLoss, tornWrite}[seed%3], time.Duration(seed%4)*time.Second
 		t.Run(fmt.Sprint("grow-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, first := movingFaults(seed, 5)
+			s, first := movingFaults(t, seed, 5)
 			play(t, s, how, at(max(first-early, 0)), add(5, ""), add(6, ""), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
 		})
 		t.Run(fmt.Sprint("shrink-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, first := movingFaults(seed, 7)
+			s, first := movingFaults(t, seed, 7)
 			play(t, s, how, at(max(first-early, 0)), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
 		})
 	}
