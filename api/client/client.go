@@ -170,7 +170,7 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 	var failure, inDoubt error
 	for i := range c.nodes {
 		node := (first + i) % len(c.nodes)
-		body, err := c.try(ctx, c.nodes[node], r, payload)
+		body, err := c.try(ctx, c.nodes[node], r, payload, i == len(c.nodes)-1)
 		if r.timeout == quickTimeout {
 			r.timeout = failoverTimeout
 		}
@@ -210,14 +210,18 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 
 func undelivered(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
-	return ok && op.Op == "dial"
+	return ok && op.Op == "dial" || errors.As(err, new(unsentError))
 }
 
-func (c *Client) try(ctx context.Context, node string, r request, payload []byte) (io.ReadCloser, error) {
+// try asks one node. The last is waited for in full, since there is no other to turn to.
+func (c *Client) try(ctx context.Context, node string, r request, payload []byte, last bool) (io.ReadCloser, error) {
 	if r.timeout == 0 {
 		r.timeout = defaultTimeout
 	}
 	ctx, cancel := context.WithCancelCause(givingUpIn(ctx, r.timeout))
+	if !last && r.timeout > failoverTimeout {
+		ctx = watched(ctx, cancel)
+	}
 	req, err := http.NewRequestWithContext(ctx, r.method, "https://"+node+r.path, bytes.NewReader(payload))
 	if err == nil && req.URL.Host != node {
 		err = fmt.Errorf("%q is not a host and a port", node) // it may have come from a stolen node

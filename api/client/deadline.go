@@ -29,7 +29,13 @@ type deadlineTransport struct {
 	turn atomic.Pointer[string]
 }
 
+// An unsentError says that a change failed before it was sent.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
 func (t *deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	defer t.watch(r)()
 	giveUp, timed := r.Context().Value(giveUpKey{}).(time.Time)
 	if r.Method == http.MethodGet || !timed {
 		return t.Transport.RoundTrip(r)
@@ -37,7 +43,7 @@ func (t *deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	for try := 1; ; try++ {
 		stamped, err := t.stamp(r, giveUp, try)
 		if err != nil {
-			return nil, err
+			return nil, unsentError{err}
 		}
 		answer, err := t.Transport.RoundTrip(stamped)
 		if err == nil && answer.StatusCode == http.StatusUnprocessableEntity {
