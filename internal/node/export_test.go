@@ -8,6 +8,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
@@ -30,6 +31,10 @@ func (n *Node) GatewayKeys() *gateway.Keys       { return n.gatewayKeys.Load() }
 func (n *Node) WriteContents(ctx context.Context, w io.Writer) error {
 	return n.writeContents(ctx, api.EarlierBackup{}, new(backup.Seal), w)
 }
+
+// Adopt takes a fleet config as if the fleet group had agreed it. Store only puts it on the disk, as a crash may leave it.
+func (n *Node) Adopt(c *fleet.Config)       { n.adopt(c, nil) }
+func (n *Node) Store(c *fleet.Config) error { return n.folder.SaveFleetConfig(c) }
 
 // An Offer is a fleet config on its way to a peer.
 type Offer = offer

@@ -57,8 +57,14 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 			return fmt.Errorf("%v: %w", g, err)
 		}
 	}
-	for g := len(c.Topology.Groups); g < len(before.Topology.Groups); g++ {
-		n.shardServer.Release(shard.ID(g)) // an accepted loss has forgotten it
+	// An accepted loss can forget a group. Its number goes to a new one, which must not start from the old one's log.
+	for _, g := range n.folder.Storage().Groups() {
+		if int(g) >= len(c.Topology.Groups) {
+			n.log.Warn("deleting a seat of a shard that an accepted loss has forgotten", "group", g)
+			if err := n.dropSeat(g); err != nil {
+				return fmt.Errorf("%v: %w", g, err)
+			}
+		}
 	}
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
@@ -146,7 +152,7 @@ func (n *Node) moveSeats() {
 func (n *Node) surveySeats(ctx context.Context, c *fleet.Config) topology.Survey {
 	survey := make(topology.Survey)
 	for id, r := range n.statuses(ctx) {
-		if r.Seated < c.Version {
+		if r.Seated.Before(c.Edition()) {
 			continue
 		}
 		survey[id] = nil

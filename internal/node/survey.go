@@ -21,8 +21,8 @@ const askTimeout = time.Second
 // A status is what one node says of itself.
 type status struct {
 	apiserver.NodeStatus
-	// Seated is the version of the fleet config whose seats the node has opened.
-	Seated uint64
+	// Seated is the edition of the fleet config whose seats the node has opened.
+	Seated fleet.Edition
 }
 
 func (n *Node) reachable() []mesh.NodeID {
@@ -69,7 +69,7 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 }
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, error) {
-	seated := n.seated.Load().Version // first, so that no seat reported is from before it
+	seated := n.seated.Load().Edition() // first, so that no seat reported is from before it
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
 	own.Machine = n.machine()
 	own.Empty = n.FleetConfig() == nil
