@@ -29,6 +29,33 @@ type visit struct {
 	member *shard.Member
 }
 
+// DropStays takes some devices' stays out of the answers to a query for movers.
+func DropStays(extracts []shard.Extract, drop func(in *shard.Extract, device checkin.DeviceID) bool) {
+	for i := range extracts {
+		x := &extracts[i]
+		x.Stays = slices.DeleteFunc(x.Stays, func(s shard.Stay) bool { return drop(x, s.Device) })
+	}
+}
+
+// Unreleased returns, by the shard that enrolled them, the devices that have stays only in others. That one may have been cut before it let them go.
+func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool {
+	released := make(map[checkin.DeviceID]bool)
+	for i := range extracts {
+		for _, s := range extracts[i].Stays {
+			released[s.Device] = released[s.Device] || s.Device.Shard() == extracts[i].Shard
+		}
+	}
+	unreleased := make(map[shard.ID]map[checkin.DeviceID]bool)
+	for id, is := range released {
+		if !is && unreleased[id.Shard()] == nil {
+			unreleased[id.Shard()] = map[checkin.DeviceID]bool{id: true}
+		} else if !is {
+			unreleased[id.Shard()][id] = true
+		}
+	}
+	return unreleased
+}
+
 // GatherMovers sorts out a shard's movers. The extracts answer a query for movers, from the [Revision.Joint] cuts of that
 // shard and of its partners. A wrong clock can put a record in the wrong region, but never in two or in none.
 func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
@@ -47,7 +74,7 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 	}
 	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract)}
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
-		slices.SortStableFunc(visits[id], func(a, b visit) int { return cmp.Compare(a.Moves, b.Moves) })
+		visits[id] = genuine(id, visits[id])
 		if m.devices[id] = nil; ownerOf(visits[id], r.Event) == own {
 			m.add(visits[id])
 		}
@@ -57,6 +84,7 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 		for _, f := range slices.Concat(extracts[i].Reports, extracts[i].Parts) {
 			switch x := m.devices[f.Device]; {
 			case x == nil:
+			case !slices.ContainsFunc(visits[f.Device], func(v visit) bool { return v.in.Shard == extracts[i].Shard }):
 			case f.Report.Partial:
 				x.Parts = append(x.Parts, journeys.Along(f))
 			default:
@@ -68,6 +96,14 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 		x.JoinJourneys()
 	}
 	return m
+}
+
+// genuine returns a device's visits in order, less any under another key than it was enrolled with. A stolen leader
+// can have its shard adopt a made-up parcel, and honest seats would then vouch for its reports (promise 9).
+func genuine(id checkin.DeviceID, visits []visit) []visit {
+	slices.SortStableFunc(visits, func(a, b visit) int { return cmp.Compare(a.Moves, b.Moves) })
+	enrolled := visits[max(0, slices.IndexFunc(visits, func(v visit) bool { return v.in.Shard == id.Shard() }))].member.PublicKey
+	return slices.DeleteFunc(visits, func(v visit) bool { return v.member.PublicKey != enrolled })
 }
 
 func ownerOf(visits []visit, e Event) shard.ID {

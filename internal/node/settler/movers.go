@@ -3,6 +3,7 @@ package settler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
 )
 
 // cutJointly cuts the logs of the shards between which devices have moved, before any is read. So each portion
@@ -45,7 +47,8 @@ var timelineQuery = shard.Query{After: 1 << 62, Devices: noDevices, NoMembers: t
 
 // readMovers reads the devices that have moved to or from a shard. Routes only grow, so the present ones name every shard that had them.
 func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID) (*settlement.Movers, error) {
-	partners := s.FleetConfig().Topology.Routes.Partners(id)
+	routes := s.FleetConfig().Topology.Routes
+	partners := routes.Partners(id)
 	own := make([][]shard.Extract, len(r.Joint))
 	var reading errgroup.Group
 	reading.SetLimit(workers)
@@ -62,7 +65,26 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
-	return r.GatherMovers(id, slices.Concat(own...)), nil
+	extracts := slices.Concat(own...)
+	// A shard has had a device only if the fleet group sent it there, and the shard that enrolled it has let it go, or has forgotten it.
+	settlement.DropStays(extracts, func(in *shard.Extract, device checkin.DeviceID) bool {
+		return !slices.Contains(routes.Of(device).Shards, in.Shard)
+	})
+	kept, unreleased := make(map[checkin.DeviceID]bool), settlement.Unreleased(extracts)
+	for _, first := range slices.Sorted(maps.Keys(unreleased)) {
+		if !r.IsJoint(first) || !slices.Contains(partners, first) {
+			continue
+		}
+		roster, err := s.roster(ctx, first, r.JointCut(first).Through)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range roster {
+			kept[m.ID] = unreleased[first][m.ID]
+		}
+	}
+	settlement.DropStays(extracts, func(_ *shard.Extract, device checkin.DeviceID) bool { return kept[device] })
+	return r.GatherMovers(id, extracts), nil
 }
 
 // Standing is [Settler.Slices], less the reports that other shards have withdrawn.
