@@ -146,12 +146,18 @@ func (s *Shard) setSuspended(position int, suspended bool) {
 	}
 }
 
-// Suspects returns up to limit devices that are suspects or suspended, in order of enrolment.
+// Suspects returns up to limit devices that are suspects or suspended, in order of enrolment. It adds up to as many
+// that were suspended when they were released, since those may be on their way to another shard.
 func (s *Shard) Suspects(limit int) (devices []Device) {
+	var here, gone int
 	for position := range s.contacts {
-		c := &s.contacts[position]
-		if (c.breaches != 0 || c.suspended) && len(devices) < limit {
+		c, count := &s.contacts[position], &here
+		if c.travel.presence == Gone {
+			count = &gone
+		}
+		if (c.breaches != 0 || c.suspended || c.travel.suspended && s.roster.members[position].Revoked == 0) && *count < limit {
 			devices = append(devices, s.device(position))
+			*count++
 		}
 	}
 	return devices

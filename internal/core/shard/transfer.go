@@ -74,6 +74,9 @@ func (s *Shard) Whereabouts(devices []checkin.DeviceID) ([]Whereabouts, error) {
 	return all, nil
 }
 
+// Released reports whether the shard that said this had let the device go. Only its new shard can then say how it is.
+func (d *Device) Released() bool { return d.State == StateRevoked && d.Revoked == 0 }
+
 func (s *Shard) presence(id checkin.DeviceID) (position int, _ Presence) {
 	i, known := s.roster.positions.Find(id)
 	switch {

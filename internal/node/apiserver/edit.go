@@ -84,7 +84,7 @@ func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit shar
 	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
 		return shard.ErrNotEnrolled
 	}
-	switch d, err := s.cfg.Shards.Device(ctx, id); {
+	switch d, _, err := s.served(ctx, id); {
 	case err != nil:
 		return err
 	case d.Revoked != 0:

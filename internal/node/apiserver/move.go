@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -9,6 +11,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
 )
 
@@ -63,6 +66,27 @@ func (s *Server) listMoves(ctx context.Context, _ *struct{}) (*body[[]api.Move],
 		}
 	}
 	return reply(moves, nil)
+}
+
+// arrivalPoll is how often a call looks again for a device that is between two shards.
+const arrivalPoll = 100 * time.Millisecond
+
+// served returns a device as the shard that serves it knows it, and that shard's region. It waits for one that is between two.
+func (s *Server) served(ctx context.Context, id checkin.DeviceID) (shard.Device, topology.Region, error) {
+	for {
+		t := s.cfg.FleetConfig().Topology
+		region, exists := t.RegionOf(t.ShardOf(id))
+		if !exists {
+			return shard.Device{}, region, shard.ErrNotEnrolled
+		}
+		d, err := s.cfg.Shards.Device(ctx, t.ShardOf(id), id)
+		if err != nil || !d.Released() {
+			return d, region, err
+		}
+		if !clock.Sleep(ctx, arrivalPoll) {
+			return shard.Device{}, region, fmt.Errorf("device %v has left region %q, and its new one has yet to adopt it", id, region.Name)
+		}
+	}
 }
 
 // movingTo returns the region that a device is on its way to, if any.

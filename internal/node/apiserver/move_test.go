@@ -1,6 +1,8 @@
 package apiserver_test
 
 import (
+	"reflect"
+	"sync"
 	"testing"
 	"time"
 
@@ -105,5 +107,43 @@ func TestOnlyAnEmptyRegionWithNoShareIsRetired(t *testing.T) {
 		w.refused(w.authority.Move(w.ctx, []checkin.DeviceID{h.ID}, "coast"), 422, "cannot take devices")
 		must(w.authority.AddRegions(w.ctx, api.NewRegions{Names: []string{"coast"}}))
 		w.move(h, "coast")
+	})
+}
+
+func TestADeviceIsShownAsItIsAtEveryMomentOfItsMove(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("coast", 1)[0]
+		w.ok(w.Suspend(w.ctx, h.ID))
+		w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{h.ID}, "north"))
+		var asking sync.WaitGroup
+		for range 100 {
+			time.Sleep(30 * time.Millisecond)
+			asking.Go(func() {
+				if d, err := w.Device(w.ctx, h.ID); err != nil || d.State != "suspended" {
+					w.Errorf("the device is %s in %s: %v", d.State, d.Region, err)
+				}
+				if suspects, err := w.Suspects(w.ctx); err != nil || len(suspects) != 1 || suspects[0].State != "suspended" {
+					w.Errorf("the suspects are %+v: %v", suspects, err)
+				}
+			})
+		}
+		asking.Wait()
+		w.ok(w.Resume(w.ctx, h.ID))
+		if d, suspects := must(w.Device(w.ctx, h.ID)), must(w.Suspects(w.ctx)); d.Region != "north" || len(suspects) != 0 {
+			w.Errorf("at the end it is in %s, and the suspects are %+v", d.Region, suspects)
+		}
+	})
+}
+
+func TestARevisionGainsNoRegionThatIsAddedLater(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.checkIn(w.homeInEvent())
+		before := must(w.Settle(w.ctx, 1))
+		must(w.authority.AddRegions(w.ctx, api.NewRegions{Names: []string{"hill"}}))
+		time.Sleep(5 * time.Second)
+		if after := must(w.CloseStatement(w.ctx, 1, before.Revision)); !reflect.DeepEqual(after.Regions, before.Regions) {
+			w.Errorf("its regions were %+v, and are %+v", before.Regions, after.Regions)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"prearm/api"
@@ -34,16 +35,31 @@ func (s *Server) suspensionRoutes() {
 }
 
 func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Device], error) {
-	suspects := []api.Device{}
-	for _, region := range s.cfg.FleetConfig().Topology.Regions {
+	suspects, listed := []api.Device{}, make(map[checkin.DeviceID]bool)
+	var released []checkin.DeviceID
+	before := s.cfg.FleetConfig().Topology
+	for _, region := range before.Regions {
 		for _, id := range region.Shards {
 			devices, err := s.cfg.Shards.Suspects(ctx, id, maxSuspects)
 			if err != nil {
 				return nil, err
 			}
 			for _, d := range devices {
-				suspects = append(suspects, s.deviceOf(d, region.Name))
+				if d.Released() && before.ShardOf(d.ID) == id { // if it had arrived, its new shard speaks for it
+					released = append(released, d.ID)
+				} else if !d.Released() && !listed[d.ID] {
+					suspects, listed[d.ID] = append(suspects, s.deviceOf(d, region.Name)), true
+				}
 			}
+		}
+	}
+	for _, id := range slices.DeleteFunc(released, func(id checkin.DeviceID) bool { return listed[id] }) {
+		d, region, err := s.served(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if d.Suspended {
+			suspects = append(suspects, s.deviceOf(d, region.Name))
 		}
 	}
 	return reply(suspects, nil)
@@ -67,14 +83,11 @@ func (s *Server) orderSuspension(ctx context.Context, asked shard.Suspension) (*
 }
 
 func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.DeviceID, suspend bool) error {
-	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
-		return shard.ErrNotEnrolled
-	}
 	progress, err := s.cfg.Fleet.Progress(ctx)
 	if err != nil {
 		return err
 	}
-	d, err := s.cfg.Shards.Device(ctx, id)
+	d, _, err := s.served(ctx, id)
 	if err != nil {
 		return err
 	}
