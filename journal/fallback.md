@@ -35,6 +35,8 @@ Refusing would let one dead home stop a region from standing down.
 **The credential has a limit.** A fallback outlasts every lease, so a stolen node could otherwise arm a fleet for good (promise 9). The limits come to about a tenth of the fleet's ratings. After a theft, a shard
 counts each home at its limit until it takes another plan.
 
+**Twenty per cent is not a promise.** Promise 9 holds each device to its credential's limit, and promise 5 counts fallbacks apart. Both hold while a region's sum is over a fifth of a share that has just shrunk.
+
 **It takes no room.** A shard once kept its fallbacks back from its loans. But only half of them were delivered, and they cost the reserve
 3% in a cut of the largest region. Promise 5 counts them apart, so now all of the share is lent, and a dip in a cut may get that much more.
 

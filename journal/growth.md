@@ -24,4 +24,20 @@ so the step is small enough for the reserve to stay over 97%. [Loans](loans.md) 
 
 **Tokens can about double a region each day.** The stated size used to bound what a stolen token could enrol. The authority has no such limit.
 
+**From a pilot to a million.** `scenarios/pilot-to-million.yaml` was played once at full size, on one machine of 32 cores (AMD EPYC), which nine nodes shared with the homes.
+Every promise was kept. No lease lapsed, and none of 1,556,000 records was missing or unplaced. No region fell under 99.5% of its share, outside the times that are left out.
+
+| homes at the dip | nodes | leader killed | p99 wait | longest |
+|---|---|---|---|---|
+| 1,000 | 5 | | 1.1 s | 1.4 s |
+| 100,000 | 7 | yes | 1.5 s | 2.6 s |
+| 455,000 | 9 | | 5.3 s | 9.0 s |
+| 1,000,000 | 9 | yes | 10.9 s | 19.6 s |
+
+The homes took two thirds of the processor time, and their hosts were up to 1.5 s behind, so the last two waits say little about the nodes. Four seats took over 1.5 s for an entry, halted, and went on when it had finished.
+Each larger contract was filled in 12 s. The first is a hundred times the pilot's, so the fleet's reserve, which leaves no time out, reads 1% at that moment. The moves took 76 s and 28 s. The first met a dip.
+
+An earlier run at a fiftieth of the size broke five promises after 300 s, on a machine whose wall clock stepped by 53 s. It did not recur, at that size or in full, with a steady clock. The hosts that start at 300 s are told
+time zero by the wall clock, so after a step their dips would be 53 s from the others'. That fits, but was not shown.
+
 **The price.** Shards never merge, so a region that loses most of its homes keeps its groups. Homes of one age share a shard, so the loss of one strikes a cohort and not a sample.

@@ -23,11 +23,38 @@ from all of them into one record, in the shard that had it when the event began.
 
 **Routes are a list, and not ranges.** Ids are hashes, so a feeder's homes are not adjacent. Forwarding by the first shard would need no list, but the home would depend on that shard for good.
 
+## Leavers are paced
+
+**A wrong turn.** At first every leaver gave up its share at its next check-in. The growth test moved 50 of a region's 180 homes, killed its leader 2 s later, and the region fell to 92.7% of its share.
+We cut that move to 6 homes, and wrote the limit in the guide. That was changing a fault test to suit the system. The move is 50 again. The first workload was never committed, so it is rebuilt from its note: 28% of the region.
+It failed under one order of seven, at 91.0%, and with pacing passes under nine of nine.
+
+| option | |
+|---|---|
+| The fleet group sends a few leavers at a time | It hears of a gap late, and not at all while the shard elects a leader. Leavers that were already told then ask together. |
+| The planner's rule for homes that withdraw | It holds back only a share of over 2%, and only for one check-in. |
+| **A leaver gives up its share only while the shard's floor covers its target** | Chosen: [`leaversOffer`](../internal/core/shard/leavers.go). Until then it is planned as usual, but a battery is not raised. |
+
+Only the last was built. With 112 of 400 homes leaving, and all asking at once:
+
+| | least deliverable | until all hold nothing |
+|---|---|---|
+| unpaced | 79.5% | 22 s |
+| paced | 99.0% | 65 s |
+
+Leavers stop waiting if nobody has power to spare, or if one gap lasts for a lease and 75 s. Otherwise a home that offers power and never takes it could stop a move for good.
+
+## Reports follow their home's journey
+
+A mover's reports, parts and withdrawals are put in one order, by its count of moves and then by each log's index. They are then read as if one log had saved them.
+Before that each shard's were joined alone, and [tests found five wrong answers](bugs/G1-wrong-answers-across-a-move.md).
+
+A shard reads only its *partners*, which are the shards on its homes' routes. Reading every shard that has had a move grew as the square of their number.
+A mover is dated by its own shards' timelines alone, so a revision stays the same when its shard gains a partner.
+
 ## The price
 
 - The list is bounded, at 20,000 homes, and an entry never leaves it.
 - Nobody answers a home between release and adoption. If a majority is lost just then, for most of a lease, the lease lapses.
-- Leavers give up their shares before others take them over, so a large move lowers a small region's reserve for a check-in.
-- To settle, each shard that has had a move reads the movers of every other such shard. That grows as the square of their number.
-- A report that is dated again after its home has moved is not withdrawn from the shard that saved it.
+- To settle, a shard reads all the movers of each shard with which it has exchanged a home.
 - A retired region keeps its shards, since they hold its history.

@@ -1,0 +1,56 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+// leave stands down a region's first homes, and returns a function that reports whether all hold nothing.
+func (w *world) leave(r *region, n int) (ready func() bool) {
+	var ids []checkin.DeviceID
+	for _, h := range r.homes[:n] {
+		ids = append(ids, h.ID)
+	}
+	w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Leave: ids}}})
+	return func() bool {
+		all, _ := r.Whereabouts(ids)
+		return !slices.ContainsFunc(all, func(d shard.Whereabouts) bool { return d.Presence != shard.Ready })
+	}
+}
+
+// The leavers all ask at once, as they can after a change of leader, and before any home that stays.
+func TestLeaversGoOnlyAsFastAsOthersTakeOver(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	r := w.regions[0]
+	w.run(time.Minute)
+	ready, least := w.leave(r, 112), 100.0
+	for _, h := range r.homes[:112] {
+		h.next = w.now
+	}
+	took := w.until("the leavers hold nothing", 20*time.Minute, func() bool {
+		least = min(least, w.deliverable(r))
+		return ready()
+	})
+	if t.Logf("they took %v, and the region fell to %.1f%%", took, least); least < 97 {
+		t.Error("that is under 97%")
+	}
+}
+
+// Promise 8. The homes that stay go on offering power, and take no plan.
+func TestAGapThatIsNeverFilledDoesNotStopAMove(t *testing.T) {
+	w := newWorld(t, 1, static, 100)
+	r := w.regions[0]
+	w.run(time.Minute)
+	ready := w.leave(r, 60)
+	w.until("the leavers hold nothing", static.Lease+plan.ReturnWindow+5*static.CheckIn, func() bool {
+		for _, h := range r.homes[60:] {
+			h.deaf = true
+		}
+		return ready()
+	})
+}
