@@ -70,7 +70,8 @@ type Credential struct {
 
 // An Envelope is the most that any server can ask of a device, besides its rating.
 type Envelope struct {
-	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start."`
+	Side     plan.Side       `json:"side,omitempty" enum:"low,high" doc:"high in a fleet that answers a rise in frequency."`
+	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start. On the high side it is mirrored about nominal, as the device sees it."`
 	Fallback unit.Watts      `json:"fallback_w"`
 	Lease    Seconds         `json:"lease_s"`
 	Hold     Seconds         `json:"hold_s" doc:"The longest that a response may run: the longest sustain time of a plan, and 45 s more."`
@@ -85,7 +86,7 @@ type Envelope struct {
 // EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
 func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
-		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: InSeconds(e.Timed),
+		Side: e.Side, Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: InSeconds(e.Timed),
 		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence), LeastSustain: InSeconds(e.LeastSustain),
 	}
 }
@@ -93,7 +94,7 @@ func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 // Plan returns the envelope as a device holds it.
 func (e Envelope) Plan() plan.Envelope {
 	return plan.Envelope{
-		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: e.Timed.Duration(),
+		Side: e.Side, Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: e.Timed.Duration(),
 		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
 	}
 }
@@ -132,13 +133,16 @@ type Curve struct {
 }
 
 // CurveOf returns a curve as the API shows it.
-func CurveOf(c plan.Curve) Curve {
+func CurveOf(c plan.Curve) Curve { return CurveOn(plan.Low, c) }
+
+// CurveOn is CurveOf, in a fleet of the given side.
+func CurveOn(side plan.Side, c plan.Curve) Curve {
 	shown := Curve{Watts: c.Watts, Shape: "step", Level: c.Level}
 	if c.Shape == plan.Line {
 		shown = Curve{Watts: c.Watts, Shape: "line"}
 	}
-	if c.Rules != (plan.Rules{}) {
-		shown.Levels = LevelsOf(c.Sums(), c.Rules)
+	if c.Rules != (plan.Rules{}) || side == plan.High {
+		shown.Levels = LevelsOf(side, c.Sums(), c.Rules)
 	}
 	return shown
 }

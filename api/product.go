@@ -15,11 +15,11 @@ type Levels struct {
 	Release float64 `json:"release_hz"`
 }
 
-// LevelsOf returns those of a product with the given shape and rules.
-func LevelsOf(shape plan.Shape, r plan.Rules) Levels {
-	l := Levels{Trigger: r.Trigger().Hz(), Release: r.Release().Hz()}
+// LevelsOf returns those of a product with the given side, shape and rules.
+func LevelsOf(side plan.Side, shape plan.Shape, r plan.Rules) Levels {
+	l := Levels{Trigger: side.Hz(r.Trigger()), Release: side.Hz(r.Release())}
 	if shape == plan.Line {
-		l.Full = r.Full().Hz()
+		l.Full = side.Hz(r.Full())
 	}
 	return l
 }
@@ -37,8 +37,8 @@ type FleetEnvelope struct {
 	Envelope Envelope  `json:"envelope"`
 	Widened  time.Time `json:"widened,omitzero" doc:"When the authority last widened it."`
 	Nominal  float64   `json:"nominal_hz"`
-	Trigger  float64   `json:"trigger_hz" doc:"An event is a dip that reaches this, whatever product is sold."`
-	Release  float64   `json:"release_hz" doc:"It is over above this."`
+	Trigger  float64   `json:"trigger_hz" doc:"An event reaches this, whatever product is sold."`
+	Release  float64   `json:"release_hz" doc:"It is over once frequency is back past this."`
 	Presets  []string  `json:"presets" doc:"Those that it allows."`
 }
 

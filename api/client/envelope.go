@@ -16,10 +16,25 @@ func (c *Client) Envelope(ctx context.Context) (api.FleetEnvelope, error) {
 	return fetch[api.FleetEnvelope](ctx, c, get("/v1/envelope"))
 }
 
-// Band returns the band in which the fleet's events are found.
+// ErrOtherSide says that a profile has another side than its cluster.
+var ErrOtherSide = errors.New("the profile does not say which way this fleet's events go: copy the anchor into it from the cluster's operator/profile.json")
+
+// Side returns the fleet's side, by the profile's anchor.
+func (c *Client) Side() plan.Side {
+	if c.anchor == nil {
+		return plan.Low
+	}
+	return c.anchor.Envelope.Side
+}
+
+// Band returns the band in which the fleet's events are found, as [Client.Side] mirrors it.
 func (c *Client) Band(ctx context.Context) (plan.Band, error) {
 	answer, err := fetch[api.NodeClock](ctx, c, get("/v1/clock"))
-	return plan.BandOf(unit.FromHz(answer.Trigger)), err
+	trigger := unit.FromHz(answer.Trigger)
+	if err == nil && plan.SideOf(trigger) != c.Side() {
+		err = ErrOtherSide
+	}
+	return plan.BandOf(c.Side().Frequency(trigger)), err
 }
 
 var errNoSigningKey = errors.New("this needs the authority's signing key")

@@ -27,7 +27,7 @@ import (
 var devNodes = []string{"a", "b", "c", "d", "e"}
 
 func devCommand() *cobra.Command {
-	var host string
+	var host, product string
 	region := bootstrap.RegionSpec{Name: "home", Devices: 100}
 	cmd := &cobra.Command{
 		Use:   "dev DIR",
@@ -44,7 +44,10 @@ It is for trying things out: five nodes on one machine survive nothing.`,
 				return err
 			}
 			if _, err = os.Stat(bootstrap.ProfilePath(dir)); errors.Is(err, fs.ErrNotExist) {
-				err = bootstrap.Init(devSpec(host, region), dir)
+				spec := devSpec(host, region)
+				if spec.Contract.Product, err = loadProduct(product); err == nil {
+					err = bootstrap.Init(spec, dir)
+				}
 			}
 			if err != nil {
 				return err
@@ -53,7 +56,8 @@ It is for trying things out: five nodes on one machine survive nothing.`,
 		},
 	}
 	cmd.Flags().StringVar(&host, "host", "127.0.0.1", "the `ADDRESS` at which the nodes listen")
-	cmd.Flags().Float64Var(&region.MW, "mw", 0.003, "what is sold; one emulated battery can cover the default")
+	cmd.Flags().StringVar(&product, "product", "static", "what is sold: a preset's `NAME`, or a file")
+	cmd.Flags().Float64Var(&region.MW, "mw", 0.003, "how much is sold; one emulated battery can cover the default")
 	return cmd
 }
 

@@ -88,21 +88,21 @@ func dipCommand(grid *emulated.Grid) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "dip", Short: "Have every emulator measure a dip, and wait until it is over", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !(depth > 0 && depth <= 2) || length < 0 {
-				return errors.New("give a --depth of over 0 and up to 2 Hz, and a --for that is not negative")
+			if !(depth != 0 && depth >= -2 && depth <= 2) || length < 0 {
+				return errors.New("give a --depth of up to 2 Hz, or down to -2 for a rise, and a --for that is not negative")
 			}
 			dip := emulated.Dip{Start: time.Now(), Nadir: plan.Nominal.Hz() - depth, Length: length}
 			if err := grid.Play(dip); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "frequency falls to %.2f Hz\n", dip.Nadir)
+			fmt.Fprintf(cmd.ErrOrStderr(), "frequency %ss to %.2f Hz\n", plan.SideOf(unit.FromHz(dip.Nadir)).Event(), dip.Nadir)
 			if clock.Sleep(cmd.Context(), time.Until(dip.End())) {
 				fmt.Fprintln(cmd.ErrOrStderr(), "frequency is back")
 			}
 			return nil
 		},
 	}
-	cmd.Flags().Float64Var(&depth, "depth", 0.4, "how far frequency falls, in `HZ`")
+	cmd.Flags().Float64Var(&depth, "depth", 0.4, "how far frequency falls, in `HZ`; negative for a rise")
 	cmd.Flags().DurationVar(&length, "for", 5*time.Second, "how long it stays there")
 	return cmd
 }

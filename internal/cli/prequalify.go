@@ -25,9 +25,9 @@ func prequalifyCommand() *cobra.Command {
 	stop := remote(&cobra.Command{Use: "stop", Short: "Stop the test that is being played"}, func(s session, _ []string) error {
 		return s.StopTest(s.ctx)
 	})
-	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D upwards to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme)
+	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme)
 	var flags prequalifyFlags
-	static := programmeCommand("static", "Play the Nordic tests of static FCR-D upwards to a region: about an hour", &flags,
+	static := programmeCommand("static", "Play the Nordic tests of static FCR-D to a region: about an hour", &flags,
 		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) })
 	static.Flags().DurationVar(&flags.endurance, "endurance", 15*time.Minute, "how long to hold 49.5 Hz: 30m for a limited store")
 	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, stop)

@@ -75,10 +75,17 @@ It cannot be undone, and a stolen node could use the wider envelope too. A produ
 begins above 49.8 Hz makes every home report such dips from then on, whatever is sold.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(s session, args []string) error {
+		present, err := s.Envelope(s.ctx)
+		if err != nil {
+			return err
+		}
 		wider := plan.Envelope{LeastSustain: contract.MaxSustain}
 		for _, name := range args {
 			p, err := loadProduct(name)
 			if err != nil {
+				return err
+			}
+			if err := p.CheckSide(present.Envelope.Side); err != nil {
 				return err
 			}
 			terms := contract.Terms{Sustain: sustain}.Under(p)

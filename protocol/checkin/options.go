@@ -125,6 +125,10 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.Horizon = readHorizon(&options.value)
 		case optionTelemetry:
 			q.Telemetry = readTelemetry(&options.value)
+		case optionHigh:
+			if q.Telemetry.Given {
+				q.Telemetry.Side = plan.High
+			}
 		case optionNotes:
 			for i := range q.Reports {
 				q.Reports[i].Notes.read(&options.value)

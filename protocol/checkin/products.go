@@ -11,6 +11,7 @@ import (
 // The options for products other than static and droop.
 const (
 	optionTelemetry optionTag = 16 // of a request
+	optionHigh      optionTag = 17 // of a request
 	optionWidening  optionTag = 16 // of a reply, like the rest
 	optionTest      optionTag = 17
 	optionStopTest  optionTag = 18
@@ -29,6 +30,8 @@ type Telemetry struct {
 	Draw, Delivered unit.Watts
 	// Test, unless zero, is the start of the prequalification test that it holds.
 	Test unit.UTC
+	// Side is the one for which its readings and its draws are mirrored.
+	Side plan.Side
 }
 
 func (s *Telemetry) appendOption(b []byte) []byte {
@@ -39,7 +42,10 @@ func (s *Telemetry) appendOption(b []byte) []byte {
 	if s.Test != 0 {
 		value = wire.Uint(value, s.Test)
 	}
-	return appendOption(b, optionTelemetry, value)
+	if b = appendOption(b, optionTelemetry, value); s.Side == plan.High {
+		b = appendOption(b, optionHigh, nil)
+	}
+	return b
 }
 
 func readTelemetry(r *wire.Reader) Telemetry {

@@ -19,11 +19,11 @@ import (
 type Definition struct {
 	Name    string  `json:"name"`
 	Nominal float64 `json:"nominal_hz" doc:"50 or 60."`
-	Side    string  `json:"side,omitempty" doc:"low, which is the default: it answers a fall in frequency."`
-	Trigger float64 `json:"trigger_hz" doc:"The response begins below this."`
+	Side    string  `json:"side,omitempty" doc:"low, the default, answers a fall in frequency. high answers a rise, from batteries only, and its frequencies lie above nominal."`
+	Trigger float64 `json:"trigger_hz" doc:"The response begins beyond this."`
 	Full    float64 `json:"full_hz,omitempty" doc:"Where a line reaches the whole share. Left out, the curve is a step at the trigger."`
 	Manner  string  `json:"manner" enum:"follow,ease,latch,timed" doc:"As frequency recovers, the response follows the curve, eases down to it, latches until the release, or lasts its whole endurance."`
-	Release float64 `json:"release_hz" doc:"A latched response ends after a second above this."`
+	Release float64 `json:"release_hz" doc:"A latched response ends after a second on the calm side of this."`
 
 	Endurance     float64 `json:"endurance_s,omitempty" doc:"How long a response must be able to last. Unless given, the contract's sustain time."`
 	BatteriesOnly bool    `json:"batteries_only,omitempty"`
@@ -74,22 +74,26 @@ func (d Definition) convert() (Product, error) {
 	if d.Full != 0 {
 		p.Shape = plan.Line
 	}
-	var err error
-	if p.Rules, err = d.rules(); err != nil {
+	err := p.Side.UnmarshalText([]byte(d.Side))
+	if err != nil {
+		return p, err
+	}
+	p.BatteriesOnly = p.BatteriesOnly || p.Side == plan.High // a load cannot be made to want power
+	if p.Rules, err = d.rules(p.Side); err != nil {
 		return p, err
 	}
 	return p, p.checkLimits(d.Return != 0)
 }
 
-func (d Definition) rules() (plan.Rules, error) {
-	trigger, full, manner := unit.FromHz(d.Trigger), unit.FromHz(d.Full), plan.Manner(slices.Index(mannerNames, d.Manner))
+func (d Definition) rules(side plan.Side) (plan.Rules, error) {
+	seen := func(hz float64) unit.Millihertz { return side.Frequency(unit.FromHz(hz)) }
+	nominal, trigger, full, manner := unit.FromHz(d.Nominal), seen(d.Trigger), seen(d.Full), plan.Manner(slices.Index(mannerNames, d.Manner))
 	switch {
 	case d.Nominal != 50 && d.Nominal != 60:
 		return plan.Rules{}, fmt.Errorf("a nominal_hz of %g is no grid's: use 50 or 60", d.Nominal)
-	case cmp.Or(d.Side, "low") != "low":
-		return plan.Rules{}, fmt.Errorf("its side is %q, but homes answer only a fall in frequency: use low", d.Side)
-	case d.Trigger >= d.Nominal || trigger < unit.FromHz(d.Nominal)-plan.MaxDepth:
-		return plan.Rules{}, fmt.Errorf("a trigger_hz of %g is no dip on a %g Hz grid: put it a little under that", d.Trigger, d.Nominal)
+	case trigger >= nominal || trigger < nominal-plan.MaxDepth:
+		return plan.Rules{}, fmt.Errorf("a trigger_hz of %g is no %s on a %g Hz grid: put it a little under that for side low, or over it for side high",
+			d.Trigger, [...]string{plan.Low: "dip", plan.High: "rise"}[side], d.Nominal)
 	case manner > plan.Timed:
 		return plan.Rules{}, fmt.Errorf("unknown manner %q: use follow, ease, latch or timed", d.Manner)
 	case d.Full == 0 && manner < plan.Latch:
@@ -97,7 +101,11 @@ func (d Definition) rules() (plan.Rules, error) {
 	case d.Full == 0 && manner == plan.Latch:
 		manner = plan.Follow // as in the static product, whose step latches anyway
 	}
-	return plan.NewRules(trigger, cmp.Or(full, trigger-(plan.Trigger-plan.Full)), unit.FromHz(d.Release), manner)
+	rules, err := plan.NewRules(trigger, cmp.Or(full, trigger-(plan.Trigger-plan.Full)), seen(d.Release), manner)
+	if err != nil && side == plan.High {
+		err = fmt.Errorf("it is judged by its mirror image under %g Hz, and there %w", d.Nominal, err)
+	}
+	return rules, err
 }
 
 func (p Product) checkLimits(limitsReturn bool) error {
@@ -130,12 +138,12 @@ func duration(seconds float64) time.Duration {
 func (p Product) Definition() Definition {
 	r := p.Rules
 	d := Definition{
-		Name: p.String(), Nominal: plan.NominalNear(r.Trigger()).Hz(), Side: "low", Trigger: r.Trigger().Hz(), Release: r.Release().Hz(),
+		Name: p.String(), Nominal: plan.NominalNear(r.Trigger()).Hz(), Side: p.Side.String(), Trigger: p.Side.Hz(r.Trigger()), Release: p.Side.Hz(r.Release()),
 		Manner:    mannerNames[plan.Curve{Shape: p.Shape, Rules: r}.Manner()],
 		Endurance: p.Endurance.Seconds(), BatteriesOnly: p.BatteriesOnly, FullWithin: p.FullWithin().Seconds(), Return: float64(p.returnPerMille) / 10,
 	}
 	if d.Under, d.Over = p.Tolerance(); p.Shape == plan.Line {
-		d.Full = r.Full().Hz()
+		d.Full = p.Side.Hz(r.Full())
 	}
 	return d
 }

@@ -23,9 +23,19 @@ func WidestEnvelope(lease time.Duration) plan.Envelope {
 	}
 }
 
+// CheckSide says why a fleet of the given side cannot sell the product, if it cannot.
+func (p Product) CheckSide(fleet plan.Side) error {
+	if p.Side != fleet {
+		return fmt.Errorf("%v answers a %s in frequency, and this fleet answers a %s: sell it from a cluster of its own, as docs/selling.md shows", p, p.Side.Event(), fleet.Event())
+	}
+	return nil
+}
+
 // CheckEnvelope says why devices with the envelope would refuse the terms, if they would.
 func (t Terms) CheckEnvelope(e plan.Envelope) error {
 	switch rules, nominal := t.Product.Rules, e.Band().Nominal(); {
+	case t.Product.Side != e.Side:
+		return t.Product.CheckSide(e.Side)
 	case plan.NominalNear(rules.Trigger()) != nominal:
 		return fmt.Errorf("%v is for a grid at %g Hz, and this fleet's is at %g Hz", t.Product, plan.NominalNear(rules.Trigger()).Hz(), nominal.Hz())
 	case t.Product.name != "" && t.Widen(e) != e:

@@ -19,7 +19,9 @@ type Product struct {
 	name string // empty for Static and Droop
 	// Shape is that of the sum of the homes' curves: all of the share from the trigger down, or a line.
 	Shape plan.Shape
+	// Rules are mirrored if Side is [plan.High].
 	Rules plan.Rules
+	Side  plan.Side
 	// BatteriesOnly keeps switched loads from being given shares.
 	BatteriesOnly bool
 	// Endurance, unless zero, takes the place of the contract's sustain time.
@@ -41,7 +43,12 @@ var (
 		Name: "nordic-fcr-d-up", Trigger: 49.9, Full: 49.5, Manner: "follow", Release: 49.95,
 		Endurance: 20 * 60, BatteriesOnly: true, FullWithin: 7.5, Under: 5, Over: 20,
 	})
-	// StaticFCRDUp is their static kind. It lasts a minute longer than their test of endurance.
+	// FCRDDown is its mirror image, for over-frequency.
+	FCRDDown = preset(Definition{
+		Name: "nordic-fcr-d-down", Side: "high", Trigger: 50.1, Full: 50.5, Manner: "follow", Release: 50.05,
+		Endurance: 20 * 60, FullWithin: 7.5, Under: 5, Over: 20,
+	})
+	// StaticFCRDUp is their static kind upwards. It lasts a minute longer than their test of endurance.
 	StaticFCRDUp = preset(Definition{
 		Name: "nordic-fcr-d-up-static", Trigger: 49.9, Full: 49.5, Manner: "ease", Release: 49.95,
 		Endurance: 31 * 60, FullWithin: 7.5, Return: 2.5, Under: 5, Over: 10,
@@ -53,7 +60,7 @@ var (
 
 	// Presets are the products that can be given by name. docs/selling.md says how they differ from the operators' own words.
 	// Books store only a preset's name, so a released one must never change.
-	Presets = []Product{Static, Droop, FCRDUp, StaticFCRDUp, NordicFFR, GBStaticFFR}
+	Presets = []Product{Static, Droop, FCRDUp, StaticFCRDUp, NordicFFR, GBStaticFFR, FCRDDown}
 )
 
 func preset(d Definition) Product {
@@ -126,7 +133,7 @@ func (p Product) Tolerance() (under, over int) {
 
 // Append appends the encoded product to b. Static and Droop take one byte.
 func (p Product) Append(b []byte) []byte {
-	if b = wire.Flags(b, p.Shape == plan.Line, p.name != "", p.BatteriesOnly); p.name == "" {
+	if b = wire.Flags(b, p.Shape == plan.Line, p.name != "", p.BatteriesOnly, p.Side == plan.High); p.name == "" {
 		return b
 	}
 	b = wire.Millis(wire.Millis(checkin.AppendRules(wire.Bytes(b, p.name), p.Rules), p.Endurance), p.fullWithin)
@@ -135,9 +142,12 @@ func (p Product) Append(b []byte) []byte {
 
 // ReadProduct reads what [Product.Append] wrote.
 func ReadProduct(r *wire.Reader) (p Product) {
-	var line, named bool
-	if r.Flags(&line, &named, &p.BatteriesOnly); line {
+	var line, named, high bool
+	if r.Flags(&line, &named, &p.BatteriesOnly, &high); line {
 		p.Shape = plan.Line
+	}
+	if high {
+		p.Side = plan.High
 	}
 	if named {
 		p.name, p.Rules, p.Endurance, p.fullWithin = string(r.Bytes()), checkin.ReadRules(r), r.Millis(), r.Millis()

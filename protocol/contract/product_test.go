@@ -32,7 +32,7 @@ func TestAnUnsafeProductIsRefusedWithTheReason(t *testing.T) {
 	for reason, spoil := range map[string]func(*Definition){
 		"no grid's":            func(d *Definition) { d.Nominal = 400 },
 		"no dip":               func(d *Definition) { d.Nominal = 50 },
-		"only a fall":          func(d *Definition) { d.Side = "high" },
+		"no rise":              func(d *Definition) { d.Side = "high" },
 		"split one dip":        func(d *Definition) { d.Release = 59.86 },
 		"never see it":         func(d *Definition) { d.Release = 59.99 },
 		"too steep":            func(d *Definition) { d.Full = 59.8 },

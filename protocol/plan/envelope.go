@@ -9,6 +9,8 @@ import (
 // An Envelope is what a device's credential allows a server to ask of it,
 // besides its rating. Only the authority can widen it (promise 9).
 type Envelope struct {
+	// Side is the fleet's. No widening changes it. Under [High], Trigger is mirrored like every other frequency.
+	Side Side `json:",omitempty"`
 	// Trigger is the highest frequency at which a response may start. It also sets the fleet's [Band].
 	Trigger unit.Millihertz
 	// Fallback is the most that the device delivers without a valid plan.

@@ -24,7 +24,7 @@ func (m *Meter) holdsRefused() bool {
 
 // send posts a stretch, and tells the cluster whether to raise the alarm for refused dips.
 func (m *Meter) send(ctx context.Context, s stretch) error {
-	trace := s.trace()
+	trace := s.trace(m.Side)
 	trace.HoldsRefused = m.unrecorded || m.holdsRefused()
 	return m.Post(ctx, trace)
 }
@@ -58,7 +58,7 @@ func (m *Meter) keepRefused(s stretch) bool {
 	if err == nil || !m.unrecorded {
 		lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
 		m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
-			"refused_date", s.samples[first].at.Time(), "lowest_hz", lowest.f.Hz(), "recording", path, "error", err)
+			"refused_date", s.samples[first].at.Time(), "lowest_hz", m.Side.Hz(lowest.f), "recording", path, "error", err)
 	}
 	m.unrecorded = err != nil
 	return err == nil
@@ -108,7 +108,7 @@ func (m *Meter) record(s stretch) (path string, err error) {
 	}
 	text := []byte("t,hz\n")
 	for _, sample := range s.samples {
-		text = fmt.Appendf(text, "%s,%.3f\n", sample.at.Time().Format(time.RFC3339Nano), sample.f.Hz())
+		text = fmt.Appendf(text, "%s,%.3f\n", sample.at.Time().Format(time.RFC3339Nano), m.Side.Hz(sample.f))
 	}
 	path = filepath.Join(dir, fmt.Sprintf("%d-%d.csv", s.samples[0].at.Time().UnixMilli(), s.run().boot))
 	return path, durable.Replace(durable.OS, path, text)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/core/nordic"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -17,8 +18,12 @@ import (
 func (r *Result) FileName(area string) string {
 	const minute = "20060102T1504"
 	start := r.Start.UTC()
-	return fmt.Sprintf("%s_FcrdUp_%s_%s_UTC_%s-%s_%dms_%s.csv", r.Region, r.Name, area,
+	return fmt.Sprintf("%s_%s_%s_%s_UTC_%s-%s_%dms_%s.csv", r.Region, r.service(), r.Name, area,
 		start.Format(minute), start.Add(r.Signal.Length()).Format(minute), nordic.Step.Milliseconds(), start.Format("20060102"))
+}
+
+func (r *Result) service() string {
+	return [...]string{plan.Low: "FcrdUp", plan.High: "FcrdDo"}[r.Side]
 }
 
 // CSV returns the log in the Nordic operators' columns. Powers are in megawatts, and export is positive.
@@ -27,11 +32,12 @@ func (r *Result) CSV() []byte {
 	out := csv.NewWriter(&b)
 	out.UseCRLF = true
 	// A buffer takes everything, so there is no error.
-	_ = out.Write([]string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_FcrdUp", "ContStatus_FcrdUp", "Activated_FcrdUp"})
+	_ = out.Write([]string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_" + r.service(), "ContStatus_" + r.service(), "Activated_" + r.service()})
 	mw := func(w unit.Watts) string { return fmt.Sprintf("%.6f", w.MW()) }
 	for i, response := range r.Response {
 		since := time.Duration(i) * nordic.Step
-		hz := fmt.Sprintf("%.3f", r.Signal.At(since).Hz())
+		hz := fmt.Sprintf("%.3f", r.Side.Hz(r.Signal.At(since)))
+		response = r.Side.Draw(response)
 		_ = out.Write([]string{r.Start.Add(since).UTC().Format("20060102T150405.000"), mw(response - r.Baseline), hz, hz, mw(-r.Baseline), mw(r.Capacity), "1", mw(response)})
 	}
 	out.Flush()

@@ -14,6 +14,7 @@ import (
 	"prearm/internal/core/nordic"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 )
@@ -49,6 +50,8 @@ type Result struct {
 	nordic.Log
 	Region, Product string
 	Start           time.Time
+	// Side is the product's. The signal and the response are as homes saw them, in its mirror.
+	Side plan.Side `json:",omitempty"`
 	// Homes is how many reported, and Baseline what those drew beforehand.
 	Homes    int
 	Baseline unit.Watts
@@ -90,7 +93,7 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	}
 	return Result{
 		Log:    nordic.Log{Test: test, Capacity: region.Share, Response: log.Response},
-		Region: p.Region, Product: region.Product.String(), Start: played.Start, Homes: log.Homes, Baseline: log.Baseline,
+		Region: p.Region, Product: region.Product.String(), Side: region.Product.Side, Start: played.Start, Homes: log.Homes, Baseline: log.Baseline,
 	}, nil
 }
 

@@ -69,7 +69,7 @@ type Export struct {
 const maxStep = 2 * time.Second
 
 // services are the Nordic operators' names for the presets.
-var services = map[string]string{contract.FCRDUp.String(): "FcrdUp", contract.StaticFCRDUp.String(): "FcrdUp", contract.NordicFFR.String(): "Ffr"}
+var services = map[string]string{contract.FCRDUp.String(): "FcrdUp", contract.StaticFCRDUp.String(): "FcrdUp", contract.NordicFFR.String(): "Ffr", contract.FCRDDown.String(): "FcrdDo"}
 
 // Write writes the export from a log, a line at a time.
 func (x *Export) Write(w io.Writer, l Log) error {

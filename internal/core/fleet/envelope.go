@@ -55,7 +55,7 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 	s.Config.Widening = &Widening{w, signed}
 	s.Config.Rollout.Revision++
 	s.watch()
-	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Trigger, e.LeastSustain, e.LongestSustain(), e.Timed), nil
+	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Side.Frequency(e.Trigger), e.LeastSustain, e.LongestSustain(), e.Timed), nil
 }
 
 // watch tells the books how to find events from now on, by the envelope and the schedule.

@@ -93,7 +93,7 @@ var kinds = []kind{
 	// The books
 	{
 		when: "Measure Trips", with: "Run HoldsRefused MustAgree", needs: Meter, subject: about("meter/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return s.measure(c, s.Time) },
+		do: func(s *State, c *Command) (string, *Refusal) { return s.measure(c, s.Time, s.Config.Envelope.Side) },
 	},
 	{when: "Replace", subject: about("meter/"), do: (*State).replaceTrace},
 	{when: "Link", subject: about("clock/"), do: func(s *State, c *Command) (string, *Refusal) { return s.link(c.Link) }},

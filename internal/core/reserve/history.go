@@ -5,6 +5,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/trend"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -41,16 +42,17 @@ func AddFrequency(m *fleet.Minute, trace settlement.Trace) {
 }
 
 // History returns the answer to a query as the API gives it.
-func History(q trend.Query, past fleet.Past) api.History {
+func History(q trend.Query, past fleet.Past, side plan.Side) api.History {
 	h := api.History{Step: api.InSeconds(q.Step()), Reserve: []api.PastReserve{}, Frequency: []api.PastFrequency{}}
 	for _, b := range past.Reserve {
 		h.Reserve = append(h.Reserve, api.PastReserve{
 			From: b.From.Time(), Armed: unit.Watts(b.Mean(0)), ArmedLowest: unit.Watts(b.Lowest), Share: unit.Watts(b.Mean(1)), Offered: unit.Watts(b.Mean(2)),
 		})
 	}
-	hz := func(millihertz int64) float64 { return unit.Millihertz(millihertz).Hz() }
+	hz := func(millihertz int64) float64 { return side.Hz(unit.Millihertz(millihertz)) }
 	for _, b := range past.Frequency {
-		h.Frequency = append(h.Frequency, api.PastFrequency{From: b.From.Time(), Mean: hz(b.Mean(0)), Lowest: hz(b.Lowest), Highest: hz(b.Highest)})
+		one, other := hz(b.Lowest), hz(b.Highest)
+		h.Frequency = append(h.Frequency, api.PastFrequency{From: b.From.Time(), Mean: hz(b.Mean(0)), Lowest: min(one, other), Highest: max(one, other)})
 	}
 	return h
 }

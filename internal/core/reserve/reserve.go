@@ -42,7 +42,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range config.Regions() {
 		sold := rollout.Due.ProductOf(name)
-		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Shape, sold.Rules), Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {

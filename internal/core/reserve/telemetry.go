@@ -35,6 +35,8 @@ func Telemetry(region string, sold contract.Contract, owing settlement.Owing, re
 			t.Activated, t.ActivatedAge, t.Estimated = e.Delivered, e.Age, true
 		}
 	}
+	side := terms.Product.Side
+	t.Baseline, t.Activated = side.Draw(t.Baseline), side.Draw(t.Activated)
 	if t.Power = t.Baseline + t.Activated; t.Held > 0 {
 		t.Endurance = api.InSeconds(endurance)
 	}

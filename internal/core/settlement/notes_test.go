@@ -8,6 +8,7 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -43,7 +44,7 @@ func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
 	}
 	revision, records := &Revision{Event: theDip, Longest: time.Minute}, fold(x.Extract)
 	revision.Limit(records)
-	lines := strings.Split(string(export(t, CSV, Rows(revision, "north", records))), "\n")[1:]
+	lines := strings.Split(string(export(t, CSV, Rows(revision, "north", records, plan.Low))), "\n")[1:]
 	for i := range want {
 		if !strings.HasSuffix(lines[i], want[i]) {
 			t.Errorf("%s should end in %s", lines[i], want[i])
@@ -60,7 +61,7 @@ func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
 func TestTheSeriesShowsTheWayBackAndTheScoreLeavesItOut(t *testing.T) {
 	plain, held := chartOf(contract.Static, step(1, 7, 3000, 21, 200*time.Millisecond)), chartOf(contract.Static, heldOn(1, 21))
 	var b strings.Builder
-	if err := held.WriteCSV(&b); err != nil {
+	if err := held.WriteCSV(&b, plan.Low); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []string{",-0.000700,0.002300,1,0.000000\n2027-01-15T08:00:30.000Z,", ":30.000Z,50.000,-0.000700,0.002300,1,0.003000\n"} {

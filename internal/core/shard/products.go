@@ -44,12 +44,12 @@ func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
 	switch product := &s.assignment.Terms.Product; {
 	case product.BatteriesOnly && a.Switched:
 		return false
-	case product.Rules == plan.Rules{} && !s.assignment.Widening.Needed:
+	case product.Rules == plan.Rules{} && product.Side == plan.Low && !s.assignment.Widening.Needed:
 		return true
 	case q.AckOnly: // it has no telemetry, so the last request's verdict stands
 		return a.Offer > 0
 	default:
-		return q.Telemetry.Given && (!s.assignment.Widening.Needed || !s.lacksWidening(q))
+		return q.Telemetry.Given && q.Telemetry.Side == product.Side && (!s.assignment.Widening.Needed || !s.lacksWidening(q))
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *Server) clockRoutes() {
 func (s *Server) readClock(context.Context, *struct{}) (*body[api.NodeClock], error) {
 	clocks := s.cfg.Clocks()
 	answer := api.NodeClock{Reading: api.Reading{Clock: strconv.FormatUint(clocks.Clock, 16), Millis: int64(timeline.MillisOf(clocks.At))}}
-	answer.Trigger = s.cfg.FleetConfig().Band().Trigger().Hz()
+	answer.Trigger = s.side().Hz(s.cfg.FleetConfig().Band().Trigger())
 	for _, node := range s.cfg.FleetConfig().Topology.Members() {
 		answer.Nodes = append(answer.Nodes, node.API)
 	}

@@ -23,6 +23,7 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
+	"prearm/protocol/plan"
 )
 
 func details(faults []api.Fault) []error {
@@ -47,6 +48,9 @@ type admitted struct {
 }
 
 func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.Enrolment], error) {
+	if i := slices.IndexFunc(in.Body.Devices, func(a api.Applicant) bool { return a.Kind.Switched() }); i >= 0 && s.side() == plan.High {
+		return nil, invalid("%q is a %v, and this fleet answers rises in frequency, which only a battery can", in.Body.Devices[i].Name, in.Body.Devices[i].Kind)
+	}
 	members, err := onLeader(ctx, s, enrolmentCall, s.admit, *in)
 	if err != nil {
 		return nil, err

@@ -27,11 +27,14 @@ func (s *Server) envelopeRoutes() {
 		})
 }
 
+// side returns the mirror through which every frequency and baseline passes, on its way in or out.
+func (s *Server) side() plan.Side { return s.cfg.FleetConfig().Envelope.Side }
+
 func envelopeOf(config *fleet.Config) api.FleetEnvelope {
-	band := config.Band()
+	band, side := config.Band(), config.Envelope.Side
 	e := api.FleetEnvelope{
 		Envelope: api.EnvelopeOf(config.Widest(), plan.Curve{}), Presets: []string{},
-		Nominal: band.Nominal().Hz(), Trigger: band.Trigger().Hz(), Release: band.Release().Hz(),
+		Nominal: band.Nominal().Hz(), Trigger: side.Hz(band.Trigger()), Release: side.Hz(band.Release()),
 	}
 	if config.Widening != nil {
 		e.Widened = config.Widening.Issued.Time()

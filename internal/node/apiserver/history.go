@@ -40,7 +40,7 @@ func (s *Server) history(ctx context.Context, in *historyQuery) (*body[api.Histo
 	}
 	q := trend.Query{From: span.From, To: span.To, Now: s.now()}
 	past, err := s.cfg.Fleet.Past(ctx, fleet.HistoryQuery{Query: q, Region: in.Region})
-	return reply(reserve.History(q, past), err)
+	return reply(reserve.History(q, past, s.side()), err)
 }
 
 // response gives all callers in one second the same answer.

@@ -57,7 +57,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	now := c.now()
 	if trace, err := c.cfg.Fleet.Frequency(ctx, 0); err == nil && len(trace) > 0 {
 		last := trace[len(trace)-1]
-		m.gauge("frequency_hertz", "The reference meter's latest reading.", last.Frequency.Hz())
+		m.gauge("frequency_hertz", "The reference meter's latest reading.", c.side().Hz(last.Frequency))
 		m.gauge("meter_age_seconds", "How old that reading is.", now.Sub(last.At).Seconds())
 	}
 	if meter, err := c.cfg.Fleet.MeterState(ctx); err == nil {

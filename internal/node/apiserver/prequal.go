@@ -48,5 +48,5 @@ func (s *Server) testLog(ctx context.Context, in *testLogQuery) (*body[api.TestL
 			return nil, err
 		}
 	}
-	return reply(api.TestLog{Homes: log.Homes, Baseline: log.Baseline(), Response: log.Response(api.TestStep)}, nil)
+	return reply(api.TestLog{Homes: log.Homes, Baseline: s.side().Draw(log.Baseline()), Response: log.Response(api.TestStep)}, nil)
 }

@@ -36,7 +36,7 @@ func (s *Server) telemetry(ctx context.Context, _ *struct{}) (*body[api.Telemetr
 		trace, _ := s.cfg.Fleet.Frequency(brief, now.Add(-freshSample))
 		for _, sample := range trace {
 			if sample.At <= now.Add(unit.MeterTolerance) {
-				t.Hz = sample.Frequency.Hz()
+				t.Hz = s.side().Hz(sample.Frequency)
 			}
 		}
 	})

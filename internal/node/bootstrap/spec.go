@@ -74,6 +74,9 @@ func (s EnvelopeSpec) apply(e plan.Envelope, sold contract.Contract, devices int
 		e.Hold = s.Sustain + plan.RestoreWindow
 	}
 	for _, p := range slices.AppendSeq(append([]contract.Product{sold.Product}, s.Products...), maps.Values(sold.Products)) {
+		if err := p.CheckSide(e.Side); err != nil {
+			return e, err
+		}
 		if p != contract.Static && p != contract.Droop {
 			e = terms.Under(p).Widen(e)
 		}

@@ -67,7 +67,9 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 		return p, err
 	}
 	var parts [][]settlement.Row
-	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) { parts = append(parts, settlement.Rows(r, t.Region, records)) })
+	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
+		parts = append(parts, settlement.Rows(r, t.Region, records, s.FleetConfig().Envelope.Side))
+	})
 	rows := slices.Concat(parts...)
 	if err == nil && p.sliced {
 		rows, err = s.sorted(ctx, p.Cut, rows)

@@ -6,8 +6,20 @@ import { ahead, dayOf, minute, timeOfDay } from "./time.js";
 // The frequencies at which the fleet's events begin and end, and the presets that it may sell. The watch keeps them current.
 export const envelope = { nominal_hz: 50, trigger_hz: 49.8, release_hz: 49.85, presets: ["static", "droop"] };
 
-export const hertz = { text: (hz) => `${fixed(hz, 3)} Hz`, range: (min, max) => covering(envelope.trigger_hz - 0.08, envelope.nominal_hz + 0.05)(min, max) };
-export const thresholds = () => [{ at: envelope.release_hz, label: "release" }, { at: envelope.trigger_hz, label: "trigger", below: true }];
+// rises says that the fleet answers a rise in frequency, and not a dip.
+export const rises = () => envelope.trigger_hz > envelope.nominal_hz;
+
+/** The frequency that is so much further into an event than another. @param {number} hz @param {number} by */
+export const deeper = (hz, by) => (rises() ? hz + by : hz - by);
+
+/** Whether a frequency is further into an event than a level. @param {number} hz @param {number} level */
+export const beyond = (hz, level) => (rises() ? hz > level : hz < level);
+
+/** The least and the greatest of some numbers. @param {number[]} all @returns {[number, number]} */
+const ends = (all) => [Math.min(...all), Math.max(...all)];
+
+export const hertz = { text: (hz) => `${fixed(hz, 3)} Hz`, range: (min, max) => covering(...ends([deeper(envelope.trigger_hz, 0.08), deeper(envelope.nominal_hz, -0.05)]))(min, max) };
+export const thresholds = () => [{ at: envelope.release_hz, label: "release", below: rises() }, { at: envelope.trigger_hz, label: "trigger", below: !rises() }];
 
 /** @typedef {{trigger_hz: number, full_hz?: number}} Levels a product's frequencies. A step at the trigger has no full_hz. */
 
@@ -15,15 +27,15 @@ export const thresholds = () => [{ at: envelope.release_hz, label: "release" }, 
 export const DEEPEST = 30;
 
 /** Those of static, droop and fallbacks. @returns {Levels} */
-export const usualLevels = () => ({ trigger_hz: envelope.nominal_hz - 0.2, full_hz: envelope.nominal_hz - 0.5 });
+export const usualLevels = () => ({ trigger_hz: deeper(envelope.nominal_hz, 0.2), full_hz: deeper(envelope.nominal_hz, 0.5) });
 
 /** The part of its share that a product owes at a frequency. @param {Levels} levels @param {number} hz */
-export const owedAt = ({ trigger_hz, full_hz }, hz) => (hz >= trigger_hz ? 0 : full_hz ? Math.min(1, (trigger_hz - hz) / (trigger_hz - full_hz)) : 1);
+export const owedAt = ({ trigger_hz, full_hz }, hz) => (!beyond(hz, trigger_hz) ? 0 : full_hz ? Math.min(1, (trigger_hz - hz) / (trigger_hz - full_hz)) : 1);
 
 /** Every millihertz that a plot of some products' curves shows, rising. @param {Levels[]} all */
 export function frequencies(all) {
-  const low = Math.round(1000 * Math.min(...[usualLevels(), ...all].map((levels) => levels.full_hz ?? levels.trigger_hz))) - 50;
-  return Array.from({ length: Math.round(1000 * envelope.release_hz) + 51 - low }, (_, i) => (low + i) / 1000);
+  const [low, high] = ends([envelope.release_hz, ...[usualLevels(), ...all].map((levels) => levels.full_hz ?? levels.trigger_hz)]).map((hz, i) => Math.round(1000 * hz) + (i ? 50 : -50));
+  return Array.from({ length: high + 1 - low }, (_, i) => (low + i) / 1000);
 }
 
 // clock is an axis of time, in seconds since 1970.

@@ -1,7 +1,7 @@
 // One device's plan, lease and records, and what an operator can do to it.
 import { action } from "./action.js";
 import { get, post, put, remove } from "./api.js";
-import { DEEPEST, frequencies, hertz, owedAt, usualLevels } from "./axes.js";
+import { beyond, DEEPEST, frequencies, hertz, owedAt, rises, usualLevels } from "./axes.js";
 import { dialog, field } from "./dialog.js";
 import { el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
@@ -28,7 +28,7 @@ function threshold(curve) {
 
 export function describe(curve) {
   if (curve.w === 0) return "no share";
-  return curve.shape === "line" ? `${kW(curve.w)} kW on a line from ${fixed(threshold(curve), 2)} Hz` : `${kW(curve.w)} kW below ${fixed(threshold(curve), 2)} Hz`;
+  return curve.shape === "line" ? `${kW(curve.w)} kW on a line from ${fixed(threshold(curve), 2)} Hz` : `${kW(curve.w)} kW ${rises() ? "above" : "below"} ${fixed(threshold(curve), 2)} Hz`;
 }
 
 export function devicePage({ watch, user, follow, argument: id }) {
@@ -127,7 +127,7 @@ function planSummary(d) {
 
 function curveColumns(d) {
   const hz = frequencies([levelsOf(d.held?.curve)]);
-  const part = (curve, f) => (curve.shape === "line" ? owedAt(levelsOf(curve), f) : Number(f < threshold(curve)));
+  const part = (curve, f) => (curve.shape === "line" ? owedAt(levelsOf(curve), f) : Number(beyond(f, threshold(curve))));
   const line = (curve) => hz.map((f) => (curve ? (curve.w * part(curve, f)) / 1000 : null));
   return [hz, line(d.fallback), line(d.lease_left_s > 0 && d.held?.curve)];
 }

@@ -1,6 +1,6 @@
 // The page for the wall: the reserve, the grid and the cluster, now.
 import { attentionPanel } from "./alarms.js";
-import { clock, DEEPEST, envelope, frequencies, hertz, owedAt, thresholds } from "./axes.js";
+import { beyond, clock, deeper, DEEPEST, envelope, frequencies, hertz, owedAt, thresholds } from "./axes.js";
 import { clusterPanel } from "./cluster.js";
 import { el, fill, panel } from "./dom.js";
 import { recentEventsPanel } from "./events.js";
@@ -44,7 +44,7 @@ function frequencyPanel(watch) {
     const last = watch.meter.value?.at(-1);
     const age = meterAge(watch);
     fill(reading, age < METER_LIFE
-      ? el(`span.${last.hz < envelope.trigger_hz ? "active" : ""}`, { id: "hz" }, fixed(last.hz, 3), el("small", " Hz"))
+      ? el(`span.${beyond(last.hz, envelope.trigger_hz) ? "active" : ""}`, { id: "hz" }, fixed(last.hz, 3), el("small", " Hz"))
       : el("span.stale", { id: "hz" }, UNKNOWN, el("small", last ? ` ${hertz.text(last.hz)}, ${duration(age)} ago` : " no reading")));
     date(node, watch.meter, "reference meter");
     trace.draw(columns(watch.meter.value ?? [], (sample) => sample.hz), { levels: thresholds() });
@@ -76,7 +76,7 @@ function trendPanel(watch) {
 }
 
 /** Reads off the watts at each level of a product. @param {number[]} watts @param {import("./axes.js").Levels} levels @param {number} hz */
-function powerAt(watts, { trigger_hz, full_hz = trigger_hz - 0.3 }, hz) {
+function powerAt(watts, { trigger_hz, full_hz = deeper(trigger_hz, 0.3) }, hz) {
   const level = DEEPEST * owedAt({ trigger_hz, full_hz }, hz);
   return level && watts[Math.floor(level)] * (1 - (level % 1)) + watts[Math.ceil(level)] * (level % 1);
 }
