@@ -46,7 +46,4 @@ In virtual time, 1,000 to 1,800 homes, one seed: each of the four presets, a lat
 Static FCR-D in two regions of only 100 kW, where one charger is 7%, scored 4.3% in one run of two.
 Fault schedules 1 to 16, with each region changing product twice, passed at the first try. So did 1 to 20 once regions also stood down.
 
-## Over-frequency is not built
-
-`side: high` is refused. Mirroring a curve would be easy, but the product is worth having only *beside* an upward one on the same battery. That needs a second offer, plan and account for each home, and a second ledger for each region.
-The home's import limit must also bound the offer, and no driver reports one.
+[Over-frequency](over-frequency.md) has a page of its own.

@@ -11,6 +11,7 @@ import (
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/regmap"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -20,6 +21,8 @@ type ExportConfig struct {
 	// Solar is the most that the site's other generators can give. They are taken to give that, unless Meter shows otherwise.
 	Solar *unit.Watts         `yaml:"solar_w"`
 	Meter *regmap.MeterConfig `yaml:"meter"`
+	// side is High if it is the mirror image of an [ImportConfig].
+	side plan.Side
 }
 
 func (c *ExportConfig) check() error {
@@ -43,6 +46,7 @@ func plausibleWatts(w unit.Watts) bool { return w == 0 || w >= 100 && w <= devic
 // be shed or stop at any moment. See journal/sites.md.
 type connection struct {
 	limit, solar unit.Watts
+	side         plan.Side // whose mirror it is in
 
 	mu   sync.Mutex
 	taps []*tap
@@ -87,13 +91,16 @@ func (c *connection) draws() (now interval) {
 
 func (i *interval) widen(to interval) { i.least, i.most = min(i.least, to.least), max(i.most, to.most) }
 
-// watch reads the site's meter until ctx ends.
-func (c *connection) watch(ctx context.Context, read func() (unit.Watts, error)) {
+// watchMeter reads the site's meter until ctx ends.
+func watchMeter(ctx context.Context, read func() (unit.Watts, error), connections ...*connection) {
 	for clock.Sleep(ctx, idlePollInterval) {
-		if site, err := read(); err == nil {
-			c.noteMeter(&site)
-		} else {
-			c.noteMeter(nil)
+		site, err := read()
+		for _, c := range connections {
+			if err == nil {
+				c.noteMeter(new(c.side.Draw(site)))
+			} else {
+				c.noteMeter(nil)
+			}
 		}
 	}
 }
@@ -126,10 +133,11 @@ func (c *connection) otherExport() unit.Watts {
 }
 
 // bound takes a device's state, and keeps what may be asked of it within the limit. It says why, if that leaves less.
-func (t *tap) bound(e *device.Equipment, baseline, setpoint unit.Watts) (why string) {
+// beside is [driver.State.Beside], which the site's meter sees too.
+func (t *tap) bound(e *device.Equipment, baseline, setpoint, beside unit.Watts) (why string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.draw, t.asked, t.baseline = e.Draw, baseline-setpoint, baseline
+	t.draw, t.asked, t.baseline = e.Draw+beside, baseline-setpoint+beside, baseline
 	t.recent[len(t.recent)-1].widen(t.draws())
 
 	var batteries unit.Watts
@@ -152,7 +160,7 @@ func (t *tap) bound(e *device.Equipment, baseline, setpoint unit.Watts) (why str
 		least = device.OffLimits
 	}
 	if least > e.Lasting {
-		why = fmt.Sprintf("the site may export only %d W", t.limit)
+		why = fmt.Sprintf("the site may %s only %d W", way(t.side), t.limit)
 	}
 	e.Least, e.Lasting = max(e.Least, least), max(e.Lasting, least)
 	return why
@@ -204,13 +212,14 @@ func (w *withinExport) Read(ctx context.Context) (driver.State, error) {
 	if w.meter != nil {
 		site, err := w.meter.Draw()
 		if err != nil {
-			return s, fmt.Errorf("export.meter: %w", err)
+			return s, fmt.Errorf("the site's meter: %w", err)
 		}
-		others = max(s.Draw-site, 0)
+		others = max(s.Draw-w.side.Draw(site), 0)
 	}
 	room := *w.Limit - others
 	if room < 0 {
-		return s, fmt.Errorf("the rest of the site may be exporting %d W, which is over its limit: probe after dark, with export.meter set", others)
+		return s, fmt.Errorf("the rest of the site may be %sing %d W, which is over its limit: probe %s, with %[1]s.meter set",
+			way(w.side), others, [...]string{plan.Low: "after dark", plan.High: "when it draws less"}[w.side])
 	}
 	if s.MaxExport == nil || room < *s.MaxExport {
 		s.MaxExport = &room

@@ -25,14 +25,14 @@ func newSunnyHome(t *testing.T, meterIsLate bool) *sunnyHome {
 	var last unit.Watts
 	ctx, stop := context.WithCancel(context.Background())
 	t.Cleanup(stop)
-	go site.watch(ctx, func() (shown unit.Watts, _ error) {
+	go watchMeter(ctx, func() (shown unit.Watts, _ error) {
 		if shown, last = last, -h.now().delivering()-unit.Watts(h.sun.Load()); h.meterDead.Load() {
 			return 0, errors.New("no answer")
 		} else if meterIsLate {
 			return shown, nil
 		}
 		return last, nil
-	})
+	}, site)
 	h.start()
 	h.pass(lease)
 	return h
@@ -67,7 +67,7 @@ func TestDevicesShareAnExportLimit(t *testing.T) {
 	large, small, car := site.addTap(6000), site.addTap(3000), site.addTap(0)
 	least := func(of *tap, draw unit.Watts) unit.Watts {
 		e := device.Equipment{Draw: draw, Least: -of.battery, Lasting: -of.battery}
-		of.bound(&e, draw, 0)
+		of.bound(&e, draw, 0, 0)
 		return e.Least
 	}
 	if got := [...]unit.Watts{least(car, 7000), least(large, 0), least(small, 0)}; got != [...]unit.Watts{0, -2000, -1000} {

@@ -20,6 +20,7 @@ import (
 
 	"prearm/api"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -110,6 +111,7 @@ func (p *page) guard(next http.Handler) http.Handler {
 type SiteStatus struct {
 	Devices []Status      `json:"devices"`
 	Export  *ExportStatus `json:"export,omitempty"`
+	Import  *ExportStatus `json:"import,omitempty"`
 }
 
 // A view is what a page is made from.
@@ -131,7 +133,11 @@ func (p *page) render(w http.ResponseWriter, r *http.Request, agents []*agent, r
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		if v.Devices = append(v.Devices, status); a.tap != nil {
+		switch v.Devices = append(v.Devices, status); {
+		case a.tap == nil:
+		case a.side() == plan.High:
+			v.Import = a.tap.status()
+		default:
 			v.Export = a.tap.status()
 		}
 	}
@@ -147,7 +153,8 @@ func (p *page) render(w http.ResponseWriter, r *http.Request, agents []*agent, r
 		answer = struct {
 			Status
 			Export *ExportStatus `json:"export,omitempty"`
-		}{v.Devices[0], v.Export}
+			Import *ExportStatus `json:"import,omitempty"`
+		}{v.Devices[0], v.Export, v.Import}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(answer)
@@ -193,16 +200,20 @@ func (p *page) choose(w http.ResponseWriter, r *http.Request, agents []*agent) {
 
 func (p *page) setLimits(w http.ResponseWriter, r *http.Request, agents []*agent) {
 	r.Body = http.MaxBytesReader(w, r.Body, 1<<10)
-	if r.ParseForm() != nil || len(r.PostForm) == 0 || len(agents) > 1 {
+	if r.ParseForm() != nil || len(r.PostForm) == 0 || slices.ContainsFunc(agents[1:], func(a *agent) bool { return a.credential.Name != agents[0].credential.Name }) {
 		http.Error(w, "post the limits as a form, and if there are several devices, name one with ?device=NAME", http.StatusBadRequest)
 		return
 	}
-	a := agents[0]
-	var refusal, unsaved error
+	var after Status
+	var failed, refusal, unsaved error
 	p.choosing <- struct{}{}
-	after, failed := a.ask(p.running, func(now unit.Instant) { refusal = a.changeLimits(now, r.PostForm) })
+	for _, a := range agents { // two, for a battery that is in two fleets
+		if failed == nil {
+			after, failed = a.ask(p.running, func(now unit.Instant) { refusal = a.changeLimits(now, r.PostForm) })
+		}
+	}
 	if failed == nil && refusal == nil {
-		unsaved = a.saveLimits(after.Limits)
+		unsaved = agents[0].saveLimits(after.Limits)
 	}
 	<-p.choosing
 	switch {

@@ -14,6 +14,8 @@ import (
 	"prearm/api"
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/sunspec"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -52,6 +54,17 @@ type Findings struct {
 
 	// Refusals are the reasons why the equipment cannot keep the promise.
 	Refusals []string `json:"refusals"`
+
+	// shared says that two devices take turns at the equipment.
+	shared bool
+}
+
+// longestRead is SlowestRead, and any wait behind another device's.
+func (f *Findings) longestRead() time.Duration {
+	if f.shared {
+		return 2 * f.SlowestRead.Duration()
+	}
+	return f.SlowestRead.Duration()
 }
 
 // actuation returns the part of the second that is not left for the readings. A battery's rise counts twice:
@@ -61,7 +74,10 @@ func (f *Findings) actuation() time.Duration {
 	if !f.Switched {
 		rise *= 2
 	}
-	return f.SlowestRead.Duration() + rise + sensorAllowance
+	if f.shared {
+		rise += f.SlowestRead.Duration() // the command too waits its turn
+	}
+	return f.longestRead() + rise + sensorAllowance
 }
 
 // Response returns the longest time from a crossing to full power.
@@ -82,8 +98,8 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if err != nil {
 		return Findings{}, err
 	}
-	dir := folder(c.State)
-	if err := dir.isOwn(credential.ID); err != nil {
+	dir, owners, side := folder(c.State), c.ownersFolder(), credential.Envelope.Side
+	if err := dir.isOwn(credential.ID); err != nil && c.beside == nil {
 		return Findings{}, err
 	}
 	lock, _, err := dir.openState(credential.ID)
@@ -94,23 +110,31 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if dir.loadKept(credential).Revocation != nil {
 		return Findings{}, errors.New("this device has been revoked: enrol it under a new name, with a new key")
 	}
-	if dir.optedOut() {
-		return Findings{}, fmt.Errorf("the owner has opted out, and a probe moves the equipment: ask them to opt in, or to remove %s", dir.path(optOutFile))
+	if owners.optedOut() {
+		return Findings{}, fmt.Errorf("the owner has opted out, and a probe moves the equipment: ask them to opt in, or to remove %s", owners.path(optOutFile))
 	}
-	limits, err := dir.limits(c.Owner)
+	limits, err := owners.limits(c.Owner)
 	if err != nil {
-		return Findings{}, fmt.Errorf("%w, or remove %s", err, dir.path(limitsFile))
+		return Findings{}, fmt.Errorf("%w, or remove %s", err, owners.path(limitsFile))
 	}
 	sensor, equipment, err := c.open(credential.Kind)
 	if err != nil {
 		return Findings{}, err
 	}
-	tried, meter := equipment, c.Export.openMeter()
+	tried, limit := equipment, c.limit(side)
+	if side == plan.High {
+		tried = newSharedBattery(equipment).seenBy(side)
+	}
+	meter := limit.openMeter()
 	if meter != nil {
 		defer meter.Close()
 	}
-	if c.Export != nil {
-		tried = &withinExport{Equipment: equipment, ExportConfig: c.Export, meter: meter}
+	if limit != nil {
+		tried = &withinExport{Equipment: tried, ExportConfig: limit, meter: meter}
+	}
+	// The probe of the battery's other side may have only just let go.
+	if c.Down != nil && !clock.Sleep(ctx, min(time.Until(c.lastOnEither(folder.handedBack).Add(resumeTimeout)), resumeTimeout)) {
+		return Findings{}, errors.Join(ctx.Err(), sensor.Close(), equipment.Close())
 	}
 	f, err := probe(ctx, sensor, tried, credential.Applicant, limits)
 	if err := errors.Join(err, sensor.Close(), equipment.Close()); err != nil {
@@ -118,6 +142,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	}
 	if inverter, is := equipment.(*sunspec.Inverter); is {
 		f.ShowsStatus = inverter.ShowsStatus()
+	}
+	if f.shared = c.Down != nil; f.shared {
+		f.judgeSpeed()
 	}
 	f.Hardware = c.fingerprint(credential.Rating)
 	text, err := json.MarshalIndent(f, "", "  ")
@@ -143,11 +170,15 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 		return f, err
 	}
 	f.judgeSensor(readings)
+	f.judgeSpeed()
+	return f, nil
+}
+
+func (f *Findings) judgeSpeed() {
 	if len(f.Refusals) == 0 && f.Response() > maxResponseDelay {
 		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment, its power meter and the margin; the limit is %v",
 			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
 	}
-	return f, nil
 }
 
 func (f folder) passedProbe(hardware string) (*Findings, error) {

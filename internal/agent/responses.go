@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -18,7 +19,7 @@ const responsesKept = 100
 type Response struct {
 	Start     time.Time   `json:"start"`
 	Length    api.Seconds `json:"length_s"`
-	LowestHz  float64     `json:"lowest_hz"`
+	LowestHz  float64     `json:"lowest_hz"` // the highest, on the high side
 	Peak      unit.Watts  `json:"peak_w"`
 	WattHours float64     `json:"energy_wh"`
 	// Unread is the time for which the equipment did not answer, and no energy is counted.
@@ -30,6 +31,7 @@ type Response struct {
 // A responseLog has the latest responses, newest first.
 type responseLog struct {
 	list    []Response
+	side    plan.Side
 	running bool
 	noted   unit.Instant
 }
@@ -39,13 +41,13 @@ func (l *responseLog) note(now unit.Instant, wall time.Time, held bool, f unit.M
 	if l.running {
 		r, elapsed := &l.list[0], now.Sub(l.noted)
 		r.Length += api.InSeconds(elapsed)
-		r.LowestHz, r.Peak, r.Unfinished = min(r.LowestHz, f.Hz()), max(r.Peak, gives), held
+		r.LowestHz, r.Peak, r.Unfinished = l.side.Hz(min(l.side.Frequency(unit.FromHz(r.LowestHz)), f)), max(r.Peak, gives), held
 		r.WattHours += float64(gives) * elapsed.Hours()
 		if unread {
 			r.Unread += api.InSeconds(elapsed)
 		}
 	} else if held {
-		l.list = slices.Insert(l.list[:min(len(l.list), responsesKept-1)], 0, Response{Start: wall, LowestHz: f.Hz(), Unfinished: true})
+		l.list = slices.Insert(l.list[:min(len(l.list), responsesKept-1)], 0, Response{Start: wall, LowestHz: l.side.Hz(f), Unfinished: true})
 	}
 	changed := held != l.running
 	l.running, l.noted = held, now

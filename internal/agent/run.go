@@ -14,10 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"prearm/api"
 	"prearm/internal/agent/driver/sunspec"
 	"prearm/internal/agent/flash"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -26,22 +28,26 @@ type site struct {
 	agents []*agent
 	sensor Sensor
 	feeds  []sensorFeed
-	// connection is nil if there is no export limit.
-	connection *connection
-	opened     []io.Closer
+	// connections has one for each side on which the site has a limit.
+	connections []*connection
+	// batteries are those that are in two fleets, by their owners' folders.
+	batteries map[folder]*sharedBattery
+	opened    []io.Closer
 }
 
 // Run runs a file's devices until ctx ends. Only a mistake in their files stops it from
 // starting; a missing network, sensor or disk does not.
 func Run(ctx context.Context, c Config, log *slog.Logger) (err error) {
-	var s site
+	s := site{batteries: map[folder]*sharedBattery{}}
 	defer func() {
 		for _, opened := range slices.Backward(s.opened) {
 			err = errors.Join(err, opened.Close())
 		}
 	}()
-	if c.Export != nil {
-		s.connection = &connection{limit: *c.Export.Limit, solar: *c.Export.Solar}
+	for _, side := range []plan.Side{plan.Low, plan.High} {
+		if l := c.limit(side); l != nil {
+			s.connections = append(s.connections, &connection{limit: *l.Limit, solar: *l.Solar, side: side})
+		}
 	}
 	for i, d := range c.Each() {
 		if err := s.add(d, i == c.sensorDevice(), log); err != nil {
@@ -59,9 +65,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) (err error) {
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close
 	var shared, devices sync.WaitGroup
 	shared.Go(func() { shareSensor(running, s.sensor, s.feeds) })
-	if meter := c.Export.openMeter(); meter != nil {
+	if meter := cmp.Or(c.limit(plan.Low), c.limit(plan.High)).openMeter(); meter != nil {
 		s.opened = append(s.opened, meter)
-		shared.Go(func() { s.connection.watch(running, meter.Draw) })
+		shared.Go(func() { watchMeter(running, meter.Draw, s.connections...) })
 	}
 	for _, a := range s.agents {
 		a.log.Info("started", "page", "http://"+listener.Addr().String())
@@ -79,16 +85,19 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	credential, dir := start.credential, folder(c.State)
-	if slices.ContainsFunc(s.agents, func(a *agent) bool { return a.credential.Name == credential.Name }) {
+	credential, dir, owners := start.credential, folder(c.State), c.ownersFolder()
+	if !start.second && slices.ContainsFunc(s.agents, func(a *agent) bool { return a.credential.Name == credential.Name }) {
 		return fmt.Errorf("%s is listed twice: give each device its own credential", credential.Name)
 	}
 	feed := make(sensorFeed, 1)
 	w := world{
 		clock: clock.System{}, log: log.With("device", credential.Name), sensor: feed, udp: overUDP,
-		saveOptOut: dir.setOptedOut, markHolding: dir.markHolding, markLate: dir.markLate, saveResponses: dir.saveResponses,
+		saveOptOut: owners.setOptedOut, markHolding: dir.markHolding, markLate: dir.markLate, saveResponses: dir.saveResponses,
 		saveKept:   func(kept handshake.Kept) error { return dir.saveKept(credential, kept) },
-		saveLimits: func(l Limits) error { return dir.writeJSON(limitsFile, chosenLimits{l, c.Owner}) },
+		saveLimits: func(l Limits) error { return owners.writeJSON(limitsFile, chosenLimits{l, c.Owner}) },
+	}
+	if credential.Envelope.Side == plan.High {
+		w.log = w.log.With("side", plan.High)
 	}
 	if len(credential.HTTPS) > 0 {
 		w.https = overHTTPS()
@@ -105,28 +114,47 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 		s.opened, w.save = append(s.opened, ring), ring.Save
 	}
 
-	if w.equipment, err = c.openEquipment(credential.Kind); err != nil {
+	if w.equipment, err = s.equip(c, credential, probed, withSensor); err != nil {
 		return err
 	}
-	s.opened = append(s.opened, w.equipment)
-	if inverter, is := w.equipment.(*sunspec.Inverter); is && probed.ShowsStatus {
-		inverter.ExpectStatus()
-	}
-	if withSensor {
-		if s.sensor, err = c.sensorBeside(w.equipment); err != nil {
-			return err
-		}
-		s.opened = append(s.opened, s.sensor)
-	}
-	if s.connection != nil {
+	for _, connection := range s.connections {
 		var battery unit.Watts
 		if c.Battery != nil {
 			battery = credential.Rating
 		}
-		w.tap = s.connection.addTap(battery)
+		if connection.side == credential.Envelope.Side {
+			w.tap = connection.addTap(battery)
+		}
 	}
 	s.agents, s.feeds = append(s.agents, newAgent(w, start)), append(s.feeds, feed)
 	return nil
+}
+
+// equip returns a device's equipment, as its side sees it.
+func (s *site) equip(c Config, credential api.Credential, probed *Findings, withSensor bool) (Equipment, error) {
+	side := credential.Envelope.Side
+	if c.beside != nil {
+		return s.batteries[c.ownersFolder()].seenBy(side), nil
+	}
+	e, err := c.openEquipment(credential.Kind)
+	if err != nil {
+		return nil, err
+	}
+	s.opened = append(s.opened, e)
+	if inverter, is := e.(*sunspec.Inverter); is && probed.ShowsStatus {
+		inverter.ExpectStatus()
+	}
+	if withSensor {
+		if s.sensor, err = c.sensorBeside(e); err != nil {
+			return nil, err
+		}
+		s.opened = append(s.opened, s.sensor)
+	}
+	if c.Down == nil && side == plan.Low {
+		return e, nil
+	}
+	s.batteries[c.ownersFolder()] = newSharedBattery(e)
+	return s.batteries[c.ownersFolder()].seenBy(side), nil
 }
 
 // setup reads all of a device's files but its state, which needs a lock.
@@ -140,14 +168,17 @@ func (c Config) setup() (setup, *Findings, error) {
 	if err != nil {
 		return setup{}, nil, err
 	}
+	probed.shared = c.Down != nil
+	owners := c.ownersFolder()
 	s := setup{
-		kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
-		credential: credential, optedOut: dir.optedOut(), responses: responseLog{list: dir.responses()}, thermometer: c.hasThermometer(),
-		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.SlowestRead.Duration(),
-		lastHeld: dir.lastHeld(), handedBack: dir.handedBack(), short: dir.shortfall(),
+		second: c.beside != nil,
+		kept:   dir.loadKept(credential), fixedGateways: c.FixedGateways,
+		credential: credential, optedOut: owners.optedOut(), responses: responseLog{list: dir.responses(), side: credential.Envelope.Side}, thermometer: c.hasThermometer(),
+		seed: rand.Uint64(), actuation: probed.actuation(), stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
+		lastHeld: c.lastOnEither(folder.lastHeld), handedBack: c.lastOnEither(folder.handedBack), short: dir.shortfall(),
 		triesCars: c.Charger != nil, justProbed: time.Since(dir.touched(probeFile)).Abs() < probedCarLife,
 	}
-	s.limits, s.limitsFault = dir.limits(c.Owner)
+	s.limits, s.limitsFault = owners.limits(c.Owner)
 	s.key, err = c.loadKey(credential)
 	return s, probed, err
 }

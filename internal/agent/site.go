@@ -16,18 +16,18 @@ import (
 // Each returns a whole file's worth of settings for each of the agent's devices.
 func (c Config) Each() []Config {
 	if len(c.Devices) == 0 {
-		return []Config{c}
+		return withDown([]Config{c})
 	}
 	each := slices.Clone(c.Devices)
 	for i := range each {
 		d := &each[i]
 		d.State = cmp.Or(d.State, filepath.Join(c.State, d.Label()))
-		d.FixedGateways, d.Frequency, d.Export = c.FixedGateways, c.Frequency, c.Export
+		d.FixedGateways, d.Frequency, d.Export, d.Import = c.FixedGateways, c.Frequency, c.Export, c.Import
 		if first := c.sensorDevice(); !c.hasSensor() && i != first && c.Devices[first].Battery != nil {
 			d.Frequency.Inverter = &c.Devices[first].Hardware
 		}
 	}
-	return each
+	return withDown(each)
 }
 
 // Label returns what a device goes by in a file with several: the name of its credential's file.
@@ -53,7 +53,7 @@ func (c Config) checkDevices() error {
 	if len(c.Devices) == 0 {
 		return nil
 	}
-	if c.Credential+c.Key+c.Profile != "" || c.Hardware != (Hardware{Frequency: c.Frequency}) || c.Owner != (Limits{}) {
+	if c.Credential+c.Key+c.Profile != "" || c.Hardware != (Hardware{Frequency: c.Frequency}) || c.Owner != (Limits{}) || c.Down != nil {
 		return errors.New("with devices, put each credential, key, piece of equipment and owner under its device, and give no profile")
 	}
 	each := c.Each()
@@ -61,7 +61,7 @@ func (c Config) checkDevices() error {
 		switch {
 		case d.Credential == "":
 			return fmt.Errorf("device %d has no credential", i+1)
-		case d.hasSensor() || d.Page != (PageConfig{}) || d.Export != nil || d.FixedGateways || d.Devices != nil || d.Profile != "":
+		case d.hasSensor() || d.Page != (PageConfig{}) || d.Export != nil || d.Import != nil || d.FixedGateways || d.Devices != nil || d.Profile != "":
 			return c.blame(d, errors.New("a device has only a credential, a key, a state, its equipment and an owner: move the rest out of devices"))
 		case slices.ContainsFunc(each[:i], func(earlier Config) bool { return filepath.Clean(earlier.State) == filepath.Clean(each[i].State) }):
 			return c.blame(d, errors.New("it would share a state folder with another: give it a state of its own"))

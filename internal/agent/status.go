@@ -26,6 +26,9 @@ type Status struct {
 	Name string           `json:"name"`
 	ID   checkin.DeviceID `json:"id"`
 	Kind checkin.Kind     `json:"kind"`
+	// Side is High for a device that answers rises in frequency, by drawing more. Second says that its battery is listed before it too.
+	Side   plan.Side `json:"side,omitempty"`
+	Second bool      `json:"-"`
 
 	Mode Mode `json:"mode"`
 	// Share is the most that may be asked for in this mode, and Until the latest
@@ -77,9 +80,9 @@ func (a *agent) status(now unit.Instant) Status {
 	mode, curve, ends := a.mode(now)
 	held, _ := a.device.Plan()
 	s := Status{
-		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind,
+		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind, Side: a.side(), Second: a.second,
 		Mode: mode, Share: curve.Watts, Version: held.Version,
-		Offer: a.device.Offer(now), Draw: a.seen.Draw, Limits: a.limits, Notes: a.notes(),
+		Offer: a.device.Offer(now), Draw: a.side().Draw(a.seen.Draw + a.seen.Beside), Limits: a.limits, Notes: a.notes(),
 		Heard: a.heard, HTTPS: a.sender.blocked, Responses: append([]Response{}, a.responses.list...),
 	}
 	s.Unsaved = a.device.Backlog()
@@ -90,13 +93,13 @@ func (a *agent) status(now unit.Instant) Status {
 		s.Until = a.clock.Wall().Add(ends.Sub(now))
 	}
 	if curve.Watts > 0 {
-		s.Threshold = curve.Threshold().Hz()
+		s.Threshold = a.side().Hz(curve.Threshold())
 	}
 	if mode == Responding {
 		s.Delivering = a.delivering()
 	}
 	if !a.sensorLate {
-		s.Hz = a.device.Frequency().Hz()
+		s.Hz = a.side().Hz(a.device.Frequency())
 	}
 	return s
 }

@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/device"
 	"prearm/internal/agent/driver"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -26,6 +27,7 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 		return err
 	}
 	room, why := limits.apply(state, limitInputs{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
+	busy := [...]string{plan.Low: "charging", plan.High: "discharging"}[state.Side]
 	t.baseline = state.Draw
 	t.Asked = min(state.Draw-room.Least, enrolled.Rating)
 	switch {
@@ -36,7 +38,9 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	case t.Asked < enrolled.Rating/4 && state.Note != "":
 		return errors.New(state.Note)
 	case t.Asked < enrolled.Rating/4 && !enrolled.Kind.Switched() && state.MaxExport != nil && *state.MaxExport < enrolled.Rating:
-		return fmt.Errorf("the inverter's or the site's limit lets it export only %d W, which leaves too little to measure: probe again while it is charging", *state.MaxExport)
+		return fmt.Errorf("the inverter's or the site's limit lets it %s only %d W, which leaves too little to measure: probe again while it is %s", way(state.Side), *state.MaxExport, busy)
+	case t.Asked < enrolled.Rating/4 && state.Side == plan.High:
+		return errors.New("the battery is already charging hard, which leaves too little to measure: probe again later")
 	case t.Asked < enrolled.Rating/4:
 		return fmt.Errorf("the equipment draws %d W, which leaves too little to measure: probe again while it is charging or heating", state.Draw)
 	}

@@ -109,7 +109,7 @@ type inverter struct {
 // RunInverter is a SunSpec battery inverter that idles unless it is commanded, until ctx ends. It tells
 // onDraw of each change in its draw.
 func RunInverter(ctx context.Context, address string, grid Grid, onDraw func(unit.Watts)) error {
-	v := &inverter{wattHours: 0.8 * batteryWattHours}
+	v := &inverter{wattHours: 0.7 * batteryWattHours}
 	copy(v.registers[:], []uint16{0x5375, 0x6e53}) // "SunS"
 	starts := []int{common, ac, control, storage, end}
 	for i, model := range []uint16{1, 701, 704, 713} {
@@ -148,8 +148,8 @@ func (v *inverter) step(now time.Time, grid Grid) unit.Watts {
 		v.revertAt = time.Time{}
 	}
 	var export unit.Watts
-	if v.registers[pointWSetEna] == 1 && v.wattHours > 0 {
-		export = min(max(unit.Watts(int32(v.long(pointWSet))), 0), InverterWatts)
+	if set := unit.Watts(int32(v.long(pointWSet))); v.registers[pointWSetEna] == 1 && (set > 0 && v.wattHours > 0 || set < 0 && v.wattHours < batteryWattHours) {
+		export = min(max(set, -InverterWatts), InverterWatts)
 	}
 	v.wattHours = max(v.wattHours-float64(export)*inverterInterval.Hours(), 0)
 	v.registers[pointW] = uint16(export)

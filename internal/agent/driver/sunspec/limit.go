@@ -36,6 +36,19 @@ func (v *Inverter) maxExport(l *layout, c control) (most *unit.Watts, err error)
 	return most, nil
 }
 
+// maxImport is the same for the battery's charging. It goes by what maxExport has read.
+func (v *Inverter) maxImport(l *layout) (most *unit.Watts) {
+	if l.capacity == 0 || v.capacityRead.IsZero() {
+		return nil
+	}
+	for _, point := range []int{capWChaRteMaxRtg, capWChaRteMax} {
+		if w, known := v.capacity.unsigned(point, capWSF); known && (most == nil || w < float64(*most)) {
+			most = new(unit.Watts(min(w, float64(unit.Megawatt))))
+		}
+	}
+	return most
+}
+
 func (v *Inverter) readCapacity(l *layout) error {
 	if time.Since(v.capacityRead) < capacityLife {
 		return nil
