@@ -37,8 +37,8 @@ func (d *device) checkNotes(event int, row history.Row, held []*report) {
 	if d.capped(event, row) {
 		want.assumed.least = min(want.assumed.least, row.Energy.Joules())
 	}
-	if !want.anyBaseline && !slices.Contains(want.baselines, int32(row.Baseline)) {
-		breaks("is settled against a baseline of %d W, but drew %d W just before it responded", row.Baseline, want.baselines[0])
+	if !want.anyBaseline && !slices.Contains(want.baselines, d.seenDraw(int32(row.Baseline))) {
+		breaks("is settled against a baseline of %d W, but drew %d W just before it responded", row.Baseline, d.seenDraw(want.baselines[0]))
 	}
 	if got := n.Assumed.Joules(); !want.assumed.has(got) {
 		breaks("its record says that %.0f J is assumed, but no meter could see %.0f to %.0f J", got, want.assumed.least, want.assumed.most)

@@ -39,6 +39,7 @@ type world struct {
 	storms      []span
 	dipsInOrder []dip
 	meterBoots  []meterBoot
+	rises       bool // see mirror.go
 	// latestReleases are the activations of a sensor that reads sensorErrorHz low.
 	latestReleases []span
 	// releases are the true frequency's, in order. Waits are reported by these.
@@ -111,6 +112,7 @@ func (w *world) derive() error {
 	if w.Duration <= 0 || len(w.Regions) == 0 {
 		return errors.New("run.json gives no duration or no regions")
 	}
+	w.turnRun()
 	if err := errors.Join(w.takeCuts(), w.takeMoves(), w.takeContracts()); err != nil {
 		return err
 	}

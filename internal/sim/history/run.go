@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"prearm/protocol/unit"
@@ -96,6 +97,9 @@ type Product struct {
 	Endurance     float64 `json:"endurance_s,omitempty"`
 	BatteriesOnly bool    `json:"batteries_only,omitempty"`
 }
+
+// Rises reports whether the fleet answers rises in frequency: its trigger is over the nominal 50 or 60 Hz.
+func (r *Run) Rises() bool { return len(r.Products) > 0 && math.Mod(r.Products[0].Trigger, 10) < 5 }
 
 // A Move says that a device's plans after some version are another region's.
 type Move struct {
