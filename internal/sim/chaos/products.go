@@ -53,3 +53,20 @@ func fillable(r scenario.Region, p contract.Product) float64 {
 	}
 	return r.Share().Percent(45).MW()
 }
+
+// Rising returns the mirror image of a drawn scenario: batteries answer rises in frequency, under nordic-fcr-d-down.
+func Rising(drawn *scenario.Scenario) *scenario.Scenario {
+	s := *drawn
+	s.Contract.Product, s.Frequency, s.Fleet.Mix = contract.FCRDDown, s.Frequency.Mirrored(), scenario.Mix{Battery: 1}
+	s.Regions, s.Amendments = slices.Clone(s.Regions), nil
+	for i, r := range s.Regions {
+		s.Regions[i].MW = r.Share().Percent(60).MW()
+	}
+	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f scenario.Fault) bool { return f.Do == scenario.Meddle })
+	for i, f := range s.Faults {
+		if f.Hz != 0 {
+			s.Faults[i].Hz = 2*s.Frequency.Nominal() - f.Hz
+		}
+	}
+	return &s
+}

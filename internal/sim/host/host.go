@@ -125,7 +125,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		zeroSet: make(chan struct{}),
 	}
 	h.stopped, h.stop = context.WithCancelCause(context.Background())
-	h.world.Store(&world{frequency: config.Scenario.Frequency, cut: make([]bool, len(config.Scenario.Regions))})
+	h.world.Store(&world{frequency: config.Scenario.Seen(), cut: make([]bool, len(config.Scenario.Regions))})
 
 	members, err := h.enroll(ctx)
 	if err != nil {
@@ -164,7 +164,7 @@ func (h *Host) change(edit func(*world)) {
 func (h *Host) SetZero(t time.Time) {
 	h.zeroOnce.Do(func() {
 		h.change(func(w *world) {
-			w.zero, w.playedAt, w.frequency = history.At(t), history.At(t), h.config.Scenario.Frequency
+			w.zero, w.playedAt, w.frequency = history.At(t), history.At(t), h.config.Scenario.Seen()
 		})
 		close(h.zeroSet) // only now, since Wait goes straight on to read it
 	})

@@ -83,7 +83,7 @@ func plots(run history.Run, s *check.Summary) map[string]plot {
 		return p
 	}
 	all := map[string]plot{
-		"frequency": overTime(frequency(s.Series.Hz)),
+		"frequency": overTime(frequency(run, s.Series.Hz)),
 		"delivered": overTime(delivered(s.Series.Fleet, contractMW(run))),
 		"reserve":   overTime(reserve(s.Series.Fleet, contractMW(run))),
 		"waiting": overTime(plot{Unit: "devices", High: 1, Lines: []line{
@@ -99,7 +99,10 @@ func plots(run history.Run, s *check.Summary) map[string]plot {
 	return all
 }
 
-func frequency(hz column) plot {
+func frequency(run history.Run, hz column) plot {
+	if run.Rises() {
+		return plot{Unit: "Hz", Digits: 3, Low: 49.95, High: 50.3, Lines: []line{{Label: "the grid", Tone: "bright", Values: hz}}}
+	}
 	return plot{
 		Unit: "Hz", Digits: 3, Low: 49.7, High: 50.05,
 		Lines:  []line{{Label: "the grid", Tone: "bright", Values: hz}},

@@ -63,6 +63,25 @@ func interpolate(points []Point, t time.Duration) float64 {
 	return a.Hz + (b.Hz-a.Hz)*float64(t-a.At)/float64(b.At-a.At)
 }
 
+// Side returns the fleet's side, which is its first product's.
+func (s *Scenario) Side() plan.Side { return s.Contract.Product.Side }
+
+// Seen returns the frequency as the fleet's devices see it.
+func (s *Scenario) Seen() Frequency {
+	if s.Side() == plan.Low {
+		return s.Frequency
+	}
+	return s.Frequency.Mirrored()
+}
+
+// Mirrored returns the trace turned about the nominal frequency, so that each dip is a rise.
+func (f Frequency) Mirrored() (turned Frequency) {
+	for _, p := range f.Points {
+		turned.Points = append(turned.Points, Point{p.At, 2*f.Nominal() - p.Hz})
+	}
+	return turned
+}
+
 // A Dip is a stretch from a crossing of the trigger to the release that ends it,
 // as a device with a perfect reading would see it.
 type Dip struct {
@@ -78,11 +97,12 @@ func (s *Scenario) Dips() []Dip {
 		dwell = time.Second
 	)
 	triggerHz, releaseHz := s.Band().Trigger().Hz(), s.Band().Release().Hz()
+	seen := s.Seen()
 	var dips []Dip
 	var lastLow time.Duration
 	running := false
 	for t := time.Duration(0); t <= s.Duration; t += step {
-		switch hz := s.Frequency.At(t); {
+		switch hz := seen.At(t); {
 		case !running && hz < triggerHz:
 			dips = append(dips, Dip{Crossing: t, Release: Never})
 			running = true
