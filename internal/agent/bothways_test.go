@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -125,7 +126,7 @@ func TestOneOptOutCoversBothSides(t *testing.T) {
 		h.grid(rise, 5*time.Second)
 		page := newPage(t.Context(), "", h.up.agent, h.down.agent)
 		for path, form := range map[string]string{"/limits?device=garage": "reserve_percent=30", "/opt-out?device=garage": ""} {
-			request, answer := httptest.NewRequest("POST", "http://localhost"+path, strings.NewReader(form)), httptest.NewRecorder()
+			request, answer := httptest.NewRequest(http.MethodPost, "http://localhost"+path, strings.NewReader(form)), httptest.NewRecorder()
 			request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 			if page.ServeHTTP(answer, request); answer.Code != 200 {
 				t.Fatalf("%s: %v", path, answer.Body)
