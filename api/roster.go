@@ -34,6 +34,7 @@ var CauseWords = map[string]string{
 	"restarting":      "restarted, or just back",
 	"false_response":  "sees a dip that is not there",
 	"suspended":       "suspended by an operator",
+	"unsuited":        "cannot serve this product",
 }
 
 // MaxEdited is the most devices in one DeviceEdit.

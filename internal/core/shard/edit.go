@@ -16,9 +16,14 @@ type about struct {
 	reason  checkin.Reason
 	program string
 	tags    string // in lower case, with spaces between them
+	// unsuited says that its last whole request showed that it cannot serve the product.
+	unsuited bool
 }
 
-func (a *about) note(q *checkin.Request) {
+func (a *about) note(q *checkin.Request, mayServe bool) {
+	if !q.AckOnly {
+		a.unsuited = !mayServe
+	}
 	if !q.HasReports() { // a request with reports has no status
 		a.reason = q.Status.Reason
 	}
@@ -40,11 +45,13 @@ func (a *about) allowed(offer unit.Watts, switched bool) unit.Watts {
 }
 
 func (a *about) append(b []byte) []byte {
-	return wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags)
+	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags), a.unsuited)
 }
 
 func readAbout(r *wire.Reader) about {
-	return about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating))), program: string(r.Bytes()), tags: string(r.Bytes())}
+	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating))), program: string(r.Bytes()), tags: string(r.Bytes())}
+	r.Flags(&a.unsuited)
+	return a
 }
 
 // An Edit changes what the roster says of some devices. It passes over those that it cannot change.

@@ -40,12 +40,13 @@ const (
 	CauseRestarting
 	CauseFalseResponse
 	CauseSuspended
+	CauseUnsuited
 )
 
 // CauseNames are the API's words for the causes.
 var CauseNames = [...]string{
 	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit",
-	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended",
+	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited",
 }
 
 // standing returns a member's state and, if it is not revoked and adds nothing to the offer, the cause.
@@ -77,6 +78,8 @@ func (s *Shard) standing(position int) (State, Cause) {
 		return state, 0
 	case a.FalseResponse:
 		return state, CauseFalseResponse
+	case c.about.unsuited:
+		return state, CauseUnsuited
 	case c.about.reason == 0:
 		return state, CauseUnstated
 	}

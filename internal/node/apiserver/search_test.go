@@ -10,6 +10,9 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
 )
 
 // names returns those of every page of a search, and checks the pages' counts.
@@ -124,6 +127,26 @@ func TestAHomeSaysWhyItOffersNothingAndWhatItRuns(t *testing.T) {
 		page := must(w.Devices(w.ctx, client.DeviceFilter{Search: "maker/1", Cause: "opted_out"}))
 		if len(page.Devices) != 1 || page.Devices[0].Why != "opted out" || page.Devices[0].Program != "Maker/1.2" {
 			w.Errorf("the page is %+v", page)
+		}
+	})
+}
+
+func TestAHomeThatCannotServeTheProductSaysSo(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		heater := withKeys("coast", 1)
+		heater[0].Kind = checkin.WaterHeater
+		c := must(w.Enroll(w.ctx, heater, nil))[0]
+		homes := []*home{{Credential: c, client: handshake.NewClient(c.Handshake(handshaketest.DeviceKey(c.Name)), handshake.Kept{})}}
+		for _, batteriesOnly := range []bool{true, false} {
+			sold := must(w.Contract(w.ctx)).Contract
+			product := contract.Static.Definition()
+			product.Name, product.BatteriesOnly = "choosy", batteriesOnly
+			sold.Product = must(product.Product())
+			must(w.SetContract(w.ctx, sold))
+			w.live(homes, 6*time.Second)
+			if d := must(w.Device(w.ctx, c.ID)); (d.Cause == "unsuited") != batteriesOnly || (d.Offer == 0) != batteriesOnly || batteriesOnly && d.Why != "cannot serve this product" {
+				w.Errorf("with batteries only %v, the heater is %+v", batteriesOnly, d)
+			}
 		}
 	})
 }
