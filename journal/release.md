@@ -20,3 +20,18 @@ There were packages and checksums, but their version was `0.0.0` and a date. The
 The links are checked by the checkout's own test, run inside each unpacked package, so there is one idea of what a link is.
 
 The image has no root certificates, since we would have to take them from somewhere and keep them fresh. Only sign-in needs them, and the guide says to mount the machine's.
+
+## What was run
+
+| trial | result |
+|---|---|
+| Both packages, with `apt-get`, in a fresh Debian 12 `chroot` | They installed and were removed. The demo, as the user `prearm`, settled 2,000 records with none missing |
+| `git clone file://...`, `go install ./cmd/...`, and the clone deleted | The same |
+| One commit built twice, in other folders | Every checksum was the same |
+| A picture taken out of a package | The check named the dead link |
+| The image, unpacked by skopeo and umoci | Five nodes formed a cluster with two to spare. Each was in a `chroot`, as an ordinary user, with the Compose file's command and address |
+| `docker-compose config` | It accepted the file |
+
+**Not run:** the machine had no Docker engine and no running systemd, and is not ARM. So no engine has loaded the image or started the Compose file, and no unit has run in its sandbox.
+
+**Two mistakes.** nfpm dates a tree of files by the files, whatever `SOURCE_DATE_EPOCH` says, so the packaged documents bore the time of the build. And the three processors were built in turn, though linking and packing use one core each. They are built side by side. With Go's cache warm, a release takes 40 s on two cores.
