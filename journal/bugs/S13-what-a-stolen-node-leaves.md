@@ -32,7 +32,7 @@
   Earlier fixes remain: a forged report takes no true one's place ([S5](S5-forged-numbers-hide-true-reports.md)), and a theft renews each home's quota.
 - **Tests.** `apiserver.TestAForgedReportIsInNoStatementOnceTheTheftIsKnown` was expected to fail, and passes. `handshake.TestOnlyADevicesOwnSignatureOfThatRequestIsGood` tries wrong keys and every damaged byte.
 - **Cost.** It is large. A request with a report is 66 bytes longer, and takes about 45 µs to sign and 55 µs to check, which about doubles a node's work in a storm. With 48,000 homes and one core a node, on a busy machine,
-  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. At full size [`storm-kill` went from 1.0 to 3.2 s, and `storm-field` from 3.3 to 9.6 s](../../docs/benchmarks.md#what-the-bug-fixes-cost). Checking signatures in batches would win some back.
+  the wait's p99 went from 0.78 and 0.72 s to 2.70 and 2.32 s, and a node's time for each device from 132 and 120 µs to 253 and 225. With 144,000 it went from 2.8 s to 12.8 s, in one run each, with every promise kept. At full size [`storm-kill` went from 1.0 to 3.2 s, and `storm-field` from 3.3 to 9.6 s](../earlier-benchmarks.md#what-the-bug-fixes-cost). Checking signatures in batches would win some back.
 - **Beyond it.** A thief that leads a shard can put what it likes in the log, as can any node that [lies inside Raft](../../docs/security.md#limits).
   Only the leader checks, and a stolen node that goes on running will lead some shards, so the fix stops only a thief that keeps out of Raft.
 - **Fixed for a leader too.** It was thought that every replica would have to check every signature. Instead each demands [two nodes' vouchers](../proof-of-reports.md) for an entry, and those nodes check a hash, so the cost above is gone as well.
