@@ -34,4 +34,4 @@ The image has no root certificates, since we would have to take them from somewh
 
 **Not run:** the machine had no Docker engine and no running systemd, and is not ARM. So no engine has loaded the image or started the Compose file, and no unit has run in its sandbox.
 
-**Two mistakes.** nfpm dates a tree of files by the files, whatever `SOURCE_DATE_EPOCH` says, so the packaged documents bore the time of the build. And the three processors were built in turn, though linking and packing use one core each. They are built side by side. With Go's cache warm, a release takes 40 s on two cores.
+**Two mistakes.** nfpm dates a tree of files by the files, whatever `SOURCE_DATE_EPOCH` says, so the packaged documents bore the time of the build. And the three processors were built in turn, though linking and packing use one core each. They are built side by side. On two busy cores a release takes 40 s with Go's cache warm. After a change to a core it took 166 s with its check, of which the demo is 28 s.
