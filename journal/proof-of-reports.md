@@ -101,6 +101,11 @@ A second reader tried these, by reading, and none got a forgery filed in a home'
 a body that reads differently to a seat and to a replica, fields outside the reports that could change a stored one, and an order that gives an enrolled home another key.
 A saved report stays saved through `recover` and a restore, which keep the authority's key, and whose directory is newer than any shard's.
 
+**One way round was found, through a move.** A stolen leader could have its shard adopt another shard's home, under the thief's key. Honest seats then vouched for its reports, and settlement gathered them into the true home's record.
+Settlement [believes a shard about a moved home](moves.md) only with its route, its first key and its release.
+
+Pair keys on disk held too: a slot is sealed by the node's own key, and a key is taken only beside the public key that the roster has at its position.
+
 ## Wrong guesses
 
 - That a faster X25519 was to be had. CIRCL's took 47 and 63 µs, the standard library's 49 and 51, and Edwards arithmetic 50 and 52.

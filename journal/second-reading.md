@@ -12,6 +12,8 @@ Every change to `internal/sim/check`, `promises/checker`, `.ci` and `scripts` wa
 | 695229ec | a fallback is the one that came with the plan on the disk | sound: two are allowed only after a power cut that may have undone a write. The credential still bounds its watts |
 | 82e54ee4 | a moved home counts in its new region; a late home needs no record of an earlier dip | sound. Only a late host's homes are excused, and both have a doctored history |
 | d877d1be, 3191bd04 (*own*) | a hand-back, or a command, may last no time | sound: such a record rightly doubts its baseline. Three doctored histories still fail |
+| 552631c8 | a curve counts as a response only once it has begun, and a line's ends at the release; a load that is still off counts under its earlier response | sound. The danger was a load that is off and counted nowhere. We had the checker say so at every moment of eight real runs and the two schedules that had failed, and it never did. It has three doctored histories |
+| 3666d00b | a fleet that answers rises is judged in a mirror | sound. The mirror is the checker's own, and changes nothing for dips |
 
 **While regions sell different products,** a change lets the fleet have each region's greatest share of a product. If two regions swap static and droop, that is twice either contract's static.
 The sum of all products still keeps to the larger contract, and each region to its own curves. But the fleet's own limit for a product then adds little to the regions'.
@@ -26,6 +28,7 @@ The rollout needs this, since watts that one product frees may go to another. [T
 | two races of an enrolment and a smaller share; the refusal of a share under five times the fallbacks (695229ec) | fallbacks are never over 20% | they are within it once homes have checked in | a changed design. A silent home's are counted, and warned of |
 | the device's property test (643282dc) | 45 s after any release | 75 s, if the release comes after the sustain time | as the protocol says. It reads that moment from the device, so only the checker and `letgo_test.go` would see it wrong |
 | N31's two (7abc8418) | leaders gather; they were marked as failing | every node reaches every leader, and makes a change | what a user needs, by another mechanism. The ring is played 10 times, not 100 |
+| one shard with no majority (e9330dc5) | nobody borrows | nobody borrows until its lease has lapsed, and then the fleet is back at 97% | a changed design, and stricter in all else |
 
 ## Tests that are as strict
 
