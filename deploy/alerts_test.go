@@ -148,8 +148,8 @@ func TestEveryAlertIsTriedAndHasARemedy(t *testing.T) {
 	if !slices.Equal(alerts, tried) {
 		t.Errorf("the alerts are %v, and those tried are %v", alerts, tried)
 	}
-	if explained := names(`(?m)^### Prearm(\w+)`, read(t, "../docs/operating.md")); !slices.Equal(alerts, explained) {
-		t.Errorf("the alerts are %v, and docs/operating.md explains %v", alerts, explained)
+	if explained := names(`(?m)^## Prearm(\w+)`, read(t, "../docs/alerts.md")); !slices.Equal(alerts, explained) {
+		t.Errorf("the alerts are %v, and docs/alerts.md explains %v", alerts, explained)
 	}
 }
 

@@ -33,7 +33,12 @@ func commands(t *testing.T, page string) string {
 func TestTheOperatingGuideWorks(t *testing.T) {
 	t.Parallel()
 	need(t, "jq", "apt-get install jq")
-	script := read(t, "testdata/world.bash") + strings.ReplaceAll(commands(t, "../docs/operating.md"), "10.0.0.", ownNetwork())
+	// Each guide goes on with the cluster that the one before it left.
+	guides := []string{"deploy", "monitor", "access", "settle", "retention", "upgrade", "nodes", "failures", "backup", "stolen-token", "disaster", "stolen-node"}
+	script, network := read(t, "testdata/world.bash"), ownNetwork()
+	for _, guide := range guides {
+		script += strings.ReplaceAll(commands(t, "../docs/guides/"+guide+".md"), "10.0.0.", network)
+	}
 	bash(t, t.TempDir(), script)
 }
 

@@ -1,6 +1,6 @@
 # An auction day, and standing down
 
-**Today** results are laid over the schedule on the server, row by row, and a stand-down is a list of regions beside it. [The guide](../docs/selling.md#an-auction-day) has the commands.
+**Today** results are laid over the schedule on the server, row by row, and a stand-down is a list of regions beside it. [The guide](../docs/guides/sell.md#an-auction-day) has the commands.
 
 ## The problem
 

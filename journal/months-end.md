@@ -1,6 +1,6 @@
 # The month's end
 
-**Today** a region's hours come from its availability, and homes divide its month by how much each was *seen* to hold. [The guide](../docs/selling.md#the-months-end) has the columns.
+**Today** a region's hours come from its availability, and homes divide its month by how much each was *seen* to hold. [The guide](../docs/guides/sell.md#the-months-end) has the columns.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Prequalification
 
-**Today** the authority signs one signal for one region. Its homes put that through their filters in place of their sensors' readings, and nothing else changes. [The guide](../docs/selling.md#prequalifying) has the commands.
+**Today** the authority signs one signal for one region. Its homes put that through their filters in place of their sensors' readings, and nothing else changes. [The guide](../docs/guides/sell.md#prequalifying) has the commands.
 
 ## The problem
 

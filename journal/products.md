@@ -1,6 +1,6 @@
 # Products as data
 
-**Today** a curve carries its product's frequencies, and the whole fleet shares one *band* in which activations begin and end. [The guide](../docs/selling.md) has the presets.
+**Today** a curve carries its product's frequencies, and the whole fleet shares one *band* in which activations begin and end. [The guide](../docs/guides/sell.md) has the presets.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Telemetry
 
-**Today** each check-in carries a home's draw, a shard keeps the sum, and a separate process serves and logs it. [The guide](../docs/selling.md#telemetry) says which figures are measured.
+**Today** each check-in carries a home's draw, a shard keeps the sum, and a separate process serves and logs it. [The guide](../docs/guides/sell.md#telemetry) says which figures are measured.
 
 ## The problem
 

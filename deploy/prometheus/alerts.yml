@@ -1,4 +1,4 @@
-# docs/operating.md says what to do about each alert, under the alert's name.
+# docs/alerts.md says what to do about each alert, under the alert's name.
 #
 # Every node reports the whole reserve as it sees it, and one that is cut off
 # sees nothing armed. So these rules take the best view, and never add nodes up.

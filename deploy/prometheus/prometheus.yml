@@ -1,4 +1,4 @@
-# Scrapes a cluster. docs/operating.md says how to make the two files named below.
+# Scrapes a cluster. docs/guides/monitor.md says how to make the two files named below.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

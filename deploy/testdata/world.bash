@@ -1,4 +1,4 @@
-# The world round docs/operating.md, called from its comments.
+# The world round docs/guides, called from their comments.
 set -euxo pipefail
 touch prearm.deb
 

@@ -64,7 +64,7 @@ func replaceCommand() *cobra.Command {
 the same name, addresses and zone unless others are given.
 
 With --stolen the machine may still be running, and every secret that it held is
-destroyed. Follow "When a node is stolen" in operating.md.
+destroyed. Follow docs/guides/stolen-node.md.
 
 A node that has lost only its data needs none of this: start it with an empty folder.`,
 		Args: cobra.ExactArgs(1),

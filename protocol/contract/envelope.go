@@ -26,7 +26,7 @@ func WidestEnvelope(lease time.Duration) plan.Envelope {
 // CheckSide says why a fleet of the given side cannot sell the product, if it cannot.
 func (p Product) CheckSide(fleet plan.Side) error {
 	if p.Side != fleet {
-		return fmt.Errorf("%v answers a %s in frequency, and this fleet answers a %s: sell it from a cluster of its own, as docs/selling.md shows", p, p.Side.Event(), fleet.Event())
+		return fmt.Errorf("%v answers a %s in frequency, and this fleet answers a %s: sell it from a cluster of its own, as docs/guides/sell.md shows", p, p.Side.Event(), fleet.Event())
 	}
 	return nil
 }

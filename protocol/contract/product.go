@@ -58,7 +58,7 @@ var (
 	// GBStaticFFR is Great Britain's Static Firm Frequency Response.
 	GBStaticFFR = preset(Definition{Name: "gb-static-ffr", Trigger: 49.7, Manner: "timed", Release: 49.75, Endurance: 30 * 60, FullWithin: 30})
 
-	// Presets are the products that can be given by name. docs/selling.md says how they differ from the operators' own words.
+	// Presets are the products that can be given by name. docs/guides/sell.md says how they differ from the operators' own words.
 	// Books store only a preset's name, so a released one must never change.
 	Presets = []Product{Static, Droop, FCRDUp, StaticFCRDUp, NordicFFR, GBStaticFFR, FCRDDown}
 )

@@ -163,7 +163,7 @@ func (rep *Replica) compare(state []byte, history span) {
 	if disputed {
 		rep.comparison.disputed.Store(own.index)
 		rep.log.Error("the seats' states differ, and no three agree; all are kept as they are",
-			"index", own.index, "remedy", "see PrearmStatesDisputed in operating.md")
+			"index", own.index, "remedy", "see PrearmStatesDisputed in docs/alerts.md")
 	}
 }
 
@@ -254,7 +254,7 @@ func (rep *Replica) stepAside(index uint64, why string) {
 	rep.halted.Store(&Halt{Index: index, Cause: why + ", and it waits to be refilled"})
 	rep.resign(outvoted)
 	rep.log.Error("this seat has stepped aside, and will be refilled",
-		"index", index, "why", why, "remedy", "see PrearmSeatDiverged in operating.md")
+		"index", index, "why", why, "remedy", "see PrearmSeatDiverged in docs/alerts.md")
 	h := rep.host
 	h.mu.Lock()
 	defer h.mu.Unlock()

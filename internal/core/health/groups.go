@@ -97,7 +97,7 @@ func (w *Warnings) states(c *api.Cluster, g api.Group) {
 		w.About(id.String())
 	}
 	if disputed > agreed {
-		w.Add("states_disputed", api.Critical, g.Region, "Start any node that is down, to break the tie. Otherwise see PrearmStatesDisputed in operating.md.",
+		w.Add("states_disputed", api.Critical, g.Region, "Start any node that is down, to break the tie. Otherwise see PrearmStatesDisputed in docs/alerts.md.",
 			"The seats of %v differ at entry %d, and no three agree. Nothing has been thrown away, and its answers may be wrong.", id, disputed)
 		w.About(id.String())
 	}

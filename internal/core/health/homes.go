@@ -62,7 +62,7 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
 	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
-		w.Add("homes_impersonated", api.Critical, "", `Follow "When a node is stolen" in operating.md.`,
+		w.Add("homes_impersonated", api.Critical, "", "Follow docs/guides/stolen-node.md.",
 			"Someone has sent requests in the names of at least %d homes, which takes a node's secrets.%s", impersonated, source)
 	}
 	if secrets := c.Keys.Secrets; len(secrets) > 1 && oldKeys*100 > active*oldKeyPercent {

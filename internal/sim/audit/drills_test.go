@@ -32,7 +32,7 @@ import (
 )
 
 // The drills set the thieves of package thief on real nodes, and then run the
-// commands of docs/operating.md as they are written there.
+// commands of docs/guides as they are written there.
 const (
 	theftAt    = 12 * time.Second
 	responseAt = 30 * time.Second
@@ -342,7 +342,8 @@ func (d *drill) armedInTime(lastCommands string) func() error {
 
 // guide returns the commands of one numbered step under a heading. Step 0 is all before the first.
 func (d *drill) guide(heading string, step int) string {
-	_, section, _ := strings.Cut(string(d.read("../../../docs", "operating.md")), "## "+heading+"\n")
+	pages := string(d.read("../../../docs/guides", "stolen-token.md")) + string(d.read("../../../docs/guides", "stolen-node.md"))
+	_, section, _ := strings.Cut(pages, "## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	steps := regexp.MustCompile(`(?m)^\*\*\d\. `).Split(section, -1)
 	var script strings.Builder

@@ -1,4 +1,4 @@
-// Package thief plays the attackers of the drills in docs/operating.md: one with a
+// Package thief plays the attackers of the drills in docs/guides: one with a
 // token, one with a node's identity and disk, and one with a backup. The same code
 // attacks clusters in virtual time and clusters of real processes.
 package thief

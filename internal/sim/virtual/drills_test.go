@@ -22,7 +22,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// The drills follow the steps of docs/operating.md. Each has a dip before the
+// The drills follow the steps of docs/guides. Each has a dip before the
 // theft, one while the thief is at work, and one after the operator's last step.
 const (
 	theftAt    = 12 * time.Second

@@ -78,7 +78,7 @@ func allLed(within time.Duration, via int, decision *api.Decision) chore {
 	}
 }
 
-// Three disks are lost, and the operator follows "Only their disks" in operating.md. One of the two
+// Three disks are lost, and the operator follows "Only their disks" in docs/guides/disaster.md. One of the two
 // disks that are left was away for the last change of the fleet config.
 func TestAnAcceptedLossGoesOnThoughTheSurvivorsHoldDifferentConfigs(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)

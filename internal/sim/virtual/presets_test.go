@@ -43,7 +43,7 @@ frequency: {points: [[0s, %[5]d], [5s, %[5]d], [6s, %[6]d.87], [10s, %[6]d.87], 
 				name, c.duration, c.south, c.north, c.nominal, c.nominal-1, size))
 			mostError := 0.03 // which is paid in full
 			if name == "gb" {
-				mostError = 0.05 // homes that drop out once frequency has recovered are not replaced: see docs/selling.md
+				mostError = 0.05 // homes that drop out once frequency has recovered are not replaced: see docs/guides/sell.md
 			}
 			play(t, s, crash, at(s.Duration-20*time.Second), scoredWithin(t, mostError)).demandRecovery(t)
 		})
