@@ -19,6 +19,7 @@ type forger struct {
 	*judge
 	copies map[*Call]*Call
 	files  map[string][]byte
+	forged *record
 }
 
 // edit changes the last confirmed call of a route that the change has any effect on.
@@ -242,6 +243,20 @@ var forgeries = []forgery{
 			f.copies[c].Answer = bytes.ReplaceAll(c.Answer, []byte("assumed_j"), []byte("other_j"))
 		}
 	}},
+	{118, "a booked result is gone", func(f forger) {
+		share := decode[struct{ Results []result }](f.confirmed("POST contract/results")[0].Body).Results[0].Share
+		f.edit("GET contract", replace(fmt.Sprint(`"east":`, share), `"east":800000`))
+	}},
+	{118, "a file with a bad row is booked", func(f forger) {
+		f.answer(http.StatusOK, func(c *Call) bool { return c.Path == "contract/results" && c.Tag == noEffect })
+	}},
+	{121, "no report of the release's homes is saved", func(f forger) {
+		f.editHomes(func(h *home) {
+			if h.older {
+				h.saved = nil
+			}
+		})
+	}},
 	{95, "the pages of strays leave one out", func(f forger) {
 		for _, c := range f.confirmed("GET strays") {
 			if c.query("limit") == "" {
@@ -262,6 +277,8 @@ func doctor(dir string) (status int) {
 		forgeries = lossForgeries
 	} else if r.Upgrade != nil {
 		forgeries = upgradeForgeries
+	} else if own := ownForgeries[r.Name]; own != nil {
+		forgeries = append([]forgery{forgeries[0]}, own...)
 	}
 	cases := func(v *verdict, promise int) (n int) {
 		for b, all := range v.broken {
@@ -279,8 +296,8 @@ func doctor(dir string) (status int) {
 		all.Add(1)
 		go func() {
 			defer all.Done()
-			f, forged := forger{truth, map[*Call]*Call{}, maps.Clone(r.files)}, *r
-			forged.calls, forged.files = nil, f.files
+			f, forged := forger{truth, map[*Call]*Call{}, maps.Clone(r.files), nil}, *r
+			forged.calls, forged.files, forged.homes, f.forged = nil, f.files, maps.Clone(r.homes), &forged
 			for _, c := range r.calls {
 				own := *c
 				f.copies[c], forged.calls = &own, append(forged.calls, &own)

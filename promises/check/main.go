@@ -53,8 +53,8 @@ func playAll(prearm, seedText, out string, only []string) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// A trial keeps real time, so each has two cores.
-	room, mishaps := make(chan bool, max(runtime.NumCPU()/2, 1)), make([]error, len(trials))
+	// A trial keeps real time, and uses about 1.3 cores, so each has 1.5.
+	room, mishaps := make(chan bool, max(runtime.NumCPU()*2/3, 1)), make([]error, len(trials))
 	var all sync.WaitGroup
 	for i, t := range trials {
 		room <- true
@@ -72,24 +72,32 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 		_ = os.RemoveAll(dir) // an earlier trial's
 	}
 	scenario := filepath.Join(dir, "scenario.yaml")
-	if err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, "trial.json"), t), os.WriteFile(scenario, []byte(t.scenario()), 0o644)); err != nil {
+	if err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, "trial.json"), t), os.WriteFile(scenario, []byte(t.scenario(false)), 0o644)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(t.Duration)*time.Second+4*time.Minute)
 	defer cancel()
-	program := prearm
+	program, args := prearm, []string{"sim", "run", scenario, "--out", filepath.Join(dir, "sim")}
+	installed, started := filepath.Join(dir, "installed"), func() error { return nil }
+	defer os.RemoveAll(installed)
+	var err error
 	if t.Upgrade != nil {
-		t.Upgrade.prearm, t.Upgrade.folder = prearm, filepath.Join(dir, "installed")
-		defer os.RemoveAll(t.Upgrade.folder)
-		if err := t.Upgrade.install(filepath.Join(filepath.Dir(prearm), "release"), "prearm"); err != nil {
-			return err
-		}
-		program = filepath.Join(t.Upgrade.folder, "prearm")
+		t.Upgrade.prearm, t.Upgrade.folder, program = prearm, installation(installed), filepath.Join(installed, "prearm")
+		err = t.Upgrade.folder.install(filepath.Join(filepath.Dir(prearm), "release"), "prearm")
+	} else if t.Mixed {
+		program, started, err = t.mixHomes(prearm, dir)
+		args = append(args, "--hosts", "2")
 	}
-	sim := exec.CommandContext(ctx, program, "sim", "run", scenario, "--out", filepath.Join(dir, "sim"))
+	if err != nil {
+		return err
+	}
+	sim := exec.CommandContext(ctx, program, args...)
 	said, _ := sim.StdoutPipe()
 	sim.Stderr = sim.Stdout
 	if err := sim.Start(); err != nil {
+		return err
+	}
+	if err := started(); err != nil {
 		return err
 	}
 	var log strings.Builder
@@ -104,16 +112,21 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 	// The simulator's own verdict is not used, since it takes the operators' devices for strangers.
 	_ = sim.Wait()
 	cancel()
-	err := errors.New("the fleet was never armed: see sim.log")
+	err = errors.New("the fleet was never armed: see sim.log")
 	if worked != nil {
 		err = <-worked
 	}
-	if code := sim.ProcessState.ExitCode(); code != 0 && code != 1 && (t.Upgrade == nil || !onlyDisksUnread.MatchString(log.String())) {
+	if code := sim.ProcessState.ExitCode(); code != 0 && code != 1 && !t.excuses(log.String()) {
 		err = errors.Join(err, fmt.Errorf("the simulator ended with %v: see sim.log", sim.ProcessState))
 	} else if os.Getenv("KEEP") == "" {
 		_ = os.RemoveAll(filepath.Join(dir, "sim", "cluster"))
 	}
 	return errors.Join(err, os.WriteFile(filepath.Join(dir, "sim.log"), []byte(log.String()), 0o644))
+}
+
+// excuses reports whether the simulator played to the end, and failed only for a reason that the trial gave it.
+func (t *trial) excuses(log string) bool {
+	return t.Upgrade != nil && onlyDisksUnread.MatchString(log) || t.Growth != nil && onlyRegionUnknown.MatchString(log)
 }
 
 func (t *trial) operate(ctx context.Context, dir string) error {
@@ -127,11 +140,12 @@ func (t *trial) operate(ctx context.Context, dir string) error {
 }
 
 func judgeAll(prearm string, dirs []string, mishaps []error) (status int) {
-	verdicts, errs := make([]*verdict, len(dirs)), make([]error, len(dirs))
+	verdicts, errs, room := make([]*verdict, len(dirs)), make([]error, len(dirs)), make(chan bool, runtime.NumCPU())
 	var all sync.WaitGroup
 	for i, dir := range dirs {
 		all.Add(1)
-		go func() { defer all.Done(); verdicts[i], errs[i] = judgeTrial(prearm, dir) }()
+		room <- true
+		go func() { defer all.Done(); verdicts[i], errs[i] = judgeTrial(prearm, dir); <-room }()
 	}
 	all.Wait()
 	total := newVerdict()

@@ -101,6 +101,7 @@ func (v *verdict) table() string {
 var rules = map[string]int{
 	"act": 1, "lease": 2, "owner": 6, "handback": 7, "capacity": 8, "version": 10, "overshoot": 12, "region": 13, "saved": 20,
 	"settlement": 25, "energy": 26, "score": 26, "baseline": 107, "contained": 70, "envelope": 71,
+	"moved": 113, "product": 114, "manner": 115,
 }
 
 func judgeTrial(prearm, dir string) (*verdict, error) {

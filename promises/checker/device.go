@@ -21,6 +21,7 @@ type activation struct {
 	curve                            curve
 	joules                           float64
 	started, acted, excused, lostOut bool
+	kept                             span // in which its response must be whole, whatever its curve asks
 	gave                             []given
 	// Its report.
 	until                   int64 // its end, by the release or a loss of power
@@ -92,7 +93,7 @@ type report struct {
 	of         *activation
 }
 
-func (w *world) replay(records []record) {
+func (w *world) replay(records []record, host hostFile) {
 	if slices.ContainsFunc(records[:min(3, len(records))], func(r record) bool { return r.kind == lies }) {
 		w.liar(records)
 		return
@@ -121,6 +122,8 @@ func (w *world) replay(records []record) {
 		running                            curve    // of a response under a plan, until its load is restored
 		forced                             [2]curve // the valid plan and that response, as last published
 	)
+	battery, handBack := records[0].f[2] == 0, 46*second
+	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
 	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
 	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
 	w.locked(func() { w.largest[region] = max(w.largest[region], rating) })
@@ -151,7 +154,7 @@ func (w *world) replay(records []record) {
 		if both := [2]curve{held.curve * curve(count(t < held.expires)), running}; both != forced {
 			for p, sums := range w.byLevel {
 				for k, s := range sums {
-					s.add(t, parts[p].atLevel(both, k)-parts[p].atLevel(forced, k))
+					s.add(t, w.parts[p].atLevel(both, k)-w.parts[p].atLevel(forced, k))
 				}
 			}
 			forced = both
@@ -198,12 +201,21 @@ func (w *world) replay(records []record) {
 					}
 				}
 			}
+			if open != nil && !late && max(now, open.kept.from) < min(t, open.kept.to) && float64(delivered) < 0.97*float64(min(open.curve.watts(), canHold))-1 {
+				if open.excused = open.excused || limits != 0; !open.excused {
+					late = true
+					fail("manner", fmt.Sprintf("let go of a %v response that must last until %.3f s", open.curve.form(), seconds(open.kept.to)))
+				}
+			}
 			if asked > 0 && !overheld && t-second-w.lag > limitedSince {
 				overheld = true
 				fail("owner", "still asks for power a second after its owner's limit")
-			} else if asked > 0 && !overheld && open == nil && t-46*second-w.lag > released {
+			} else if asked > 0 && !overheld && open == nil && t-handBack-w.lag > released {
 				overheld = true
-				fail("handback", "still asks for power 46 s after the release")
+				fail("handback", fmt.Sprintf("still asks for power %.0f s after the release", seconds(handBack)))
+			} else if asked > 0 && !overheld && open != nil && open.curve.form().manner == timed && open.started && t-78*second-w.lag > max(open.kept.to, w.lastLow(t)) {
+				overheld = true
+				fail("handback", "still gives a timed response 75 s after its time")
 			}
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
@@ -270,6 +282,18 @@ func (w *world) replay(records []record) {
 				} else if !seen && (g.asked > latest.asked || latest.version == 0) != (g.version > latest.version) && g.asked != latest.asked {
 					fail("version", "a later request was granted an older version")
 				}
+				grantor := region
+				if len(moves) > 0 && g.version > moves[0].After {
+					grantor = moves[0].Region
+				}
+				if _, seen := grants[g.version]; !seen && g.curve.watts() > 0 {
+					if why := w.foreign(g, grantor, battery, !host.Notes); why != "" && (g.version > newest || grantor == region) {
+						fail("product", why)
+					}
+					if grantor != region && (now < held.expires && held.curve.watts() > 0 || onPlan && asked > 0) {
+						fail("moved", "was granted a share by its new region while it still had one of the old")
+					}
+				}
 				if g.version > latest.version {
 					latest = g
 				}
@@ -304,6 +328,13 @@ func (w *world) replay(records []record) {
 				}
 			}
 		case holds:
+			if len(moves) > 0 && f[0] > moves[0].After { // all that it has goes with it
+				for k := range told {
+					w.sum[k][region].add(now, -told[k])
+				}
+				region, moves, told = moves[0].Region, moves[1:], [sums]int64{}
+				w.locked(func() { w.largest[region] = max(w.largest[region], rating) })
+			}
 			if held = grants[f[0]]; f[0] <= newest || held.version == 0 || held.curve != curve(f[1]) {
 				fail("version", "took a plan that is not newer, or that nobody granted")
 			}
@@ -362,6 +393,14 @@ func (w *world) replay(records []record) {
 				}
 			}
 			if f[0] > asked && open != nil {
+				if open.kept.to == 0 && eye.failed == never {
+					open.kept = span{now + second, w.keptUntil(open.curve, now)}
+				}
+				if open.curve.form().manner == timed {
+					handBack = 76 * second
+				} else if asked == 0 {
+					handBack = 46 * second
+				}
 				onPlan = open.version != 0
 				if running == 0 || open.started {
 					running = open.curve * curve(count(onPlan))
@@ -402,6 +441,9 @@ func (w *world) replay(records []record) {
 				if open.started = true; open.version != 0 && held.expires < now-100*ms {
 					fail("lease", "reached its own step after its lease had ended, and used the plan")
 				}
+			}
+			if open != nil && open.version != 0 && running != 0 && open.curve.sameShape(running) && asked <= open.curve.watts() {
+				running = open.curve // it takes the place of an old response that gives no more, with no change of power
 			}
 		case misreads: // a new crossing, perhaps
 			eye, onSince = sensor{now, f[0] != 0, float64(f[1]) / 1000}, now
@@ -451,7 +493,9 @@ func (w *world) replay(records []record) {
 	settled := make([]energy, len(w.statements))
 	for e, statement := range w.statements {
 		rows := statement[id]
-		if len(rows) != 1 {
+		if len(rows) == 0 && host.Late && e < len(w.events) && w.events[e].from < records[0].at {
+			continue // it may have been enrolled after the event
+		} else if len(rows) != 1 {
 			fail("settlement", "has not exactly one record for an event")
 			continue
 		}
@@ -509,7 +553,7 @@ func (w *world) replay(records []record) {
 		case n < least-doubtful || n > most || (n == 0) != (outcome == missing || outcome == unplaced) || n == 0 && claim != 0:
 			fail("settlement", "its record does not fold its saved activations: "+record)
 		case n > 0:
-			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); w.noted && most == 1 && i >= 0 {
+			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); host.Notes && most == 1 && i >= 0 {
 				if why := acts[i].falseNotes(rows[0], w.lag); why != "" {
 					fail("baseline", why+": "+record)
 				}

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// A forger edits a copy of testdata/history, in which every promise was kept.
+// A forger edits a copy of a stored history, in which every promise was kept.
 type forger struct {
 	*testing.T
 	dir string
@@ -77,11 +77,7 @@ func column(i int, change func(int64) int64) func([][]int64) [][]int64 {
 
 // actor edits one kind of record of the first home that delivered.
 func (f forger) actor(kind byte, edit func(fields *[7]int64, last bool)) {
-	f.rewrite("lane-0000-000.bin", func(path string) []byte {
-		devices := readLane(path, 0)
-		own := devices[slices.IndexFunc(devices, func(records []record) bool {
-			return slices.ContainsFunc(records, func(r record) bool { return r.kind == power && r.f[1] > 0 })
-		})]
+	f.home(func(r record) bool { return r.kind == power && r.f[1] > 0 }, func(own []record) {
 		last := true
 		for i := range slices.Backward(own) {
 			if own[i].kind == kind {
@@ -89,6 +85,42 @@ func (f forger) actor(kind byte, edit func(fields *[7]int64, last bool)) {
 				last = false
 			}
 		}
+	})
+}
+
+// home edits the first home that has such a record.
+func (f forger) home(has func(record) bool, edit func([]record)) {
+	f.homes(func(devices [][]record) {
+		edit(devices[slices.IndexFunc(devices, func(records []record) bool { return slices.ContainsFunc(records, has) })])
+	})
+}
+
+// shrinkResponses leaves only the running responses in force. Each then says that a plan of half its size has taken over, and gives as much as before.
+func (f forger) shrinkResponses() {
+	f.homes(func(devices [][]record) {
+		for d, own := range devices {
+			var again record
+			for i := 0; i < len(own); i++ {
+				switch r := &own[i]; {
+				case r.kind == got:
+					r.f[2] = 0
+				case r.kind == began:
+					again = *r
+				case r.kind == power && r.f[0] > 0 && again.kind == began:
+					again.at, again.f[1] = r.at, curve(again.f[1]).watts()/2<<6
+					own, again = slices.Insert(own, i+1, again, record{kind: responds, at: r.at}), record{}
+					i += 2
+				}
+			}
+			devices[d] = own
+		}
+	})
+}
+
+func (f forger) homes(edit func(devices [][]record)) {
+	f.rewrite("lane-0000-000.bin", func(path string) []byte {
+		devices := readLane(path, 0)
+		edit(devices)
 		text, at := []byte("prearm lane 1\n"), int64(0)
 		for place, records := range devices {
 			for _, r := range records {
@@ -129,10 +161,12 @@ func (f forger) contracts(first int64, firstDroop bool, ago, then int64, thenDro
 	})
 }
 
-var forgeries = []struct {
+type forgery struct {
 	name, says string // says is empty if the history must still pass
 	forge      func(forger)
-}{
+}
+
+var forgeries = []forgery{
 	{"untouched, but written again", "", func(f forger) {
 		f.actor(sent, func(*[7]int64, bool) {})
 		f.statement(slices.Clone)
@@ -180,6 +214,10 @@ var forgeries = []struct {
 		})
 	}},
 	{"the contract was 5% less", "overshoot:", func(f forger) { f.contracts(95, false, 0, 95, false) }},
+	{"responses pass for smaller ones", "overshoot: the plans in force", func(f forger) {
+		f.contracts(90, false, 0, 90, false)
+		f.shrinkResponses()
+	}},
 	{"one region had a tenth less, and another more", "region:", func(f forger) {
 		document(f, "run.json", func(r *runFile) {
 			tenth := r.Regions[0].Share / 10
@@ -205,12 +243,14 @@ var forgeries = []struct {
 	{"static plans are granted between two droop contracts", "overshoot: the plans in force", func(f forger) { f.contracts(200, true, 0, 300, true) }},
 }
 
-func TestForgedHistories(t *testing.T) {
+func TestForgedHistories(t *testing.T) { tryForgeries(t, "testdata/history", forgeries) }
+
+func tryForgeries(t *testing.T, history string, forgeries []forgery) {
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			if err := os.CopyFS(dir, os.DirFS("testdata")); err != nil {
+			if err := os.CopyFS(filepath.Join(dir, "history"), os.DirFS(history)); err != nil {
 				t.Fatal(err)
 			}
 			forgery.forge(forger{t, dir})

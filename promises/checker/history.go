@@ -25,7 +25,9 @@ type runFile struct {
 		Devices int
 		Share   int64 `json:"share_w"`
 	}
+	Products  []product
 	Changes   []change
+	Moves     []move
 	Frequency []struct {
 		At int64 `json:"at_ns"`
 		Hz float64
@@ -37,9 +39,24 @@ type runFile struct {
 }
 
 type change struct {
-	At     int64 `json:"at_ns"`
-	Droop  bool
-	Shares []int64 `json:"shares_w"`
+	At       int64 `json:"at_ns"`
+	Droop    bool
+	Shares   []int64 `json:"shares_w"`
+	Products []product
+}
+
+// A move says which region granted a device's plans after a version.
+type move struct {
+	Device, After int64
+	Region        int
+}
+
+type hostFile struct {
+	Index int
+	Lag   int64 `json:"lag_ns"`
+	Late  bool  // its homes were enrolled during the run
+	// Notes is false for the homes of 7561ec7a, which follow only the basic protocol.
+	Notes bool `json:"gives_notes"`
 }
 
 type settlementFile struct {
@@ -92,34 +109,6 @@ type record struct {
 	kind byte
 	at   int64
 	f    [7]int64
-}
-
-// A curve is watts<<6 | line<<5 | level.
-type curve int64
-
-func (c curve) watts() int64       { return int64(c >> 6) }
-func (c curve) line() bool         { return c&32 != 0 }
-func (c curve) threshold() float64 { return trigger - float64(c&31)/100 }
-
-// owed is the published curve: a step, or a line from nothing at 49.8 Hz to all at 49.5 Hz.
-func (c curve) owed(hz float64) float64 {
-	switch {
-	case hz >= c.threshold():
-		return 0
-	case c.line():
-		return float64(c.watts()) * min((trigger-hz)/0.3, 1)
-	}
-	return float64(c.watts())
-}
-
-// levels is how many frequencies the plans in force are summed at: just under 49.8 Hz, 49.79 Hz, and so on to 49.5 Hz.
-const levels = 31
-
-func (c curve) atLevel(k int) int64 {
-	if c.line() {
-		return c.watts() * int64(k) / (levels - 1)
-	}
-	return c.watts() * count(int(c&31) <= k)
 }
 
 // must ends with status 2: a history that cannot be read is never a pass.

@@ -16,10 +16,7 @@ import (
 	"sync/atomic"
 )
 
-const (
-	ms, tick, second = int64(1e6), int64(1e7), int64(1e9)
-	trigger, release = 49.8, 49.85
-)
+const ms, tick, second = int64(1e6), int64(1e7), int64(1e9)
 
 // The sums over a region's devices, in watts.
 const (
@@ -63,12 +60,15 @@ type world struct {
 	dips       []span    // from under 49.8 Hz until back through 49.85 Hz
 	events     []span    // the dips' whole stays under 49.85 Hz, merged if under 5 s apart
 	sum        [sums][]series
-	byLevel    [len(parts)][levels]series // the fleet's plans in force
+	timed      []span         // in which a timed product must be given
+	contracts  []change       // the first, too
+	endurance  map[form]int64 // of each timed product
+	parts      []part
+	byLevel    [][levels]series // the fleet's plans in force, for each part
 	requests   series
 	disks      map[[2]int64]int
 	syncs      map[[2]int64][]int64 // when each node first synced a report; nil if nobody watched
 	statements []map[int64][]row
-	noted      bool    // the homes give notes, and their true baselines are known
 	clueless   bool    // nodes lost their monotonic clocks, in a run in which the meter failed too
 	largest    []int64 // each region's highest rating
 
@@ -260,14 +260,16 @@ func main() {
 	for _, c := range calls {
 		from, end = min(from, (c.Start-w.Zero)/second*second-second), max(end, c.End-w.Zero+second)
 	}
+	hosts, noted := map[string]hostFile{}, false // by lane
 	for _, name := range glob("host-*.json") {
-		var host struct {
-			Lag   int64 `json:"lag_ns"`
-			Notes bool  `json:"gives_notes"`
-		}
+		var host hostFile
 		readJSON(name, &host)
-		w.lag, w.noted = max(w.lag, host.Lag), host.Notes
+		w.lag, noted = max(w.lag, host.Lag), noted || host.Notes
+		for _, lane := range glob(fmt.Sprintf("lane-%04d-*.bin", host.Index)) {
+			hosts[lane] = host
+		}
 	}
+	w.learnProducts()
 	w.largest = make([]int64, len(w.Regions))
 	for _, f := range w.Faults {
 		w.clueless = w.clueless || w.Reboots && strings.Contains(f.Do, "meter")
@@ -276,7 +278,8 @@ func main() {
 	w.trace(end)
 	newSeries := func(step int64) series { return series{from, step, make([]int64, (end-from)/step+2)} }
 	w.requests = newSeries(ms)
-	for p := range parts {
+	w.byLevel = make([][levels]series, len(w.parts))
+	for p := range w.parts {
 		for k := range levels {
 			w.byLevel[p][k] = newSeries(tick)
 		}
@@ -325,7 +328,7 @@ func main() {
 			statement[r[0]], rows = append(statement[r[0]], row{r[1], r[2], r[3]}), rows+1
 			outcomes[r[1]]++
 		})
-		if w.noted {
+		if noted {
 			readTable(path("notes-%03d.bin", e), notesWidth, func(r []int64) {
 				if rows := statement[r[0]]; len(rows) > 0 {
 					copy(rows[0][baselineField:], r[1:])
@@ -341,7 +344,7 @@ func main() {
 	w.energy = make([]energy, len(w.statements))
 	var lanes sync.WaitGroup
 	room := make(chan bool, min(runtime.NumCPU(), 8))
-	for _, name := range glob("lane-*.bin") {
+	for name, host := range hosts {
 		lanes.Add(1)
 		room <- true
 		go func() {
@@ -351,7 +354,7 @@ func main() {
 						fmt.Printf("%s %.3f %s %v\n", id, seconds(r.at), kinds[r.kind], r.f[:fields[r.kind]])
 					}
 				}
-				w.replay(records)
+				w.replay(records, host)
 			}
 			<-room
 			lanes.Done()

@@ -6,25 +6,27 @@ import "slices"
 
 // A part is some of the curves in force. Each has its own limit during a change of contract.
 type part struct {
-	name                     string
-	static, droop, responses bool
+	form      // of its one product, or zero for all
+	responses bool
 }
 
-var parts = [...]part{
-	{"plans in force", true, true, true},
-	{"static plans in force", true, false, true},
-	{"droop plans in force", false, true, true},
-	{"valid plans", true, true, false},
-	{"valid static plans", true, false, false},
-	{"valid droop plans", false, true, false},
-}
+func (p part) has(f form) bool { return p.form == form{} || p.form == f }
 
-func (p part) has(static bool) bool { return static && p.static || !static && p.droop }
+func (p part) String() string {
+	plans := "plans"
+	if p.form != (form{}) {
+		plans = p.form.String() + " plans"
+	}
+	if p.responses {
+		return plans + " in force"
+	}
+	return "valid " + plans
+}
 
 // atLevel returns what a device's valid plan and running response add to the part.
 func (p part) atLevel(curves [2]curve, k int) (watts int64) {
 	for i, c := range curves {
-		if p.has(c&63 == 0) && (i == 0 || p.responses) {
+		if p.has(c.form()) && (i == 0 || p.responses) {
 			watts = max(watts, c.atLevel(k))
 		}
 	}
@@ -33,44 +35,54 @@ func (p part) atLevel(curves [2]curve, k int) (watts int64) {
 
 // curveOf returns the most that any of the part's contracts asks for at each level.
 func (w *world) curveOf(p part, t int64) (watts [levels]int64) {
-	contracts, static := w.shares(t, p.responses)
-	for c, shares := range contracts {
+	var last form
+	mixed := false
+	for _, c := range w.applying(t, p.responses) {
 		var total int64
-		for _, share := range shares {
-			total += share * count(p.has(static[c]))
+		for region, share := range c.Shares {
+			if f := c.product(region).form(); p.has(f) {
+				total, mixed, last = total+share, mixed || last != form{} && last != f, f
+			}
 		}
 		for k := range watts {
-			watts[k] = max(watts[k], (total*max(int64(k), (levels-1)*count(static[c]))+levels-2)/(levels-1))
+			watts[k] = max(watts[k], (total*max(int64(k), (levels-1)*count(last.span == 0))+levels-2)/(levels-1))
 		}
 	}
-	if p.static && p.droop && slices.Contains(static, true) && slices.Contains(static, false) {
+	if mixed {
 		return [levels]int64(slices.Repeat(watts[levels-1:], levels)) // two products share only their watts
 	}
 	return watts
 }
 
-// shares returns the contracts that plans in force at t may be under: the one that is due, those of the last lease,
+// applying returns the contracts that plans in force at t may be under: the one that is due, those of the last lease,
 // and for responses, while loads may still be off, those of the lease before each dip.
-func (w *world) shares(t int64, responses bool) (contracts [][]int64, static []bool) {
+func (w *world) applying(t int64, responses bool) (contracts []change) {
 	since := t
 	for _, d := range slices.Backward(w.dips) {
-		if responses && d.from <= t && since <= d.to+47*second {
+		if responses && d.from <= t && since <= w.restored(d) {
 			since = min(since, d.from)
 		}
 	}
-	contracts, static = [][]int64{nil}, []bool{!w.Droop}
-	for _, r := range w.Regions {
-		contracts[0] = append(contracts[0], r.Share)
-	}
-	for _, c := range w.Changes {
+	for _, c := range w.contracts {
 		if c.At < since-w.Lease {
-			contracts, static = nil, nil
+			contracts = nil
 		}
 		if c.At <= t {
-			contracts, static = append(contracts, c.Shares), append(static, !c.Droop)
+			contracts = append(contracts, c)
 		}
 	}
-	return contracts, static
+	return contracts
+}
+
+// restored returns by when the loads that answered a dip are back.
+func (w *world) restored(dip span) int64 {
+	by := dip.to + 47*second
+	for _, stay := range w.timed {
+		if stay.from <= dip.to && dip.from <= stay.to {
+			by = max(by, stay.to+77*second)
+		}
+	}
+	return by
 }
 
 // overshoot judges what is in force: in the fleet at each level, and in each region at 49.5 Hz. It tells of each once.
@@ -98,19 +110,18 @@ func (w *world) overshoot(calls []call) {
 	told := map[int]bool{}
 	for t := int64(0); t <= w.Duration; t += tick {
 		limits := make([]int64, len(w.Regions)+1)
-		contracts, _ := w.shares(t, true)
-		for _, shares := range contracts {
+		for _, c := range w.applying(t, true) {
 			var total int64
-			for i, share := range shares {
+			for i, share := range c.Shares {
 				limits[i], total = max(limits[i], share), total+share
 			}
-			limits[len(shares)] = max(limits[len(shares)], total)
+			limits[len(c.Shares)] = max(limits[len(c.Shares)], total)
 		}
 		for p, sums := range w.byLevel {
-			for k, limit := range w.curveOf(parts[p], t) {
+			for k, limit := range w.curveOf(w.parts[p], t) {
 				if force := sums[k].at(t); !told[-1-p] && force*100 > limit*105 {
 					told[-1-p] = true
-					w.fail("overshoot", "the %s came to %d W at %.2f Hz at %.2f s, where the contract is %d W", parts[p].name, force, trigger-float64(k)/100, seconds(t), limit)
+					w.fail("overshoot", "the %s came to %d W at level %d at %.2f s, where the contract is %d W", w.parts[p], force, k, seconds(t), limit)
 				}
 			}
 		}

@@ -2,7 +2,10 @@ package main
 
 // This file works out the true frequency, its dips and its events.
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // trace works out the truth at each tick, and the dips and events in it.
 func (w *world) trace(end int64) {
@@ -28,14 +31,20 @@ func (w *world) trace(end int64) {
 	// Stays under 5 s apart count as one, and an event is a stay that reaches 49.8 Hz (prearm's docs/api.md).
 	var stays []span
 	for i, hz := range w.hz {
-		if t, n := int64(i)*tick, len(stays)-1; hz < release && (i == 0 || w.hz[i-1] >= release) {
-			if from := max(w.crossed(release, t), 0); n >= 0 && from-stays[n].to < 5*second {
-				stays[n].to = end
-			} else {
-				stays = append(stays, span{from, end})
-			}
+		if t := int64(i) * tick; hz < release && (i == 0 || w.hz[i-1] >= release) {
+			stays = append(stays, span{max(w.crossed(release, t), 0), end})
 		} else if hz >= release && i > 0 && w.hz[i-1] < release {
-			stays[n].to = w.crossed(release, t)
+			stays[len(stays)-1].to = w.crossed(release, t)
+		}
+	}
+	w.timed = w.timedStays()
+	all := slices.SortedFunc(slices.Values(append(stays, w.timed...)), func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	stays = nil
+	for _, s := range all {
+		if n := len(stays) - 1; n >= 0 && s.from-stays[n].to < 5*second {
+			stays[n].to = max(stays[n].to, s.to)
+		} else {
+			stays = append(stays, s)
 		}
 	}
 	w.events = slices.DeleteFunc(stays, func(s span) bool { return w.lowest(s.from, s.to) > trigger })
@@ -91,4 +100,14 @@ func (w *world) cut(region int, t int64) bool {
 		}
 	}
 	return false
+}
+
+// lastLow returns when the truth was last under the release, up to t.
+func (w *world) lastLow(t int64) (last int64) {
+	for _, d := range w.dips {
+		if d.from <= t {
+			last = min(d.to, t)
+		}
+	}
+	return last
 }

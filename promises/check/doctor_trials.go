@@ -1,0 +1,189 @@
+package main
+
+// This file has the forgeries for the trials grow, products, site and standby.
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+func (f forger) editHomes(change func(*home)) {
+	for id, h := range f.homes {
+		own := *h
+		own.replies = slices.Clone(h.replies)
+		change(&own)
+		f.forged.homes[id] = &own
+	}
+}
+
+func (f forger) editAll(route string, change func(*Call)) {
+	for _, c := range f.confirmed(route) {
+		change(f.copies[c])
+	}
+}
+
+func editLayout(change func(split *layout, all []layout)) func(*Call) {
+	return func(c *Call) {
+		all := decode[[]layout](c.Answer)
+		change(&all[slices.IndexFunc(all, func(r layout) bool { return r.Name == splitRegion })], all)
+		c.Answer, _ = json.Marshal(all)
+	}
+}
+
+// misplace changes the region of a device wherever an answer has it.
+func misplace(id string) func(*Call) {
+	return func(c *Call) {
+		if c.part(1) == id {
+			replace(`"region":"[^"]+"`, `"region":"elsewhere"`)(c)
+		}
+	}
+}
+
+// firstMover returns a home that the scenario moved, and its region before and after.
+func (f forger) firstMover() (id, from, to string) {
+	m := f.run.Moves[slices.IndexFunc(f.run.Moves, func(m runMove) bool { return f.homes[idText(m.Device)] != nil })]
+	return idText(m.Device), f.run.Regions[f.homes[idText(m.Device)].region].Name, f.run.Regions[m.Region].Name
+}
+
+// editRecord changes one device's row in every download. An empty row is dropped.
+func (f forger) editRecord(id string, change func(row string) string) {
+	f.editFiles(func(lines []string) []string {
+		for i, line := range lines {
+			if strings.Contains(line, id) {
+				lines[i] = change(line)
+			}
+		}
+		return lines
+	})
+}
+
+// afterRestart returns the time in which the cluster must work again, after the first restart for which two others could vouch.
+func (f forger) afterRestart() (from, to int64) {
+	restart := f.run.Faults[slices.IndexFunc(f.run.Faults, func(o fault) bool { return o.vouched })]
+	return restart.From, restart.Until + 3*settling
+}
+
+func (f forger) stallChanges() {
+	from, to := f.afterRestart()
+	for _, c := range f.calls {
+		if c.Method != http.MethodGet && from < c.End && c.End < to {
+			f.copies[c].Status = http.StatusServiceUnavailable
+		}
+	}
+}
+
+var ownForgeries = map[string][]forgery{
+	"grow": {
+		{108, "the region never splits", func(f forger) {
+			f.editAll("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards = r.Shards[:1] }))
+		}},
+		{108, "one node gives the new shard another number", func(f forger) {
+			f.edit("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards[1].ID += 100 }))
+		}},
+		{108, "two regions get one shard", func(f forger) {
+			f.editAll("GET regions", editLayout(func(_ *layout, all []layout) { all[len(all)-1].Shards[0].ID = 1 }))
+		}},
+		{109, "the shards' parts come to a watt too much", func(f forger) {
+			f.edit("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards[0].Ordered++ }))
+		}},
+		{109, "no share shifts", func(f forger) {
+			f.edit("GET regions", editLayout(func(r *layout, _ []layout) {
+				r.Shards[0].Ordered, r.Shards[1].Ordered = r.Shards[0].Ordered+r.Shards[1].Ordered, 0
+			}))
+		}},
+		{110, "one node has lost a new region", func(f forger) { f.edit("GET regions", replace(`"reg-`, `"lost-`)) }},
+		{110, "a retired region is back", func(f forger) { f.edit("GET regions", replace(`"retired":true`, `"retired":false`)) }},
+		{110, "a region with a device is retired", func(f forger) { f.answer(http.StatusNoContent, refusedFor(occupied)) }},
+		{110, "a new region refuses a device", func(f forger) {
+			f.answer(http.StatusConflict, func(c *Call) bool { return c.route() == "POST devices" && bytes.Contains(c.Body, []byte("reg-")) })
+		}},
+		{111, "a move is never finished", func(f forger) { f.edit("GET moves", replace(`.+`, `[{"devices": ["0001"], "region": "east"}]`)) }},
+		{111, "a moved home is back in its old region", func(f forger) {
+			id, from, to := f.firstMover()
+			f.edit("GET devices", replace(fmt.Sprintf(`("id":"%s"[^{]*"region":")%s`, id, to), "${1}"+from))
+		}},
+		{111, "a moved device is in no region that was asked for", func(f forger) {
+			f.edit("GET devices/*", misplace(decode[move](f.confirmed("POST moves")[0].Body).Devices[0]))
+		}},
+		{38, "a moving home is in neither region's roster", func(f forger) {
+			id, _, _ := f.firstMover()
+			f.edit("GET devices", replace(id, "0000000000000000"))
+		}},
+		{112, "a home's earlier record moves with it", func(f forger) {
+			id, from, to := f.firstMover()
+			f.editRecord(id, func(row string) string { return strings.Replace(row, ","+from+",", ","+to+",", 1) })
+		}},
+		{112, "or its later record stays behind", func(f forger) {
+			id, from, to := f.firstMover()
+			f.editRecord(id, func(row string) string { return strings.Replace(row, ","+to+",", ","+from+",", 1) })
+		}},
+		{23, "a moved home has a record in both regions", func(f forger) {
+			id, _, _ := f.firstMover()
+			f.editRecord(id, func(row string) string { return row + row })
+		}},
+		{23, "or in neither", func(f forger) {
+			id, _, _ := f.firstMover()
+			f.editRecord(id, func(string) string { return "" })
+		}},
+		{23, "homes have records from before they were enrolled", func(f forger) { f.editHomes(func(h *home) { h.joined = never }) }},
+	},
+	"products": {
+		{114, "FCR-D covers for static", func(f forger) {
+			replace(`\}\s*$`, `,"loans":[{"lender":"east","borrower":"north","w":1}]}`)(f.copies[f.confirmed("GET capacity")[0]])
+		}},
+	},
+	"site": {
+		{119, "no change is confirmed after a third restart", forger.stallChanges},
+		{52, "which promise 52 sees too", forger.stallChanges},
+		{119, "one region gets no plan after it", func(f forger) {
+			from, to := f.afterRestart()
+			f.editHomes(func(h *home) {
+				h.replies = slices.DeleteFunc(h.replies, func(r reply) bool { return h.region == 0 && from < r.at && r.at < to })
+			})
+		}},
+		{116, "a stand-down is forgotten", func(f forger) { f.edit("GET contract", replace(`"stood_down":\["\w+"\]`, `"stood_down":[]`)) }},
+		{116, "standing down unsells a share", func(f forger) { f.edit("PUT contract/arming", replace(`"south":1000000`, `"south":0`)) }},
+		{117, "homes of a region that stood down keep a watt", func(f forger) {
+			f.editHomes(func(h *home) {
+				for i := range h.replies {
+					h.replies[i].watts = max(h.replies[i].watts, 1)
+				}
+			})
+		}},
+		{117, "or their old plans, check-in after check-in", func(f forger) {
+			f.editHomes(func(h *home) {
+				for i := 1; i < len(h.replies); i++ {
+					if r, before := &h.replies[i], h.replies[i-1]; r.watts < before.watts {
+						r.watts, r.expires = before.watts, before.expires
+					}
+				}
+			})
+		}},
+		{122, "or a watt of their fallbacks", func(f forger) {
+			f.editHomes(func(h *home) {
+				for i := range h.replies {
+					h.replies[i].fallback++
+				}
+			})
+		}},
+		{14, "a region that stands down has fallbacks of a quarter of what it sold", func(f forger) {
+			for _, c := range f.confirmed("GET capacity") {
+				if f.soldWhileDown("south", c) > 0 {
+					replace(`("name":"south".*?"fallbacks_w":)\d+`, "${1}250000")(f.copies[c])
+				}
+			}
+		}},
+	},
+	"standby": {
+		{59, "a shard with no majority is not called unknown", func(f forger) {
+			f.editAll("GET capacity", func(c *Call) {
+				c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"unknown_shards":1`), []byte(`"unknown_shards":0`))
+			})
+		}},
+		{120, "the south takes nothing over", func(f forger) { f.editAll("GET capacity", replace(`"armed_w":1[45]\d{5},`, `"armed_w":1010000,`)) }},
+	},
+}

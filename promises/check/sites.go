@@ -1,0 +1,112 @@
+package main
+
+// This file plays and judges the loss of a site, and of one shard's majority (docs/operating.md).
+
+import (
+	"fmt"
+	"slices"
+)
+
+// site loses a zone of two nodes for two minutes. Meanwhile the others restart one at a time, at the peaks of storms,
+// with sound, old and empty disks. Two regions are stood down in turn, the second in a dip.
+func (t *trial) site() {
+	t.lease, t.Mixed, t.cluster = 24, true, "zones: 3, zone_rtt: 10ms"
+	t.regions[2].mw, t.regions[2].product = 0.3, "{name: deep, nominal_hz: 50, trigger_hz: 49.7, manner: latch, release_hz: 49.8}"
+	zone := t.IntN(2)
+	t.fault(t.dip(8, 3, 49.6)+t.between(0, 0.4), 120, `%s, node: "zone:%d"`, oneOf(t, "kill", "kill", "pause", "isolate"), zone)
+	left := []int{1 - zone, 2, 4 - zone}
+	for i, kind := range t.Perm(4) {
+		storm := t.dip(24+26*float64(i), t.between(2, 4), oneOf(t, 49.6, 49.75))
+		t.fault(storm+t.between(0.1, 0.8), t.between(0.5, 2), "%s, node: %d", []string{"kill", "kill", "rollback, age: 8s", "wipe"}[kind], oneOf(t, left...))
+	}
+	t.dip(146, t.between(6, 9), 49.6)
+	t.StandDowns = []standDown{{"south", t.between(36, 54), 96}, {oneOf(t, "north", "east"), t.between(147, 150), 178}}
+	t.drizzle(146, t.QuietAt, 4)
+}
+
+// vouchWithin is how long after the loss of two nodes, or a restart, the others may take to vouch for each other.
+const vouchWithin = 7 * second
+
+// vouched reports whether a fault restarts one node alone, while two others have long been away.
+func (r *record) vouched(f fault) bool {
+	if len(f.Nodes) != 1 || !slices.Contains([]string{"kill", "wipe", "rollback"}, f.Do) || f.Until == 0 {
+		return false
+	}
+	away := map[int]bool{}
+	for _, o := range r.run.Faults {
+		if o.From == f.From || o.Do == "clock" || len(o.Nodes) == 0 || o.Until < f.From-vouchWithin || o.From > f.Until+settling {
+			continue
+		} else if o.From > f.From-vouchWithin || o.Until < f.Until+settling {
+			return false
+		}
+		for _, n := range o.Nodes {
+			away[n] = true
+		}
+	}
+	return len(away) == 2 && !away[f.Nodes[0]]
+}
+
+// restartsInOutages expects every region's homes to be answered, and a change confirmed, soon after each such restart.
+func (j *judge) restartsInOutages() {
+	for _, f := range j.run.Faults {
+		if !f.vouched {
+			continue
+		}
+		j.count["restarts while two nodes were away"]++
+		from, to := f.Until, f.Until+settling
+		changed := slices.ContainsFunc(j.calls, func(c *Call) bool { return c.ok() && c.needsTurn() && from < c.Start && c.End < to })
+		j.check(119, changed, "no change was confirmed after a third node's restart", "%s of node %d, from %.1f s", f.Do, f.Nodes[0], j.at(from))
+		granted := map[int]bool{}
+		for _, h := range j.homes {
+			granted[h.region] = granted[h.region] || slices.ContainsFunc(h.replies, func(r reply) bool { return r.version > 0 && from < r.asked && r.at < to })
+		}
+		for region, any := range granted {
+			j.check(119, any, "no plan was granted after a third node's restart", "%s of node %d, from %.1f s, in %s", f.Do, f.Nodes[0], j.at(from), j.run.Regions[region].Name)
+		}
+	}
+}
+
+// standby has eleven nodes, of which the operators use the first five. The north's shard sits on nodes 5 to 9. It first loses
+// its majority, and is later cut off with all of its seats, still hearing its homes. A dip comes late in each outage.
+func (t *trial) standby() {
+	t.lease, t.cover, t.Whole, t.Standby, t.cluster = 24, 50, false, true, "nodes: 11"
+	length := t.between(66, 72)
+	t.fault(8, length, "%s, node: [5, 7, 9]", oneOf(t, "kill", "kill", "pause"))
+	t.dip(8+length-t.between(2, 8), t.between(2, 5), 49.6)
+	t.blow(8+length+t.between(0.3, 2), t.between(1, 3), `"leader:south"`) // as it asks the others what they took
+	from := t.between(118, 122)
+	t.fault(from, 52, "%s, node: [5, 6, 7, 8, 9]", oneOf(t, "isolate", "isolate, one_way: true"))
+	t.dip(from+t.between(20, 48), t.between(2, 5), 49.6)
+}
+
+// takenOverWithin is how long after one lease the others may take to fill a silent shard's share.
+const takenOverWithin = 25 * second
+
+// takeOver judges the first outage of that trial. The checkers of the history judge that too much is never in force.
+func (j *judge) takeOver() {
+	if !j.Standby {
+		return
+	}
+	outage, dip, judged := j.run.Faults[0], j.run.Zero+j.run.Frequency[1].At, 0
+	for _, c := range j.confirmed("GET capacity") {
+		for i, r := range decode[struct {
+			Regions []struct {
+				Name    string
+				Armed   int64 `json:"armed_w"`
+				Unknown int   `json:"unknown_shards"`
+			}
+		}](c.Answer).Regions {
+			share, _ := j.shareOf(r.Name)
+			owed := share + share*j.run.Regions[i].Cover/100
+			switch {
+			case c.Start < outage.From+second || c.End > dip:
+			case r.Name == "north":
+				j.check(59, r.Unknown == 1 && r.Armed == 0, "a shard with no majority is not called unknown", "%s", j.name(c))
+			case c.Start > outage.From+j.run.Lease+takenOverWithin && r.Unknown == 0:
+				judged++
+				j.check(120, r.Armed*100 >= owed*97, "a silent shard's share was not taken over", "%s has %d W of %d W in %s", r.Name, r.Armed, owed, j.name(c))
+			}
+		}
+	}
+	j.check(120, judged > 0, "no answer showed the take-over", "%s", fmt.Sprint(outage.Nodes))
+}

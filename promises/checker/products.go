@@ -1,0 +1,197 @@
+package main
+
+// This file knows the products by their definitions (prearm's docs/selling.md), and the curves that stand for them.
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// The manners, by their numbers in a curve.
+const follows, eases, latches, timed = 0, 1, 2, 3
+
+// A form is what all curves of one product share. Frequencies are in millihertz, and a step has no span.
+type form struct{ trigger, span, rise, manner int64 }
+
+var static, droop = form{49800, 0, 50, latches}, form{49800, 300, 50, follows}
+
+func (f form) String() string {
+	name := map[form]string{static: "static", droop: "droop"}[f]
+	return cmp.Or(name, fmt.Sprintf("%.2f Hz %s", float64(f.trigger)/1000, []string{"step", "line"}[count(f.span > 0)]))
+}
+
+// A curve is watts<<6 | line<<5 | level, and any rules of its own above those.
+type curve int64
+
+func (c curve) watts() int64 { return int64(c >> 6 & (1<<20 - 1)) }
+func (c curve) line() bool   { return c&32 != 0 }
+
+func (c curve) sameShape(o curve) bool { return c&63 == o&63 && c>>26 == o>>26 }
+
+func (c curve) rules() form {
+	if c>>26 == 0 {
+		return droop
+	}
+	return form{int64(c >> 26 & (1<<16 - 1)), int64(c >> 42 & (1<<11 - 1)), int64(c >> 53 & (1<<9 - 1)), int64(c >> 62 & 3)}
+}
+
+func (c curve) form() form {
+	f := c.rules()
+	if c&63 == 0 { // a step at the trigger latches unless it is timed
+		f.span, f.manner = 0, max(f.manner, latches)
+	}
+	return f
+}
+
+func (c curve) threshold() float64 {
+	r := c.rules()
+	return float64(r.trigger-(r.span*int64(c&31)+levels-2)/(levels-1)) / 1000
+}
+
+// owed is the published curve: a step, or a line from nothing at its trigger to all at the end of its span.
+func (c curve) owed(hz float64) float64 {
+	switch {
+	case hz >= c.threshold():
+		return 0
+	case c.line():
+		return float64(c.watts()) * min((c.threshold()-hz)*1000/float64(c.rules().span), 1)
+	}
+	return float64(c.watts())
+}
+
+// levels is how many frequencies the plans in force are summed at: just under the trigger, and each thirtieth of the span.
+const levels = 31
+
+func (c curve) atLevel(k int) int64 {
+	if c.line() {
+		return c.watts() * int64(k) / (levels - 1)
+	}
+	return c.watts() * count(int(c&31) <= k)
+}
+
+type product struct {
+	Trigger       float64 `json:"trigger_hz"`
+	Full          float64 `json:"full_hz"`
+	Release       float64 `json:"release_hz"`
+	Manner        string
+	Endurance     float64 `json:"endurance_s"`
+	BatteriesOnly bool    `json:"batteries_only"`
+}
+
+func (p product) form() form {
+	mHz := func(hz float64) int64 { return int64(math.Round(hz * 1000)) }
+	f := form{mHz(p.Trigger), mHz(p.Trigger - p.Full), mHz(p.Release - p.Trigger), int64(slices.Index([]string{"follow", "ease", "latch", "timed"}, p.Manner))}
+	if p.Full == 0 {
+		f.span, f.manner = 0, max(f.manner, latches)
+	}
+	return f
+}
+
+func (c change) product(region int) product {
+	switch {
+	case c.Products != nil:
+		return c.Products[region]
+	case c.Droop:
+		return product{Trigger: 49.8, Full: 49.5, Release: 49.85, Manner: "follow"}
+	}
+	return product{Trigger: 49.8, Release: 49.85, Manner: "latch"}
+}
+
+// The band in which activations and events begin and end. It is high enough to take in every product of the run.
+var trigger, release = 49.8, 49.85
+
+// learnProducts lists the contracts, and the products that they name.
+func (w *world) learnProducts() {
+	first := change{At: -never, Droop: w.Droop, Products: w.Products}
+	for _, r := range w.Regions {
+		first.Shares = append(first.Shares, r.Share)
+	}
+	w.contracts, w.endurance = append([]change{first}, w.Changes...), map[form]int64{}
+	forms := []form{static, droop}
+	for _, c := range w.contracts {
+		for region := range w.Regions {
+			p := c.product(region)
+			f := p.form()
+			if !slices.Contains(forms, f) {
+				forms = append(forms, f)
+			}
+			if f.manner == timed {
+				w.endurance[f] = int64(p.Endurance * 1e9)
+			}
+			if p.Release > release {
+				trigger, release = float64(f.trigger+f.rise-50)/1000, p.Release
+			}
+		}
+	}
+	for _, responses := range []bool{true, false} {
+		for _, f := range append([]form{{}}, forms...) {
+			w.parts = append(w.parts, part{f, responses})
+		}
+	}
+}
+
+// foreign says why a home may not have a plan with a share, if the plan is of a product with rules of its own, or its region sells one.
+// A plan may be of any contract from a lease before it was asked for until a lease after. Static and droop are judged by their sums.
+func (w *world) foreign(g grant, region int, battery, basic bool) string {
+	f, usual, sold := g.curve.form(), g.curve>>26 == 0, false
+	for i, c := range w.contracts {
+		if c.At > g.expires || i+1 < len(w.contracts) && w.contracts[i+1].At < g.asked-w.Lease {
+			continue
+		}
+		p := c.product(region)
+		if p.form() == f && (battery || !p.BatteriesOnly) || usual && (p.form() == static || p.form() == droop) {
+			sold = true
+		}
+	}
+	switch {
+	case !sold:
+		return fmt.Sprintf("was granted a %v plan, which its region does not sell, or it may not serve", f)
+	case basic && !usual:
+		return fmt.Sprintf("follows only the basic protocol, and was granted a %v plan", f)
+	}
+	return ""
+}
+
+// keptUntil returns until when a response that began at a time must be given whatever its curve asks: a timed one for its
+// endurance, and one that latches until noise could have released it.
+func (w *world) keptUntil(c curve, began int64) int64 {
+	f := c.form()
+	if f.manner == timed {
+		return began + w.endurance[f] - w.endurance[f]/1000 - second
+	} else if f.manner != latches || c.line() {
+		return began
+	}
+	i := w.ticks(began)
+	for i < len(w.hz) && w.hz[i] < float64(f.trigger+f.rise)/1000-2*w.margin {
+		i++
+	}
+	return int64(i-1) * tick
+}
+
+// timedStays returns, for each fall through the trigger of a timed product while that is sold, the time for which it must be given.
+func (w *world) timedStays() (stays []span) {
+	for f, endurance := range w.endurance {
+		level, until := float64(f.trigger)/1000, int64(-1)
+		for i := 1; i < len(w.hz); i++ {
+			t := int64(i) * tick
+			if w.hz[i] >= level || w.hz[i-1] < level || t <= until {
+				continue
+			}
+			due := w.contracts[0]
+			for _, c := range w.contracts {
+				if c.At <= t {
+					due = c
+				}
+			}
+			for region, share := range due.Shares {
+				if share > 0 && due.product(region).form() == f && t > until {
+					from := w.crossed(level, t)
+					until, stays = from+endurance, append(stays, span{from, from + endurance})
+				}
+			}
+		}
+	}
+	return stays
+}

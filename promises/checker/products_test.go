@@ -1,0 +1,84 @@
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+// In this history the regions sell FCR-D, FFR and static. Twelve homes move from the second to the third, and ten join late.
+const fcr, ffr, plain = 0, 1, 2
+
+func (f forger) run(edit func(*runFile)) { document(f, "run.json", edit) }
+
+// handBack has the first home that responded under a product stop asking for power so long after it began.
+func (f forger) handBack(sold func(form) bool, after int64) {
+	f.home(func(r record) bool { return r.kind == began && curve(r.f[1]).watts() > 0 && sold(curve(r.f[1]).form()) }, func(own []record) {
+		start := slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[1] > 0 })
+		for i := start + 1; i < len(own); i++ {
+			if own[i].kind == power {
+				own[i].at = own[start].at + after
+			}
+		}
+		end := own[len(own)-1].at
+		own[len(own)-1].at = max(end, own[start].at+after+second)
+		slices.SortStableFunc(own, func(a, b record) int { return int(a.at - b.at) })
+	})
+}
+
+func isTimed(f form) bool { return f.manner == timed }
+
+// joiner returns the id of a home that was enrolled during the run.
+func (f forger) joiner() int64 { return readLane(f.dir+"/history/lane-10000-000.bin", 0)[0][0].f[0] }
+
+var productForgeries = []forgery{
+	{"untouched, but written again", "", func(f forger) {
+		f.actor(sent, func(*[7]int64, bool) {})
+		f.run(func(*runFile) {})
+	}},
+	{"a region is granted another's product", "product:", func(f forger) {
+		f.run(func(r *runFile) { r.Products[ffr], r.Products[plain] = r.Products[plain], r.Products[ffr] })
+	}},
+	{"loads serve a product for batteries", "product:", func(f forger) { f.run(func(r *runFile) { r.Products[ffr].BatteriesOnly = true }) }},
+	{"homes of the basic protocol serve FCR-D", "product:", func(f forger) { document(f, "host-0000.json", func(h *hostFile) { h.Notes = false }) }},
+	{"one product is over its share, and the fleet is not", "overshoot: the 49.90 Hz line plans in force", func(f forger) {
+		f.run(func(r *runFile) {
+			r.Regions[fcr].Share, r.Regions[ffr].Share = r.Regions[fcr].Share*9/10, r.Regions[ffr].Share*11/10
+		})
+	}},
+	{"a timed response ends as frequency recovers", "manner:", func(f forger) { f.handBack(isTimed, 7*second) }},
+	{"or goes on for 110 s", "handback:", func(f forger) { f.handBack(isTimed, 110*second) }},
+	{"a latched response lets go", "act:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 3*second) }},
+	{"FCR-D does not answer a dip to 49.85 Hz", "act:", func(f forger) {
+		f.run(func(r *runFile) {
+			shallow := slices.Clone(r.Frequency[1:5])
+			for i := range shallow {
+				shallow[i].At, shallow[i].Hz = shallow[i].At+100*second, max(shallow[i].Hz, 49.85)
+			}
+			r.Frequency = append(r.Frequency, shallow...)
+		})
+	}},
+	{"an event ends before its timed product does", "settlement:", func(f forger) {
+		document(f, "settlement.json", func(s *settlementFile) { s.Events[0].End = s.Events[0].Start + 5400 })
+	}},
+	{"a home has a share from both of its regions", "moved:", func(f forger) {
+		f.run(func(r *runFile) {
+			for i := range r.Moves {
+				r.Moves[i].After = 1
+			}
+		})
+	}},
+	{"homes that never moved are granted the new region's plans", "product:", func(f forger) { f.run(func(r *runFile) { r.Moves = nil }) }},
+	{"a home that joined before the event has no record", "settlement:", func(f forger) {
+		id := f.joiner()
+		f.statement(func(rows [][]int64) [][]int64 {
+			return slices.DeleteFunc(rows, func(row []int64) bool { return row[0] == id })
+		})
+	}},
+	{"a region that stood down keeps its plans", "overshoot: the valid static plans", func(f forger) {
+		f.run(func(r *runFile) {
+			r.Changes = []change{{Shares: []int64{r.Regions[fcr].Share, r.Regions[ffr].Share, 0}, Products: r.Products}}
+		})
+	}},
+}
+
+func TestForgedProductsAndMoves(t *testing.T) { tryForgeries(t, "testdata/products", productForgeries) }
