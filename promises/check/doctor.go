@@ -250,6 +250,8 @@ var forgeries = []forgery{
 	{118, "a file with a bad row is booked", func(f forger) {
 		f.answer(http.StatusOK, func(c *Call) bool { return c.Path == "contract/results" && c.Tag == noEffect })
 	}},
+	{123, "a month has more energy than its statements", func(f forger) { f.edit("GET months/*", replace(`"delivered_mj":([1-9]\d*)`, `"delivered_mj":${1}0`)) }},
+	{123, "more is payable than was held", func(f forger) { f.edit("GET months/*", replace(`"payable_wh":`, `"payable_wh":99`)) }},
 	{121, "no report of the release's homes is saved", func(f forger) {
 		f.editHomes(func(h *home) {
 			if h.older {

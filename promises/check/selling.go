@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -250,4 +251,37 @@ func (r *record) productOf(name string) string {
 		return string(r.run.Products[i])
 	}
 	return ""
+}
+
+// months compares each node's month with the revisions that it names.
+func (j *judge) months() {
+	energy := map[revision]float64{}
+	for _, c := range j.kept("GET events/*/statements") {
+		for _, s := range decode[[]statement](c.Answer) {
+			energy[revision{s.Event, s.Revision}] = s.Energy
+		}
+	}
+	for _, c := range j.confirmed("GET months/*") {
+		month := decode[struct {
+			Events []struct{ Event, Revision int }
+			Hours  []struct {
+				Delivered *int64 `json:"delivered_mj"`
+				Held      int64  `json:"held_wh"`
+				Payable   int64  `json:"payable_wh"`
+			}
+		}](c.Answer)
+		var settled, delivered float64
+		whole, empty := true, false
+		for _, e := range month.Events {
+			settled, whole = settled+energy[revision{e.Event, e.Revision}], whole && e.Revision > 0
+		}
+		for _, h := range month.Hours {
+			if j.check(123, h.Payable <= h.Held, "more is payable than was held", "%d Wh of %d Wh in %s", h.Payable, h.Held, j.name(c)); h.Delivered == nil {
+				empty = true
+			} else {
+				delivered += float64(*h.Delivered) / 1000
+			}
+		}
+		j.check(123, whole != empty && (!whole || math.Abs(settled-delivered) < 0.01), "a month's energy is not its statements'", "%.3f J, of %.3f J, in %s", delivered, settled, j.name(c))
+	}
 }
