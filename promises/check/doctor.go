@@ -119,6 +119,13 @@ var lossForgeries = []forgery{
 			replace(`"relearning_until":"20`, `"relearning_until":"21`)(f.copies[c])
 		}
 	}},
+	{14, "the homes hold fallbacks of a quarter of the share while the cluster relearns them", func(f forger) {
+		f.editHomes(func(h *home) {
+			for i := range h.replies {
+				h.replies[i].fallback = 170
+			}
+		})
+	}},
 	{92, "a decision with no members is taken", func(f forger) { f.answer(http.StatusOK, refusedFor(memberless)) }},
 }
 

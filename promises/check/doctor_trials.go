@@ -85,7 +85,7 @@ var ownForgeries = map[string][]forgery{
 			f.edit("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards[1].ID += 100 }))
 		}},
 		{108, "two regions get one shard", func(f forger) {
-			f.editAll("GET regions", editLayout(func(_ *layout, all []layout) { all[len(all)-1].Shards[0].ID = 1 }))
+			f.editAll("GET regions", editLayout(func(_ *layout, all []layout) { all[0].Shards[0].ID = all[1].Shards[0].ID }))
 		}},
 		{109, "the shards' parts come to a watt too much", func(f forger) {
 			f.edit("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards[0].Ordered++ }))

@@ -159,3 +159,19 @@ func (j *judge) relearning() {
 		}
 	}
 }
+
+// fallbacksHeld adds up the fallbacks that a region's homes had last been given at a time.
+func (r *record) fallbacksHeld(region string, t int64) (watts int64) {
+	for _, h := range r.homes {
+		var last reply
+		for _, reply := range h.replies {
+			if reply.at <= t && reply.version > last.version {
+				last = reply
+			}
+		}
+		if r.run.Regions[h.region].Name == region {
+			watts += last.fallback
+		}
+	}
+	return watts
+}

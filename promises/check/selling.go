@@ -15,7 +15,7 @@ import (
 // products has each region sell another product. One dip is too shallow for all but one of them, and one for the timed one.
 // A region is cut off for over a lease, and then changes its product.
 func (t *trial) products() {
-	t.lease, t.cover, t.Amends = 24, 100, true
+	t.lease, t.cover, t.calm, t.Amends = 24, 100, 42, true
 	t.regions[0].mw, t.regions[0].product, t.regions[1].product = 0.8, "nordic-fcr-d-up", "nordic-ffr"
 	for i, hz := range []float64{49.45, 49.84, 49.75, 49.6} {
 		at := []float64{8, 58, 86, 128}[i] + t.between(0, 4)

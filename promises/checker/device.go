@@ -148,8 +148,10 @@ func (w *world) replay(records []record, host hostFile) {
 		if t < held.expires {
 			is[inForce] = held.curve.watts()
 		}
-		if open == nil && asked == 0 {
+		if released := open == nil || !open.started; released && asked == 0 {
 			running = 0
+		} else if released && !running.line() { // its setpoint cannot rise again
+			running = running.atMost(asked)
 		}
 		if both := [2]curve{held.curve * curve(count(t < held.expires)), running}; both != forced {
 			for p, sums := range w.byLevel {
@@ -441,9 +443,6 @@ func (w *world) replay(records []record, host hostFile) {
 				if open.started = true; open.version != 0 && held.expires < now-100*ms {
 					fail("lease", "reached its own step after its lease had ended, and used the plan")
 				}
-			}
-			if open != nil && open.version != 0 && running != 0 && open.curve.sameShape(running) && asked <= open.curve.watts() {
-				running = open.curve // it takes the place of an old response that gives no more, with no change of power
 			}
 		case misreads: // a new crossing, perhaps
 			eye, onSince = sensor{now, f[0] != 0, float64(f[1]) / 1000}, now

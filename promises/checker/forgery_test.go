@@ -95,7 +95,7 @@ func (f forger) home(has func(record) bool, edit func([]record)) {
 	})
 }
 
-// shrinkResponses leaves only the running responses in force. Each then says that a plan of half its size has taken over, and gives as much as before.
+// shrinkResponses leaves only the running responses in force. Each is then released, begins again under a plan of half its size, and gives as much as before.
 func (f forger) shrinkResponses() {
 	f.homes(func(devices [][]record) {
 		for d, own := range devices {
@@ -108,7 +108,7 @@ func (f forger) shrinkResponses() {
 					again = *r
 				case r.kind == power && r.f[0] > 0 && again.kind == began:
 					again.at, again.f[1] = r.at, curve(again.f[1]).watts()/2<<6
-					own, again = slices.Insert(own, i+1, again, record{kind: responds, at: r.at}), record{}
+					own, again = slices.Insert(own, i+1, record{kind: ended, at: r.at}, again), record{}
 					i += 2
 				}
 			}

@@ -28,7 +28,7 @@ type curve int64
 func (c curve) watts() int64 { return int64(c >> 6 & (1<<20 - 1)) }
 func (c curve) line() bool   { return c&32 != 0 }
 
-func (c curve) sameShape(o curve) bool { return c&63 == o&63 && c>>26 == o>>26 }
+func (c curve) atMost(watts int64) curve { return c - curve(max(c.watts()-watts, 0))<<6 }
 
 func (c curve) rules() form {
 	if c>>26 == 0 {
