@@ -1,6 +1,6 @@
 # The audits
 
-[The promises](../docs/promises.md#the-audit) says what an audit covers. This page has what is still open, and what each audit found.
+[The promises](what-the-audit-checked.md) says what an audit covers. This page has what is still open, and what each audit found.
 
 ## Open
 

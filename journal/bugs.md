@@ -160,7 +160,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 ## A region borrowed more than a quarter of its share
 
 - **Symptom.** The API showed loans of 27% of a share. A test written for that showed a shard keeping 50%.
-- **Found by** the full-size runs in [the reserve](../docs/reserve.md), when two shards lent to one at once.
+- **Found by** the full-size runs in [the reserve](reserve-runs.md), when two shards lent to one at once.
 - **Cause.** The 27% was the lenders' view, who had yet to hear that the excess was returned. The 50% needs a change to droop: no line covers
   a static plan, so the borrower took any budget to be needed, even one that had only just arrived.
 - **Fix.** A borrower keeps for its ceiling no more than it already had. The API counts a lender's word only up to the limit.

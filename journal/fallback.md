@@ -41,4 +41,4 @@ counts each home at its limit until it takes another plan.
 3% in a cut of the largest region. Promise 5 counts them apart, so now all of the share is lent, and a dip in a cut may get that much more.
 
 **The price.** The same few loads carry it, and they need not be drawing when the dip comes. What a region truly
-delivers on its fallbacks is in [the reserve](../docs/reserve.md).
+delivers on its fallbacks is in [the reserve](reserve-runs.md).

@@ -61,4 +61,4 @@ and before elections preferred a node that stayed up, which [spares that wait](s
 
 ## The runs of the reserve
 
-The first table of [the reserve](../docs/reserve.md) is from e67514e. The others are: `handover` at 01012fc; `handover-long` at e43f4aa; `handover-quarter` at e43f4aa; `handover-scarce` at 3cb5d2e; `handover-two` at 01012fc; `handover-in-event` at 01012fc; `handover-droop` at 6164f37; `handover-dip` at 78b898b; `long-event` at 5e57faa; `gb-2019` at 01012fc; `nordic` at 6164f37; `gb-ordinary` at 6164f37; `restart` at 5e57faa; the second `restart` at 01012fc; `restart` at 6164f37; `restart-late` at 3cb5d2e.
+The first table of [the reserve](reserve-runs.md) is from e67514e. The others are: `handover` at 01012fc; `handover-long` at e43f4aa; `handover-quarter` at e43f4aa; `handover-scarce` at 3cb5d2e; `handover-two` at 01012fc; `handover-in-event` at 01012fc; `handover-droop` at 6164f37; `handover-dip` at 78b898b; `long-event` at 5e57faa; `gb-2019` at 01012fc; `nordic` at 6164f37; `gb-ordinary` at 6164f37; `restart` at 5e57faa; the second `restart` at 01012fc; `restart` at 6164f37; `restart-late` at 3cb5d2e.

@@ -59,7 +59,7 @@ log in another term changes nothing.
 
 At 240,000 devices the floor survived a restart of all five, but was reported only after 6.3 to 7.2 s. Each node replayed all twelve of its logs at once, though an answer waits only for the two or three that it leads.
 Now [a follower waits](../internal/cluster/multiraft/replay.go) while a leader on its node is replaying. In a model with one core a node, every group serves again after 2.3 s instead of 5.4 s.
-On real processes the gain was smaller: [the figures](../docs/reserve.md#restarts). Snapshots twice as often would halve the replay, but [calm](calm.md) has no writes to spare.
+On real processes the gain was smaller: [the figures](reserve-runs.md#restarts). Snapshots twice as often would halve the replay, but [calm](calm.md) has no writes to spare.
 
 ## Expiry without timers
 

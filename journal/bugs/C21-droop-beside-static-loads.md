@@ -28,6 +28,6 @@ Of 21 runs that were played, on several commits up to c116a11, 16 had a region u
 | a share shrank under droop, with the last static loads off | 1 | 76% | [C23](C23-shrinking-beside-static-loads.md) |
 | a static share shrank while loads came back | 2 | 75% | both runs were before the second fix of [C1](C1-shrinking-in-a-dip-overshot.md) |
 | a block ended while three nodes of seven were dead | 1 | 60% | [C2](C2-no-block-without-the-fleet-group.md) |
-| three nodes were paused for a lease, and a shard had no majority | 1 | 6% | no bug: its plans ended, as [they should](../../docs/reserve.md) |
+| three nodes were paused for a lease, and a shard had no majority | 1 | 6% | no bug: its plans ended, as [they should](../reserve-runs.md) |
 - **Seen again.** The promise check's `heal` trial, with seed 93641529 at 207bdce, left a region at 80% for this reason, and failed `contained`.
 - **Also shown by** the droop case of `virtual.TestALoanComesBackAsStaticResponsesEnd`, which was taken to pass after [C3](C3-static-responses-stalled-a-change.md)'s fix. It failed in 8 orders of 20, with the south at 75 to 90%. It now also looks just after the 30 s of grace. Someone else read that change.

@@ -39,7 +39,7 @@ const (
 	neverSigmas = 6
 )
 
-// The checker's tolerances, which docs/promises.md justifies.
+// The checker's tolerances, which docs/checker.md justifies.
 const (
 	// A device's clock may gain or lose one part in clockError.
 	clockError = 1000
