@@ -172,6 +172,9 @@ func (s *Shard) Claimant(id checkin.DeviceID) (position int, _ checkin.PublicKey
 // Members returns the size of the roster. It only grows, and no position's key ever changes.
 func (s *Shard) Members() int { return len(s.roster.members) }
 
+// Deserted reports whether no member can hold a valid plan.
+func (s *Shard) Deserted() bool { return s.ledger.Present == 0 }
+
 // HasCheckedIn reports whether the member at a position has ever been heard.
 func (s *Shard) HasCheckedIn(position int) bool { return s.contacts[position].heard != 0 }
 

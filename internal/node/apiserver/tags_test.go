@@ -54,7 +54,7 @@ func TestOnlyAHomeThatKnowsNoSeatsHasItsSignatureChecked(t *testing.T) {
 func TestARestartedNodeReadsItsPairKeysFromItsDisk(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
-		time.Sleep(2 * time.Second)
+		time.Sleep(4 * time.Second)
 		if n := w.counted("pair_keys_total"); n != 5*len(homes) {
 			w.Errorf("five seats worked out %d keys for %d homes", n, len(homes))
 		}
@@ -81,7 +81,7 @@ func TestALongEnrolmentPutsOffPairingOnlyForHomesThatAreNotYetHeard(t *testing.T
 		if n := w.counted("pair_keys_total"); n != 5 {
 			w.Errorf("%d keys were worked out during the enrolment, want 5", n)
 		}
-		time.Sleep(2 * time.Second)
+		time.Sleep(4 * time.Second)
 		if n := w.counted("pair_keys_total"); n != 5*len(homes) {
 			w.Errorf("five seats worked out %d keys for %d homes", n, len(homes))
 		}

@@ -32,7 +32,7 @@ const (
 	passRest = 200 * time.Millisecond
 	// enrolmentLull is how long after an enrolment another is expected. Until then only homes that have
 	// checked in are paired. The others have not been told their seats, so they can make no tag.
-	enrolmentLull = time.Second
+	enrolmentLull = 3 * time.Second
 )
 
 // pairs are the keys that this node shares with homes.
@@ -253,7 +253,7 @@ type page struct {
 func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int) page {
 	page, enrolling := page{first: first}, p.enrolling()
 	_ = p.cfg.Read(ctx, id, func(state *shard.Shard) {
-		if page.putOff = p.pairs.tableOf(id, state) != t; page.putOff {
+		if page.putOff = p.pairs.tableOf(id, state) != t || enrolling && state.Deserted(); page.putOff {
 			return
 		}
 		lacking, unsaved := t.lacking(first)
