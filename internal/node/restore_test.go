@@ -32,7 +32,7 @@ func TestASoundBackupThatCannotBeDecodedDoesNotRestore(t *testing.T) {
 		b.must(err)
 		for _, group := range []string{"fleet", "shard-1"} {
 			var other bytes.Buffer
-			_, err := backup.Write(&other, signer, &backup.Seal{Begun: 1, Reach: sound.Reach}, func(plain io.Writer) error {
+			_, err := backup.Write(&other, signer, &backup.Seal{Begun: 1}, func(plain io.Writer) error {
 				out := zip.NewWriter(plain)
 				for _, member := range sound.Members.File {
 					var data bytes.Buffer
