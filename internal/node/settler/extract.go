@@ -21,7 +21,7 @@ const (
 	maxSummaryAge = 10 * time.Second
 
 	// sliceBytes bounds the reports that one reader holds, beside a page. A full shard's storm takes a sixth of it.
-	// A node has up to seven readers, and its garbage collector doubles what they hold.
+	// A node of four cores has up to seven readers, and its garbage collector doubles what they hold.
 	sliceBytes = 96 << 20
 	// maxUndated is how many reports of each home may be of any time, before reading them all is no use.
 	maxUndated = 64

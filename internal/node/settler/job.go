@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,13 +15,14 @@ import (
 )
 
 const (
-	// workers is how many jobs a node does at once. The rest wait their turn, and the mesh bounds how many each peer may ask for.
-	workers = 3
 	// maxAhead is the most shards that one request has in hand.
 	maxAhead = 48
 	// watchInterval is how often a shard whose job takes long must show that it can still be read.
 	watchInterval = 5 * time.Second
 )
+
+// workers returns how many jobs a node does at once. The rest wait their turn, and the mesh bounds how many each peer may ask for.
+func workers() int { return min(max(runtime.GOMAXPROCS(0)*3/4, 3), 12) }
 
 // A Job is work on one shard's reports. The shard's leader does it, so only its result crosses
 // the network, and a statement has the cores of every node.
@@ -107,7 +109,7 @@ func InOrder[S, A any](ctx context.Context, s *Settler, shards []S, work func(co
 	}
 	var results []chan result
 	for i, own := range shards {
-		ahead := min(2*workers*max(len(s.FleetConfig().Topology.Nodes), 1), maxAhead)
+		ahead := min(2*workers()*max(len(s.FleetConfig().Topology.Nodes), 1), maxAhead)
 		if s.stormy() {
 			ahead = 1
 		}

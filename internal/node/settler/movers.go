@@ -51,7 +51,7 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 	partners := routes.Partners(id)
 	own := make([][]shard.Extract, len(r.Joint))
 	var reading errgroup.Group
-	reading.SetLimit(workers)
+	reading.SetLimit(workers())
 	for i, cut := range r.Joint {
 		if !slices.Contains(partners, cut.Shard) {
 			continue
