@@ -132,6 +132,9 @@ func (c *Client) Open(ctx context.Context, method, path string) (io.ReadCloser, 
 	return c.open(ctx, request{method: method, path: path, timeout: longTimeout})
 }
 
+// A rawAnswer is a body that its caller decodes.
+type rawAnswer []byte
+
 func (c *Client) call(ctx context.Context, r request, out any) error {
 	if r.method != http.MethodGet {
 		r.change = rand.Text()
@@ -145,8 +148,11 @@ func (c *Client) call(ctx context.Context, r request, out any) error {
 		var text []byte
 		text, err = io.ReadAll(body)
 		body.Close()
-		switch {
+		switch raw, wanted := out.(*rawAnswer); {
 		case err == nil && out == nil:
+			return nil
+		case err == nil && wanted:
+			*raw = text
 			return nil
 		case err == nil:
 			return json.Unmarshal(text, out)

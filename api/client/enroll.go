@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -43,7 +44,9 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
 	devices, held := all.Devices, all.Held
 	credentials := make([]api.Credential, len(devices))
-	err := inBatches(ctx, devices, api.MaxEnrolment, enrolmentsInFlight(devices), progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+	// As many more may have been enrolled, and be having their credentials checked.
+	asking := make(chan struct{}, enrolmentsInFlight(devices))
+	err := inBatches(ctx, devices, api.MaxEnrolment, 2*cap(asking), progress, func(ctx context.Context, first int, batch []api.Applicant) error {
 		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 		for _, a := range batch {
 			if fallback, ok := held[a.Name]; ok {
@@ -54,7 +57,13 @@ func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress
 			}
 		}
 		var issuer string
-		out, err := fetch[api.Enrolment](ctx, c, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer})
+		var answer rawAnswer
+		var out api.Enrolment
+		asking <- struct{}{}
+		err := c.call(ctx, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer}, &answer)
+		if <-asking; err == nil {
+			err = json.Unmarshal(answer, &out)
+		}
 		if err != nil {
 			return err
 		}

@@ -79,15 +79,27 @@ func (c *cluster) run(args string) error {
 func (c *cluster) job(label, args string) { c.timed(label, func() error { return c.run(args) }) }
 
 func (c *cluster) timed(label string, job func() error) {
-	nodesUsed := func() (all time.Duration) {
-		for _, n := range c.nodes {
-			all += n.Usage().CPU
-		}
-		return all
-	}
-	began, nodesBefore, before := time.Now(), nodesUsed(), c.used
+	began, nodesBefore, before := time.Now(), c.nodesUsed(), c.used
 	check(job())
-	fmt.Printf("%-22s %6.1f %6.1f %5.1f\n", label, time.Since(began).Seconds(), (nodesUsed() - nodesBefore).Seconds(), (c.used - before).Seconds())
+	fmt.Printf("%-22s %6.1f %6.1f %5.1f\n", label, time.Since(began).Seconds(), (c.nodesUsed() - nodesBefore).Seconds(), (c.used - before).Seconds())
+}
+
+func (c *cluster) nodesUsed() (all time.Duration) {
+	for _, n := range c.nodes {
+		all += n.Usage().CPU
+	}
+	return all
+}
+
+// rest waits for four seconds in which the nodes use under a core and a half between them.
+func (c *cluster) rest() error {
+	return retry(func() error {
+		before := c.nodesUsed()
+		if time.Sleep(4 * time.Second); c.nodesUsed()-before > 6*time.Second {
+			return errors.New("the nodes do not rest")
+		}
+		return nil
+	})
 }
 
 // whole waits until the cluster could lose two nodes.

@@ -62,7 +62,11 @@ func main() {
 	}
 }
 
-func (c *cluster) enrol() { c.job("enrol", "device enroll devices.csv --out credentials") }
+// enrol also waits for what the nodes have put off, such as pair keys, so that no other job is charged for it.
+func (c *cluster) enrol() {
+	c.job("enrol", "device enroll devices.csv --out credentials")
+	c.timed("until the nodes rest", c.rest)
+}
 
 func (c *cluster) roster() {
 	c.job("status", "status")
@@ -139,6 +143,7 @@ func (c *cluster) restart() {
 	time.Sleep(2 * time.Second)
 	c.start(last)
 	c.timed("restart", c.whole)
+	c.timed("until the nodes rest", c.rest)
 
 	c.nodes[last].Kill()
 	check(os.RemoveAll(fmt.Sprintf("c/n%d/data", last)))

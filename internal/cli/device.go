@@ -36,7 +36,7 @@ func deviceCommand() *cobra.Command {
 }
 
 // enrolmentRound bounds the credentials that are held in memory.
-const enrolmentRound = 16 * api.MaxEnrolment
+const enrolmentRound = 32 * api.MaxEnrolment
 
 func enrollCommand() *cobra.Command {
 	var out, heldPath string
