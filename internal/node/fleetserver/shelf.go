@@ -15,7 +15,7 @@ import (
 
 const (
 	shelvingInterval = 5 * time.Second
-	// shelvedPerDay is the weight of sixty events a day, each with thirty revisions of 120 shards. It is at most 25 MB. What
+	// shelvedPerDay is the weight of two thousand revisions of 120 shards, and at most 25 MB. What
 	// comes faster stays in the state, where tokens may add only so much. So no token can fill the disks.
 	shelvedPerDay = 100_000
 	shelvingBurst = 40 * shelvedPerDay
