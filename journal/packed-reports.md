@@ -43,3 +43,11 @@ Every replica packs as it applies, so a storm pays up to 3 µs a report over all
 
 - That the reports with no share were most of the bytes.
 - That differences alone would beat zstd by much. Half of a power's points repeat the watts before, and a code of one width paid eight bits for each zero.
+
+## Is anything else left over?
+
+`TestSustainedDipsBuildNoBacklog` plays a hundred dips in an hour, 36 s apart, on 52 homes and five nodes in virtual time. Before each dip no home is still waiting or past its quota, and every seat has caught up.
+The median wait in each fifth of the hour was 465, 458, 471, 479 and 474 ms. Half an hour after the last dip all hundred statements had settled by themselves, with no record missing, and every promise was kept.
+
+Virtual time has no processor to fall behind, so this shows only that nothing is put off. Reports are proved and packed as they are saved, and `busy` shows the cost of seven dips at full size.
+A home's quota refills by 8 kB a day, so twenty reports a day may average 380 bytes. These took 55.
