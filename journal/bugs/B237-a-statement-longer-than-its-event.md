@@ -1,6 +1,6 @@
 # Under wrong clocks, a statement was longer than its event
 
-- **Status.** Open. No fix has been tried: there was no time.
+- **Status.** Fixed by 3ea0adb8, which drops no sample that a score or an event needs. The rest of this page is from before that.
 - **Found by** the audit at 5a52152, in virtual time.
 - **Symptom.** `TestClockSchedules/135` and `TestRebootSchedules/135` broke `settlement`: "the statement from 30.301 s to 32.425 s is longer than its event, of 30.296 s to 32.204 s".
 - **Cause.** Not traced. It may be the system or the checker.
