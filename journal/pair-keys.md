@@ -24,7 +24,7 @@ worked out again. That takes 48 bytes a home, and is in no backup.
 **In memory,** a key is found by its home's position in the roster, which a check has looked up anyway. That takes 16 bytes, where the map took about 75, and saves a storm one cache miss for each report.
 A state that is read from a snapshot may have other positions, so it gets a table of its own.
 
-[The times](operators-jobs.md#the-second-round) are with those of the other jobs.
+[The times](operators-jobs.md) are with those of the other jobs.
 
 ## Wrong guesses
 
