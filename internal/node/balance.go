@@ -80,6 +80,12 @@ func (n *Node) machine() storm.Machine {
 	return m
 }
 
+// crowded reports whether a storm needs this node's cores.
+func (n *Node) crowded() bool {
+	g := n.openedGateway.Load()
+	return g != nil && g.Crowded()
+}
+
 // stormBeat returns the time between the beats of a storm, and whether there is one.
 func (n *Node) stormBeat() (time.Duration, bool) {
 	if g := n.openedGateway.Load(); g != nil && g.InStorm() {

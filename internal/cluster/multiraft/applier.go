@@ -2,6 +2,7 @@ package multiraft
 
 // runApplier applies entries as they are committed. Each replica has its own, so groups use all cores.
 func (rep *Replica) runApplier() {
+	var waiting backlog
 	for {
 		select {
 		case <-rep.consensus.committed:
@@ -10,6 +11,7 @@ func (rep *Replica) runApplier() {
 		}
 		for more := true; more; {
 			rep.yieldToLeaders()
+			rep.yieldToClients(&waiting)
 			more = rep.applyNext()
 		}
 	}

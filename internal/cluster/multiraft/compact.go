@@ -31,9 +31,9 @@ func (g *logGrowth) reset() {
 // due reports whether to take a snapshot now. In a storm it would only add to
 // the wait, so it is put off until the log is four times the limit. Taking one
 // holds up a replica's machine, so each has a limit of its own.
-func (g *logGrowth) due(l limits, seat int) bool {
+func (g *logGrowth) due(l limits, seat int, crowded bool) bool {
 	bytes := g.bytes.Load()
-	storm := bytes > g.seen+l.logBytes/64
+	storm := crowded || bytes > g.seen+l.logBytes/64
 	g.seen = bytes
 	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
 	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
@@ -44,7 +44,7 @@ func (h *Host) runSnapshots() {
 	for clock.Sleep(h.ctx, snapshotCheckInterval) {
 		taken := false
 		for _, rep := range h.openReplicas() {
-			if rep.growth.due(h.limits, rep.seat) && !taken && rep.halted.Load() == nil && rep.enter() {
+			if rep.growth.due(h.limits, rep.seat, h.Crowded()) && !taken && rep.halted.Load() == nil && rep.enter() {
 				_, _, _ = rep.takeSnapshot() // a failure of the disk has stopped the node, and any other can wait
 				taken = true
 				rep.work.Done()

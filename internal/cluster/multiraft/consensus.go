@@ -155,6 +155,9 @@ func (rep *Replica) appendToLog(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		entry := logEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
 		rep.watchForSkip(&entry)
+		if isRecord(entry.Data) {
+			rep.lastRecord.Store(entry.Index)
+		}
 		rep.store.Log.Append(entry)
 	}
 }

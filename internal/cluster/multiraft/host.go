@@ -65,6 +65,9 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.InForce == nil {
 		cfg.InForce = func(GroupID) bool { return false }
 	}
+	if cfg.Crowded == nil {
+		cfg.Crowded = func() bool { return false }
+	}
 	if cfg.Pruned == nil {
 		cfg.Pruned = func(GroupID) uint64 { return 0 }
 	}

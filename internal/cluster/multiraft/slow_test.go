@@ -67,7 +67,7 @@ func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
 	var got []uint64
 	for seat := range everyone {
 		var g logGrowth
-		for !g.due(limitsFor(64), seat) {
+		for !g.due(limitsFor(64), seat, false) {
 			g.add(1)
 		}
 		got = append(got, g.entries.Load())

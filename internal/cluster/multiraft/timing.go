@@ -107,6 +107,9 @@ const (
 const (
 	// replayPollInterval is how often a follower looks whether its node's leaders have replayed their logs.
 	replayPollInterval = 50 * time.Millisecond
+	// maxApplyDelay is how long a crowded node's followers may leave an entry, and crowdPollInterval how often they look whether they still must.
+	maxApplyDelay     = 5 * time.Second
+	crowdPollInterval = 200 * time.Millisecond
 	// snapshotCheckInterval is how often a node looks for a replica whose snapshot is due.
 	snapshotCheckInterval = 500 * time.Millisecond
 

@@ -155,6 +155,9 @@ func (rep *Replica) serveTakeOver(ctx context.Context, _ int, r *wire.Reader) ([
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
+	rep.takingOver.Add(1)
+	defer rep.takingOver.Add(-1)
+	signal(rep.consensus.committed)
 	for rep.lastApplied() != q.last && clock.Sleep(ctx, drainPollInterval) {
 	}
 	if ctx.Err() != nil || rep.term() != q.term || rep.store.Last() != q.last {

@@ -132,9 +132,15 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 	w.answers = w.answers[:0]
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
+	urgent := 0
 	for i := range requests {
 		w.gateway.cache.prefetch(requests[i].position)
+		if requests[i].reporting || requests[i].acknowledging {
+			urgent++
+		}
 	}
+	w.gateway.crowd.Add(urgent, w.gateway.cores, now)
+	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
 	for i := range requests {
 		c := &requests[i]
 		v := w.gateway.cache.at(c.position)

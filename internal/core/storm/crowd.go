@@ -1,0 +1,34 @@
+package storm
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// A node is crowded for crowdLinger after crowdPerCore reports and acknowledgements have been answered for each of
+// its cores within crowdWindow. At that rate they take about a tenth of its time.
+const (
+	crowdPerCore = 300
+	crowdWindow  = 100 * time.Millisecond
+	crowdLinger  = 400 * time.Millisecond
+)
+
+// A Crowd tells from a gateway's requests when its node is short of time. One home cannot make it so, within its rate limit.
+type Crowd struct {
+	// Until is when the node stops being crowded, unless more come.
+	Until unit.Instant
+
+	since unit.Instant
+	count int
+}
+
+// Add counts reports and acknowledgements that a node with so many cores has answered.
+func (c *Crowd) Add(requests, cores int, now unit.Instant) {
+	if now.Sub(c.since) > crowdWindow {
+		c.since, c.count = now, 0
+	}
+	if c.count += requests; c.count >= crowdPerCore*cores {
+		c.Until = max(c.Until, now.Add(crowdLinger))
+	}
+}
