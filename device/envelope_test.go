@@ -102,16 +102,6 @@ func TestAThiefCannotUseUpTheVersions(t *testing.T) {
 	}
 }
 
-func TestNoReplyHoldsAnAcknowledgementBeyondTheSilence(t *testing.T) {
-	r := confinedRig()
-	r.Device.config.Envelope.Silence = 4 * time.Second
-	for range 100 {
-		if send, end := r.holdAcknowledgement(49 * 24 * time.Hour); max(send, end).Sub(r.exchange.released) > 4*time.Second {
-			t.Fatalf("it is held until %v, and its resend until %v", send, end)
-		}
-	}
-}
-
 // A thief could name a dead node as the one to prefer, and hope to get each resend.
 func TestNoRedirectionKeepsADeviceFromTheOthers(t *testing.T) {
 	r := confinedRig()

@@ -41,13 +41,6 @@ const (
 	// fallingOfferPercent is how much of its offer a device states when the offer is falling faster
 	// than replies come, so that the request is still true when it is answered.
 	fallingOfferPercent = 80
-
-	// In a storm the reports take a little less than the resend delay, of which unheldDelay is for
-	// round trips. An acknowledgement that changes no curve waits for them. It goes at a random moment
-	// between ackFromPercent and ackUntilPercent of the rest, counted from the release.
-	unheldDelay     = 300 * time.Millisecond
-	ackFromPercent  = 80
-	ackUntilPercent = 165
 )
 
 type retry struct {
@@ -81,19 +74,6 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 
 // Prefer makes a gateway the home gateway, as the last reply asked.
 func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateways }
-
-// holdAcknowledgement returns when to acknowledge a fresh plan that changes no curve, and when the
-// last such acknowledgement is due from any home. Either may have passed. resend is what the reply named.
-func (d *Device) holdAcknowledgement(resend time.Duration) (send, end unit.Instant) {
-	reports := resend - unheldDelay
-	if reports <= 0 {
-		return 0, 0
-	}
-	// No reply may keep a device quiet for longer than its envelope allows (promise 9).
-	until := min(reports*ackUntilPercent/100, d.config.Envelope.Silence/2, maxResendDelay)
-	from := until * ackFromPercent / ackUntilPercent
-	return d.exchange.released.Add(from + d.randomDuration(until-from)), d.exchange.released.Add(until)
-}
 
 // mustChangeGateway reports whether the device has used one gateway for too long. That gateway may be
 // a stolen node, which only another can reveal.
@@ -133,10 +113,6 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 			return (r.last + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
 		case routine: // a renewal is not urgent, and in calm a reply can take 250 ms
 			return r.home, max(r.first, defaultResendDelay)
-		case now < d.exchange.acksEnd:
-			// Acknowledgements are paced, so their queue is short, and a loss shows sooner. But a resend
-			// can wait for the other homes' first sends.
-			return r.home, max(d.exchange.acksEnd.Sub(now), r.first/2, min(r.first, defaultResendDelay))
 		default:
 			return r.home, r.first
 		}

@@ -1,5 +1,4 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
-const { ackDelay } = require('./gateways');
 const { randomInt } = require('node:crypto');
 const { Plans, covers, sameCurve } = require('./plans');
 const { fits } = require('./protocol');
@@ -30,8 +29,7 @@ class Controller {
   #roundTrip = 0; // the last, even if its reply came too late
   #checkInAt = 0;
   #checkpointAt = 0;
-  #rearming; // { since, version }: the release and the first plan after it, until we are re-armed
-  #ackHeld = false; // the request that is due at #checkInAt is only an acknowledgement
+  #rearming; // { version }: the first plan after the release, until we are re-armed
 
   // A home is { now, credential, disk, battery, log }. Its now() gives whole ms since the boot.
   constructor(home, link) {
@@ -87,7 +85,7 @@ class Controller {
       this.#sendNonce = true;
       this.#ask({ news: this.#open.news });
     } else if (!this.#open && this.#now() >= this.#checkInAt) {
-      this.#ask({ ackOnly: this.#ackHeld });
+      this.#ask();
     }
     this.#link.tick();
   }
@@ -105,7 +103,6 @@ class Controller {
     const { version, curve, left } = this.#plans;
     const { reports, part } = this.#reports.outgoing;
     const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
-    this.#ackHeld = false;
     this.#sequence++;
     const request = {
       boot: this.#disk.state.boot,
@@ -142,7 +139,7 @@ class Controller {
     this.#reports.file(crossedAt, account);
     this.#disk.sync();
     this.#checkpointAt = 0;
-    this.#rearming = { since: this.#now() };
+    this.#rearming = {};
     this.#link.gateways.newRound();
     this.#ask({ news: true });
   }
@@ -175,11 +172,7 @@ class Controller {
     this.#noteRearmed(reply);
 
     const refused = grant !== undefined && !taken;
-    const ackAt = firstSinceRelease && !reply.confirm && this.#reports.unsaved.length === 0 ? this.#rearming.since + ackDelay(reply.resend, this.#link.gateways.longestSilence) : 0;
-    if (ackAt > this.#now()) {
-      this.#ackHeld = true;
-      this.#checkInAt = ackAt;
-    } else if (taken && (reply.confirm || firstSinceRelease)) this.#ask({ ackOnly: true }); // rule 7
+    if (taken && (reply.confirm || firstSinceRelease)) this.#ask({ ackOnly: true }); // rule 7
     else if (moreReports || (refused && stateChanged)) this.#ask({ news: true }); // rules 16 and 14
     else this.#checkInAt = this.#now() + (refused ? REFUSAL_DELAY : this.#checkInDelay(reply));
   }

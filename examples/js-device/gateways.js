@@ -12,17 +12,10 @@ const OUTAGE_INTERVAL = 1600;
 const MIN_RENEWAL_WAIT = 1000;
 const STEADY_RESENDS = 3;
 const STORM_JITTER = 250;
-const UNHELD_WAIT = 300;
 
 function fromRandomStart(list) {
   const start = list.length > 0 ? randomInt(list.length) : 0;
   return [...list.slice(start), ...list.slice(0, start)];
-}
-
-// ackDelay is how long after the release to acknowledge a plan whose curve has not changed, given the reply's resend.
-function ackDelay(resend = 0, silence) {
-  const end = Math.min(1.65 * Math.max(resend - UNHELD_WAIT, 0), silence / 2, MAX_RESEND_WAIT);
-  return end * (0.48 + 0.52 * Math.random());
 }
 
 class Gateways {
@@ -145,4 +138,4 @@ class Gateways {
   }
 }
 
-module.exports = { Gateways, ackDelay };
+module.exports = { Gateways };

@@ -103,6 +103,15 @@ func (a *Reply) Decode(body []byte) error {
 	return r.End()
 }
 
+// Confirms returns the Confirm of an encoded reply, and reads no more of it.
+func Confirms(reply []byte) (confirm bool) {
+	r := wire.NewReader(reply)
+	r.Uint()
+	readNumber(&r)
+	r.Flags(&confirm)
+	return confirm
+}
+
 // Append appends the report to b, as it is stored: as in a request, but with its notes at the end.
 func (p *Report) Append(b []byte) []byte {
 	if b = p.appendFigures(b, p.Notes.Given); p.Notes.Given {

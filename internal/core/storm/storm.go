@@ -3,8 +3,8 @@
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
 // No setting says how fast a node is. Each measures its Machine in calm, and that gives how long a storm will
-// keep it busy. Package balance divides the homes so that this is the same for every node. The reports take the
-// first half of that time, and homes hold their acknowledgements for the second, unless their curves have changed.
+// keep it busy. Package balance divides the homes so that this is the same for every node. The reports go
+// first, and acknowledgements wait for them at the gateway, unless their curves have changed. See [Progress].
 //
 // Batches grow when a disk or a link is slow. When CPU is the bottleneck, batches shrink and take the newest
 // requests, so that homes which are already late wait least. A resend that comes too soon costs little: the
@@ -107,7 +107,7 @@ func (n Node) ForwardInterval() time.Duration {
 	return UrgentInterval
 }
 
-// Span returns how long a storm lasts after its latest report: until the held acknowledgements are in.
+// Span returns how long a storm lasts after its latest report: until the acknowledgements are in.
 func (n Node) Span() time.Duration { return max(MinSpan, n.ResendDelay(0)*3/2) }
 
 // ForwardDelay returns how much longer a gateway holds a batch that it has held for age: until the

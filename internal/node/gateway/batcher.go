@@ -14,7 +14,7 @@ import (
 
 // A batcher gathers the requests for one shard, which is sent one batch at a time. Requests that
 // arrive meanwhile make up the next batch, so batches grow when the shard's disks or the network are
-// slow. If more requests wait than a batch may hold, it takes the newest.
+// slow. If more requests wait than a batch may hold, [queue.takeBatch] chooses.
 type batcher struct {
 	gateway *Gateway
 	id      shard.ID
@@ -39,6 +39,9 @@ func (b *batcher) add(c *request, body []byte, now unit.Instant, span time.Durat
 	if !b.waiting.add(c, body, now) {
 		return false
 	}
+	if c.reporting {
+		b.gateway.progress.Queued(now)
+	}
 	if until := now.Add(span); c.reporting && until > b.stormUntil {
 		b.stormUntil = until
 		b.gateway.stormUntil.Store(int64(until))
@@ -60,14 +63,11 @@ func (b *batcher) longestWait(now unit.Instant, reports bool) time.Duration {
 // abandon begins to serve the pages that are older than plan.RequestLife (10 s), and reports whether there
 // are any. Their devices have given up on those requests. The caller holds the gateway's lock.
 func (b *batcher) abandon(now unit.Instant) bool {
-	stale := 0
-	for stale < len(b.waiting.pages) && now.Sub(b.waiting.pages[stale].begun) >= plan.RequestLife {
-		stale++
+	stale := func(p *page) bool { return now.Sub(p.begun) >= plan.RequestLife }
+	if stale(b.waiting.pages[0]) {
+		b.serving = b.waiting.take(stale)
 	}
-	if stale > 0 {
-		b.serving = b.waiting.take(0, stale)
-	}
-	return stale > 0
+	return !b.serving.empty()
 }
 
 // begin begins to serve the next batch if it is due, or else returns the time until it is. The caller holds the gateway's lock.
@@ -80,8 +80,7 @@ func (b *batcher) begin(at beat) time.Duration {
 	if delay := storm.ForwardDelay(at.clusterTime, held, interval); delay > 0 {
 		return delay
 	}
-	waiting := len(b.waiting.pages)
-	b.serving, b.forwarded = b.waiting.take(max(waiting-at.pages, 0), waiting), at.now
+	b.serving, b.forwarded = b.waiting.takeBatch(at.pages), at.now
 	return 0
 }
 
@@ -130,22 +129,25 @@ func (w *worker) answerPage(p *page, answers shard.Answers, forwarded unit.Insta
 func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.Answers {
 	requests := p.requests
 	w.answers = w.answers[:0]
+	w.begin()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
-	urgent := 0
+	acknowledgements := 0
 	for i := range requests {
 		w.gateway.cache.prefetch(requests[i].position)
-		if requests[i].reporting || requests[i].acknowledging {
-			urgent++
+		if requests[i].acknowledging && !requests[i].reporting {
+			acknowledgements++
 		}
 	}
-	w.gateway.crowd.Add(urgent, w.gateway.cores, now)
+	w.gateway.crowd.Add(p.reports+acknowledgements, w.gateway.cores, now)
 	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
+	w.gateway.progress.Answered(w.node, p.reports, acknowledgements, now)
+	ackDelay := w.gateway.progress.AckDelay(w.node, now)
 	for i := range requests {
 		c := &requests[i]
 		v := w.gateway.cache.at(c.position)
 		v.land(c)
-		a := answer{to: c, outcome: Unheard}
+		a := answer{to: c, outcome: Unheard, ackDelay: ackDelay}
 		if len(answers) > 0 {
 			var verdict shard.Verdict
 			verdict, a.body, answers = answers.Next()

@@ -31,6 +31,8 @@ type cachedDevice struct {
 	epoch checkin.Epoch
 
 	hasInFlight bool
+	// unhurried says that reply answers a report, and that the shard is in no hurry to hear that it has arrived.
+	unhurried bool
 	// invitations is how many more of its hellos go ahead of strangers', since it was asked to renew its key.
 	invitations uint8
 	// attempt is the highest attempt number of the newest request that has been answered. replays
@@ -127,6 +129,7 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 			v.attempt = c.iv.Attempt()
 			v.replays = 0
 			v.digest = c.digest
+			v.unhurried = c.reporting && !checkin.Confirms(body)
 			v.reply.size = uint8(copy(v.reply.data[:], body))
 			v.answered, v.lastAddr, v.lastSent = now, fingerprint(c.addr), now
 		}

@@ -12,7 +12,7 @@ import (
 
 // maxPages bounds a queue, at two requests from every device of a shard: 100,000. Duplicates are
 // merged before they are queued. Requests beyond the bound are dropped.
-const maxPages = 2*topology.ShardSize/batchSize + 1
+const maxPages = 2*topology.ShardSize/batchSize + 2
 
 // A page holds up to batchSize requests, which are answered together. Pages are pooled, since in a
 // storm allocating one costs more than handling its requests.
@@ -20,7 +20,8 @@ type page struct {
 	requests []request
 	bodies   shard.Batch
 	begun    unit.Instant
-	reports  int // how many of the requests carry one
+	reports  int  // how many of the requests carry one
+	patient  bool // as all of its requests are, or none
 }
 
 var pages = sync.Pool{New: func() any { return &page{requests: make([]request, 0, batchSize)} }}
@@ -35,13 +36,13 @@ func (p *page) release() {
 
 // A queue holds requests for one shard.
 type queue struct {
-	pages []*page // oldest first; all but the last are full
+	pages []*page // oldest first
+	// filling are the pages that have room: one for patient requests, and one for the rest. Either may be nil.
+	filling, fillingPatient *page
 	// urgent is set if any of the requests came during a storm and is more than a renewal.
 	urgent bool
 	// heldSince is when the oldest request came, or when the queue became urgent if that was later.
 	heldSince unit.Instant
-	// requests counts them, and reports counts those that carry one.
-	requests, reports int
 }
 
 func (q *queue) empty() bool { return len(q.pages) == 0 }
@@ -51,40 +52,46 @@ func (q *queue) add(r *request, body []byte, now unit.Instant) bool {
 	if q.empty() {
 		q.heldSince = now
 	}
-	if q.empty() || len(q.pages[len(q.pages)-1].requests) == batchSize {
+	filling := &q.filling
+	if r.patient {
+		filling = &q.fillingPatient
+	}
+	if full := *filling; full == nil || len(full.requests) == batchSize {
 		if len(q.pages) == maxPages {
 			return false
 		}
 		fresh := pages.Get().(*page)
-		fresh.begun = now
-		if !q.empty() { // it is likely to fill as the last did
-			fresh.bodies = slices.Grow(fresh.bodies, len(q.pages[len(q.pages)-1].bodies)*9/8)
+		fresh.begun, fresh.patient = now, r.patient
+		if full != nil { // it is likely to fill as the last did
+			fresh.bodies = slices.Grow(fresh.bodies, len(full.bodies)*9/8)
 		}
-		q.pages = append(q.pages, fresh)
+		q.pages, *filling = append(q.pages, fresh), fresh
 	}
-	last := q.pages[len(q.pages)-1]
-	last.requests = append(last.requests, *r)
+	p := *filling
+	p.requests = append(p.requests, *r)
 	if r.reporting {
-		last.reports++
-		q.reports++
+		p.reports++
 	}
-	q.requests++
-	last.bodies = last.bodies.Append(r.sender.Device, body)
+	p.bodies = p.bodies.Append(r.sender.Device, body)
 	return true
 }
 
-// take removes the pages from one index up to another, and returns them as a queue of their own.
-func (q *queue) take(from, to int) queue {
-	taken := queue{pages: slices.Clone(q.pages[from:to]), urgent: q.urgent}
-	taken.heldSince = max(q.heldSince, taken.pages[0].begun)
-	for _, p := range taken.pages {
-		taken.requests += len(p.requests)
-		taken.reports += p.reports
-	}
-	q.requests -= taken.requests
-	q.reports -= taken.reports
-
-	q.pages = slices.Delete(q.pages, from, to)
+// take removes the pages that are wanted, and returns them as a queue of their own. It asks about the oldest first.
+func (q *queue) take(wanted func(*page) bool) queue {
+	taken := queue{urgent: q.urgent, heldSince: q.heldSince}
+	q.pages = slices.DeleteFunc(q.pages, func(p *page) bool {
+		if !wanted(p) {
+			return false
+		}
+		taken.pages = append(taken.pages, p)
+		switch p {
+		case q.filling:
+			q.filling = nil
+		case q.fillingPatient:
+			q.fillingPatient = nil
+		}
+		return true
+	})
 	if q.empty() {
 		q.urgent = false
 	} else {
@@ -93,11 +100,38 @@ func (q *queue) take(from, to int) queue {
 	return taken
 }
 
-// urgentWait returns how long the queue's oldest request has waited while urgent, or zero if it is not
-// urgent. If reports is set, it also returns zero unless the requests are mostly reports.
-func (q *queue) urgentWait(now unit.Instant, reports bool) time.Duration {
-	if !q.urgent || reports && 2*q.reports <= q.requests {
-		return 0
+// takeBatch takes up to so many pages. It takes the newest, since those are from the slowest links, and their replies
+// will be slow too. Patient pages get the room that is left, in order, so that their homes can be told how long to wait.
+func (q *queue) takeBatch(room int) queue {
+	for _, p := range q.pages {
+		if !p.patient {
+			room--
+		}
 	}
-	return now.Sub(q.heldSince)
+	return q.take(func(p *page) bool {
+		switch {
+		case p.patient && room > 0:
+			room--
+			return true
+		case !p.patient && room < 0:
+			room++
+			return false
+		}
+		return !p.patient
+	})
+}
+
+// urgentWait returns how long the queue's oldest request has waited while urgent, or zero if it is not
+// urgent. A patient request is meant to wait, so only half of its time counts. If reports is set, only pages that are mostly reports do.
+func (q *queue) urgentWait(now unit.Instant, reports bool) (longest time.Duration) {
+	for _, p := range q.pages {
+		switch waited := now.Sub(max(q.heldSince, p.begun)); {
+		case !q.urgent, reports && 2*p.reports <= len(p.requests):
+		case p.patient:
+			longest = max(longest, waited/2)
+		default:
+			return max(longest, waited)
+		}
+	}
+	return longest
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -49,6 +50,8 @@ type answer struct {
 	body    []byte
 	outcome Outcome       // what to count once it is sent
 	took    time.Duration // since the request was forwarded
+	// ackDelay is the resend delay for an acknowledgement that follows a report, or zero if that is the usual one.
+	ackDelay time.Duration
 	// first is set if the shard had not seen the request before.
 	first bool
 }
@@ -91,6 +94,10 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	}
 	r.begin()
 	reply.Resend = r.node.ResendDelay(a.took)
+	if to.reporting && reply.Plan.Version != 0 {
+		reply.Confirm = true // an acknowledgement that is already in the queue leaves the node no idle moment
+		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
+	}
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)

@@ -10,6 +10,7 @@ import (
 	"prearm/internal/node/gateway"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func report(number checkin.Number) checkin.Request {
@@ -129,6 +130,33 @@ func TestALateRequestOvertakesABacklog(t *testing.T) {
 		time.Sleep(5 * commit)
 		p.counted(gateway.Refused, backlog)
 	})
+}
+
+func TestAnAcknowledgementWaitsForReportsUnlessTheShardWantsIt(t *testing.T) {
+	const commit = time.Second
+	for name, c := range map[string]struct {
+		offer unit.Watts
+		waits bool
+	}{"the same curve": {0, true}, "a new curve": {1000, false}} {
+		withGateway(t, func(p *bench) {
+			first := sealed(home, checkin.Request{Number: 1})
+			p.send(first, there)
+			held := p.expect(first, 1).Plan
+			q := report(2)
+			q.Version, q.Left, q.Offer = held.Version, held.Lease, c.offer
+			r := sealed(home, q)
+			p.send(r, there)
+			fresh := p.expect(r, 1)
+			if !fresh.Confirm || (fresh.Plan.Curve == held.Curve) != c.waits {
+				t.Fatalf("%s: the report's reply is %+v", name, fresh)
+			}
+			p.commit.Store(int64(commit))
+			p.crowd(4 * storm.MaxBatch)
+			if took := p.took(checkin.Request{Number: 3, AckOnly: true, Version: fresh.Plan.Version}); took > 3*commit != c.waits {
+				t.Errorf("%s: the acknowledgement took %v", name, took)
+			}
+		})
+	}
 }
 
 func TestARequestThatWaitsOutItsLifeIsDroppedAndItsResendServed(t *testing.T) {

@@ -27,6 +27,7 @@ type request struct {
 	acknowledging bool
 	reporting     bool
 	renewing      bool // it holds a lease, and neither reports nor acknowledges
+	patient       bool // it acknowledges a plan that followed a report, and no other home waits for it
 	frozen        bool
 	visitor       bool // its device is known to be meant for another gateway
 	protocol      checkin.Protocol
@@ -237,6 +238,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			continue
 		}
 		v := w.gateway.cache.enter(&a.request)
+		a.patient = a.acknowledging && !a.reporting && v.unhurried
 		a.outcome = v.admit(&a.request, now)
 		if a.number < v.newest {
 			w.gateway.impersonations.noteRefusal(&a.request)

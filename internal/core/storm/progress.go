@@ -1,0 +1,67 @@
+package storm
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+const (
+	// rateWindow is the time over which a gateway's rate is measured: from once to twice this.
+	rateWindow = 250 * time.Millisecond
+	// A window is part of a storm if it has a request for every stormPart homes.
+	stormPart = 100
+	// ackWork is what an acknowledgement costs, against a report.
+	ackWork = 0.75
+	// ackMargin is for an acknowledgement's way to the gateway, its commit, and the way back.
+	ackMargin = 500 * time.Millisecond
+)
+
+// Progress is how far one gateway has got with a storm. Calm predicts a storm only within a factor of two,
+// so what is still to be decided once the storm has begun goes by this.
+type Progress struct {
+	began, active unit.Instant
+	// Since it began: the reports that have been queued and answered, and the acknowledgements that have been answered.
+	queued, saved, acknowledged int
+
+	earlier, latest window
+}
+
+// A window is the reports and acknowledgements that have been answered since a moment.
+type window struct {
+	since unit.Instant
+	work  float64
+}
+
+// Queued notes a report that has joined the queue.
+func (p *Progress) Queued(now unit.Instant) {
+	if p.began == 0 || now.Sub(p.active) > MinSpan && p.queued <= p.saved {
+		*p = Progress{began: now, active: now, earlier: window{since: now}, latest: window{since: now}}
+	}
+	p.queued++
+}
+
+// Answered notes reports and acknowledgements that have left it.
+func (p *Progress) Answered(n Node, reports, acknowledgements int, now unit.Instant) {
+	if now.Sub(p.latest.since) >= rateWindow {
+		p.earlier, p.latest = p.latest, window{since: now}
+	}
+	p.saved += reports
+	p.acknowledged += acknowledgements
+	if p.latest.work += float64(reports) + ackWork*float64(acknowledgements); p.latest.work*stormPart > n.Homes {
+		p.active = now
+	}
+}
+
+// AckDelay returns the resend delay for the reply to a report: the time until the acknowledgement that
+// follows it should have been answered. That waits for all reports, and for the acknowledgements before it.
+func (p *Progress) AckDelay(n Node, now unit.Instant) time.Duration {
+	expected := n.ResendDelay(0)
+	// Reports that have not arrived may be in a queue before the gateway, whose speed only calm has shown.
+	unseen := float64(expected) * max(1-float64(p.queued)/max(n.Homes, 1), 0)
+	work := float64(max(p.queued-p.saved, 0)) + ackWork*float64(max(p.saved-p.acknowledged, 0))
+	seen := work * float64(now.Sub(p.earlier.since)) / max(p.earlier.work+p.latest.work, 1)
+	// The first answers come slowly, and this gateway may die. So a storm is taken to outlast its estimate only as it does so.
+	most := min(max(expected, now.Sub(p.began)), maxResendDelay)
+	return time.Duration(min(unseen+seen+float64(min(ackMargin, expected)), float64(most)))
+}

@@ -1,0 +1,48 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// play has some of a node's homes report at once, and answers them at a steady rate. It returns the delay that each of the last hundred is told.
+func play(p *Progress, n Node, reporting int, length time.Duration, now unit.Instant) (told time.Duration) {
+	for range reporting {
+		p.Queued(now)
+	}
+	for range reporting / 100 {
+		now = now.Add(length * 100 / time.Duration(reporting))
+		p.Answered(n, 100, 0, now)
+		told = p.AckDelay(n, now)
+	}
+	return told
+}
+
+func TestTheLastAcknowledgementsDelayFollowsTheTrueRate(t *testing.T) {
+	for _, measured := range []PacketRate{200_000, 400_000} {
+		n := Node{Machine: Machine{Packets: measured, Cores: 4}, Homes: 150_000, Mean: 150_000}
+		var p Progress
+		for storm, length := range []time.Duration{2 * time.Second, time.Second, 3 * time.Second} {
+			want := time.Duration(ackWork*float64(length)) + ackMargin
+			if got := play(&p, n, 150_000, length, unit.Instant(time.Duration(1+storm)*time.Minute)); (got - want).Abs() > want/20 {
+				t.Errorf("at a measured %d, reports that took %v gave a delay of %v, want %v", measured, length, got, want)
+			}
+		}
+	}
+}
+
+func TestAStormsSlowStartLengthensNoDelay(t *testing.T) {
+	n := Node{Machine: Machine{Cores: 4}, Homes: 48_000, Mean: 48_000}
+	var p Progress
+	now := unit.Instant(time.Minute)
+	for range 48_000 {
+		p.Queued(now)
+	}
+	now = now.Add(200 * time.Millisecond)
+	p.Answered(n, 100, 0, now)
+	if got := p.AckDelay(n, now); got != n.ResendDelay(0) {
+		t.Errorf("the first homes would wait %v for a gateway that may die, and not %v", got, n.ResendDelay(0))
+	}
+}
