@@ -22,6 +22,9 @@ const (
 
 	// While the device is re-arming, its back-off starts steadyResends resends later than usual.
 	steadyResends = 3
+	// A first wait of over longWait allows for a storm's whole queue. Silence after that is more likely a dead
+	// gateway than a slow one, so a device that is re-arming halves its later waits, down to longWait.
+	longWait = 1500 * time.Millisecond
 	// stormJitter is the most by which a wait is shortened at random while the device is re-arming. At
 	// other times it is a quarter of the wait. In a long outage, the smaller jitter saves as many
 	// resends as steadyResends adds.
@@ -128,15 +131,18 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 
 	// Resends try each of the other gateways before the home gateway again. They start at the random
 	// detour, which spreads a dead gateway's devices evenly over the rest. But in a storm the home
-	// gateway is more likely slow than dead, and a duplicate costs least there, so resends 2 and 4
-	// also go to it.
-	turn := try
+	// gateway is more likely slow than dead, and a duplicate costs least there, so resend 2
+	// also goes to it, and so does resend 4 unless the first wait was long.
+	turn, extraTurns := try, 2
+	if r.first > longWait {
+		extraTurns = 1
+	}
 	switch {
 	case !d.exchange.rearming:
-	case try == 2 || try == 4:
+	case try%2 == 0 && try/2 <= extraTurns:
 		turn = 0
 	default:
-		turn -= min(try/2, 2)
+		turn -= min(try/2, extraTurns)
 	}
 	gateway = r.home
 	turn %= gateways
@@ -154,13 +160,13 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 // resendLimit returns the longest wait after the given resend, counted from 1.
 func (d *Device) resendLimit(try int) time.Duration {
 	first := d.retry.first
-	backoffSteps := try
+	limit, backoffSteps := first, try
 	if d.exchange.rearming {
+		limit = max(first/2, min(first, longWait))
 		backoffSteps -= steadyResends
 	}
 	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device
 	// that has backed off far is slow to notice the end of one.
-	limit := first
 	for range min(backoffSteps, 10) {
 		limit += limit / 3
 	}

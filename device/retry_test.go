@@ -40,13 +40,25 @@ func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 }
 
 func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
-	const resend = 2400 * time.Millisecond
-	for seed := range uint64(20) {
-		times, _ := sendsAfterARelease(seed, resend)
-		for i := range 4 {
-			if gap := times[i+1] - times[i]; gap < resend-stormJitter || gap > resend+SamplePeriod {
-				t.Errorf("resend %d came after %v, want up to %v", i+1, gap, resend)
+	const ms = time.Millisecond
+	for resend, later := range map[time.Duration]time.Duration{1200 * ms: 1200 * ms, 2400 * ms: longWait, 4000 * ms: 2000 * ms} {
+		for seed := range uint64(20) {
+			times, _ := sendsAfterARelease(seed, resend)
+			for i, want := range []time.Duration{resend, later, later, later} {
+				if gap := times[i+1] - times[i]; gap < want-stormJitter || gap > want+SamplePeriod {
+					t.Errorf("resend %d came after %v, want up to %v", i+1, gap, want)
+				}
 			}
+		}
+	}
+}
+
+// A lost site may have had three of a home's five gateways.
+func TestInALargeStormFourGatewaysAreTriedWithinNineSeconds(t *testing.T) {
+	for seed := range uint64(20) {
+		times, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
+		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:5]))); len(tried) != 4 || times[4]-times[0] > 9*time.Second {
+			t.Errorf("it went to the gateways %v, at %v", gateways[:5], times[:5])
 		}
 	}
 }
