@@ -36,7 +36,7 @@ type Machine struct {
 // A storm costs a node packets and work for each home that prefers it. Replicating the shards costs
 // every node alike: as much as replicationPart of the mean node's homes do.
 const (
-	packetsPerHome  = 6 // two of them between nodes
+	packetsPerHome  = 5 // one of them between nodes
 	workPerHome     = 28 * time.Microsecond
 	replicationPart = 0.25
 	// workPerSeat is what a replica of a shard costs over a whole storm, however few homes it has.
