@@ -68,6 +68,8 @@ type lane struct {
 	packet       []byte
 	addresses    map[*directory.Node]netip.AddrPort
 
+	prefetched byte // keeps the compiler from dropping the reads
+
 	stats   Stats
 	failure error
 
@@ -160,7 +162,8 @@ func (l *lane) read() {
 		measured := l.host.config.Scenario.Fleet.Homes == scenario.Measured
 		for i := range sites {
 			seen := truth
-			if sensor := &sites[i].home.Sensor; measured {
+			if measured {
+				sensor := &sites[i].home.Sensor // only here, since it is in no cache
 				seen = l.world.hertz(l.phaseAt.Add(-sensor.Lag))*1000 + 0.5 + float64(sensor.Bias)
 			}
 			l.sample(&sites[i], l.phaseAt, unit.Millihertz(seen+noise*l.random.NormFloat64()))
@@ -247,6 +250,7 @@ func (l *lane) confirmWrites() {
 	}
 	n := min(len(l.synced), burst)
 	for _, w := range l.synced[:n] {
+		l.prefetch(&l.sites[w.site])
 		if s := &l.sites[w.site]; s.lives == w.lives {
 			l.store(s, extent{l.flushing.offset + w.place.offset, w.place.size})
 			s.device.Synced(s.clock(l.now), w.mark)

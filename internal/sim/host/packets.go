@@ -77,6 +77,9 @@ func (l *lane) arrive(p udp.Packet) {
 		return
 	}
 	s := &l.sites[i]
+	if s.replyDelay == 0 {
+		l.prefetch(s)
+	}
 	gateway := l.gatewayAt(s, p.Addr)
 	lands := l.now.Add(s.replyDelay)
 	for range l.network.copies(&s.line, toHome, lands) {
