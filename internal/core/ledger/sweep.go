@@ -14,6 +14,13 @@ type sweepTerms struct {
 	termsSince, theftUntil unit.Instant
 }
 
+// Prefetch brings what a check-in changes of an account into the processor's cache. It reads fields that are
+// at most a cache line apart. The caller must keep the result, or the compiler would drop the reads.
+func (l *Ledger) Prefetch(i int) uint64 {
+	a := &l.accounts[i]
+	return uint64(a.kind) + uint64(a.Held.Lease) + uint64(a.Sent.Version) + uint64(a.Holding.Watts) + uint64(a.holdingAt) + uint64(l.next[i].fast)
+}
+
 // takeOut returns an account that is about to change, and takes it out of the totals until it is put back.
 func (l *Ledger) takeOut(i int) *Account {
 	l.next[i] = deadlines{}
