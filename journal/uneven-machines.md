@@ -1,6 +1,6 @@
 # Uneven machines
 
-**Today** each node measures its machine in calm, and the homes are divided to suit. Reports go first, and unchanged acknowledgements fill the second half of the storm.
+**Today** each node measures its machine in calm, and the homes are divided to suit. Reports go first, but homes [no longer hold](storm-costs.md#acknowledgements-wait-at-the-gateway) their acknowledgements.
 That ends the collapse in virtual time. On real machines it gains a tenth of the wait and a quarter of the time to saved, so **the targets for growth are still missed**.
 
 ## Seeing it on one machine
