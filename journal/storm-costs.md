@@ -24,7 +24,7 @@ Applying was the largest part that is ours, and nobody waits for four fifths of 
 ## The bytes
 
 In one of `busy`'s storms a node sent its peers about 100 MB, in 75,000 segments, and received as much. Its homes' own packets were about 700,000. So a fifth of its packets went between nodes.
-Counters on each call, in a smaller storm, gave the log 58% of those bytes, the gateways' calls 28%, and the vouchers 15%.
+Counters on each call, in a smaller and starved storm, gave the log 54% of those bytes, the gateways' calls 31%, and the vouchers 15%.
 
 We had taken 2.3 GB a node for a sign that bytes were the limit. But half of that was the enrolment. We did not build these:
 
