@@ -155,7 +155,7 @@ func (rep *Replica) appendToLog(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		entry := logEntry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.GetData()}
 		rep.watchForSkip(&entry)
-		if isRecord(entry.Data) {
+		if len(entry.Data) > 0 && !isMachineEntry(&entry) {
 			rep.lastRecord.Store(entry.Index)
 		}
 		rep.store.Log.Append(entry)

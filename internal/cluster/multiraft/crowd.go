@@ -42,9 +42,16 @@ func (rep *Replica) yieldToClients(waiting *backlog) {
 	}
 }
 
-// mayLag reports whether nobody waits for the replica to apply its log, as a leader does for a record, and it still counts as caught up.
+// mayLag reports whether nobody waits for the replica to apply its log, as a leader may for a record or a barrier, and it still counts as caught up.
 func (rep *Replica) mayLag() bool {
 	applied := rep.lastApplied().Index
 	awaited := rep.takingOver.Load() > 0 || rep.lastRecord.Load() > applied
 	return !awaited && rep.phase() == Follower && rep.caughtUp() && rep.leaderCommit.Load() < applied+rep.host.limits.trailing
+}
+
+// HurryFollowers has them apply what this leader has proposed, even if their nodes are crowded. It waits for nothing.
+func (rep *Replica) HurryFollowers() {
+	if rep.host.Crowded() { // and if this node is not, theirs will not be for long
+		rep.Propose(nil)
+	}
 }

@@ -33,6 +33,13 @@ func TestFollowersApplyOnceTheCrowdHasPassed(t *testing.T) {
 	})
 }
 
+func TestALeaderCanHurryItsFollowers(t *testing.T) {
+	inCrowd(t, func(c *cluster, leader NodeID, followers []NodeID, behind func(NodeID) bool) {
+		c.node(leader).Replica(group).HurryFollowers()
+		c.await("the followers to apply", 2*probeInterval, func() bool { return !slices.ContainsFunc(followers, behind) })
+	})
+}
+
 func TestACrowdThatNeverPassesBuildsNoBacklog(t *testing.T) {
 	inCrowd(t, func(c *cluster, leader NodeID, followers []NodeID, _ func(NodeID) bool) {
 		defer c.load(3)()

@@ -7,11 +7,11 @@ import (
 )
 
 // A node is crowded for crowdLinger after crowdPerCore reports and acknowledgements have been answered for each of
-// its cores within crowdWindow. At that rate they take about a tenth of its time.
+// its cores within crowdWindow. At that rate they take about a tenth of its time. The linger is for the last homes, which set the p99.
 const (
 	crowdPerCore = 300
 	crowdWindow  = 100 * time.Millisecond
-	crowdLinger  = 400 * time.Millisecond
+	crowdLinger  = 2 * time.Second
 )
 
 // A Crowd tells from a gateway's requests when its node is short of time. One home cannot make it so, within its rate limit.

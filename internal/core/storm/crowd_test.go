@@ -22,7 +22,7 @@ func TestOnlyAStormCrowdsANode(t *testing.T) {
 			now = now.Add(10 * time.Millisecond)
 			crowd.Add(c.perSecond/100, c.cores, now)
 		}
-		if crowded := now < crowd.Until; crowded != c.crowded || now.Add(time.Second) < crowd.Until {
+		if crowded := now < crowd.Until; crowded != c.crowded || now.Add(MinSpan) < crowd.Until {
 			t.Errorf("%s crowds the node for %v more", name, crowd.Until.Sub(now))
 		}
 	}
