@@ -67,7 +67,7 @@ func (n *Node) shardSizes() balance.Sizes {
 // tooBusyToMeasure reports whether other work would make the machine seem slower than it is.
 func (n *Node) tooBusyToMeasure() bool {
 	g := n.openedGateway.Load()
-	return n.shardServer.InDip() || n.shardServer.Pairing() || g != nil && g.Welcoming()
+	return n.shardServer.InDip() || n.crowded() || n.shardServer.Pairing() || g != nil && g.Welcoming()
 }
 
 // machine returns what this node has measured of its machine.
