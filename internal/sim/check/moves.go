@@ -37,6 +37,19 @@ func (d *device) inEachRegion(add func()) {
 	d.moments, d.now, d.life.Region = moments, now, first
 }
 
+// grantors returns the region that granted a plan, or for nil each that the device has been in.
+func (d *device) grantors(g *grant) []int {
+	regions := []int{d.life.Region}
+	for _, move := range d.moves[d.life.ID] {
+		if g == nil {
+			regions = append(regions, move.Region)
+		} else if g.version > move.After {
+			regions[0] = move.Region
+		}
+	}
+	return regions
+}
+
 func (d *device) firstHeldAfter(version uint64) time.Duration {
 	for _, g := range d.grants {
 		if g.version > version && g.held.to != 0 {

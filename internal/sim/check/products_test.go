@@ -17,7 +17,27 @@ func from497(c plan.Curve) plan.Curve {
 	return c
 }
 
+// movedToLine has the first home take a line in the south, which alone sells it.
+func movedToLine(s *story) {
+	change := toLine(49.7)
+	change.Shares = []unit.Watts{100_000, 100_000}
+	change.Products = append([]history.Product{{Trigger: 49.8, Release: 49.85, Manner: "latch"}}, change.Products...)
+	changedInCalm(s, 1, from497(plan.Curve{Watts: 1000, Shape: plan.Line}), change)
+	s.run.Regions = append(s.run.Regions, history.Region{Name: "south"})
+	for i := range s.calls {
+		s.calls[i].Regions = append(s.calls[i].Regions, history.Capacity{Region: "south"})
+	}
+	s.run.Moves = []history.Move{{Device: uint64(s.homes[0].ID), After: 10, Region: 1}}
+}
+
 var productDoctorings = []doctoring{
+	{"a home that has moved serves its new region's product", "", "", func(s *story, _ *home) {
+		movedToLine(s)
+	}},
+	{"or does so before it has moved", "overshoot", "no product that it may serve", func(s *story, _ *home) {
+		movedToLine(s)
+		s.run.Moves[0].After = 20
+	}},
 	{"an operator's own product is filled", "", "", func(s *story, _ *home) {
 		changedInCalm(s, 1, from497(plan.Curve{Watts: 1000, Shape: plan.Line}), toLine(49.7))
 	}},
