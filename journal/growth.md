@@ -34,7 +34,7 @@ Every promise was kept. No lease lapsed, and none of 1,556,000 records was missi
 | 455,000 | 9 | | 5.3 s | 9.0 s |
 | 1,000,000 | 9 | yes | 10.9 s | 19.6 s |
 
-The homes took two thirds of the processor time, and their hosts were up to 1.5 s behind, so the last two waits say little about the nodes. Four seats took over 1.5 s for an entry, halted, and went on when it had finished.
+The nodes took under a third of the processor time, and the homes' hosts were up to 1.5 s behind, so the last two waits say little about the nodes. Four seats took over 1.5 s for an entry, halted, and went on when it had finished.
 Each larger contract was filled in 12 s. The first is a hundred times the pilot's, so the fleet's reserve, which leaves no time out, reads 1% at that moment. The moves took 76 s and 28 s. The first met a dip.
 
 An earlier run at a fiftieth of the size broke five promises after 300 s, on a machine whose wall clock stepped by 53 s. It did not recur, at that size or in full, with a steady clock. The hosts that start at 300 s are told
