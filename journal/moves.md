@@ -52,9 +52,24 @@ Before that each shard's were joined alone, and [tests found five wrong answers]
 A shard reads only its *partners*, which are the shards on its homes' routes. Reading every shard that has had a move grew as the square of their number.
 A mover is dated by its own shards' timelines alone, so a revision stays the same when its shard gains a partner.
 
+## Emptying a region
+
+The list of routes was bounded at 20,000. We raised that, and moved 100,000 idle devices on five real nodes, which shared three busy cores.
+
+| | took | processor time of a node | the new region split |
+|---|---|---|---|
+| only the bound raised, in ten lots | 130 s | 71 s | no: refused 38 times, since a change of topology was compared with its routes |
+| with the changes below, all at once | 164 s | 93 s | yes |
+
+A change of nodes or shards leaves the routes out. One step asks about 5,000 devices at most, since after a restore every route is checked again, with a parcel for each. Changed routes are merged in, and not sorted with the rest.
+They were not timed apart. The second run is slower because all of its steps have the whole list. Then the old region was retired, an event settled in 1 s, and a restored backup was whole.
+
+The fleet config is then 1.9 MB, and each change to it costs a node a few tenths of a second. That is why the bound stays. To give a region's shards to another would need no list, but statements,
+availability and the contract all go by a shard's present region. It was not built.
+
 ## The price
 
-- The list is bounded, at 20,000 homes, and an entry never leaves it.
+- The list is bounded, at 100,000 homes, and an entry never leaves it. A larger region cannot be emptied.
 - Nobody answers a home between release and adoption. If a majority is lost just then, for most of a lease, the lease lapses.
 - To settle, a shard reads all the movers of each shard with which it has exchanged a home.
 - A retired region keeps its shards, since they hold its history.

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxRoutes bounds the devices that have ever been moved. Each adds about 20 bytes to the fleet config.
-const MaxRoutes = 20_000
+const MaxRoutes = 100_000
 
 // A Route says where a device is that has been moved, or is being. Any other is in the shard that its id names.
 type Route struct {
@@ -56,10 +56,22 @@ func (rs Routes) Named(name string) (Route, bool) {
 
 // With returns the routes with some added or replaced. One with no shards is taken out.
 func (rs Routes) With(changed ...Route) Routes {
-	all := slices.Concat(changed, rs)
-	slices.SortStableFunc(all, func(a, b Route) int { return cmp.Compare(nameFirst(a.Device), nameFirst(b.Device)) })
-	all = slices.CompactFunc(all, func(a, b Route) bool { return a.Device == b.Device })
-	return append(Routes(nil), slices.DeleteFunc(all, func(r Route) bool { return len(r.Shards) == 0 })...)
+	changed = slices.Clone(changed)
+	slices.SortStableFunc(changed, func(a, b Route) int { return cmp.Compare(nameFirst(a.Device), nameFirst(b.Device)) })
+	all := make(Routes, 0, len(rs)+len(changed))
+	for _, r := range slices.CompactFunc(changed, func(a, b Route) bool { return a.Device == b.Device }) {
+		i, replaces := rs.search(r.Device)
+		if all, rs = append(all, rs[:i]...), rs[i:]; replaces {
+			rs = rs[1:]
+		}
+		if len(r.Shards) > 0 {
+			all = append(all, r)
+		}
+	}
+	if len(all)+len(rs) == 0 {
+		return nil // as it is when read back
+	}
+	return append(all, rs...)
 }
 
 // Shards returns, in order, every shard that is on some route.

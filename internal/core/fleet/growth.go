@@ -118,7 +118,7 @@ func (c *Config) NextSplit(survey topology.Survey, members func(shard.ID) int) *
 	if done == nil {
 		return nil
 	}
-	return &Reshape{From: c.Topology, To: t, Why: strings.Join(done, ", ")}
+	return NewReshape(c.Topology, t, strings.Join(done, ", "))
 }
 
 // freeSpares returns those that no region has reserved, and whose nodes are all up. One that has members is a

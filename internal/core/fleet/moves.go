@@ -19,6 +19,9 @@ import (
 // maxPacked bounds the devices that are between shards at once, and so the parcels in one entry, to about 1 MB.
 const maxPacked = 1000
 
+// maxSighted bounds the other devices that one step asks about. A shard's answer may have a parcel for each.
+const maxSighted = 5 * maxPacked
+
 // A Move sends devices to a region.
 type Move struct {
 	Devices []checkin.DeviceID
@@ -101,17 +104,27 @@ func (o *Order) misses(routes topology.Routes) bool {
 	})
 }
 
-// OpenMoves returns the routes that are not finished, and whose shards have obeyed every earlier step.
-func (s *State) OpenMoves() (open []topology.Route) {
-	busy := func(id shard.ID) bool {
-		return slices.ContainsFunc(s.Queues[id].Waiting, func(o Order) bool { return o.Transfer != nil })
+// OpenMoves returns routes that are not finished, and whose shards have obeyed every earlier step. It has all that are
+// packed. Of too many others it has a part, and the next at the next turn, so that homes which are not ready hold up no others.
+func (s *State) OpenMoves(turn int) []topology.Route {
+	busy := make(map[shard.ID]bool)
+	for id, q := range s.Queues {
+		busy[id] = slices.ContainsFunc(q.Waiting, func(o Order) bool { return o.Transfer != nil })
 	}
+	var packed, others []topology.Route
 	for _, r := range cmp.Or(s.Config, new(Config)).Topology.Routes {
-		if r.To != 0 && !slices.ContainsFunc(r.Shards, busy) {
-			open = append(open, r)
+		switch {
+		case r.To == 0, slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return busy[id] }):
+		case r.Packed:
+			packed = append(packed, r)
+		default:
+			others = append(others, r)
 		}
 	}
-	return open
+	if parts := (len(others) + maxSighted - 1) / maxSighted; parts > 1 {
+		others = others[turn%parts*maxSighted:]
+	}
+	return append(packed, others[:min(len(others), maxSighted)]...)
 }
 
 // Sightings are what the shards that answered have of some devices.

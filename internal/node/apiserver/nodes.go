@@ -80,7 +80,7 @@ func (s *Server) reshape(ctx context.Context, id uint64, why string, change func
 		if err != nil {
 			return from, conflict("%v", err)
 		}
-		err = s.do(ctx, fleet.Command{ID: id, Reshape: &fleet.Reshape{From: from, To: to, Why: why}})
+		err = s.do(ctx, fleet.Command{ID: id, Reshape: fleet.NewReshape(from, to, why)})
 		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
 			return to, err
 		}

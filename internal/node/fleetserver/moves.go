@@ -14,9 +14,10 @@ import (
 func (s *Server) moveDevices(ctx context.Context) error {
 	var config *fleet.Config
 	var open []topology.Route
-	if err := s.read(ctx, func(state *fleet.State) { config, open = state.Config, state.OpenMoves() }); err != nil || open == nil {
+	if err := s.read(ctx, func(state *fleet.State) { config, open = state.Config, state.OpenMoves(s.moveTurn) }); err != nil || open == nil {
 		return nil //nolint:nilerr // a seat that cannot be read does not lead for long
 	}
+	s.moveTurn++
 	step, due := config.NextTransfer(open, s.sight(ctx, open))
 	if !due {
 		return nil
