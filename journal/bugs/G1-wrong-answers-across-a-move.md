@@ -11,7 +11,8 @@
 | A saved report was `missing` | Its old shard was cut before the release, and its new one after the adoption | A home counts as moved only once its first shard has let it go, or has forgotten it |
 | A stolen leader's reports were paid to another shard's home | Any shard's word that it had adopted a home was believed | The shard must be on the home's route, and have the key that it was enrolled with |
 | A home between two shards was shown as `revoked`, and left out of the suspects | Its old shard answered for it | The call waits until it has arrived |
+| It was left out of the list of all devices | Neither shard listed it | That list has a home where it was enrolled, with its new shard's answer. So pages neither skip nor repeat one. A note in the guide was our first answer, and no fix |
 | A closed statement gained a row for each region that was added later | Its rows came from the present regions | It lists those whose shards it read, or lacked |
 
-- **Tests.** `apiserver/moved_reports_test.go` and `settler.TestAMoverHasOneTrueRecordWhateverItsNewShardSays`, which failed before. The last two rows were seen in the trial, and are kept out by `apiserver/move_test.go`.
+- **Tests.** `apiserver/moved_reports_test.go` and `settler.TestAMoverHasOneTrueRecordWhateverItsNewShardSays`, which failed before. The last three rows were seen in the trial, and are kept out by `apiserver/move_test.go`.
 - **Wrong guess.** We expected the check for disowned devices to fail across a move too. It passed.

@@ -96,6 +96,8 @@ type Search struct {
 	Cause Cause
 	// From is the position in the roster at which the page starts, and Limit its length.
 	From, Limit int
+	// Enrolled asks for the devices that this shard enrolled, wherever they are, in place of those that it serves. The tally is of the latter.
+	Enrolled bool `json:",omitempty"`
 }
 
 // A Tally counts the members that match a search's text and time, whatever their state.
@@ -138,14 +140,18 @@ const leastIDDigits = 6
 func (s *Shard) Search(q Search) (found Found) {
 	mayBeID := len(q.Text) >= leastIDDigits && strings.Trim(q.Text, "0123456789abcdef") == ""
 	for i := range s.contacts {
-		if s.contacts[i].travel.presence == Gone || q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
+		if q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
 			continue
 		}
 		state, cause := s.standing(i)
-		found.Tally.States[state]++
-		found.Tally.Causes[cause].Devices++
-		found.Tally.Causes[cause].Rating += s.contacts[i].rating
+		gone := s.contacts[i].travel.presence == Gone
+		if !gone {
+			found.Tally.States[state]++
+			found.Tally.Causes[cause].Devices++
+			found.Tally.Causes[cause].Rating += s.contacts[i].rating
+		}
 		switch {
+		case q.Enrolled && s.contacts[i].id.Shard() != s.id, !q.Enrolled && gone:
 		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause:
 		case i < q.From:
 			found.Before++

@@ -84,7 +84,8 @@ func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit shar
 	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
 		return shard.ErrNotEnrolled
 	}
-	switch d, _, err := s.served(ctx, id); {
+	seen, err := s.served(ctx, id)
+	switch d := seen[id]; {
 	case err != nil:
 		return err
 	case d.Revoked != 0:

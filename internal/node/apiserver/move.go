@@ -3,6 +3,8 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -71,20 +73,42 @@ func (s *Server) listMoves(ctx context.Context, _ *struct{}) (*body[[]api.Move],
 // arrivalPoll is how often a call looks again for a device that is between two shards.
 const arrivalPoll = 100 * time.Millisecond
 
-// served returns a device as the shard that serves it knows it, and that shard's region. It waits for one that is between two.
-func (s *Server) served(ctx context.Context, id checkin.DeviceID) (shard.Device, topology.Region, error) {
+// A sighting is a device as the shard that serves it knows it, and that shard's region.
+type sighting struct {
+	shard.Device
+	region string
+}
+
+// served returns some devices. It waits for those that are between two shards.
+func (s *Server) served(ctx context.Context, ids ...checkin.DeviceID) (map[checkin.DeviceID]sighting, error) {
+	seen := make(map[checkin.DeviceID]sighting, len(ids))
+	var mu sync.Mutex
 	for {
-		t := s.cfg.FleetConfig().Topology
-		region, exists := t.RegionOf(t.ShardOf(id))
-		if !exists {
-			return shard.Device{}, region, shard.ErrNotEnrolled
+		t, asked := s.cfg.FleetConfig().Topology, make(map[shard.ID][]checkin.DeviceID)
+		for _, id := range ids {
+			asked[t.ShardOf(id)] = append(asked[t.ShardOf(id)], id)
 		}
-		d, err := s.cfg.Shards.Device(ctx, t.ShardOf(id), id)
-		if err != nil || !d.Released() {
-			return d, region, err
+		err := inParallel(asked, func(id shard.ID, own []checkin.DeviceID) error {
+			region, exists := t.RegionOf(id)
+			if !exists {
+				return shard.ErrNotEnrolled
+			}
+			devices, err := s.cfg.Shards.Lookup(ctx, id, own)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, d := range devices {
+				if !d.Released() {
+					seen[d.ID] = sighting{d, region.Name}
+				}
+			}
+			return err
+		})
+		ids = slices.DeleteFunc(slices.Clone(ids), func(id checkin.DeviceID) bool { return seen[id].ID == id })
+		if err != nil || len(ids) == 0 {
+			return seen, err
 		}
 		if !clock.Sleep(ctx, arrivalPoll) {
-			return shard.Device{}, region, fmt.Errorf("device %v has left region %q, and its new one has yet to adopt it", id, region.Name)
+			return seen, fmt.Errorf("device %v has left one region, and its new one has yet to adopt it", ids[0])
 		}
 	}
 }

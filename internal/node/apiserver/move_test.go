@@ -122,6 +122,9 @@ func TestADeviceIsShownAsItIsAtEveryMomentOfItsMove(t *testing.T) {
 				if d, err := w.Device(w.ctx, h.ID); err != nil || d.State != "suspended" {
 					w.Errorf("the device is %s in %s: %v", d.State, d.Region, err)
 				}
+				if page, err := w.Devices(w.ctx, client.DeviceFilter{}); err != nil || page.Matches != 1 || len(page.Devices) != 1 || page.Devices[0].State != "suspended" {
+					w.Errorf("the list is %+v: %v", page, err)
+				}
 				if suspects, err := w.Suspects(w.ctx); err != nil || len(suspects) != 1 || suspects[0].State != "suspended" {
 					w.Errorf("the suspects are %+v: %v", suspects, err)
 				}

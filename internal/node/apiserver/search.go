@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -40,6 +41,8 @@ func (q *deviceQuery) search() (shard.Search, error) {
 	if !q.Since.IsZero() {
 		search.Since = unit.FromTime(q.Since)
 	}
+	// A move never changes a device's place in the whole list, so its pages have each device once.
+	search.Enrolled = q.Region == "" && search == shard.Search{}
 	return search, nil
 }
 
@@ -109,11 +112,23 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 		}
 	}
 	asking.Wait()
-	return reply(s.pageOf(ids, found, errs, first), cmp.Or(errs[first:end]...))
+	if err := cmp.Or(errs[first:end]...); err != nil {
+		return nil, err
+	}
+	var released []checkin.DeviceID
+	for i := range found {
+		for j := range found[i].Devices {
+			if d := &found[i].Devices[j]; d.Released() {
+				released = append(released, d.ID)
+			}
+		}
+	}
+	moved, err := s.served(ctx, released...)
+	return reply(s.pageOf(ids, found, errs, first, moved), err)
 }
 
 // pageOf joins the shards' answers. The page begins in the shard at index first.
-func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first int) api.DevicePage {
+func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
 	page := api.DevicePage{Devices: []api.Device{}}
 	var tally shard.Tally
 	for i := range found {
@@ -129,7 +144,11 @@ func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first
 		}
 		region, _ := s.cfg.FleetConfig().Topology.RegionOf(ids[i])
 		for _, d := range f.Devices {
-			page.Devices = append(page.Devices, s.deviceOf(d, region.Name))
+			seen, elsewhere := moved[d.ID]
+			if !elsewhere {
+				seen = sighting{d, region.Name}
+			}
+			page.Devices = append(page.Devices, s.deviceOf(seen.Device, seen.region))
 		}
 		if len(f.Devices) > 0 {
 			page.Next = fmt.Sprintf(cursorFormat, ids[i], f.Next)

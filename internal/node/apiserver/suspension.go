@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"prearm/api"
@@ -53,16 +52,13 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 			}
 		}
 	}
-	for _, id := range slices.DeleteFunc(released, func(id checkin.DeviceID) bool { return listed[id] }) {
-		d, region, err := s.served(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if d.Suspended {
-			suspects = append(suspects, s.deviceOf(d, region.Name))
+	seen, err := s.served(ctx, released...)
+	for _, id := range released {
+		if d := seen[id]; d.Suspended && !listed[id] {
+			suspects = append(suspects, s.deviceOf(d.Device, d.region))
 		}
 	}
-	return reply(suspects, nil)
+	return reply(suspects, err)
 }
 
 func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}, error) {
@@ -87,10 +83,11 @@ func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.D
 	if err != nil {
 		return err
 	}
-	d, _, err := s.served(ctx, id)
+	seen, err := s.served(ctx, id)
 	if err != nil {
 		return err
 	}
+	d := seen[id]
 	if d.Revoked != 0 {
 		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
 	}

@@ -24,7 +24,7 @@ var (
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
 	holdersCall      = newCall[shard.HeldQuery, shard.Holders]("shard/holders")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
-	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
+	lookupCall       = newCall[[]checkin.DeviceID, []shard.Device]("shard/lookup")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
 	whereaboutsCall  = newCall[[]checkin.DeviceID, []shard.Whereabouts]("shard/whereabouts")
 	enrolmentsCall   = newCall[[]checkin.DeviceID, []shard.Member]("shard/enrolments")
@@ -76,7 +76,7 @@ func (s *Server) handleCalls() {
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
-	handleQuery(s, deviceCall, (*shard.Shard).Device)
+	handleQuery(s, lookupCall, (*shard.Shard).Lookup)
 	handleQuery(s, enrolmentsCall, (*shard.Shard).Enrolments)
 	handleQuery(s, namedCall, (*shard.Shard).Named)
 	handleQuery(s, whereaboutsCall, (*shard.Shard).Whereabouts)
