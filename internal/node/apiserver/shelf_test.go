@@ -57,6 +57,9 @@ func TestAnOldStatementIsReadRevisedAndClosedFromTheDiskAndAfterARestore(t *test
 		if newest := must(w.ListEvents(w.ctx, client.EventFilter{Newest: 2, Bare: true})); len(newest) != 2 || newest[0].State != "provisional" || newest[1].State != "closed" || newest[1].Statement != nil {
 			w.Errorf("the newest are %+v", newest)
 		}
+		if during := must(w.EventsDuring(w.ctx, listed[1].End, listed[events-2].Start)); len(during) != events-2 || during[0].ID != listed[1].ID {
+			w.Errorf("from the second to the last but one come %+v", during)
+		}
 		_, page := w.request(http.MethodGet, "/v1/events?bare=true&before="+listed[3].Start.UTC().Format(time.RFC3339Nano), w.profile.Token, nil)
 		if strings.Count(string(page), `"id"`) != 3 {
 			w.Errorf("before the fourth come %s", page)
