@@ -14,6 +14,8 @@ Every change to `internal/sim/check`, `promises/checker`, `.ci` and `scripts` wa
 | d877d1be, 3191bd04 (*own*) | a hand-back, or a command, may last no time | sound: such a record rightly doubts its baseline. Three doctored histories still fail |
 | 552631c8 | a curve counts as a response only once it has begun, and a line's ends at the release; a load that is still off counts under its earlier response | sound. The danger was a load that is off and counted nowhere. We had the checker say so at every moment of eight real runs and the two schedules that had failed, and it never did. It has three doctored histories |
 | 3666d00b | a fleet that answers rises is judged in a mirror | sound. The mirror is the checker's own, and changes nothing for dips |
+| a76d6881 | a moved home's plan is of the product of the region that granted it | sound: each plan still has one region |
+| 29b0e015, 6e92975b | the promise check learns products, moves and late homes; a released step counts by its setpoint; while plans are relearned, the homes are asked for their fallbacks | sound. A released setpoint cannot rise, and the cluster's figure is then only a bound. Each has a forgery |
 
 **While regions sell different products,** a change lets the fleet have each region's greatest share of a product. If two regions swap static and droop, that is twice either contract's static.
 The sum of all products still keeps to the larger contract, and each region to its own curves. But the fleet's own limit for a product then adds little to the regions'.
@@ -40,4 +42,6 @@ The rollout needs this, since watts that one product frees may go to another. [T
 - **A restart that would wait** comes before the pledge, and gains the case after it. N14's tests wait for the seat to leave, since it is never vacant.
 - **The ten forgeries** include the one that they replace.
 - **The cores' imports** gain two codecs, `net/netip` and `api`, none of which has a clock, a socket or a disk.
+- **Resends** (1cf733de) are pinned to the new timer, at three delays in place of one. The test of held acknowledgements went with them.
+- **Pair keys** (d1bce501): two tests wait 2 s longer, as the lull after an enrolment does.
 - **Sessions** (*own*): that test's sign-ins come 15 s apart, since faster ones are refused.

@@ -41,6 +41,7 @@ While a node is *crowded* its followers only sync. An entry waits for 5 s at mos
 [This was tried before](cost-behind-the-gateway.md#what-lost), gained 2 to 4% on a noisy machine, and was dropped. Applying has since doubled, and the machine was quiet this time.
 
 **A mistake.** The first draft also held back Raft's own records. Under random faults, followers then answered each comparison of states 5 s late, and counted as not caught up.
+A second reader found that the fleet group's followers were held back too. A change is in force only once three of them have applied it, so a stand-down or a token's revocation could wait 5 s in a storm. They are never held (`TestACrowdHoldsBackNoSeatOfTheFleetGroup`).
 
 ## Acknowledgements wait at the gateway
 

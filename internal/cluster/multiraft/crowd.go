@@ -3,9 +3,11 @@ package multiraft
 import (
 	"slices"
 	"time"
+
+	"prearm/api/topology"
 )
 
-// No client waits for a follower to apply an entry, and four in five replicas are followers. So while a node is
+// No home waits for a follower to apply an entry, and four in five replicas are followers. So while a node is
 // crowded they only sync, and apply once the crowd has passed. See journal/storm-costs.md.
 
 // A backlog says when a replica learnt that its unapplied entries were committed, oldest first.
@@ -43,9 +45,10 @@ func (rep *Replica) yieldToClients(waiting *backlog) {
 }
 
 // mayLag reports whether nobody waits for the replica to apply its log, as a leader may for a record or a barrier, and it still counts as caught up.
+// Operators wait for every seat of the fleet group, since each signs the fleet config as it applies it.
 func (rep *Replica) mayLag() bool {
 	applied := rep.lastApplied().Index
-	awaited := rep.takingOver.Load() > 0 || rep.lastRecord.Load() > applied
+	awaited := rep.id == topology.Fleet || rep.takingOver.Load() > 0 || rep.lastRecord.Load() > applied
 	return !awaited && rep.phase() == Follower && rep.caughtUp() && rep.leaderCommit.Load() < applied+rep.host.limits.trailing
 }
 

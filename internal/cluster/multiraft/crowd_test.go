@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/sys/depth"
 )
 
@@ -74,4 +75,28 @@ func TestRandomFaultsInACrowdLoseNothing(t *testing.T) {
 			sabotage(t, seed, func(s *saboteur) { s.crowded.Store(s.IntN(4) > 0) })
 		})
 	}
+}
+
+// A change of the fleet config is in force only once three seats have applied it.
+func TestACrowdHoldsBackNoSeatOfTheFleetGroup(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		layout := *c.layout.Load()
+		layout.Groups = slices.Repeat([]topology.Seats{topology.Seats(everyone)}, len(layout.Groups))
+		c.layout.Store(&layout)
+		for _, id := range everyone {
+			c.must(c.node(id).Storage.Seed(topology.Fleet))
+			c.openGroups(id, []GroupID{topology.Fleet})
+		}
+		time.Sleep(3 * time.Second)
+		c.crowded.Store(true)
+		id, _ := c.node(1).Leader(topology.Fleet)
+		leader := c.node(id).Replica(topology.Fleet)
+		leader.Propose([]byte("stand down"))
+		time.Sleep(time.Second / 2)
+		for _, id := range everyone {
+			if s := c.node(id).Replica(topology.Fleet).Status(); s.Applied != leader.Status().Last {
+				t.Errorf("node %d has yet to apply it: %+v", id, s)
+			}
+		}
+	})
 }
