@@ -16,7 +16,7 @@ On four cores, enrolling 240,000 homes went from 15 s to 26, and two thirds of t
 | **keep them on disk; and during an enrolment, pair only the homes that have checked in** | Chosen |
 
 A home learns its seats from a reply. So until it has checked in it can make no tag, and its key is of no use. Its credential must first reach it, too.
-A node therefore waits until no enrolment has come for 3 s, and then pairs all the rest. The work is put off, and not saved: it is still 250 µs a home, once in the home's life, and once more for a seat that is refilled or moved.
+A node therefore waits until an enrolment has paused, for one to three seconds by its length, and then pairs all the rest. The work is put off, and not saved: it is still 250 µs a home, once in the home's life, and once more for a seat that is refilled or moved.
 
 **On disk,** each shard has a file of pages. A page has 1,024 public keys with their pair keys, under AES-GCM and a key that comes from the node's identity. It is never synced: one that is torn, old or another node's is
 worked out again. That takes 48 bytes a home, and is in no backup.
@@ -31,3 +31,4 @@ A state that is read from a snapshot may have other positions, so it gets a tabl
 - That a page could be bound to its members by using their public keys as associated data, and not storing them. A node that starts applies its log again, so its roster is often shorter than a stored page, which then would not open.
 - That the pass which looks for homes that have checked in was cheap. It read every waiting home five times a second: 25 s of the nodes' 589 at 2.4 million. A shard where nobody holds a plan is now skipped.
 - That a second without an order ends an enrolment. On starved nodes it did not, and a quarter of their time went on pairing.
+- That three seconds would do for every enrolment. A few homes that reported two seconds after theirs were then unpaired, and N60's test failed.

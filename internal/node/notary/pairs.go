@@ -30,9 +30,9 @@ const (
 	busyRest = 30 * time.Millisecond
 	// passRest is the least time between two readings of a roster.
 	passRest = 200 * time.Millisecond
-	// enrolmentLull is how long after an enrolment another is expected. Until then only homes that have
-	// checked in are paired. The others have not been told their seats, so they can make no tag.
-	enrolmentLull = 3 * time.Second
+	// An enrolment is over once it has paused for as long as it has lasted, within these bounds. Until then only homes
+	// that have checked in are paired. The others have not been told their seats, so they can make no tag.
+	leastLull, mostLull = time.Second, 3 * time.Second
 )
 
 // pairs are the keys that this node shares with homes.
@@ -43,8 +43,8 @@ type pairs struct {
 	tables map[shard.ID]*table
 	// changed has the shards whose rosters are yet to be looked at.
 	changed map[shard.ID]bool
-	// enrollingUntil is enrolmentLull after the last enrolment.
-	enrollingUntil unit.Instant
+	// The last enrolment began and ends at these times, unless it goes on.
+	enrollingSince, enrollingUntil unit.Instant
 
 	wake    chan struct{}
 	working atomic.Bool
@@ -125,8 +125,11 @@ func (n *Notary) NoteRoster(id shard.ID, enrolled bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.changed[id] = true
-	if enrolled {
-		p.enrollingUntil = n.cfg.Clock.Now().Add(enrolmentLull)
+	if now := n.cfg.Clock.Now(); enrolled {
+		if now >= p.enrollingUntil {
+			p.enrollingSince = now
+		}
+		p.enrollingUntil = now.Add(min(max(now.Sub(p.enrollingSince), leastLull), mostLull))
 	}
 	select {
 	case p.wake <- struct{}{}:
