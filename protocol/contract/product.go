@@ -56,7 +56,7 @@ var (
 	// NordicFFR is their Fast Frequency Reserve, at the highest of its three triggers and the longer of its two durations.
 	NordicFFR = preset(Definition{Name: "nordic-ffr", Trigger: 49.7, Manner: "timed", Release: 49.75, Endurance: 30, FullWithin: 1.3, Over: 20})
 	// GBStaticFFR is Great Britain's Static Firm Frequency Response.
-	GBStaticFFR = preset(Definition{Name: "gb-static-ffr", Trigger: 49.7, Manner: "timed", Release: 49.75, Endurance: 30 * 60, FullWithin: 30})
+	GBStaticFFR = preset(Definition{Name: "gb-static-ffr", Trigger: 49.7, Manner: "timed", Release: 49.75, Endurance: 30 * 60, FullWithin: 30, Over: 20})
 
 	// Presets are the products that can be given by name. docs/guides/sell.md says how they differ from the operators' own words.
 	// Books store only a preset's name, so a released one must never change.
@@ -125,6 +125,12 @@ func (p Product) FullWithin() time.Duration { return cmp.Or(p.fullWithin, leastF
 // NeedsSlowRestore reports whether the buyer's limit on returning load is one that chance would break in the usual 45 s.
 // A thousand homes come back at up to 2.8% a second then.
 func (p Product) NeedsSlowRestore() bool { return p.returnPerMille != 0 && p.returnPerMille < 30 }
+
+// WantsSurplus reports whether the product is best armed up to the ceiling. Homes drop out of a long timed response, and
+// no other may take their place once frequency is back (promise 9). So the surplus must be there from the start.
+func (p Product) WantsSurplus() bool {
+	return p.Rules.Manner == plan.Timed && p.Endurance >= 5*time.Minute && 100+p.over >= CeilingPercent
+}
 
 // Tolerance returns by how many percent of the share a response may be under what is owed, and over it, and be paid in full.
 func (p Product) Tolerance() (under, over int) {

@@ -41,10 +41,7 @@ regions: [{name: north, %[7]s}, {name: south, %[7]s, product: %[3]s}]
 contract: {product: %[4]s, lease: 60s}
 frequency: {points: [[0s, %[5]d], [5s, %[5]d], [6s, %[6]d.87], [10s, %[6]d.87], [12s, %[6]d.55], [20s, %[6]d.55], [24s, %[6]d.88], [90s, %[6]d.88], [92s, %[5]d]]}`,
 				name, c.duration, c.south, c.north, c.nominal, c.nominal-1, size))
-			mostError := 0.03 // which is paid in full
-			if name == "gb" {
-				mostError = 0.05 // homes that drop out once frequency has recovered are not replaced: see docs/guides/sell.md
-			}
+			const mostError = 0.03 // which is paid in full
 			play(t, s, crash, at(s.Duration-20*time.Second), scoredWithin(t, mostError)).demandRecovery(t)
 		})
 	}
