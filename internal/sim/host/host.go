@@ -22,6 +22,7 @@ import (
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
@@ -74,6 +75,7 @@ const (
 
 // A Host is a running slice of the fleet. Its methods are safe for concurrent use.
 type Host struct {
+	products    []contract.Product // all that the scenario sells
 	config      Config
 	lanes       []*lane
 	journal     *journal
@@ -125,6 +127,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		zeroSet: make(chan struct{}),
 	}
 	h.stopped, h.stop = context.WithCancelCause(context.Background())
+	h.products = config.Scenario.Products()
 	h.world.Store(&world{frequency: config.Scenario.Seen(), cut: make([]bool, len(config.Scenario.Regions))})
 
 	members, err := h.enroll(ctx)
