@@ -39,7 +39,7 @@ A shard that chose a product for each home would follow the auction with no move
 
 ## Results
 
-- In virtual time, 600 batteries answered a rise to 50.45 Hz with a worst error of 0.0%, made no event of a dip to 49.4 Hz before it, and kept every promise. The checker turns the world about with a mirror of its own.
+- In virtual time, 600 batteries answered a rise to 50.45 Hz with a worst error of 0.0%, made no event of a dip to 49.4 Hz before it, and kept every promise. So did fault schedules 1 to 20, mirrored. The checker turns the world about with a mirror of its own.
 - Of measured homes, which are slower, 600 could arm only 0.26 MW downwards.
 - As processes, with two clusters and one emulated inverter under `nordic-fcr-d-up-static`: a rise that came while the dip's response was easing down took the inverter from −2.1 kW to −0.6 kW. It was settled with no error.
 

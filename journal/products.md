@@ -32,8 +32,18 @@ Putting the band in the meter's struct took the device's hot fields from 59 byte
 FFR holds whatever frequency does. The earlier attempt let frequency *count as low* in every home for that long. Now only a home that responds stays activated, so the others re-arm at once. But they then vote for calm while it responds.
 So the ledger ignores calm until it has lasted for the whole time, which it pieces together from overlapping polls. Under `gb-static-ffr` a cut-off region's power therefore moves only after 31 minutes of calm.
 
-What this loses: a home that drops out after frequency has recovered is not replaced, since no other may start above its trigger. 1,000 simulated homes scored a worst error of 4.4% over 30 minutes.
-We take that to be such homes, and did not trace it. Keeping the spare homes activated too would cure that, and was not built.
+What this loses: a home that drops out after frequency has recovered is not replaced. We first wrote that keeping the spare homes activated would cure that. It cannot: a home that began then would begin above its trigger, which promise 9 forbids.
+So the surplus must be armed beforehand, and promise 5 allows 5%. These are the worst errors under `gb-static-ffr`, for 600 homes and 0.2 MW in virtual time, with households at twice their real pace:
+
+| | seed 1 | 2 | 3 |
+|---|---|---|---|
+| plans at 102%, as for other products | 6.6% | 9.3% | 13.8% |
+| **plans at 104.9%** | 1.8% | 6.7% | 8.2% |
+| the same, with only batteries; only heaters; only chargers | | | 0.0%; 8.5%; 13.5% |
+| the same, with households at their real pace | | | 0.0% |
+
+The test's own seed went from 4.4% to 0.7%, which alone would have looked like a cure. The preset now allows 20% over. That is our guess, since we found no limit on over-delivery in that service's terms.
+A full ceiling leaves less room to fill a gap. The least deliverable power was 101%, 97% and 95% with it, and 99%, 99% and 96% without; one charger is 3.7%. A planner that preferred batteries for such a product was not built.
 
 ## Widening
 
@@ -42,8 +52,11 @@ The command signs only what it was told on its command line. Starting from the c
 
 ## Results
 
-In virtual time, 1,000 to 1,800 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All but `gb-static-ffr` score within 3%.
+In virtual time, 1,000 to 1,800 homes, one seed: each of the four presets, a latch at 60 Hz, and two pairs side by side keep every promise. All score within 3%.
 Static FCR-D in two regions of only 100 kW, where one charger is 7%, scored 4.3% in one run of two.
 Fault schedules 1 to 16, with each region changing product twice, passed at the first try. So did 1 to 20 once regions also stood down.
+
+On measured traces, 500 homes keep every promise in 16 runs: the four upward presets on Great Britain's power cut, a Nordic loss and the Iberian collapse; both kinds of FCR-D in an ordinary hour; a latch on the 60 Hz recording; and FCR-D down in the overshoot after that power cut.
+One run showed `nordic-ffr` 7% short for minutes, with every plan in place. The simulator was wrong: it asked whether a home could last for the contract's 15 minutes, and not the product's 30 s. It had been too lenient with the longer products for the same reason.
 
 [Over-frequency](over-frequency.md) has a page of its own.

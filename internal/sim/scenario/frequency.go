@@ -172,6 +172,9 @@ func readRows(file io.Reader) ([]Point, error) {
 		if first && err1 != nil && err2 != nil {
 			continue // the header
 		}
+		if err1 == nil && math.IsNaN(hz) {
+			continue // a recorder's mark for a reading that it missed
+		}
 		line, _ := reader.FieldPos(0)
 		if err1 != nil || err2 != nil || !within(seconds, -1e9, 1e9) || !plausible(hz) {
 			return nil, fmt.Errorf("line %d: want seconds, and a frequency near 50 Hz, not %q", line, strings.Join(fields, ","))
