@@ -49,6 +49,13 @@ Fifteen real nodes and 15,000 homes, in 15 regions, shared four busy cores. A si
 
 The second is all that its contract allows. In an earlier run of the first, the whole machine seems to have stalled for 30 s just as the leases ended. It showed 70% at 149 s, and 100.5% at 165 s.
 
+`scenarios/site-and-restart.yaml` plays both kinds of restart on nine real nodes, with 6,000 homes, a lease of 30 s and a cover of 100%. In one run on a busy machine every promise was kept, through a dip in each outage.
+
+| the node restarts | under 97% was reported for | by |
+|---|---|---|
+| 15 s after the site is lost, and is down for 2 s | 2.4 s | [pledges](pledges.md) |
+| 1 s after, which stops two shards of six until the site returns | 38.5 s | the takeover |
+
 In virtual time, nine nodes lose four, and with them the fleet group and two shards of six. With a lease of 30 s, 97% is reported after 38.9 s, and the share is back 7.5 s after the nodes are.
 
 `testdata/cut-site.yaml` cuts those four off instead, so that the two shards keep their majorities and their homes. Each of three planted bugs breaks promise 5 there: a renewal by four nodes of nine,

@@ -1,0 +1,8 @@
+# B251: saved reports were unplaced on starved nodes
+
+- **Status.** Seen once, and not reproduced. Its history was not kept.
+- **Symptom.** At dfc10b37, `storm-field` at 0.4 of its size ran on a machine with a load of 130. The checker found saved reports that could be placed, whose records said `unplaced`.
+- **Tried,** on real processes. In eight runs of 1,200 homes we stopped the nodes, the hosts, the meter or several of them for 0.2 to 2 s at a time, for up to 99% of the time.
+  In two of 36,000 homes the nodes had a low priority on busy cores. No record was unplaced.
+- **Guesses,** by reading. The meter drops a reading of a clock that takes over 0.9 s, so a node that is always slower dates nothing. Outside the simulator the meter goes on, and a later reading dates those reports.
+  Or the readings were slow enough to make every date poor, and a starved host then gave reports whose length fitted no dip.
