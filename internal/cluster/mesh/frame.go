@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 type kind byte
@@ -50,6 +52,8 @@ type decoder struct {
 	partial map[uint64][][]byte
 	held    int // bytes in partial
 	scratch [headerSize + 255]byte
+	// lastPart is when the latest frame came that was only the front of a message, or nil.
+	lastPart atomic.Pointer[time.Time]
 }
 
 func newDecoder(from io.Reader, heard func()) *decoder {
@@ -69,6 +73,7 @@ func (d *decoder) next() (message, error) {
 		}
 		d.partial[m.call] = append(d.partial[m.call], m.body)
 		d.held += len(m.body)
+		d.lastPart.Store(new(time.Now()))
 	}
 }
 

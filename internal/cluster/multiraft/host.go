@@ -65,6 +65,9 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.InForce == nil {
 		cfg.InForce = func(GroupID) bool { return false }
 	}
+	if cfg.Arriving == nil {
+		cfg.Arriving = func(NodeID) bool { return false }
+	}
 	if cfg.Crowded == nil {
 		cfg.Crowded = func() bool { return false }
 	}

@@ -116,7 +116,7 @@ func (h *Host) probePeers() {
 	for _, id := range ring {
 		p, watches := h.peers[id], slices.Contains(watched, id)
 		silent := now - p.answeredAt
-		late, lost := silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks, silent >= lostPeerTicks
+		late, lost := silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks, silent >= lostPeerTicks && !h.Arriving(id)
 		if p.up && watches && (late || lost) {
 			p.doubtedAt = now
 			h.doubt(id)
