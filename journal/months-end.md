@@ -21,3 +21,10 @@ A core cannot read the time-zone database, and two nodes' might differ. So the A
 ## Loans
 
 To cap each region at its own sale would pay nobody for a hand-over. So what regions of one product lack together is made up from what others of them held beyond theirs. That is by the hour, so a region's usual 2% extra can also make up for a minute in which another was short.
+
+## What it takes
+
+A month's file for 240,000 homes was to take under a minute. **That is not shown.** `prearm pay --out` reads each event's records again, two at a time, so it takes about as long as exporting each: 1.0 to 1.3 s of four cores for [one event](operators-jobs.md). By that, thirty events would take about 35 s, and the 450 of a Nordic month under FCR-D about nine minutes.
+
+We tried it once, with five nodes on four shared cores and thirty events only 20 s apart. Settling them took 658 s, and `pay` had not finished after 61 s, when we stopped it. It had 95 MB in memory.
+That is 22 s an event, probably because events so close must each be placed among all the others' reports. The cure is to keep each home's energy by month as statements are closed. It was not built.

@@ -60,3 +60,9 @@ On measured traces, 500 homes keep every promise in 16 runs: the four upward pre
 One run showed `nordic-ffr` 7% short for minutes, with every plan in place. The simulator was wrong: it asked whether a home could last for the contract's 15 minutes, and not the product's 30 s. It had been too lenient with the longer products for the same reason.
 
 [Over-frequency](over-frequency.md) has a page of its own.
+
+## A change of product as loads come back
+
+A shard that is over a smaller share gives its plans to the homes that are restored last, and only if the response covers the new curve. No curve covers one with other rules.
+So a region that halved its share and changed product just after a dip had no plan with a share for 18 s, until the old responses had fallen under the new ceiling. After the release, such a curve now needs only to be no larger in watts.
+In virtual time 1,200 homes then never fell under 97% on turning to `nordic-ffr`. On turning to `nordic-fcr-d-up-static` they fell to 93% for some seconds: we take it that loads which cannot last 31 minutes hold room until they are restored.
