@@ -1,6 +1,6 @@
 package main
 
-// This file plays and judges a fleet that grows: splits, new regions and moves (docs/growing.md).
+// This file plays and judges a fleet that grows: splits, new regions and moves (docs/guides/grow.md).
 
 import (
 	"encoding/json"

@@ -1,6 +1,6 @@
 package main
 
-// This file plays and judges products, an auction's results and standing down (docs/selling.md).
+// This file plays and judges products, an auction's results and standing down (docs/guides/sell.md).
 
 import (
 	"encoding/json"

@@ -1,6 +1,6 @@
 package main
 
-// This file plays and judges the loss of a site, and of one shard's majority (docs/operating.md).
+// This file plays and judges the loss of a site, and of one shard's majority (docs/guides/failures.md).
 
 import (
 	"fmt"
@@ -8,17 +8,19 @@ import (
 )
 
 // site loses a zone of two nodes for two minutes. Meanwhile the others restart one at a time, at the peaks of storms,
-// with sound, old and empty disks. Two regions are stood down in turn, the second in a dip.
+// with sound and old disks. One loses its disk just before the zone is back, and must wait for that. Two regions are stood down in turn, the second in a dip.
 func (t *trial) site() {
 	t.lease, t.Mixed, t.cluster = 24, true, "zones: 3, zone_rtt: 10ms"
 	t.regions[2].mw, t.regions[2].product = 0.3, "{name: deep, nominal_hz: 50, trigger_hz: 49.7, manner: latch, release_hz: 49.8}"
 	zone := t.IntN(2)
-	t.fault(t.dip(8, 3, 49.6)+t.between(0, 0.4), 120, `%s, node: "zone:%d"`, oneOf(t, "kill", "kill", "pause", "isolate"), zone)
+	lost := t.dip(8, 3, 49.6) + t.between(0, 0.4)
+	t.fault(lost, 120, `%s, node: "zone:%d"`, oneOf(t, "kill", "kill", "pause", "isolate"), zone)
 	left := []int{1 - zone, 2, 4 - zone}
 	for i, kind := range t.Perm(4) {
 		storm := t.dip(24+26*float64(i), t.between(2, 4), oneOf(t, 49.6, 49.75))
-		t.fault(storm+t.between(0.1, 0.8), t.between(0.5, 2), "%s, node: %d", []string{"kill", "kill", "rollback, age: 8s", "wipe"}[kind], oneOf(t, left...))
+		t.fault(storm+t.between(0.1, 0.8), t.between(0.5, 2), "%s, node: %d", []string{"kill", "kill", "rollback, age: 8s", "rollback, age: 20s"}[kind], oneOf(t, left...))
 	}
+	t.fault(lost+t.between(114, 117), 1, "wipe, node: %d", oneOf(t, left...))
 	t.dip(146, t.between(6, 9), 49.6)
 	t.StandDowns = []standDown{{"south", t.between(36, 54), 96}, {oneOf(t, "north", "east"), t.between(147, 150), 178}}
 	t.drizzle(146, t.QuietAt, 4)
@@ -27,9 +29,9 @@ func (t *trial) site() {
 // vouchWithin is how long after the loss of two nodes, or a restart, the others may take to vouch for each other.
 const vouchWithin = 7 * second
 
-// vouched reports whether a fault restarts one node alone, while two others have long been away.
+// vouched reports whether a fault restarts one node alone, with a disk, while two others have long been away.
 func (r *record) vouched(f fault) bool {
-	if len(f.Nodes) != 1 || !slices.Contains([]string{"kill", "wipe", "rollback"}, f.Do) || f.Until == 0 {
+	if len(f.Nodes) != 1 || !slices.Contains([]string{"kill", "rollback"}, f.Do) || f.Until == 0 {
 		return false
 	}
 	away := map[int]bool{}

@@ -1,6 +1,6 @@
 package main
 
-// This file knows the products by their definitions (prearm's docs/selling.md), and the curves that stand for them.
+// This file knows the products by their definitions (prearm's docs/guides/sell.md), and the curves that stand for them.
 
 import (
 	"cmp"
