@@ -380,6 +380,9 @@ func (w *world) replay(records []record, host hostFile) {
 		case ended:
 			if open != nil {
 				open.ended, open.until, open.shapeless = now, now, false
+				if manner := open.curve.form().manner; open.started && (manner == timed || manner == eases) {
+					handBack = 76 * second
+				}
 			}
 			open, late, released = nil, false, now
 		case power:
@@ -398,9 +401,7 @@ func (w *world) replay(records []record, host hostFile) {
 				if open.kept.to == 0 && eye.failed == never {
 					open.kept = span{now + second, w.keptUntil(open.curve, now)}
 				}
-				if open.curve.form().manner == timed {
-					handBack = 76 * second
-				} else if asked == 0 {
+				if asked == 0 {
 					handBack = 46 * second
 				}
 				onPlan = open.version != 0

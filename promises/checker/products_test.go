@@ -47,6 +47,7 @@ var productForgeries = []forgery{
 	}},
 	{"a timed response ends as frequency recovers", "manner:", func(f forger) { f.handBack(isTimed, 7*second) }},
 	{"or goes on for 110 s", "handback:", func(f forger) { f.handBack(isTimed, 110*second) }},
+	{"a static one has no more than 45 s", "handback:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 55*second) }},
 	{"a latched response lets go", "act:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 3*second) }},
 	{"FCR-D does not answer a dip to 49.85 Hz", "act:", func(f forger) {
 		f.run(func(r *runFile) {
