@@ -10,7 +10,7 @@ import (
 // site loses a zone of two nodes for two minutes. Meanwhile the others restart one at a time, at the peaks of storms,
 // with sound and old disks. One loses its disk just before the zone is back, and must wait for that. Two regions are stood down in turn, the second in a dip.
 func (t *trial) site() {
-	t.lease, t.Mixed, t.cluster = 24, true, "zones: 3, zone_rtt: 10ms"
+	t.lease, t.Mixed, t.longOutage, t.cluster = 24, true, true, "zones: 3, zone_rtt: 10ms"
 	t.regions[2].mw, t.regions[2].product = 0.3, "{name: deep, nominal_hz: 50, trigger_hz: 49.7, manner: latch, release_hz: 49.8}"
 	zone := t.IntN(2)
 	lost := t.dip(8, 3, 49.6) + t.between(0, 0.4)

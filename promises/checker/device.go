@@ -122,7 +122,7 @@ func (w *world) replay(records []record, host hostFile) {
 		running                            curve    // of a response under a plan, until its load is restored
 		forced                             [2]curve // the valid plan and that response, as last published
 	)
-	battery, handBack := records[0].f[2] == 0, 46*second
+	battery, handBack := records[0].f[2] == 0, w.restoreWithin()
 	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
 	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
 	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
@@ -380,7 +380,7 @@ func (w *world) replay(records []record, host hostFile) {
 		case ended:
 			if open != nil {
 				open.ended, open.until, open.shapeless = now, now, false
-				if manner := open.curve.form().manner; open.started && (manner == timed || manner == eases) {
+				if open.started && open.curve.form().manner == timed {
 					handBack = 76 * second
 				}
 			}
@@ -402,7 +402,7 @@ func (w *world) replay(records []record, host hostFile) {
 					open.kept = span{now + second, w.keptUntil(open.curve, now)}
 				}
 				if asked == 0 {
-					handBack = 46 * second
+					handBack = w.restoreWithin()
 				}
 				onPlan = open.version != 0
 				if running == 0 || open.started {

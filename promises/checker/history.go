@@ -16,6 +16,7 @@ type runFile struct {
 	Zero     int64
 	Lease    int64 `json:"lease_ns"`
 	Reboots  bool
+	Slow     bool `json:"slow_restore"`
 	Droop    bool
 	Duration int64   `json:"duration_ns"`
 	RTT      int64   `json:"rtt_ns"`

@@ -74,9 +74,12 @@ func (w *world) applying(t int64, responses bool) (contracts []change) {
 	return contracts
 }
 
+// restoreWithin is how long after a release load may stay off, with a second to read that.
+func (w *world) restoreWithin() int64 { return (46 + 30*count(w.Slow)) * second }
+
 // restored returns by when the loads that answered a dip are back.
 func (w *world) restored(dip span) int64 {
-	by := dip.to + 47*second
+	by := dip.to + w.restoreWithin() + second
 	for _, stay := range w.timed {
 		if stay.from <= dip.to && dip.from <= stay.to {
 			by = max(by, stay.to+77*second)

@@ -10,7 +10,7 @@ import (
 )
 
 // The manners, by their numbers in a curve.
-const follows, eases, latches, timed = 0, 1, 2, 3
+const follows, latches, timed = 0, 2, 3
 
 // A form is what all curves of one product share. Frequencies are in millihertz, and a step has no span.
 type form struct{ trigger, span, rise, manner int64 }

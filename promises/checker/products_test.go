@@ -48,6 +48,10 @@ var productForgeries = []forgery{
 	{"a timed response ends as frequency recovers", "manner:", func(f forger) { f.handBack(isTimed, 7*second) }},
 	{"or goes on for 110 s", "handback:", func(f forger) { f.handBack(isTimed, 110*second) }},
 	{"a static one has no more than 45 s", "handback:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 55*second) }},
+	{"or 75 s, if the fleet chose that", "handback:", func(f forger) {
+		f.run(func(r *runFile) { r.Slow = true })
+		f.handBack(func(f form) bool { return f == static }, 85*second)
+	}},
 	{"a latched response lets go", "act:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 3*second) }},
 	{"FCR-D does not answer a dip to 49.85 Hz", "act:", func(f forger) {
 		f.run(func(r *runFile) {
