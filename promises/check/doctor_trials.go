@@ -145,6 +145,12 @@ var ownForgeries = map[string][]forgery{
 				h.replies = slices.DeleteFunc(h.replies, func(r reply) bool { return h.region == 0 && from < r.at && r.at < to })
 			})
 		}},
+		{19, "or none for a lease", func(f forger) {
+			from, _ := f.afterRestart()
+			f.editHomes(func(h *home) {
+				h.replies = slices.DeleteFunc(h.replies, func(r reply) bool { return h.region == 0 && from < r.at && r.at < from+f.run.Lease })
+			})
+		}},
 		{116, "a stand-down is forgotten", func(f forger) { f.edit("GET contract", replace(`"stood_down":\["\w+"\]`, `"stood_down":[]`)) }},
 		{116, "standing down unsells a share", func(f forger) { f.edit("PUT contract/arming", replace(`"south":1000000`, `"south":0`)) }},
 		{117, "homes of a region that stood down keep a watt", func(f forger) {

@@ -253,7 +253,7 @@ func (r *record) productOf(name string) string {
 	return ""
 }
 
-// months compares each node's month with the revisions that it names.
+// months compares each node's month with the revisions that it names. Promise 51 fails if those could not be read.
 func (j *judge) months() {
 	energy := map[revision]float64{}
 	for _, c := range j.kept("GET events/*/statements") {
@@ -271,9 +271,10 @@ func (j *judge) months() {
 			}
 		}](c.Answer)
 		var settled, delivered float64
-		whole, empty := true, false
+		whole, empty, read := true, false, true
 		for _, e := range month.Events {
-			settled, whole = settled+energy[revision{e.Event, e.Revision}], whole && e.Revision > 0
+			joules, known := energy[revision{e.Event, e.Revision}]
+			settled, whole, read = settled+joules, whole && e.Revision > 0, read && known
 		}
 		for _, h := range month.Hours {
 			if j.check(123, h.Payable <= h.Held, "more is payable than was held", "%d Wh of %d Wh in %s", h.Payable, h.Held, j.name(c)); h.Delivered == nil {
@@ -282,6 +283,6 @@ func (j *judge) months() {
 				delivered += float64(*h.Delivered) / 1000
 			}
 		}
-		j.check(123, whole != empty && (!whole || math.Abs(settled-delivered) < 0.01), "a month's energy is not its statements'", "%.3f J, of %.3f J, in %s", delivered, settled, j.name(c))
+		j.check(123, whole != empty && (!whole || !read || math.Abs(settled-delivered) < 0.01), "a month's energy is not its statements'", "%.3f J, of %.3f J, in %s", delivered, settled, j.name(c))
 	}
 }

@@ -68,6 +68,28 @@ func (j *judge) restartsInOutages() {
 	}
 }
 
+// lapsesInSite excuses only the leases that end after the third disk is lost, when no group has a majority until the zone has caught up.
+func (j *judge) lapsesInSite() {
+	if j.StandDowns == nil {
+		return
+	}
+	wipe := j.run.Faults[slices.IndexFunc(j.run.Faults, func(f fault) bool { return f.Do == "wipe" })]
+	from, to, end := wipe.From+j.run.Lease/2, wipe.From+j.run.Lease, j.run.Zero+int64(j.Duration)*second
+	for id, h := range j.homes {
+		var held reply
+		for _, r := range append(slices.Clip(h.replies), reply{at: end, version: never}) {
+			if r.version <= held.version {
+				continue
+			}
+			if held.version > 0 && held.expires < r.at && (held.expires < from || held.expires > to) {
+				j.fail(19, "leases lapsed", "%s, at %.3f s", id, j.at(held.expires))
+			}
+			held = r
+		}
+		j.checked[19]++
+	}
+}
+
 // standby has eleven nodes, of which the operators use the first five. The north's shard sits on nodes 5 to 9. It first loses
 // its majority, and is later cut off with all of its seats, still hearing its homes. A dip comes late in each outage.
 func (t *trial) standby() {

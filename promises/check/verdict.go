@@ -187,7 +187,7 @@ func (j *judge) ownChecker(prearm, homes string) error {
 			j.check(15, excused || r.Least+r.Rating+r.Liars >= 0.97, "a connected region fell short", "%s could deliver %.1f%% of its share", r.Name, 100*r.Least)
 		}
 	}
-	if j.Whole && j.run.Lease >= 24*second { // the homes' network alone can outlast a shorter one
+	if j.Whole && j.run.Lease >= 24*second && j.StandDowns == nil { // the homes' network alone can outlast a shorter one, and lapsesInSite judges that trial
 		j.check(19, s.Lapsed == 0, "leases lapsed", "%d homes", s.Lapsed)
 	}
 	return nil
