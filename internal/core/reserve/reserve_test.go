@@ -153,7 +153,17 @@ func TestAWithheldShareIsWarnedOf(t *testing.T) {
 	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
 	summary := shard.Summary{Shard: 1, Standby: shard.Standby{Withheld: unit.Megawatt, Awaited: []shard.ID{3, 2}}}
 	c := capacityOf(config, []Reading{{Region: "north", Heard: true, Known: true, Summary: summary}}, 1)
-	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "1.00 MW unarmed until shards [2 3]") }) {
+	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "1.000 MW unarmed until shards [2 3]") }) {
 		t.Errorf("the warnings are %+v", c.Warnings)
+	}
+}
+
+func TestWarningsShowTheKilowattsOfASmallFleet(t *testing.T) {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
+	config.Rollout.Due = contract.Contract{Terms: contract.Terms{Product: contract.Static}, Shares: map[string]unit.Watts{"north": 3000}}
+	floor := shard.Profile{0: 1000, plan.Deepest: 1000}
+	c := capacityOf(config, []Reading{{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Floor: floor}}}, 1)
+	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Message == "0.001 MW is surely armed, of 0.003 MW sold." }) {
+		t.Errorf("warnings = %+v", c.Warnings)
 	}
 }

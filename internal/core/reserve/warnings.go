@@ -31,7 +31,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) [
 	if f := c.Fleet; f.Armed < f.Share.Percent(coveredPercent) {
 		w.Add("contract_short", api.Critical, "",
 			"The regions' warnings give the cause. If it will last, lower the contract and tell the buyer.",
-			"%.2f MW is surely armed, of %.2f MW sold.", f.Armed.MW(), f.Share.MW())
+			"%.3f MW is surely armed, of %.3f MW sold.", f.Armed.MW(), f.Share.MW())
 	}
 	for _, r := range c.Regions {
 		warnOfRegion(&w, r)
@@ -98,17 +98,17 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 			"%d of the %d devices in %s may have no plan, and would use their fallback.", d.Fallback, d.Enrolled, r.Name)
 	case r.Overdue > r.Ceiling.Percent(overduePercent):
 		w.Add("devices_overdue", api.Degraded, r.Name, "Check the region's network and power.",
-			"%.2f MW in %s is with devices that have missed two check-ins. If they have lost power, it is not there.", r.Overdue.MW(), r.Name)
+			"%.3f MW in %s is with devices that have missed two check-ins. If they have lost power, it is not there.", r.Overdue.MW(), r.Name)
 	case short && r.Offered < r.Ordered:
 		w.Add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",
-			"The devices in %s can deliver %.2f MW, of a share of %.2f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
+			"The devices in %s can deliver %.3f MW, of a share of %.3f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
 	case short:
 		w.Add("region_arming", api.Notice, r.Name, "Nothing, unless it outlasts a lease: devices take up shares as they check in.",
-			"%s has armed %.2f MW of %.2f MW, and has power to spare.", r.Name, r.Armed.MW(), r.Ordered.MW())
+			"%s has armed %.3f MW of %.3f MW, and has power to spare.", r.Name, r.Armed.MW(), r.Ordered.MW())
 	}
 	if r.Lent > 0 {
 		w.Add("region_covered", api.Notice, r.Name, "Nothing: it takes its share back when it can fill it.",
-			"Other regions have taken on %.2f MW of the share of %s.", r.Lent.MW(), r.Name)
+			"Other regions have taken on %.3f MW of the share of %s.", r.Lent.MW(), r.Name)
 	}
 }
 
@@ -125,7 +125,7 @@ func warnOfWithheld(w *health.Warnings, regions []api.Region, readings []Reading
 		if watts := withheld[r.Name]; watts > 0 {
 			slices.Sort(awaited[r.Name])
 			w.Add("share_withheld", api.Degraded, r.Name, "Bring back the nodes of those shards, or mend the network between them.",
-				"%s was out of touch with half of the nodes for a lease. It leaves %.2f MW unarmed until shards %v say what they took over.",
+				"%s was out of touch with half of the nodes for a lease. It leaves %.3f MW unarmed until shards %v say what they took over.",
 				r.Name, watts.MW(), slices.Compact(awaited[r.Name]))
 		}
 	}
@@ -171,7 +171,7 @@ func showProposal(c *api.Capacity, sold *fleet.Config, readings []Reading, now u
 	}
 	w := health.Warnings(c.Warnings)
 	w.Add("contract_proposed", severity, "", remedy,
-		"Shards keep within a proposed contract, of %.2f MW now, that this node has not seen recorded. The last that it saw recorded has %.2f MW.",
+		"Shards keep within a proposed contract, of %.3f MW now, that this node has not seen recorded. The last that it saw recorded has %.3f MW.",
 		c.Fleet.Share.MW(), recorded.Fleet.Share.MW())
 	c.Warnings = w.WorstFirst()
 }
