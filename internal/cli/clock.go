@@ -18,6 +18,11 @@ var clockTrusted = map[string]string{
 	"linked":    "the operator's link of cluster time to the trace was trusted",
 }
 
+var clockToTrust = map[string]string{
+	api.TrustMeter: "the live meter's readings of the nodes' clocks",
+	api.TrustWall:  "the wall clocks of the nodes and of the recording",
+}
+
 func clockCommand() *cobra.Command {
 	return command.Group("clock", "Say how cluster time stands to the trace, where no live meter measured that", clockTrustCommand(), clockLinkCommand())
 }
@@ -39,7 +44,9 @@ wrong by the time between two like dips, the wrong event is paid, and nothing ca
 		if err := s.TrustClock(s.ctx, trust.Trust); err != nil {
 			return err
 		}
-		return s.show(trust, func(t table) { t.line("new revisions place reports by the %s", trust.Trust) })
+		return s.show(trust, func(t table) {
+			t.line("from now on, settling matches reports to events by %s", clockToTrust[trust.Trust])
+		})
 	})
 }
 
