@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"time"
@@ -60,8 +62,7 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 	// An accepted loss can forget a group. Its number goes to a new one, which must not start from the old one's log.
 	for _, g := range n.folder.Storage().Groups() {
 		if int(g) >= len(c.Topology.Groups) {
-			n.log.Warn("deleting a seat of a shard that an accepted loss has forgotten", "group", g)
-			if err := n.dropSeat(g); err != nil {
+			if err := n.setAside(g); err != nil {
 				return fmt.Errorf("%v: %w", g, err)
 			}
 		}
@@ -71,6 +72,21 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 		n.removed()
 	}
 	return nil
+}
+
+// setAside drops the seat of a forgotten shard, once it has kept a copy: no other shard has what that one saved.
+func (n *Node) setAside(g topology.GroupID) error {
+	n.shardServer.Release(shard.ID(g))
+	var seat bytes.Buffer
+	if err := n.host.Salvage(g, n.archive.Shelf(g), &seat); err != nil {
+		return err
+	}
+	path, err := n.folder.KeepForgotten(fmt.Sprintf("%v-%.8x", g, sha256.Sum256(seat.Bytes())), seat.Bytes())
+	if err != nil {
+		return err
+	}
+	n.log.Warn("set aside the seat of a shard that an accepted loss has forgotten", "group", g, "file", path)
+	return n.dropSeat(g)
 }
 
 func (n *Node) requestRefill(g topology.GroupID) {
