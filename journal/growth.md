@@ -41,3 +41,16 @@ An earlier run at a fiftieth of the size broke five promises after 300 s, on a m
 time zero by the wall clock, so after a step their dips would be 53 s from the others'. That fits, but was not shown.
 
 **The price.** Shards never merge, so a region that loses most of its homes keeps its groups. Homes of one age share a shard, so the loss of one strikes a cohort and not a sample.
+
+**A stated size keeps its meaning.** The release's client checks each credential's id against the name and the shards in its profile. With the real program, it failed under a new profile, which had dropped that list,
+and as soon as a region passed 50,000 devices, where the release had let tokens go on to 100,000. Each time the devices were enrolled, and their credentials refused. Plain HTTP was never affected.
+
+| option | |
+|---|---|
+| Give ids by the first shards for ever, and route by a map | Keeps everything, but needs a route for each later home, which splitting by new homes was chosen to avoid. |
+| A header by which a client accepts any shard | Could refuse before enrolling. But plain HTTP, which works in any region, would be refused without it. |
+| Split at 50,000, and fill the first shards to 100,000 before the new one | The break comes later, but still by itself. |
+| **A region of stated size first splits when the authority passes the tokens' limit** | Chosen. The release demanded a size, and refused tokens at that same limit. |
+
+The limit is checked for a request's whole region, since shard by shard a token could have passed it by most of a request. The price is that such a region's first shards hold up to 100,000, as they did in the release.
+The release's client still enrols and then refuses in a region that the authority has added or split. A node cannot tell its request from any other.

@@ -19,7 +19,8 @@ type Anchor struct {
 	Authority checkin.PublicKey `json:"authority"`
 	// Envelope is the same for every device, except for its Fallback.
 	Envelope api.Envelope `json:"envelope"`
-	// Shards is not used: regions and shards are added while a cluster runs.
+	// Shards are those that took each region's new devices when the profile was written. Until the region splits,
+	// they and a device's name give its id.
 	Shards map[string][]checkin.ShardID `json:"shards,omitempty"`
 }
 

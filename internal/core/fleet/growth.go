@@ -72,7 +72,21 @@ func (c *Config) Full(r topology.Region, members func(shard.ID) int) bool {
 	for _, id := range r.Open() {
 		sum += members(id)
 	}
-	return !r.Retired && (len(r.Shards) == 0 || sum > len(r.Open())*c.SplitSize())
+	size := c.SplitSize()
+	if c.Sized(r) {
+		size = TokenRosterLimit
+	}
+	return !r.Retired && (len(r.Shards) == 0 || sum > len(r.Open())*size)
+}
+
+// TokenRosterLimit is the most devices that tokens may enrol in one shard: twice its planned size. The rest, up to
+// [shard.MaxMembers], is kept for the authority, so a stolen token cannot fill a shard.
+const TokenRosterLimit = 2 * topology.ShardSize
+
+// Sized reports whether a region has just the shards of the size that was stated for it, so that its devices' ids follow
+// from their names and the profile. It keeps them until the authority takes it past what tokens may enrol.
+func (c *Config) Sized(r topology.Region) bool {
+	return r.Devices > 0 && r.Splits == 0 && c.ShardSize == 0
 }
 
 // SplitSize returns how many members fill a shard.

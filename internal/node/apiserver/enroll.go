@@ -90,6 +90,10 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 	return reply(terms, inParallel(rows, func(id shard.ID, own []int) error {
 		members, err := s.cfg.Shards.Enrolments(ctx, id, each(own, func(row int) checkin.DeviceID { return ids[row] }))
 		region, _ := config.Topology.RegionOf(id)
+		if errors.Is(err, shard.ErrNotEnrolled) && region.Splits > 0 {
+			return huma.Error404NotFound(fmt.Sprintf("region %q has no device with one of these ids. It has split, so an id cannot be worked out from a name: "+
+				"use those in the credentials, as a client of the nodes' version does", region.Name))
+		}
 		for i, m := range members[:min(len(own), len(members))] {
 			terms.Fallbacks[own[i]] = api.CurveOf(m.Fallback)
 			terms.Enrolled[own[i]] = api.Applicant{Name: m.Name, Region: region.Name, Kind: m.Kind, Rating: m.Rating, PublicKey: m.PublicKey}
@@ -156,7 +160,7 @@ func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (c f
 // vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
 func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch, progress fleetserver.Progress) (orders []fleet.Order, newcomers []api.Applicant, err error) {
 	var mu sync.Mutex
-	config := s.cfg.FleetConfig()
+	config, unheard, added := s.cfg.FleetConfig(), make(map[string]int), make(map[string]int)
 	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
 		v, err := s.cfg.Shards.Vet(ctx, id, shard.Order{Enroll: own.applicants, LeastShare: config.LeastShare(id, config.Schedule)})
 		if err != nil || len(v.Newcomers) == 0 {
@@ -171,8 +175,14 @@ func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches ma
 			}
 		}
 		orders = append(orders, order)
-		return s.checkRosterRoom(ctx, id, v)
+		region, _ := config.Topology.RegionOf(id)
+		unheard[region.Name] += v.Members - s.members(id)
+		added[region.Name] += len(v.Newcomers)
+		return nil
 	})
+	for _, region := range config.Topology.Regions {
+		err = cmp.Or(err, s.checkRegionRoom(ctx, region, unheard[region.Name], added[region.Name]))
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -132,3 +132,13 @@ func TestDevicesKeepIDsThatNameAForgottenShard(t *testing.T) {
 		}
 	}, pilot)
 }
+
+func TestTheProfileAndANameGiveAnID(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		for _, c := range must(w.Enroll(w.ctx, applicants("coast", 3), nil)) {
+			if shards := w.profile.Anchor.Shards["coast"]; len(shards) == 0 || c.ID != checkin.Place(c.Name, shards) {
+				w.Errorf("%s has the id %v, and the profile lists the shards %v", c.Name, c.ID, shards)
+			}
+		}
+	})
+}

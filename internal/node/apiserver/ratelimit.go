@@ -10,7 +10,6 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 )
 
@@ -23,11 +22,6 @@ const (
 	// The audit log has each contract whole, so it lists again the blocks that a change leaves alone. Those have an allowance
 	// of their own, at the same rate. Its burst is enough to book the most blocks one by one, and to cancel them so.
 	relistedBurst = contract.MaxBlocks * contract.MaxBlocks
-
-	// tokenRosterLimit is the most devices that tokens may enrol in one shard: 100,000, twice its
-	// planned size. The rest, up to shard.MaxMembers, is kept for the authority, so a stolen token
-	// cannot fill a shard.
-	tokenRosterLimit = 2 * topology.ShardSize
 )
 
 // rateLimits has a rate limit for each role, so that a flood from a stolen token cannot delay the administrator who revokes it.
@@ -61,21 +55,21 @@ func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sen
 	return s.relistLimits.wait(ctx, role, len(schedule.Blocks)-sent)
 }
 
-// checkRosterRoom refuses a token that would take a region past tokenRosterLimit for each shard that it had a day ago.
+// checkRegionRoom refuses a token that would take a region past [fleet.TokenRosterLimit] for each shard that it had a day ago.
 // So tokens can double a region each day, and a stolen one cannot fill the nodes' memory (promise 8).
-func (s *Server) checkRosterRoom(ctx context.Context, id shard.ID, v shard.Vetting) error {
-	region, _ := s.cfg.FleetConfig().Topology.RegionOf(id)
-	return s.checkRegionRoom(ctx, region, v.Members-s.members(id), len(v.Newcomers))
-}
-
-// checkRegionRoom is checkRosterRoom for a region that has so many members of which this node has not heard.
+// The region has unheard more members than this node knows of.
 func (s *Server) checkRegionRoom(ctx context.Context, region topology.Region, unheard, newcomers int) error {
-	members, limit := unheard+newcomers, tokenRosterLimit*s.cfg.FleetConfig().SettledShards(region, s.now())
+	config := s.cfg.FleetConfig()
+	members, limit := unheard+newcomers, fleet.TokenRosterLimit*config.SettledShards(region, s.now())
 	for _, id := range region.Shards {
 		members += s.members(id)
 	}
 	if caller(ctx).Role == fleet.Authority || newcomers == 0 || members <= limit {
 		return nil
+	}
+	if config.Sized(region) {
+		return huma.Error403Forbidden(fmt.Sprintf("region %q would have over %d devices, counting those revoked, which is twice its planned size: "+
+			"no token may do that, so use --authority. The region then splits, so first bring every program that enrols up to the nodes' version", region.Name, limit))
 	}
 	return huma.Error403Forbidden(fmt.Sprintf("region %q would have over %d devices, counting those revoked, which is twice its planned size of a day ago: "+
 		"no token may do that, so use --authority, or wait a day", region.Name, limit))

@@ -23,6 +23,7 @@ import (
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
 
@@ -147,6 +148,10 @@ func checkAbsent(disk vfs.FS, dir string, names ...string) error {
 func (f founding) writeOperator() error {
 	profile := client.Profile{Cluster: f.config.Name, CA: f.authority.Root.Certificate, Token: f.token}
 	profile.Anchor = &client.Anchor{Authority: f.config.Keys.Authority, Envelope: api.EnvelopeOf(f.config.Envelope, plan.Curve{})}
+	profile.Anchor.Shards = make(map[string][]checkin.ShardID)
+	for _, r := range f.config.Topology.Regions {
+		profile.Anchor.Shards[r.Name] = r.Open()
+	}
 	for _, n := range f.config.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}
