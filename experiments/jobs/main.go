@@ -143,7 +143,6 @@ func (c *cluster) restart() {
 	time.Sleep(2 * time.Second)
 	c.start(last)
 	c.timed("restart", c.whole)
-	c.timed("until the nodes rest", c.rest)
 
 	c.nodes[last].Kill()
 	check(os.RemoveAll(fmt.Sprintf("c/n%d/data", last)))
