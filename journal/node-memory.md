@@ -28,3 +28,24 @@ Half of those keys belonged to homes that had since been moved to another gatewa
 
 **Memory still grows with events:** by about 24 bytes a home for each of the first eight, and 8 for each of the next 42. It then stops, at about 560 bytes, where it stopped at 960.
 The fingerprints keep a home's resent receipts from using up its quota. To be flat they would have to be on disk, and be read in a storm. We did not build that.
+
+## A second look at being flat
+
+**Memory still grows with the first 50 events, and no further.** We looked for a way to drop the fingerprints, and took none.
+
+| option | why not |
+|---|---|
+| remember runs of report numbers, 24 bytes for each boot | A report under a saved number, with other figures, would be called saved and dropped. `TestReceiptsThatAreHeldAreNotStoredAgain` demands that it be kept |
+| store an old receipt again, and let readers skip the copy | One that has been dated anew would stay under its old date too, and two events could pay it |
+| fingerprints of 32 bits | It only halves them, and a forger could match one |
+| the leader looks old receipts up in the archive, and logs what it found | It would be flat and safe. But after a theft each shard must first read 50 events, about 3 s, while its homes wait. Not built |
+
+Three smaller cuts were made. They are by arithmetic, for a node of `busy`: a run at that size on one machine had not armed after 400 s, so no peak was measured.
+
+| | MB |
+|---|---|
+| [pair keys](pair-keys.md) are held by position | 40 |
+| a roster grows to its stated size, and not a quarter past it | 50 |
+| a home's stubs grow to fit, and do not double at the eighth | up to 110 |
+
+The fleet group's memory no longer grows with [statements](ten-years-of-books.md#twenty-events-a-day).

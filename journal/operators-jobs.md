@@ -64,3 +64,47 @@ Decoding now overlaps writing, and a restore decodes each snapshot once, on ever
 
 A dry run checked each 10,000 devices alone, so a file of 250,001 for one shard was refused only after 240,001 had been enrolled.
 Each part's answer now says how many devices are new, and a last dry run checks their sum against the tokens' limit and the disks. A shard that fills because it cannot split still stops a list partway.
+
+## The second round
+
+**Five times faster is still missed** for enrolling, a restart and excluding a home. Enrolling is no longer slower than it was.
+
+**240,000 homes on four quiet cores,** three runs of each in turn, in seconds:
+
+| | 7561ec7a | b8940dff |
+|---|---|---|
+| enrol | 10.2, 8.9, 9.0 | 8.8, 9.4, 8.1 |
+| then [pair keys](pair-keys.md), on half of the cores | none | about 21, in all three |
+| restart | 2.2, 2.0, 2.2 | 1.8, 2.0, 1.9 |
+
+After a restart the nodes were at rest at once. They no longer work their keys out again.
+
+**2.4 million homes.** One run of each, side by side on 16 cores each.
+
+| | 7561ec7a | b8940dff | times faster |
+|---|---|---|---|
+| enrol | 110 | 54 | 2.0 |
+| then until the nodes rest | 8 | 59 | with that, none |
+| settle | 7.5 | 2.6 | 2.9 |
+| export CSV | 6.4 | 3.2 | 2.0 |
+| export Parquet | 6.2 | 3.0 | 2.1 |
+| exclude one home | 4.3 | 1.5 | 2.9 |
+| close | 6.3 | 1.7 | 3.7 |
+| strays | 9.2 | 0.7 | 13 |
+| backup | 6.3 | 6.6 | none |
+| restart | 5.4 | 5.1 | none |
+
+**The restore was not timed at this size.** Both runs were cut off while the harness waited for a rest that never came. At 96,000 homes, on three crowded cores, it took 0.5 and 0.4 s before, and 0.6, 3.4 and 0.6 s after.
+The machine was starved in the slow run, and in a third of the old build, which did not finish.
+
+| change | gain |
+|---|---|
+| Parquet's row groups are made at once | with the first round's overlap, 8.1 s to 3.0 |
+| a large node does up to twelve jobs at once, not three | none seen: settling took 2.5 s before and 2.6 after, and excluding 1.2 and 1.5. Five nodes on 16 cores had no core to spare. Blocks must now be unpacked, too |
+| the client decodes and checks credentials while its next requests are in flight; rosters grow to a stated size in long steps | not measured apart |
+
+**Where the time is.** An enrolment of 58 s on 32 cores spent 8 s reading and checking the file, 6 s in the dry run, and 43 s enrolling. A shard obeys one order at a time, and each took 23 ms and then 50 ms for its receipt.
+With 240 orders for each shard that alone is 17 s. The command itself takes 35 to 45 µs a home, on JSON and checks. Five times faster would need orders that do not wait for receipts, and a leaner answer.
+
+A restart cannot take under 1.1 s, since a replica stays silent until any vote that it gave has lapsed. The rest is replaying the log, and touching 730 bytes a home for the first time. Reading the snapshots during that silence was not tried.
+Excluding a home still settles every shard.
