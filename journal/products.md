@@ -65,4 +65,4 @@ One run showed `nordic-ffr` 7% short for minutes, with every plan in place. The 
 
 A shard that is over a smaller share gives its plans to the homes that are restored last, and only if the response covers the new curve. No curve covers one with other rules.
 So a region that halved its share and changed product just after a dip had no plan with a share for 18 s, until the old responses had fallen under the new ceiling. After the release, such a curve now needs only to be no larger in watts.
-In virtual time 1,200 homes then never fell under 97% on turning to `nordic-ffr`. On turning to `nordic-fcr-d-up-static` they fell to 93% for some seconds: we take it that loads which cannot last 31 minutes hold room until they are restored.
+In virtual time 1,200 homes then fell no lower than 95.6% on turning to `nordic-ffr`, which is 97% less one device's rating. On turning to `nordic-fcr-d-up-static` they fell to 93% for some seconds: we take it that loads which cannot last 31 minutes hold room until they are restored.

@@ -16,6 +16,8 @@ Every change to `internal/sim/check`, `promises/checker`, `.ci` and `scripts` wa
 | 3666d00b | a fleet that answers rises is judged in a mirror | sound. The mirror is the checker's own, and changes nothing for dips |
 | a76d6881 | a moved home's plan is of the product of the region that granted it | sound: each plan still has one region |
 | 29b0e015, 6e92975b | the promise check learns products, moves and late homes; a released step counts by its setpoint; while plans are relearned, the homes are asked for their fallbacks | sound. A released setpoint cannot rise, and the cluster's figure is then only a bound. Each has a forgery |
+| 3131cd37 | power is deliverable if it lasts for its product's endurance | sound: looser for `nordic-ffr`, whose 30 s are all that it sells, and stricter for the longer products. But `gb-static-ffr` has the same curve, so a scenario with both could have measured it over 30 s. Mended |
+| 963981c1, 1c32a8f3, b3ebfb2c | the promise check allows 75 s if the fleet chose that; a month is compared only with revisions that were read; leases may lapse after a third disk is lost | sound. An unread revision fails another line, and the rest have forgeries |
 
 **While regions sell different products,** a change lets the fleet have each region's greatest share of a product. If two regions swap static and droop, that is twice either contract's static.
 The sum of all products still keeps to the larger contract, and each region to its own curves. But the fleet's own limit for a product then adds little to the regions'.
@@ -31,6 +33,10 @@ The rollout needs this, since watts that one product frees may go to another. [T
 | the device's property test (643282dc) | 45 s after any release | 75 s, if the release comes after the sustain time | as the protocol says. It reads that moment from the device, so only the checker and `letgo_test.go` would see it wrong |
 | N31's two (7abc8418) | leaders gather; they were marked as failing | every node reaches every leader, and makes a change | what a user needs, by another mechanism. The ring is played 10 times, not 100 |
 | one shard with no majority (e9330dc5) | nobody borrows | nobody borrows until its lease has lapsed, and then the fleet is back at 97% | a changed design, and stricter in all else |
+| a turn to another product after a dip (9437930a) | 97%, in its first draft | 90% in the change's lease | **Too little.** For `nordic-ffr` it is 97% less one device's rating, as everywhere: we saw 95.6%. The other product's 93% is [C260](bugs/C260-short-while-turning-to-a-longer-product.md), with a marked test |
+| the promise check's lost site (b1b12957) | a node with an empty disk rejoins while two are down | only one with an old disk does | The trial was changed after it failed. The manual never promised more, and promise 6 comes first. The journal did, and is put right |
+
+`PrearmClockOff` fires at 1 s, where the release's rule had 0.5 s (5398a4b4). That is a change to the product, and is in the changelog.
 
 ## Tests that are as strict
 

@@ -6,25 +6,45 @@ import (
 	"testing"
 
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
-// The share halves and the product changes just after a release, so the loads that are still off fill the new ceiling twice over.
-func TestARegionTurnsToASmallerShareOfAnotherProductAsLoadsComeBack(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	for _, product := range []string{"nordic-fcr-d-up-static", "nordic-ffr"} {
-		t.Run(product, func(t *testing.T) {
-			t.Parallel()
-			o := play(t, parsed(t, fmt.Sprintf(`
+// turnAfterADip halves the share and changes the product just after a release, so the loads that are still off fill the new ceiling twice over.
+func turnAfterADip(t *testing.T, product string) outcome {
+	o := play(t, parsed(t, fmt.Sprintf(`
 name: turn-after-a-dip
 duration: 90s
 contract: {lease: 24s}
 regions: [{name: east, devices: 1200, mw: 0.8}]
 frequency: {points: [[0s, 50], [2s, 50], [2.5s, 49.75], [6s, 49.75], [6.5s, 50]]}
 amendments: [{at: 12s, mw: {east: 0.4}, product: %s}]`, product)), crash)
-			o.demandRecovery(t)
-			// Until they are restored, loads that cannot last for the new product take up some of its room (promise 5).
+	o.demandRecovery(t)
+	return o
+}
+
+func TestARegionTurnsToASmallerShareOfAnotherProductAsLoadsComeBack(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, product := range []string{"nordic-fcr-d-up-static", "nordic-ffr"} {
+		t.Run(product, func(t *testing.T) {
+			t.Parallel()
+			o := turnAfterADip(t, product)
+			least := 0.97 - o.Regions[0].DeviceRating
+			if product != "nordic-ffr" {
+				least = 0.9 // for C260, which has a test of its own
+			}
 			afterLease := slices.Min(o.Series.Regions[0].Deliverable[int(36/o.Series.StepS):])
-			o.demand(t, o.Regions[0].DeliverableMin > 0.9 && afterLease >= 0.97*0.4, "a lease after the change it had %v MW: %+v", afterLease, o.Regions)
+			o.demand(t, o.Regions[0].DeliverableMin >= least && afterLease >= 0.97*0.4, "a lease after the change it had %v MW: %+v", afterLease, o.Regions)
 		})
 	}
+}
+
+func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C260", "could deliver only") {
+		return
+	}
+	o := turnAfterADip(t, "nordic-fcr-d-up-static")
+	east := o.Regions[0]
+	o.demand(t, east.DeliverableMin >= 0.97-east.DeviceRating, "it could deliver only %v of its share", east.DeliverableMin)
 }
