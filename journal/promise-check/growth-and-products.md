@@ -26,7 +26,7 @@ Every trial but `bridge` had only new homes, so nothing mixed tagged and signed 
 | 41 | `grow` | `suspects` left out a suspended device while it moved | the same |
 | 27, 93 | `grow` | A closed revision gained a row for each region that was added later | the same |
 | 38, 44 | `grow` | The whole roster lacked a device while it moved. It was first only documented | mended at f3cb346d, but for filtered lists |
-| 15 | `products` | A region changed its product and halved its share while its loads were coming back. It had no plan with a share for 18 s, until after the change's lease | see [the runs](README.md) |
+| 15 | `products` | A region changed its product and halved its share while its loads were coming back. It had no plan with a share for 18 s, until after the change's lease | mended at 9437930a |
 | | setting up | The release's Go client cannot enrol with a profile that today's `init` wrote, which names no shards | an upgrade step |
 | | `nodes`, `disks` | `prearm sim check` missed a command, or a hand-back, that lasted no time, and so called a true caveat false | mended |
 | | a small run | It also judged a moved home's plan by its first region's product | mended at a76d6881 |
@@ -47,9 +47,16 @@ These were wrong guesses in the new lines, before any had passed.
 - **117.** We demanded that every grant after a stand-down have no share. After a failover two homes were told their old plans again, for the rest of their leases, and got no share a second later, with the acknowledgement. That is one check-in. Two such replies in a row still fail.
 - **119.** We took "with any disk" from [the journal](../pledges.md), and wiped a third node while a site was down. It waited for the site, since an empty disk takes the fleet config only from three peers, as `docs/security.md` says. The wipe now comes just before the site returns.
 - **52, in `site`.** With the zone paused, and not killed, every story ended up waiting for a silent node, and no change was sent for 11 s. Operators there now pass over a node that owes 20 answers.
+- **19, in `site`.** That wipe leaves no majority until the zone has caught up, which took 13 s of a 24 s lease, and 132 leases lapsed. The check now works out each lapse of that trial itself, and excuses only those from half a lease to a lease after the wipe.
 - **35, in `products`.** An imported dip was followed by 12 s of calm, and a timed product makes its event last 30 s.
 
 ## A starved machine
 
 For ten minutes the machine's host took 35% to 89% of its processor time. Four trials that ran then had homes 7 to 14 s behind, and broke 20 lines between them. They show nothing either way, and held when played again with the same seed.
+It happened again to a replay of `products` and `site`, with homes 5 and 10 s behind.
 One thing was learnt: a seat halts if an entry takes 1.5 s to apply, and starvation alone can do that. It goes on by itself afterwards.
+
+## Not traced
+
+In one `site`, on cores that were shared with other work, enrolments took 20 to 30 s each from the zone's return until 40 s after the last fault. About 1.5 a second were finished, and those that timed out were sent again.
+No answer was wrong, but the last reads began too late to finish, which breaks 51.
