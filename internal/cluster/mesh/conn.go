@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -23,17 +24,33 @@ type conn struct {
 	wake   chan struct{}
 
 	mu     sync.Mutex
-	buffer []byte    // whole frames
-	long   []message // too long for the buffer; each gives one part to every write
+	buffer []byte     // whole frames
+	long   []transfer // too long for the buffer; each gives one part to every write, if its pace allows
 }
 
 func newConn(ctx context.Context, c *tls.Conn) *conn {
 	k := &conn{tls: c, wake: make(chan struct{}, 1)}
-	k.decoder = newDecoder(c, func() { k.missed.Store(0) })
+	k.decoder = newDecoder(c, k.hear)
 	k.ctx, k.hangUp = context.WithCancelCause(ctx)
 	// Closing the TLS connection would first write to a peer that may not be reading.
 	context.AfterFunc(k.ctx, func() { _ = c.NetConn().Close() })
 	return k
+}
+
+// hear sends a receipt for each part that comes, and takes those for its own.
+func (c *conn) hear(frame message) {
+	c.missed.Store(0)
+	switch {
+	case frame.isReceipt():
+		c.mu.Lock()
+		if i := slices.IndexFunc(c.long, func(t transfer) bool { return t.call == frame.call }); i >= 0 {
+			c.long[i].pace.noteReceipt(time.Now())
+		}
+		c.mu.Unlock()
+		c.wakeWriter()
+	case frame.kind == kindPart:
+		c.send(message{kind: kindPart, call: frame.call})
+	}
 }
 
 // run hands each message that arrives to receive, until the conn ends.
@@ -60,11 +77,15 @@ func (c *conn) send(m message) {
 	case len(m.body) <= maxPart && len(c.buffer) < maxBuffered:
 		c.buffer = appendFrame(c.buffer, m)
 	case len(c.long) < 2*maxCalls:
-		c.long = append(c.long, m)
+		c.long = append(c.long, transfer{m, paceFor(len(m.body))})
 	default:
 		c.hangUp(errors.New("it has stopped reading"))
 	}
 	c.mu.Unlock()
+	c.wakeWriter()
+}
+
+func (c *conn) wakeWriter() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -75,7 +96,7 @@ func (c *conn) send(m message) {
 func (c *conn) withdraw(call uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.long = slices.DeleteFunc(c.long, func(m message) bool { return m.call == call })
+	c.long = slices.DeleteFunc(c.long, func(t transfer) bool { return t.call == call && !t.isReceipt() })
 }
 
 func (c *conn) write() {
@@ -90,7 +111,9 @@ func (c *conn) write() {
 		// them run first puts their frames in the same write.
 		runtime.Gosched()
 		for more := true; more; {
-			frames, more = c.take(frames[:0])
+			if frames, more = c.take(frames[:0]); len(frames) == 0 {
+				break
+			}
 			if _, err := c.tls.Write(frames); err != nil {
 				c.hangUp(err)
 				return
@@ -106,15 +129,19 @@ func (c *conn) take(spare []byte) (frames []byte, more bool) {
 	frames = c.buffer
 	c.buffer = spare
 	for range len(c.long) {
-		m := c.long[0]
-		c.long[0] = message{} // so that its body can be freed
+		t := c.long[0]
+		c.long[0] = transfer{} // so that its body can be freed
 		c.long = c.long[1:]
-		if len(m.body) <= maxPart {
-			frames = appendFrame(frames, m)
-		} else {
-			frames = appendFrame(frames, message{kind: kindPart, call: m.call, body: m.body[:maxPart]})
-			m.body = m.body[maxPart:]
-			c.long = append(c.long, m)
+		switch {
+		case t.pace.waits():
+			c.long = append(c.long, t)
+		case len(t.body) <= maxPart:
+			frames = appendFrame(frames, t.message)
+		default:
+			frames = appendFrame(frames, message{kind: kindPart, call: t.call, body: t.body[:maxPart]})
+			t.body = t.body[maxPart:]
+			t.pace.noteSent(time.Now())
+			c.long = append(c.long, t)
 		}
 		if len(frames) >= maxBuffered {
 			break

@@ -15,7 +15,7 @@ type kind byte
 
 // The dialler sends pings, requests, cancels and detours; the other end, the rest.
 const (
-	kindPart    kind = iota // the front of a long body, which a frame of another kind ends
+	kindPart    kind = iota // the front of a long body, which a frame of another kind ends; or if empty, the receipt for one
 	kindPing                // a stamp, and the peers that the sender lacks; answered with a ping
 	kindRequest             // a method and a body
 	kindCancel              // the caller has stopped waiting
@@ -33,6 +33,8 @@ type message struct {
 	body   []byte
 }
 
+func (m message) isReceipt() bool { return m.kind == kindPart && len(m.body) == 0 }
+
 // A frame is a header (kind, call, the method's length, the body's length),
 // then the method, then the body.
 const headerSize = 1 + 8 + 1 + 4
@@ -48,7 +50,7 @@ var errMalformed = errors.New("malformed frame")
 // A decoder puts messages back together from frames.
 type decoder struct {
 	from    io.Reader
-	heard   func() // called for every frame
+	heard   func(message) // called for every frame
 	partial map[uint64][][]byte
 	held    int // bytes in partial
 	scratch [headerSize + 255]byte
@@ -56,7 +58,7 @@ type decoder struct {
 	lastPart atomic.Pointer[time.Time]
 }
 
-func newDecoder(from io.Reader, heard func()) *decoder {
+func newDecoder(from io.Reader, heard func(message)) *decoder {
 	return &decoder{from: from, heard: heard, partial: make(map[uint64][][]byte)}
 }
 
@@ -67,13 +69,15 @@ func (d *decoder) next() (message, error) {
 		if err != nil {
 			return message{}, err
 		}
-		d.heard()
+		d.heard(m)
 		if m.kind != kindPart {
 			return m, nil
 		}
-		d.partial[m.call] = append(d.partial[m.call], m.body)
-		d.held += len(m.body)
-		d.lastPart.Store(new(time.Now()))
+		if !m.isReceipt() {
+			d.partial[m.call] = append(d.partial[m.call], m.body)
+			d.held += len(m.body)
+			d.lastPart.Store(new(time.Now()))
+		}
 	}
 }
 
@@ -91,14 +95,14 @@ func (d *decoder) frame() (message, error) {
 	size := int(binary.BigEndian.Uint32(header[10:]))
 	front := d.partial[m.call]
 	if m.kind >= kinds || size > maxPart || len(front)*maxPart+size > MaxBody || d.held > maxPartial ||
-		m.kind == kindPart && size != maxPart {
+		m.kind == kindPart && size != maxPart && size != 0 {
 		return message{}, errMalformed
 	}
 	if _, err := io.ReadFull(d.from, method); err != nil {
 		return message{}, err
 	}
 	m.method = string(method)
-	if m.kind == kindPart {
+	if m.kind == kindPart && size > 0 {
 		m.body = parts.Get().(*[maxPart]byte)[:]
 	} else {
 		m.body = slices.Grow(m.body, size)[:size]

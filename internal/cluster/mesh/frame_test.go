@@ -13,7 +13,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(appendFrame(nil, message{kind: kindPing, body: stamp{1, 7, 2, 3, meterClock{}}.encode()}))
 	f.Add([]byte{byte(kindReply), 13: 0xff})
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		d := newDecoder(bytes.NewReader(stream), func() {})
+		d := newDecoder(bytes.NewReader(stream), func(message) {})
 		for total := 0; ; {
 			m, err := d.next()
 			if err != nil {
@@ -23,14 +23,14 @@ func FuzzFrames(f *testing.F) {
 			if total+d.held > len(stream) || d.held < 0 {
 				t.Fatalf("%d bytes gave %d, with %d held", len(stream), total, d.held)
 			}
-			c := conn{long: []message{m}}
+			c := conn{long: []transfer{{message: m}}}
 			var again []byte
 			for more := true; more; {
 				var frames []byte
 				frames, more = c.take(nil)
 				again = append(again, frames...)
 			}
-			got, err := newDecoder(bytes.NewReader(again), func() {}).next()
+			got, err := newDecoder(bytes.NewReader(again), func(message) {}).next()
 			if err != nil || got.kind != m.kind || got.call != m.call || got.method != m.method || !bytes.Equal(got.body, m.body) {
 				t.Fatalf("%+v came back as %+v, %v", m, got, err)
 			}
