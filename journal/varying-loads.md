@@ -31,3 +31,18 @@ So no planner can serve both.
 | Count a relay at the most that it has drawn | Not built. These heaters had never drawn more, so it changes nothing |
 | Count it at its rating | Not built. The region could arm only 0.88 × 105 = 92%, all the time |
 | An outgrown relay sheds by lot, with a chance of its plan over its draw | Tried in the simulated heater: 97, 100.5, 103, 105.5, 105.5 and 106.5% in six seeds. The mean is right, and the spread would shrink in a large fleet. But half of these miss, and a home that does nothing under a valid plan breaks promise 1. Dropped; it is the option to take if that promise is ever reworded |
+
+## Room under the ceiling
+
+A load says nothing until it draws 5% over its plan, and a hand-over plans for 104.9%. So promise 5 can break even if the load is in reach: `TestHarshSchedules/4110017` gave 220,784 W, where the limit was 220,500 W.
+Each figure below is from one run, under order 1. The first three columns are `TestHandOver`'s.
+
+| room that each shard keeps | `north`: least reserve | most in force | `handover-quarter`: least reserve, of 87.5% | 4110017 |
+|---|---|---|---|---|
+| 5% of its largest home | 100.0% | 104.8% | 88.0% | not finished |
+| 5% of all its planned switched load | 99.1% | 103.7% | 88.3% | passes |
+
+The first is only a better bet, since two cars can rise together. The second covers every rise that goes unreported. We had guessed that it would take 3% of the contract and leave holes in a hand-over. Here it took about 1.2%, and left none.
+
+It is kept as the variant `draw-room`, and is not in the product, because the other tests of hand-overs, blocks and products were not run on it. It also has two known gaps. A region of heaters alone would have a ceiling of about 100%, so no room to refill a gap while old plans are in force.
+And the room should follow the switched load in the ceiling, which includes running responses, and be kept out of loans too. Having loads report at 2% would shrink the room to match, but released devices report at 5%.
