@@ -19,3 +19,5 @@
 **What it costs.** A message of 2 MiB takes six round trips. Where a round trip takes over 200 ms, a large message moves only 64 KiB in each. The storm was not timed again on real nodes.
 
 **What remains.** Many messages of under 256 KiB at once are not paced. The shards' orders, and their own entries, are the likely cause of the elections that are left.
+
+Pacing does not mend `apiserver.TestAnEmptiedNodeCatchesUpOverASlowLine/5_Mbit` ([N12](N12-no-refill-over-a-slow-line.md)), which fails at 8174f71f both with it and without it.
