@@ -1,7 +1,7 @@
-# A second reading of the checker and the tests, from 5260cf87 on
+# A second reading of the checker and the tests, from 5260cf87 to 39f25149
 
 This goes on from [the first](promise-check/second-reading.md). The reader is a model, and wrote none of these changes but those marked *own*.
-Every change to `internal/sim/check`, `promises/checker`, `.ci` and `scripts` was read whole. In other tests, every hunk that removes a line was.
+Every change to `internal/sim/check` was read whole. In the promise check, the scripts and other tests, every hunk that removes a line was. Their new files were not.
 
 ## The checkers
 
