@@ -40,7 +40,7 @@ The rollout needs this, since watts that one product frees may go to another. [T
 
 ## Tests that are as strict
 
-- **Planted bugs.** Two need a second edit, since a second guard hides the first. Each must still break the same promise in the same scenario.
+- **Planted bugs.** Two need a second edit, since a second guard hides the first. Each must still break the same promise in the same scenario. "Shares are raised without room" later moved to another scenario, since its first stopped showing it. The checker from before 552631c8 does not see it there either, so that change is not the cause.
 - **Raft's safeguards.** Five went with the library whose bugs they guarded. The rest name their new places, and there are more than before.
 - **The expected storm** has both bounds doubled, as the constant was. The resend delay's fixture has 40,000 homes, to stay under the cap, and compares only delays with each other.
 - **The command that writes over a file** checks for the copy after every run, where it checked after every second one.
