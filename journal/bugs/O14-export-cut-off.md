@@ -9,3 +9,4 @@
 - **Run again.** The first is the review's download of 20 minutes.
 - **Cost.** A slow download keeps one of a node's two places for exports as long as it flows. A confirmation on a paused node waits until it is interrupted; it can safely be repeated.
 - **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found; a confirmation of over ten minutes was not tried.
+- **It came back,** because one large write had a single minute. Each 64 KiB of a write has its own.
