@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
@@ -21,6 +23,9 @@ const authorityActor = fleet.AuthorityActor
 
 // leaderPollInterval is how often a call that waits for an election looks for its winner.
 const leaderPollInterval = 50 * time.Millisecond
+
+// readyTimeout is how long a call waits for an elected node to take commands.
+const readyTimeout = 10 * time.Second
 
 // A principal is who made a request. The holder of the authority has no secret.
 type principal struct {
@@ -106,7 +111,22 @@ func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	if turn, ok := turnOf(ctx); ok {
 		c.After = &turn
 	}
-	return s.cfg.Fleet.Do(ctx, who.Name, c)
+	return s.doWhenReady(ctx, who.Name, c)
+}
+
+// doWhenReady waits for this node if it has been elected, but cannot take commands yet, as at a cluster's start.
+// A token's command is retried on its way to the leader. The authority's is made here, so nothing else retries it.
+func (s *Server) doWhenReady(ctx context.Context, actor string, c fleet.Command) error {
+	if c.ID == 0 {
+		c.ID = rand.Uint64() | 1 // so that it takes effect once
+	}
+	for end := time.Now().Add(readyTimeout); ; {
+		err := s.cfg.Fleet.Do(ctx, actor, c)
+		unready := errors.Is(err, multiraft.ErrNotLeader) && s.cfg.Fleet.Leader() == s.cfg.Self
+		if !unready || time.Now().After(end) || !clock.Sleep(ctx, leaderPollInterval) {
+			return err
+		}
+	}
 }
 
 // redirectToLeader redirects the holder of the authority to the fleet group's leader, unless that is
