@@ -28,8 +28,13 @@ at any share, and knows nothing of weekends or the weather.`,
 		}
 		return s.show(hours, func(t table) {
 			t.row("REGION", "PRODUCT", "FROM", "MW", "DAYS")
+			unknown := false
 			for _, h := range hours {
+				unknown = unknown || h.Sellable == nil
 				t.row(h.Region, h.Product, h.From.Format("2006-01-02 15:04 -07:00"), scaled((*int64)(h.Sellable), 1e6, 3, "UNKNOWN"), h.Days)
+			}
+			if unknown {
+				t.line("UNKNOWN: the region had that product in that hour on fewer than nine of the last 28 days. DAYS says on how many")
 			}
 		})
 	})

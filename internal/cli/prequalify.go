@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,15 +27,17 @@ func prequalifyCommand() *cobra.Command {
 	stop := remote(&cobra.Command{Use: "stop", Short: "Stop the test that is being played"}, func(s session, _ []string) error {
 		return s.StopTest(s.ctx)
 	})
-	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme)
+	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme,
+		"nordic-fcr-d-up", "nordic-fcr-d-down")
 	var flags prequalifyFlags
 	static := programmeCommand("static", "Play the Nordic tests of static FCR-D to a region: about an hour", &flags,
-		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) })
+		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) }, "nordic-fcr-d-up-static")
 	static.Flags().DurationVar(&flags.endurance, "endurance", 15*time.Minute, "how long to hold 49.5 Hz: 30m for a limited store")
 	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, stop)
 }
 
-func programmeCommand(name, short string, flags *prequalifyFlags, programme func() []nordic.Test) *cobra.Command {
+// programmeCommand plays a programme that is meant for some presets. A user's own product may suit it too.
+func programmeCommand(name, short string, flags *prequalifyFlags, programme func() []nordic.Test, presets ...string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   name + " REGION --out DIR",
 		Short: short,
@@ -50,6 +54,16 @@ func programmeCommand(name, short string, flags *prequalifyFlags, programme func
 		}
 		if name == "static" && (flags.endurance < 15*time.Minute || flags.endurance > 30*time.Minute) {
 			return errors.New("give an --endurance of 15m to 30m")
+		}
+		capacity, err := s.Capacity(s.ctx)
+		if err != nil {
+			return err
+		}
+		for _, r := range capacity.Regions {
+			if r.Name == args[0] && !slices.Contains(presets, r.Product.String()) {
+				fmt.Fprintf(s.err, "warning: these tests are for %s, but %s sells %v and will answer as that. To change it, interrupt this and see prearm contract set\n",
+					strings.Join(presets, " or "), r.Name, r.Product)
+			}
 		}
 		player := prequalify.Player{Client: s.Client, Region: args[0], MostWatts: unit.FromMW(flags.mostKW / 1000), Progress: s.err}
 		return s.prequalify(&player, programme(), flags)

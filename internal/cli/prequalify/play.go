@@ -80,7 +80,7 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	if !clock.Sleep(ctx, notice+test.Signal.Length()+reportTimeout) {
 		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 		defer cancel()
-		return Result{}, errors.Join(ctx.Err(), p.Client.StopTest(stopping))
+		return Result{}, p.stop(stopping)
 	}
 
 	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
@@ -95,6 +95,14 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 		Log:    nordic.Log{Test: test, Capacity: region.Share, Response: log.Response},
 		Region: p.Region, Product: region.Product.String(), Side: region.Product.Side, Start: played.Start, Homes: log.Homes, Baseline: log.Baseline,
 	}, nil
+}
+
+// stop stops an interrupted test, and says how that went.
+func (p *Player) stop(ctx context.Context) error {
+	if err := p.Client.StopTest(ctx); err != nil {
+		return fmt.Errorf("interrupted, but the test may still be playing, so run prearm prequalify stop: %w", err)
+	}
+	return errors.New("interrupted: the test is stopped, and each home ends it at its next check-in")
 }
 
 // group returns the numbers that the ids of the region's homes begin with.
@@ -134,7 +142,7 @@ func (p *Player) awaitRest(ctx context.Context) (api.Capacity, api.Region, error
 				r.Name, r.Armed.MW(), r.Share.MW(), r.Borrowed.MW(), r.Devices.Responding)
 		}
 		if !clock.Sleep(ctx, pollInterval) {
-			return capacity, api.Region{}, ctx.Err()
+			return capacity, api.Region{}, errors.New("interrupted: no test is playing")
 		}
 	}
 }

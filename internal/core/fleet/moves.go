@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -63,7 +65,7 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	}
 	s.Config = s.Config.next()
 	s.Config.setRoutes(routes)
-	return fmt.Sprintf("began to move %d devices to region %q: %v", len(changed), m.Region, m.Devices), nil
+	return fmt.Sprintf("began to move %s to region %q: %v", english.Plural(len(changed), "device", ""), m.Region, m.Devices), nil
 }
 
 func (c *Config) setRoutes(routes topology.Routes) {
