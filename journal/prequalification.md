@@ -30,3 +30,20 @@ At a real crossing a home releases the test's activation and begins another. Tha
 
 Rule 7 allows 25% in 10 s, and a perfect ramp of 102% over 45 s gives 22.7%, so [chance](restoring.md) decides it. An earlier attempt needed 5,000 homes, and passed at 24.3%.
 To slow only the easing would have passed the test, which ends under the release, and changed nothing after a real one. So the product brings the envelope's [slow ramp](slower-return.md), for every release. Fresh power then takes 75 s in that fleet.
+
+## Stopping a test
+
+A newcomer interrupted a test, and 40 s later honest homes were suspects, with the reserve at 0.863 of 0.900 MW. A stop made the fleet forget the test.
+The shard then took the other region's calm as evidence, while its own homes had yet to hear of the stop, or were restoring their load. No test had stopped one in a cluster.
+
+| | |
+|---|---|
+| Ignore others' calm until the test's planned end | For up to an hour, nobody could stand in for the region. Not built |
+| The shard remembers when a test left it | It needs a new field in the snapshot. Not built |
+| **A stop drops the warrant, and brings the end forward to the last check-in** | Chosen. The margin after any test's end then covers it |
+
+The next order would have erased that margin in the same way. So a shard is under test from the order on, and an order for another region is refused until the margin has passed.
+In `TestStoppingATestMakesNoSuspects`, 14, 21 and 28 of 200 homes became suspects under three products. With the change, none does.
+
+The same reader found that `dynamic` played on a `static` region without a word. It warns, and does not refuse, since a user's own product may suit the tests.
+An authority's command also failed on a node that was elected but not yet ready. That node waits for up to 10 s.

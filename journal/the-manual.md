@@ -29,7 +29,7 @@ It was one reader, on a busy machine, so no timing was judged.
 | After a restore, enrolling the same file again stops at a home that was rerated | The guide says so |
 | Words that were not understood: worst error, FCR-D, nadir, standby, SE3, `feeder-9`, and the authority in the second tutorial | Defined |
 
-These are still open:
+These were left open. The first two, the reason for `UNKNOWN` and the last [have since been mended](prequalification.md#stopping-a-test):
 
 - **Stopping a prequalification test part way makes honest homes suspects.** About 40 s after the stop, homes were marked `false_response`. In one run the reserve then fell to 0.863 of 0.900 MW, and was not watched further.
   It was seen in all three runs with two regions, and in neither of two with one region. The first sighting followed a restore, which was the wrong first guess: the other two had no fault at all.

@@ -11,12 +11,16 @@ import (
 // MaxTestShare is the most that a region may have to deliver in a test. It is Sweden's limit.
 const MaxTestShare = 70 * unit.Megawatt
 
-// A Test is the last prequalification test that was ordered, unless that was stopped. There is one at a time.
+// A Test is the last prequalification test that was ordered. There is one at a time.
+// One that was stopped has no warrant, and ends when its homes have had time to hear of that.
 type Test struct {
 	Signed     warrant.Signed
 	Region     string
 	Start, End unit.UTC
 }
+
+// Pending reports whether the test is being played, or is still to be, and was not stopped.
+func (t *Test) Pending(now unit.UTC) bool { return t != nil && t.Signed != "" && now < t.End }
 
 // forRegion returns what a region's shards are told.
 func (t *Test) forRegion(region string) shard.Test {
@@ -41,12 +45,14 @@ func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal)
 		return "", nil
 	case !known:
 		return "", refuse(Invalid, "unknown region %q: the regions are %q", name, s.Config.Regions())
-	case last != nil && last.End > s.Time:
+	case last.Pending(s.Time):
 		return "", refuse(Conflict, "%s is being tested until %v: wait, or run prearm prequalify stop", last.Region, last.End)
 	case notice < terms.LongestInterval() || notice > warrant.MaxNotice:
 		return "", refuse(Invalid, "it starts in %v: every home must first check in, so give %v to %v", notice, terms.LongestInterval(), warrant.MaxNotice)
 	case share > MaxTestShare:
 		return "", refuse(Conflict, "%s has a share of %g MW, and a test would disturb the grid: lower it to %g MW or less", region.Name, share.MW(), MaxTestShare.MW())
+	case last != nil && last.Region != region.Name && s.Time <= last.End.Add(shard.TestMargin):
+		return "", refuse(Conflict, "the homes in %s may be responding to their test until %v: wait until then", last.Region, last.End.Add(shard.TestMargin))
 	}
 	s.setTest(&Test{Signed: signed, Region: region.Name, Start: test.Start, End: test.End()})
 	return fmt.Sprintf("ordered a test of %s, from %v to %v, with up to %d W from each home", region.Name, test.Start, test.End(), test.MostWatts), nil
@@ -54,10 +60,11 @@ func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal)
 
 func (s *State) stopTest() string {
 	last := s.Config.Test
-	if last == nil || last.End < s.Time {
+	if !last.Pending(s.Time) {
 		return ""
 	}
-	s.setTest(nil)
+	heard := s.Time.Add(s.Config.Rollout.Ordered.LongestInterval())
+	s.setTest(&Test{Region: last.Region, Start: last.Start, End: min(last.End, heard)})
 	return fmt.Sprintf("stopped the test of %s that began, or was to begin, at %v", last.Region, last.Start)
 }
 

@@ -44,6 +44,15 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 	refused(order(key, 2*time.Minute, north.Shards...), "is being tested")
 
 	g.must(Command{StopTest: true})
+	heard := g.Time.Add(g.Config.Rollout.Ordered.LongestInterval())
+	if told := g.Config.Assignment(coast.Shards[0]).Test; told.Signed != "" || told.Start == 0 || told.End != heard {
+		t.Errorf("after the stop the coast is told %+v, want no warrant and an end at %v", told, heard)
+	}
+	refused(order(key, time.Minute, north.Shards...), "may be responding to their test")
+	if refusal := order(key, 2*time.Minute, coast.Shards...); refusal != nil {
+		t.Errorf("the same region cannot be tested again at once: %v", refusal)
+	}
+	g.must(Command{StopTest: true})
 	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, MaxTestShare+1, 100)}})
 	g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
 	refused(order(key, time.Minute, north.Shards...), "would disturb the grid")

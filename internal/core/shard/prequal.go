@@ -12,26 +12,27 @@ import (
 
 // A Test is a prequalification test of a shard's homes. The zero Test is none.
 type Test struct {
-	// Signed is as the authority wrote it. Only the homes read it.
+	// Signed is as the authority wrote it. Only the homes read it. It is empty if the test was stopped.
 	Signed     warrant.Signed
 	Start, End unit.UTC
 }
 
-// testMargin is how long before and after a test its homes may be responding to the signal.
-const testMargin = plan.QuietAfter + 10*time.Second
+// TestMargin is how long after a test's end its homes may be responding to the signal.
+const TestMargin = plan.QuietAfter + 10*time.Second
 
 // underTest reports whether the shard's homes may be reading another frequency than the grid's. Other
-// shards' evidence of calm then says nothing of them.
+// shards' evidence of calm then says nothing of them. It holds from the order on, since the test
+// may have taken the place of one that has only just ended.
 func (s *Shard) underTest() bool {
-	test, now := &s.assignment.Test, s.timeline.Now
-	return test.Start != 0 && test.Start.Add(-testMargin) <= now && now <= test.End.Add(testMargin)
+	test := &s.assignment.Test
+	return test.Start != 0 && s.timeline.Now <= test.End.Add(TestMargin)
 }
 
 // tellOfTest adds the shard's test to a reply, if the device lacks it and it has yet to start, and
-// has the device drop any other.
+// has the device drop any other, or one that was stopped.
 func (s *Shard) tellOfTest(reply *checkin.Reply) {
 	test, held := &s.assignment.Test, s.request.Telemetry.Test
-	if held == test.Start {
+	if held == test.Start && test.Signed != "" {
 		return
 	}
 	reply.StopTest = held != 0

@@ -75,9 +75,7 @@ func (s *Shard) renewShare(e *Entry) {
 // takable returns what others may arm once the shard's plans have ended and the grid is calm. It leaves
 // out what the shard means to lend, and room for silent homes whose sensors have failed.
 func (s *Shard) takable() unit.Watts {
-	test, now := &s.assignment.Test, s.timeline.Now
-	tested := test.Start != 0 && test.Start.Add(-s.ledger.LongestLease()-testMargin) <= now && now <= test.End.Add(testMargin)
-	if tested || s.learning() || s.ledger.Hidden > 0 || s.leftovers() > 0 {
+	if s.underTest() || s.learning() || s.ledger.Hidden > 0 || s.leftovers() > 0 {
 		return 0 // a taker's evidence of calm would not show when the responses are over
 	}
 	policy := s.handover()

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -114,6 +115,47 @@ network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}`, product, c.region))
 					}
 				}
 				return err
+			}).demandKeptUnderTest(t)
+		})
+	}
+}
+
+// Homes hear of a stop at their next check-in, and then restore their load, while the other region is calm throughout.
+func TestStoppingATestMakesNoSuspects(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for _, product := range []string{"static", "nordic-fcr-d-up", "nordic-fcr-d-up-static"} {
+		t.Run(product, func(t *testing.T) {
+			t.Parallel()
+			s := parsed(t, fmt.Sprintf(`
+name: stopped-test
+duration: 270s
+contract: {product: %s}
+regions: [{name: tested, devices: 200, mw: 0.08}, {name: other, devices: 200, mw: 0.08}]
+network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}`, product))
+			test := nordic.Test{Name: "held", Signal: warrant.Signal{Points: []warrant.Point{
+				{Frequency: 49_900}, {At: time.Second, Frequency: 49_500}, {At: 10 * time.Minute, Frequency: 49_500},
+			}}}
+			play(t, s, crash, func(o *operator) error {
+				ctx, cancel := context.WithDeadline(o.ctx, o.zero.Add(100*time.Second))
+				defer cancel()
+				if _, err := o.player("tested").Play(ctx, test); err == nil || o.devices.Stats().Delivered < 70_000 {
+					return fmt.Errorf("the test was not stopped in mid-response: %w", err)
+				}
+				time.Sleep(160 * time.Second)
+				capacity, err := o.client.Capacity(o.ctx)
+				if err != nil {
+					return err
+				}
+				for _, w := range capacity.Warnings {
+					if w.Code == "suspect_devices" || w.Code == "under_test" {
+						return fmt.Errorf("%+v", w)
+					}
+				}
+				if delivered, armed := o.devices.Stats().Delivered, capacity.Regions[0].Armed+capacity.Regions[1].Armed; delivered != 0 || armed < 160_000*99/100 {
+					return fmt.Errorf("%d W is still delivered, and %d W is armed", delivered, armed)
+				}
+				return nil
 			}).demandKeptUnderTest(t)
 		})
 	}
