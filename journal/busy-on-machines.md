@@ -31,3 +31,22 @@ Told to resend later, it takes 6.0 s. We had expected 3.3 s from counting packet
 
 **What limits d2704111.** In a storm a node's four cores are about 90% busy for three seconds, and nearly half of that is in the kernel. A node sends up to 45 MB a second, and the tunnel drops up to 1,100 of its packets a second, which TCP between the nodes must send again.
 In calm a node still sends 20,000 TCP segments a second. Its memory peaked at 2.3 to 2.7 GB, and the seven statements took 50 s.
+
+## After followers put off applying
+
+8d66f110 has [the changes that those profiles led to](storm-costs.md). It was played on another set of machines, which were slower, and whose physical hosts grew busier as the hour went on. So d2704111 was played on them too. The rows are in the order of the runs.
+
+| commit | run | p99 wait of the seven storms, in seconds | packets that a home sent | hosts' lag | verdict |
+|---|---|---|---|---|---|
+| 8d66f110 | `busy` | 11.2, 7.5, 8.4, 7.3, 8.7, 7.3, 7.1 | 3.2 | 0.40 s | every promise kept |
+| d2704111 | `busy` | 8.0, 8.0, 8.8, 7.9, 17.7, 8.5, 7.8 | 2.7 | 0.81 s | `act` and `energy` broken |
+| 8d66f110 | the ideal | 5.4, 5.4, 5.6, 6.1, 6.0, 5.9, 5.9 | 2.6 | 0.56 s | |
+| 8d66f110 | a site lost | 15.3, 9.6, 34.2, 47.6, 32.8, 21.9, 12.3 | 5.9 | 1.15 s | `act` and `owner` broken; 1 lease lapsed |
+| d2704111 | a site lost | 76.9, 67.0, 44.4, 29.1, 15.5, and two unfinished | 4.5 | 1.35 s | `act`, `owner` and `energy` broken; 176 lapsed; 53 records missing |
+
+In the first row's first storm, one node lost 30 to 45% of its processor to other tenants. Its other storms are a little faster than d2704111's, with 8% less of the nodes' CPU over the run. The worst storm is 1.8 times the ideal's, and the median one 1.3 times.
+
+By the last two rows, some machines that played homes were losing 40 to 54% of their processor, and some nodes up to 29%. Homes that run over a second late cannot keep `act` or `owner`, and the simulator says that such a run does not count.
+The `energy` examples that we read, in the second row, were a false alarm of the checker, which has since been mended.
+
+**So the lost site is still unanswered for 8d66f110.** Its homes resend sooner, and sent 5.9 packets each. That may be the starved machines, or it may be a collapse that the change invites. It needs a run on quiet ones. The only sound figure is d2704111's 23 s, which misses the target of 10.
