@@ -20,4 +20,4 @@
 
 **What remains.** Many messages of under 256 KiB at once are not paced. The shards' orders, and their own entries, are the likely cause of the elections that are left.
 
-Pacing does not mend `apiserver.TestAnEmptiedNodeCatchesUpOverASlowLine/5_Mbit` ([N12](N12-no-refill-over-a-slow-line.md)), which fails at 8174f71f both with it and without it.
+Pacing did not mend `apiserver.TestAnEmptiedNodeCatchesUpOverASlowLine/5_Mbit` ([N12](N12-no-refill-over-a-slow-line.md)), which had another cause.

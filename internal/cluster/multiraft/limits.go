@@ -18,6 +18,8 @@ const (
 	// A line has so many calls in flight, and appends waiting. More of the latter are dropped.
 	maxCallsInFlight = 512
 	maxQueuedAppends = 1 << 15
+	// maxSmallCall is the size, in bytes, above which the mesh lets later calls overtake one.
+	maxSmallCall = 64 << 10
 )
 
 // limits says when logs are cut, and states compared.

@@ -25,6 +25,7 @@ type line struct {
 	queue    []outgoing
 	sent     uint64 // the number of the last call
 	inFlight int
+	large    map[uint64]largeCall // those in flight, by their numbers
 
 	peersRun   uint64
 	taken      uint64        // the number of the peer's last call that was taken in
@@ -44,7 +45,7 @@ func (h *Host) lineTo(peer NodeID) *line {
 	h.linesMu.Lock()
 	defer h.linesMu.Unlock()
 	if h.lines[peer] == nil && h.ctx.Err() == nil {
-		l := &line{host: h, peer: peer, run: rand.Uint64(), wake: make(chan struct{}, 1)}
+		l := &line{host: h, peer: peer, run: rand.Uint64(), wake: make(chan struct{}, 1), large: make(map[uint64]largeCall)}
 		h.lines[peer] = l
 		h.work.Go(func() {
 			overlap.Run(h.ctx, l.wake, overlap.Limits{Running: maxCallsInFlight, Gap: maxCallGap}, l.begin)
@@ -108,12 +109,15 @@ func (l *line) begin() func() {
 	l.sent++
 	l.inFlight++
 	number, follows := l.sent, l.inFlight > 1
+	if size > maxSmallCall {
+		l.large[number] = largeCall{time.Now(), batch}
+	}
 	return func() {
-		l.call(wire.Flags(wire.Uint(wire.Fixed(make([]byte, 0, size), l.run), number), follows), batch)
+		l.call(number, wire.Flags(wire.Uint(wire.Fixed(make([]byte, 0, size), l.run), number), follows), batch)
 	}
 }
 
-func (l *line) call(request []byte, batch []outgoing) {
+func (l *line) call(number uint64, request []byte, batch []outgoing) {
 	for _, o := range batch {
 		request = o.append(o.rep.addressOf(o.seat).append(request))
 	}
@@ -122,6 +126,7 @@ func (l *line) call(request []byte, batch []outgoing) {
 	reply, _ := l.host.Mesh.Call(ctx, l.peer, methodAppend, request) // a failure reads as refusals
 	l.mu.Lock()
 	l.inFlight--
+	delete(l.large, number)
 	l.mu.Unlock()
 	r := wire.NewReader(reply)
 	for _, o := range batch {
@@ -129,7 +134,13 @@ func (l *line) call(request []byte, batch []outgoing) {
 		if r.Failed() || o.rep.checkFence(o.seat, l.peer) != nil {
 			answer = appendReply{outcome: refused}
 		}
-		o.rep.drive(func(node raftNode) { o.rep.takeReply(node, o, answer) })
+		o.rep.drive(func(node raftNode) {
+			if asksAgain(node, o, answer) && l.overtook(number, o) {
+				o.lead.followers[o.seat].refusing = false
+			} else {
+				o.rep.takeReply(node, o, answer)
+			}
+		})
 	}
 }
 
