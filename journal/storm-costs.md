@@ -40,7 +40,11 @@ While a node is *crowded* its followers only sync. An entry waits for 5 s at mos
 
 [This was tried before](cost-behind-the-gateway.md#what-lost), gained 2 to 4% on a noisy machine, and was dropped. Applying has since doubled, and the machine was quiet this time.
 
-**A mistake.** The first draft also held back Raft's own records. Under random faults, followers then answered each comparison of states 5 s late, and counted as not caught up.
+They stay back for 2 s after the crowd, and not 0.4 s as at first, so that catching up does not delay the last homes. That was not timed by itself: with the other changes of that hour, `storm-field` went from 3.8 to 3.6 s.
+
+**Mistakes.** The fleet group's followers were held back too, which delayed a revocation. And a follower that has not applied an enrolment cannot vouch for its homes, so a leader hurries its followers after an order.
+
+The first draft also held back Raft's own records. Under random faults, followers then answered each comparison of states 5 s late, and counted as not caught up.
 A second reader found that the fleet group's followers were held back too. A change is in force only once three of them have applied it, so a stand-down or a token's revocation could wait 5 s in a storm. They are never held (`TestACrowdHoldsBackNoSeatOfTheFleetGroup`).
 
 ## Acknowledgements wait at the gateway
@@ -78,11 +82,23 @@ In virtual time, on eight clusters with slow links that were drawn at random, th
 **`storm-kill` measures the simulator.** Twelve cores play 240,000 homes, and a report waits 0.15 to 0.6 s in them before it is sent. The ideal is no faster than the product.
 A quarter of a host's time was one read of each home's sensor, whose result was not used.
 
+## On separate machines
+
+Applying fell from 15 to 5 µs a home in a storm's first 5 s. But on one set of machines the median storm went only from 8.0 to 7.5 s, with both changes. [The runs](busy-on-machines.md) are single, and the machines were noisy.
+
+**A wrong guess.** We had reckoned on 5 s. The tunnel's one thread is the limit, at under 200,000 packets a second, and a quarter of the cores stay idle. Acknowledgements now share it with reports, so the time to "saved" rose, from about 5 s on the first set to over 6 on the second.
+Homes sent 2.7 to 3.2 packets each, against 2.7 at most. So what is left there is packets: resends, the tunnel's drops, and the fifth that goes between nodes.
+
 ## A lost site
 
 With three of seven nodes killed at the peak, 1% of reports were not saved after 21 s. Homes had been told to resend after 4 s, and went back to their dead gateway at the second and fourth resends. So the third other gateway was asked after 20 s.
 
 A first wait that long has already allowed for the queue. A device now halves its later waits, down to 1.5 s, and goes home only once. The third other gateway is asked after 2.5 times the first wait, not 5.
+**That gain is arithmetic.** The one run that tried it was spoilt by starved machines, and its homes sent 5.9 packets each. Sooner resends may have made that worse.
 Halving down to 0.6 s gave `storm-field` 3.83 and 3.66 s against 3.80, with more packets, and was not kept.
 
 A node also counts five packets for a home, not six, which is nearer to what the counters showed.
+
+## A machine that slows just before a dip
+
+`scenarios/small/uneven.yaml` throttles one node 5 s before the release, and kills another. It took 5.1 and 5.7 s, and 5.4 and 5.7 s at 7561ec7a, on a crowded machine. So it has not got worse, and nothing here mends it: a report's first resend still goes by calm's estimate.
