@@ -160,7 +160,7 @@ func (j *judge) stopsAtNextCheckIn(id string, h *home, from, to int64) {
 // soldWhileDown returns the share that a region has sold, if it may have been standing down during a call, and else 0.
 func (j *judge) soldWhileDown(name string, c *Call) int64 {
 	for _, p := range j.pausesPlayed {
-		if region := j.run.Regions[p.region]; region.Name == name && p.asked < c.End && !(p.rearmed < c.Start-settling && j.inTouch(c.Node, c.Start)) {
+		if region := j.run.Regions[p.region]; region.Name == name && p.asked < c.End && (p.rearmed >= c.Start-settling || !j.inTouch(c.Node, c.Start)) {
 			return region.Share
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dustin/go-humanize/english"
-
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -65,7 +63,11 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	}
 	s.Config = s.Config.next()
 	s.Config.setRoutes(routes)
-	return fmt.Sprintf("began to move %s to region %q: %v", english.Plural(len(changed), "device", ""), m.Region, m.Devices), nil
+	noun := "devices"
+	if len(changed) == 1 {
+		noun = "device"
+	}
+	return fmt.Sprintf("began to move %d %s to region %q: %v", len(changed), noun, m.Region, m.Devices), nil
 }
 
 func (c *Config) setRoutes(routes topology.Routes) {
