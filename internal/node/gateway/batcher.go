@@ -116,7 +116,9 @@ func (w *worker) answerPage(p *page, answers shard.Answers, forwarded unit.Insta
 		}
 	}
 	w.gateway.counts.addAll(&outcomes)
+	w.gateway.mu.Lock() // longestWait reads the page until its whole batch has been answered
 	p.release()
+	w.gateway.mu.Unlock()
 	if len(w.out) >= batchSize/2 {
 		w.flush()
 		runtime.Gosched() // let Raft's goroutines run during a long batch
