@@ -23,3 +23,18 @@ func TestAStepMovesDownWhenTheBudgetShrinks(t *testing.T) {
 		}
 	}
 }
+
+// The fleet is turning from the static product. Switched loads offer over half of the power, but batteries hold most of the budget.
+func TestAStepLeavesRoomOnTheLineForBatteriesThatHaveYetToTurn(t *testing.T) {
+	const target, batteries, switched, car = 200_000, 130_000, 62_000, 7_360
+	others := ledger.Totals{PlannedSwitched: switched, Offered: 400_000, OfferedSwitched: 216_000}
+	others.Planned = ledger.Sum{Total: batteries + switched, Line: batteries / 2}
+	others.Planned.Steps[0] = batteries/2 + switched
+	d := decision{a: &ledger.Account{Switched: true, Offer: car}, others: &others, Budget: Budget{Product: contract.Droop, Target: target, Limit: target}}
+
+	turned := ledger.Sum{Total: batteries + car, Line: batteries}
+	turned.Steps[d.shallowest(car)] = car
+	if needs := turned.Needs(contract.Droop); needs > d.ceiling() {
+		t.Errorf("the car's step and the batteries need a line of %d W, and the ceiling is %d W", needs, d.ceiling())
+	}
+}
