@@ -10,14 +10,16 @@ import (
 )
 
 // turnAfterADip halves the share and changes the product just after a release, so the loads that are still off fill the new ceiling twice over.
-func turnAfterADip(t *testing.T, product string) outcome {
-	o := play(t, parsed(t, fmt.Sprintf(`
+func turnAfterADip(t *testing.T, product string, laterSeed uint64) outcome {
+	s := parsed(t, fmt.Sprintf(`
 name: turn-after-a-dip
 duration: 90s
 contract: {lease: 24s}
 regions: [{name: east, devices: 1200, mw: 0.8}]
 frequency: {points: [[0s, 50], [2s, 50], [2.5s, 49.75], [6s, 49.75], [6.5s, 50]]}
-amendments: [{at: 12s, mw: {east: 0.4}, product: %s}]`, product)), crash)
+amendments: [{at: 12s, mw: {east: 0.4}, product: %s}]`, product))
+	s.Seed += laterSeed
+	o := play(t, s, crash)
 	o.demandRecovery(t)
 	return o
 }
@@ -27,7 +29,7 @@ func TestARegionTurnsToASmallerShareOfAnotherProductAsLoadsComeBack(t *testing.T
 	for _, product := range []string{"nordic-fcr-d-up-static", "nordic-ffr"} {
 		t.Run(product, func(t *testing.T) {
 			t.Parallel()
-			o := turnAfterADip(t, product)
+			o := turnAfterADip(t, product, 0)
 			least := 0.97 - o.Regions[0].DeviceRating
 			if product != "nordic-ffr" {
 				least = 0.9 // for C260, which has a test of its own
@@ -44,7 +46,11 @@ func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
 	if known.Bug(t, "C260", "could deliver only") {
 		return
 	}
-	o := turnAfterADip(t, "nordic-fcr-d-up-static")
-	east := o.Regions[0]
-	o.demand(t, east.DeliverableMin >= 0.97-east.DeviceRating, "it could deliver only %v of its share", east.DeliverableMin)
+	for seed := uint64(0); seed < 16 && !t.Failed(); seed++ { // about one play in four is short
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			o := turnAfterADip(t, "nordic-fcr-d-up-static", seed)
+			east := o.Regions[0]
+			o.demand(t, east.DeliverableMin >= 0.97-east.DeviceRating, "it could deliver only %v of its share", east.DeliverableMin)
+		})
+	}
 }
