@@ -84,6 +84,20 @@ func TestALateGatewayLeavesAResendToTheGatewayAskedFirst(t *testing.T) {
 	}
 }
 
+// One home's reports can keep a gateway late for good, if its shard is far away (N260).
+func TestALateGatewayServesTheResendOfARenewal(t *testing.T) {
+	withGateway(t, func(p *bench) {
+		p.commit.Store(int64(time.Second))
+		p.send(sealed(home, report(1)), there)
+		time.Sleep(storm.MinResendDelay)
+		p.send(sealedFor(wellNode, home, checkin.Request{Number: 2, Version: 1, Left: time.Minute}).again(), there)
+		time.Sleep(3 * time.Second)
+		if got := p.Stats(); got[gateway.Deferred] != 0 || got[gateway.Answered] != 2 {
+			t.Errorf("%d requests were deferred and %d answered", got[gateway.Deferred], got[gateway.Answered])
+		}
+	})
+}
+
 func TestAResendThatCrossesItsReplyIsNotAnswered(t *testing.T) {
 	withGateway(t, func(p *bench) {
 		r := sealed(home, report(1))

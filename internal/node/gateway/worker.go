@@ -175,9 +175,10 @@ func (w *worker) lookUp(arrivals []arrival) {
 
 // defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
+// Nor is a renewal: few of its resends go back to the first gateway, and its lease runs down meanwhile.
 func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, now unit.Instant) bool {
 	l := g.batchers[a.shard]
-	if a.iv.Attempt() == 0 || l == nil || a.web != nil || !node.Defers(a.iv.Attempt(), l.longestWait(now, a.reporting)) {
+	if a.iv.Attempt() == 0 || l == nil || a.web != nil || a.renewing || !node.Defers(a.iv.Attempt(), l.longestWait(now, a.reporting)) {
 		return false
 	}
 	return slices.ContainsFunc(peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
