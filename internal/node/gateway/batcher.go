@@ -97,7 +97,7 @@ func (b *batcher) parcel() shard.Parcel {
 	return shard.Parcel{Shard: b.id, Batch: b.bodies}
 }
 
-// answerPage queues the replies to a page's requests, and releases it. It returns the unused answers.
+// answerPage queues the replies to a page's requests. It returns the unused answers.
 func (w *worker) answerPage(p *page, answers shard.Answers, forwarded unit.Instant) shard.Answers {
 	var outcomes tally
 	now := w.gateway.cfg.Clock.Now()
@@ -116,9 +116,6 @@ func (w *worker) answerPage(p *page, answers shard.Answers, forwarded unit.Insta
 		}
 	}
 	w.gateway.counts.addAll(&outcomes)
-	w.gateway.mu.Lock() // longestWait reads the page until its whole batch has been answered
-	p.release()
-	w.gateway.mu.Unlock()
 	if len(w.out) >= batchSize/2 {
 		w.flush()
 		runtime.Gosched() // let Raft's goroutines run during a long batch

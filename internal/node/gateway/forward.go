@@ -111,6 +111,9 @@ func (g *Gateway) answer(answered []*batcher) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, b := range answered {
+		for _, p := range b.serving.pages {
+			p.release()
+		}
 		b.serving = queue{}
 	}
 	g.wakeForwarder()
