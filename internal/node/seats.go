@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
@@ -16,7 +18,7 @@ import (
 )
 
 // followFleetConfig opens and drops seats, so that this node has just those that the fleet config
-// gives it. No other goroutine opens or drops one.
+// gives it. Nothing else opens or drops one.
 func (n *Node) followFleetConfig() {
 	for {
 		var err error
@@ -35,29 +37,23 @@ func (n *Node) followFleetConfig() {
 	}
 }
 
+// seatsAtOnce bounds the snapshots that are in memory while seats are opened.
+const seatsAtOnce = 16
+
 func (n *Node) takeSeats(c *fleet.Config) error {
 	if c.Version == 0 {
 		return nil
 	}
 	before := n.seated.Load()
-	for i := range c.Topology.Groups {
-		g := topology.GroupID(i)
-		had, has := before.Topology.SeatOf(g, n.self.ID), c.Topology.SeatOf(g, n.self.ID)
-		var err error
-		// At the start, drop what a crash may have left of a seat that has moved.
-		if had >= 0 && had != has || before.Version == 0 && has < 0 {
-			err = n.dropSeat(g)
+	var taking errgroup.Group
+	taking.SetLimit(seatsAtOnce)
+	for g := range topology.GroupID(len(c.Topology.Groups)) {
+		if before.Version == 0 || before.Topology.SeatOf(g, n.self.ID) != c.Topology.SeatOf(g, n.self.ID) {
+			taking.Go(func() error { return n.changeSeat(before, c, g) })
 		}
-		if err == nil && has >= 0 && had != has {
-			err = n.seedSpare(c, g)
-		}
-		if err == nil && has >= 0 && had != has {
-			err = n.openSeat(g)
-		}
-		// A seat cannot be opened once a newer fleet config has taken it away.
-		if err != nil && (has < 0 || n.topology().SeatOf(g, n.self.ID) >= 0) {
-			return fmt.Errorf("%v: %w", g, err)
-		}
+	}
+	if err := taking.Wait(); err != nil {
+		return err
 	}
 	// An accepted loss can forget a group. Its number goes to a new one, which must not start from the old one's log.
 	for _, g := range n.folder.Storage().Groups() {
@@ -70,6 +66,24 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
 		n.removed()
+	}
+	return nil
+}
+
+func (n *Node) changeSeat(before, c *fleet.Config, g topology.GroupID) (err error) {
+	had, has := before.Topology.SeatOf(g, n.self.ID) >= 0, c.Topology.SeatOf(g, n.self.ID) >= 0
+	if had || !has { // at the start, drop what a crash may have left of a seat that has moved
+		err = n.dropSeat(g)
+	}
+	if err == nil && has {
+		err = n.seedSpare(c, g)
+	}
+	if err == nil && has {
+		err = n.openSeat(g)
+	}
+	// A seat cannot be opened once a newer fleet config has taken it away.
+	if err != nil && (!has || n.topology().SeatOf(g, n.self.ID) >= 0) {
+		return fmt.Errorf("%v: %w", g, err)
 	}
 	return nil
 }

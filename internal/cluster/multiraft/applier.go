@@ -69,9 +69,9 @@ func (rep *Replica) deliver(entry *logEntry) {
 	}
 }
 
-// restoreOwnSnapshot gives the machine the state that the log goes on from, at the start.
+// restoreOwnSnapshot gives the machine the state that the log goes on from, at the start, unless it has that.
 func (rep *Replica) restoreOwnSnapshot() error {
-	if rep.store.SnapshotPosition().Index == 0 {
+	if rep.store.SnapshotPosition() == rep.lastApplied() {
 		return nil
 	}
 	if err := rep.acquire(rep.ctx, rep.applying); err != nil {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -280,6 +281,37 @@ func TestASeatsFormerHolderIsFencedOff(t *testing.T) {
 		c.seat(topology.Seats{1, 6, 3, 4, 5})
 		if _, err := c.node(2).Replica(group).Propose([]byte("from outside")).Wait(); err == nil {
 			t.Error("a node with no seat committed an entry")
+		}
+		c.recover()
+	})
+}
+
+// A group without a leader needs all five for a census, so two that restart must soon have passed theirs.
+func TestReadingTheDiskCountsTowardsTheQuietStart(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.kill(f[0], f[1])
+		c.reading.Store(int64(time.Second))
+		var starting sync.WaitGroup
+		for _, id := range f[:2] {
+			starting.Go(func() { c.start(id) })
+		}
+		time.Sleep(quietStartDelay + 4*probeInterval)
+		starting.Wait()
+		c.kill(leader)
+		c.mustSave(f[0], 1)
+		c.recover()
+	})
+}
+
+func TestASeatThatIsOpenedAgainIsQuietAgain(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		_, f := c.settle()
+		c.node(f[0]).Close(group)
+		rep, err := c.open(c.node(f[0]))
+		c.must(err)
+		if time.Sleep(voteTimeout); rep.started() {
+			t.Error("it takes part while its last vote may still be counted")
 		}
 		c.recover()
 	})

@@ -48,6 +48,8 @@ type Host struct {
 	peers    map[NodeID]*peer
 	rota     rota
 	routes   map[GroupID]*route
+	// unopened are the seats that the node held at its start, and has neither opened nor closed since.
+	unopened map[GroupID]int
 	// divergences outlive the replicas that were refilled.
 	divergences map[GroupID]Divergence
 }
@@ -78,6 +80,11 @@ func newHost(cfg Config, l limits) *Host {
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
 		rollCallDue: make(chan struct{}, 1), openingWAL: make(chan struct{}, 1), lines: map[NodeID]*line{}, exports: exports{open: map[uint64]export{}},
 		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
+		unopened: map[GroupID]int{},
+	}
+	layout := h.Topology()
+	for _, id := range layout.Held(h.self) {
+		h.unopened[id] = layout.SeatOf(id, h.self)
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.Mesh.Handle(methodProbe, h.serveProbe)
@@ -166,6 +173,7 @@ func (h *Host) Close(id GroupID) {
 	h.mu.Lock()
 	rep := h.replicas[id]
 	delete(h.replicas, id)
+	delete(h.unopened, id)
 	h.mu.Unlock()
 	if rep != nil {
 		rep.close()

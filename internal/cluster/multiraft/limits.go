@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"encoding/binary"
 	"time"
 )
 
@@ -9,6 +10,8 @@ const (
 	maxPending = 4096    // proposals; more are refused and counted
 	scrubStep  = 1 << 20 // bytes of history that are read in one step of a scrub
 	maxExports = 64      // snapshots that backups are fetching from one node; more are refused
+
+	maxRecordBytes = 2 + 2*binary.MaxVarintLen64
 
 	maxAppend     = 2 << 20 // bytes at which an append, or a call of them, takes no more entries
 	entryOverhead = 16      // bytes that are counted for each entry, besides its data

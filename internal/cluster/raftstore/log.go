@@ -49,9 +49,10 @@ type Log struct {
 }
 
 type slot struct {
-	place // zero for a group's first entry, which its origin stands for
-	term  uint64
-	data  []byte
+	place  // zero for a group's first entry, which its origin stands for
+	term   uint64
+	data   []byte
+	length int // of the data, even if that is only on disk
 }
 
 // openLog returns a group's log, which goes on from its snapshot. That takes the entries of which each
@@ -75,7 +76,7 @@ func (w *WAL) openLog(group topology.GroupID, o origin, snapshot Position) (l *L
 		if !ok || r.link != l.last().Term {
 			break
 		}
-		l.slots = append(l.slots, slot{place: r.place, term: r.term})
+		l.slots = append(l.slots, slot{place: r.place, term: r.term, length: r.length})
 	}
 	last := l.last()
 	l.evicted = last.Index
@@ -168,7 +169,7 @@ func (l *Log) Append(e Entry) {
 	defer l.wal.mu.Unlock()
 	l.remove(int(e.Index-l.base.Index-1), len(l.slots))
 	l.evicted = min(l.evicted, e.Index-1)
-	l.slots = append(l.slots, slot{l.add(e, l.last().Term), e.Term, e.Data})
+	l.slots = append(l.slots, slot{l.add(e, l.last().Term), e.Term, e.Data, len(e.Data)})
 	l.cached += len(e.Data)
 	l.evict()
 }

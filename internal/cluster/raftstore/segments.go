@@ -28,6 +28,7 @@ type scanned map[uint64]scannedRecord
 type scannedRecord struct {
 	place
 	term, link uint64
+	length     int // of its data
 }
 
 // scan notes where every record is. It fails if the disk does: that says nothing
@@ -73,7 +74,7 @@ func (w *WAL) scanSegment(s *segment, b []byte) error {
 		if lives[r.life] == nil {
 			lives[r.life] = scanned{}
 		}
-		lives[r.life][r.Index] = scannedRecord{at, r.Term, r.link}
+		lives[r.life][r.Index] = scannedRecord{at, r.Term, r.link, len(r.Data)}
 	}
 	return nil
 }
