@@ -17,8 +17,8 @@ const (
 	censusTimeout    = voteTimeout / 2
 	censusRetryDelay = 50 * time.Millisecond
 
-	// A replica pledges after pledgeTicks, or 5 s, with a bare majority. It tells its witnesses again every renewalTicks.
-	pledgeTicks  = 50
+	// A replica pledges once two seats have been silent for pledgeTicks, and so count as down. It tells its witnesses again every renewalTicks.
+	pledgeTicks  = lostPeerTicks
 	renewalTicks = 10
 )
 
