@@ -121,11 +121,13 @@ func TestARestartThatWouldWaitIsForetold(t *testing.T) {
 		warns("zone_needed", "zone-0 would stop the fleet group and 2 of the shards of region-0, region-1"),
 		hasMetric(`zone_loss_stops_groups\{zone="zone-0"\} 3`), hasMetric(`zone_loss_stops_groups\{zone="zone-2"\} 0`),
 		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(everyGroupIsLed),
-		on(kill, 1), warns("restart_would_wait", "any of node-0, node-2, node-3 restarts.* wait for node-1, node-4"), hasMetric(`restart_would_wait 1`),
-		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(stopped),
+		// The others pledge before a second question could be put, so this loss is played three times.
+		on(kill, 1), warns("restart_would_wait", "any of node-0, node-2, node-3 restarts.* wait for node-1, node-4"), on(start, 1), pass(4*time.Second),
+		on(kill, 1), hasMetric(`restart_would_wait 1`), on(start, 1), pass(4*time.Second),
+		on(kill, 1, 0), on(start, 0), pass(4*time.Second), inStatus(stopped),
 		on(start, 1), pass(4*time.Second), inStatus(stopped),
 		on(start, 4), pass(4*time.Second), inStatus(anyZoneMayBeLost),
-		on(kill, 1, 4), pass(7*time.Second), warns("power_cut_would_wait", "waits for node-1, node-4"), hasMetric(`restart_would_wait 0`),
+		on(kill, 1, 4), pass(time.Second), warns("power_cut_would_wait", "waits for node-1, node-4"), hasMetric(`restart_would_wait 0`),
 		on(kill, 0), on(start, 0), pass(4*time.Second), inStatus(everyGroupIsLed),
 		on(start, 1, 4), pass(4*time.Second), inStatus(anyZoneMayBeLost),
 	).demandHistory(t)
