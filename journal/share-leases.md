@@ -79,3 +79,12 @@ a taker that returns while others divide its part; and a taker's own lapse after
 
 - The first design booked the takeover at both ends as a fixed loan, with no word from the taker. That is neat, but fixed parts lose the dead takers' third.
 - The next settled a return by time: any summary from 2 s after the renewal would show all that was taken. But a shard at rest is vouched for with no entry, so its summary proves nothing. Hence the explicit answer.
+
+## Why a takeover cannot be made to fit one lease
+
+The aim is met for a restart by [pledging sooner](pledges.md#how-soon-to-pledge), so that no group stops. Where one does stop, these remain:
+
+- **The time.** After a storm, every home of a shard gets its plan within a second or two. If the shard stops then, and the takers cannot know that it did not, all of its share may be in force for one whole lease.
+  Promise 5 leaves 5% for anything granted before that. So 97% can be reported no sooner than a lease and the takers' check-ins. Only shorter plans in calm would change that, and they would shorten every outage that the homes ride out.
+- **The cover.** `cover_percent` is a term of the contract: how far a region may go above the share that was sold for it. With 32% of the regions stopped, the rest give 68% × 1.25 = 85%.
+  A larger default would put power where the operator never sold it, in contracts that are already stored.

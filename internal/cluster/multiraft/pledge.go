@@ -14,7 +14,7 @@ import (
 )
 
 // While two seats are down, a third that restarts cannot pass the census. It may have saved something with
-// those two alone, and have come back with an older disk. So a replica that has long reached only two
+// those two alone, and have come back with an older disk. So a replica that reaches only two
 // others pledges to them, as witnesses, to deal with nobody else. It tells them its term and its last entry.
 // All that it votes for or acknowledges after that comes from a witness. So if it restarts, and both still hold
 // the pledge, they know all that it may have forgotten, and that is its census (promise 6).
@@ -48,7 +48,7 @@ type bond struct {
 // shuns reports whether a pledge forbids dealing with a node.
 func (b *bond) shuns(node NodeID) bool { return b != nil && !slices.Contains(b.witnesses, node) }
 
-// checkPledges binds, at every tick, the replicas that have long reached a bare majority.
+// checkPledges binds, at every tick, the replicas that reach only a bare majority.
 func (h *Host) checkPledges() {
 	h.mu.Lock()
 	whole := h.reach() == len(h.peers)
