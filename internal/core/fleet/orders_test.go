@@ -31,7 +31,7 @@ func enrol(first, homes int) Command {
 
 // deliver takes the head of a shard's queue.
 func (g *group) deliver(id shard.ID) shard.Order {
-	next, _ := g.NextOrder(id)
+	next := g.NextOrders(id)[0]
 	g.must(Command{Receipt: &Receipt{id, next.Place}})
 	return next
 }
@@ -45,7 +45,7 @@ func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 	order(5, 0)
 	first := g.deliver(1)
 	g.must(Command{Receipt: &Receipt{1, first.Place}})
-	unsure, _ := g.NextOrder(1)
+	unsure := g.NextOrders(1)[0]
 	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
 	g.must(Command{Receipt: &Receipt{1, unsure.Place}}) // the shard may have lost it since
 	order(1, 7)
@@ -54,8 +54,28 @@ func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 			t.Errorf("order %d is %+v", i+1, got)
 		}
 	}
-	if extra, waiting := g.NextOrder(1); waiting {
+	if extra := g.NextOrders(1); extra != nil {
 		t.Errorf("%+v is given again", extra)
+	}
+}
+
+func TestOnlyEnrolmentsShareAReceipt(t *testing.T) {
+	g := founded(t)
+	for _, c := range []Command{enrol(0, 1), enrol(1, 1), enrol(2, 1), suspend(7), suspend(8), enrol(3, 1)} {
+		g.must(c)
+	}
+	beyond := g.NextOrders(1)[0].Place
+	beyond.Number = 4
+	g.must(Command{Receipt: &Receipt{1, beyond}})
+	for _, want := range []int{3, 1, 1, 1} {
+		run := g.NextOrders(1)
+		if len(run) != want {
+			t.Fatalf("%d orders are to go together, want %d", len(run), want)
+		}
+		g.must(Command{Receipt: &Receipt{1, run[want-1].Place}})
+	}
+	if q := g.Queues[1]; q.Obeyed.Orders != 6 || len(q.Waiting) > 0 {
+		t.Errorf("the queue ends as %+v", q)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"slices"
 
 	"prearm/protocol/checkin"
@@ -13,6 +14,9 @@ import (
 
 // ErrOutOfTurn is the outcome of an order that is older than the shard's last, or is ahead of its assignment. It changes nothing.
 var ErrOutOfTurn = errors.New("the order is out of turn")
+
+// ErrSuperseded is the first of those cases.
+var ErrSuperseded = fmt.Errorf("%w: the shard has obeyed a later one", ErrOutOfTurn)
 
 // An Order is an operator's change to a shard. It does one of the things below. The fleet group logs it first,
 // and its leader delivers each shard's orders in sequence. The last may arrive twice, so repeating it must change nothing.
@@ -58,7 +62,10 @@ func (p Place) before(o Place) bool {
 
 // obey carries out an order, unless it could undo a later one (promise 6). It returns the applicants as members.
 func (s *Shard) obey(o *Order) ([]Member, error) {
-	if o.Place.before(s.lastOrder) || o.Place.Epoch > s.assignment.Epoch || o.Place.LastTheft > s.assignment.LastTheft {
+	if o.Place.before(s.lastOrder) {
+		return nil, ErrSuperseded
+	}
+	if o.Place.Epoch > s.assignment.Epoch || o.Place.LastTheft > s.assignment.LastTheft {
 		return nil, ErrOutOfTurn
 	}
 	s.lastOrder = o.Place

@@ -19,6 +19,9 @@ import (
 // orderTimeout is how long a caller waits for the shards to obey. It is within the API's usual timeout, so that the error can name them.
 const orderTimeout = 8 * time.Second
 
+// maxReceiptDelay is how long an order that has been obeyed waits for others to share its receipt.
+const maxReceiptDelay = time.Second
+
 // Progress says how far each shard is known to have obeyed its orders.
 type Progress = map[shard.ID]fleet.Progress
 
@@ -93,21 +96,34 @@ func (s *Server) deliverOrders(ctx context.Context) {
 	}
 }
 
-// deliverNext gives a shard the head of its queue, and logs the receipt. After a failure it waits a moment.
+// deliverNext gives a shard its next orders, and logs the receipt. After a failure it waits a moment.
 func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
-	var order shard.Order
-	var waiting bool
-	err := s.read(ctx, func(state *fleet.State) { order, waiting = state.NextOrder(id) })
-	if waiting {
-		brief, cancel := context.WithTimeout(ctx, rosterTimeout)
-		defer cancel()
-		if err = s.cfg.Shards.Deliver(brief, id, order); err == nil {
-			_, err = s.commit(fleet.Command{Receipt: &fleet.Receipt{Shard: id, Place: order.Place}})
+	var orders []shard.Order
+	err := s.read(ctx, func(state *fleet.State) { orders = state.NextOrders(id) })
+	if len(orders) > 0 {
+		var last shard.Place
+		if last, err = s.deliver(ctx, id, orders); err == nil {
+			_, err = s.commit(fleet.Command{Receipt: &fleet.Receipt{Shard: id, Place: last}})
 		}
 	}
 	if err != nil && clock.Sleep(ctx, leaderInterval) && !errors.Is(err, multiraft.ErrNotLeader) {
 		s.undelivered.Do(func() { s.cfg.Log.Warn("an order waits for its shard", "shard", id, "error", err) })
 	}
+}
+
+// deliver gives a shard orders in turn, for as long as a receipt may wait, and returns the place of the last.
+// An earlier leader may have got further. Only the shard's taking of a later order then shows that it has obeyed those before.
+func (s *Server) deliver(ctx context.Context, id shard.ID, orders []shard.Order) (last shard.Place, err error) {
+	began := time.Now()
+	for _, order := range orders {
+		brief, cancel := context.WithTimeout(ctx, rosterTimeout)
+		last, err = order.Place, s.cfg.Shards.Deliver(brief, id, order)
+		cancel()
+		if !errors.Is(err, shard.ErrSuperseded) && (err != nil || time.Since(began) > maxReceiptDelay) {
+			break
+		}
+	}
+	return last, err
 }
 
 // pause waits for a signal, or for leaderInterval. It reports false if ctx ends first.

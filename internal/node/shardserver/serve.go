@@ -44,7 +44,7 @@ type refusal struct {
 	Kind int // an index of refusalKinds
 }
 
-var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled}
+var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled, shard.ErrSuperseded, shard.ErrOutOfTurn}
 
 // refuse turns an error of the shard's into a refusal.
 func refuse(err error) error {
@@ -139,7 +139,7 @@ func serveOrder(ctx context.Context, p *proposer, order shard.Order) (taken stru
 	j := &job{order: &order}
 	err := p.do(ctx, j)
 	if err == nil && errors.Is(j.result.Err, shard.ErrOutOfTurn) {
-		err = j.result.Err
+		err = refuse(j.result.Err)
 	}
 	return taken, err
 }
