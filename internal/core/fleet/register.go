@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"prearm/protocol/wire"
 )
@@ -114,9 +114,18 @@ const (
 
 func bucketOf(key NameKey) NameKey { return key >> (64 - bucketBits) }
 
-// after returns the offset in a bucket of the first record with a greater key.
+// after returns the offset in a bucket of the first record with a greater key. Hashes are spread
+// evenly, so it starts where the key's next bits point. A binary search would miss the cache at each step.
 func after(bucket []byte, key NameKey, width int) int {
-	return width * sort.Search(len(bucket)/width, func(i int) bool { return keyAt(bucket[i*width:]) > key })
+	guess, _ := bits.Mul64(uint64(key)<<bucketBits, uint64(len(bucket)/width))
+	at := int(guess) * width
+	for at > 0 && keyAt(bucket[at-width:]) > key {
+		at -= width
+	}
+	for at < len(bucket) && keyAt(bucket[at:]) <= key {
+		at += width
+	}
+	return at
 }
 
 func keyAt(record []byte) NameKey { return NameKey(binary.BigEndian.Uint64(record)) }
