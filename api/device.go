@@ -2,8 +2,8 @@ package api
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -238,9 +238,17 @@ func (f Fault) Device() (i int, ok bool) {
 // MaxFaults is the most faults in one answer: enough to show what kind of thing is wrong with a file.
 const MaxFaults = 20
 
-// validDeviceName starts with a letter or a digit. Names go into CSV files, where a spreadsheet would
+// validDeviceName wants a letter or a digit first. Names go into CSV files, where a spreadsheet would
 // run one that starts with "=" as a formula.
-var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
+func validDeviceName(name string) bool {
+	for i, c := range []byte(name) {
+		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !alphanumeric && (i == 0 || strings.IndexByte("_.:/@-", c) < 0) {
+			return false
+		}
+	}
+	return 1 <= len(name) && len(name) <= 64
+}
 
 // MinRating is the least rating that is enrolled. No home's equipment has so few watts, or so many kilowatts.
 const MinRating unit.Watts = 100
@@ -256,7 +264,7 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 		}
 		key := a.PublicKey.Canonical()
 		switch {
-		case !validDeviceName.MatchString(a.Name):
+		case !validDeviceName(a.Name):
 			fault("name %q: use 1 to 64 letters, digits and _ . : / @ -, starting with a letter or digit", a.Name)
 		case !slices.Contains(regions, a.Region):
 			fault("unknown region %q: use one of %v", a.Region, regions)

@@ -18,13 +18,16 @@ func (id DeviceID) Shard() ShardID { return ShardID(id >> 48) }
 
 func (id DeviceID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
+// IDDigits is the length of an id in hex.
+const IDDigits = 16
+
 // MarshalText writes the id in hex: JSON's numbers are too small for it.
 func (id DeviceID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
 // UnmarshalText reads what MarshalText wrote.
 func (id *DeviceID) UnmarshalText(text []byte) error {
 	n, err := strconv.ParseUint(string(text), 16, 64)
-	if err != nil || len(text) != 16 {
+	if err != nil || len(text) != IDDigits {
 		return fmt.Errorf("device id %q: want 16 hex digits", text)
 	}
 	*id = DeviceID(n)

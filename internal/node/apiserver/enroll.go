@@ -30,7 +30,7 @@ func details(faults []api.Fault) []error {
 	return each(faults, func(f api.Fault) error { return &huma.ErrorDetail{Location: f.Location, Message: f.Message} })
 }
 
-// An shardBatch is the applicants of one shard, and their places in the request.
+// A shardBatch is the applicants of one shard, and their places in the request.
 type shardBatch struct {
 	applicants []shard.Applicant
 	rows       []int
@@ -229,7 +229,7 @@ func checkApplicants(applicants []api.Applicant, config *fleet.Config) []api.Fau
 	faults := api.CheckApplicants(applicants, config.Regions())
 	for i, a := range applicants {
 		var id checkin.DeviceID
-		if id.UnmarshalText([]byte(a.Name)) != nil {
+		if len(a.Name) != checkin.IDDigits || id.UnmarshalText([]byte(a.Name)) != nil {
 			continue
 		}
 		if _, possible := config.Topology.RegionOf(id.Shard()); possible && len(faults) < api.MaxFaults {
@@ -306,7 +306,9 @@ func credential(config *fleet.Config, listed *directory.Directory, homes *balanc
 		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain), FallbackLimit: checkin.FallbackLimit(m.ID, a.Kind, a.Rating),
 	}
 	gateways := homes.Gateways(m.ID, func(topology.NodeID) bool { return true })
-	for _, n := range listed.Choose(gateways, m.ID) {
+	chosen := listed.Choose(gateways, m.ID)
+	c.Gateways, c.HTTPS = make([]string, 0, len(chosen)), make([]string, 0, len(chosen))
+	for _, n := range chosen {
 		c.Gateways = append(c.Gateways, n.UDP)
 		c.HTTPS = append(c.HTTPS, n.HTTPS)
 	}

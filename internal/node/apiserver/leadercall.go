@@ -17,7 +17,7 @@ import (
 // only from that node, which itself checks the caller's token, applies the limits and writes the
 // audit log. So a stolen node can do no more than any token that it has.
 var (
-	enrolmentCall  = rpc.LeaderJSON[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
+	enrolmentCall  = rpc.LeaderCBOR[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
 	suspensionCall = rpc.LeaderJSON[relayed[shard.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
 )
 

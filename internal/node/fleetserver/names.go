@@ -53,7 +53,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 		if err != nil || len(devices) == 0 {
 			return err
 		}
-		devices = slices.DeleteFunc(devices, func(d shard.Device) bool { return d.Name == "" || d.ID.Shard() != id }) // forgotten, or claimed by its first region
+		devices = slices.DeleteFunc(devices, func(d shard.Member) bool { return d.Name == "" || d.ID.Shard() != id }) // forgotten, or claimed by its first region
 		keys, owners := make(fleet.NameKeys, len(devices)), make([]fleet.KeyOwner, len(devices))
 		for i := range devices {
 			keys[i] = fleet.KeyOf(devices[i].Name)

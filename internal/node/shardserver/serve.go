@@ -27,8 +27,8 @@ var (
 	lookupCall       = newCall[[]checkin.DeviceID, []shard.Device]("shard/lookup")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
 	whereaboutsCall  = newCall[[]checkin.DeviceID, []shard.Whereabouts]("shard/whereabouts")
-	enrolmentsCall   = newCall[[]checkin.DeviceID, []shard.Member]("shard/enrolments")
-	membersCall      = newCall[page, []shard.Device]("shard/members")
+	enrolmentsCall   = newCall[[]checkin.DeviceID, shard.Members]("shard/enrolments")
+	membersCall      = newCall[page, shard.Members]("shard/members")
 	searchCall       = newCall[shard.Search, shard.Found]("shard/search")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
@@ -92,8 +92,8 @@ func (s *Server) handleCalls() {
 		q.Limit = min(q.Limit, MaxPage)
 		return state.Search(q), nil
 	})
-	handleQuery(s, membersCall, func(state *shard.Shard, p page) ([]shard.Device, error) {
-		return state.Devices(p.After, p.Limit), nil
+	handleQuery(s, membersCall, func(state *shard.Shard, p page) (shard.Members, error) {
+		return state.Roster(p.After, p.Limit), nil
 	})
 }
 
