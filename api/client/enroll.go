@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 
@@ -42,49 +44,104 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 
 // EnrollAgain is EnrollHolding for devices that must also keep their ids.
 func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
-	devices, held := all.Devices, all.Held
-	credentials := make([]api.Credential, len(devices))
-	// As many more may have been enrolled, and be having their credentials checked.
-	asking := make(chan struct{}, enrolmentsInFlight(devices))
-	err := inBatches(ctx, devices, api.MaxEnrolment, 2*cap(asking), progress, func(ctx context.Context, first int, batch []api.Applicant) error {
-		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
-		for _, a := range batch {
-			if fallback, ok := held[a.Name]; ok {
-				in.Held[a.Name] = fallback
-			}
-			if id, ok := all.HeldIDs[a.Name]; ok {
-				in.HeldIDs[a.Name] = id
-			}
-		}
-		var issuer string
-		var answer rawAnswer
-		var out api.Enrolment
-		asking <- struct{}{}
-		err := c.call(ctx, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer}, &answer)
-		if <-asking; err == nil {
-			err = json.Unmarshal(answer, &out)
-		}
-		if err != nil {
-			return err
-		}
-		if len(out.Devices) != len(batch) {
-			return fmt.Errorf("asked to enrol %d devices, and got %d credentials", len(batch), len(out.Devices))
-		}
-		for i, a := range batch {
-			if fallback, ok := held[a.Name]; ok && out.Devices[i].Fallback != fallback {
-				return untrusted(issuer, fmt.Errorf("%q has been given another fallback than it holds", a.Name))
-			}
-			if id, ok := all.HeldIDs[a.Name]; ok && out.Devices[i].ID != id {
-				return fmt.Errorf("%q is already enrolled with another id than it holds; give it its new credential", a.Name)
-			}
-		}
-		copy(credentials[first:], out.Devices)
-		return c.checkCredentials(ctx, issuer, batch, out.Devices)
+	credentials := make([]api.Credential, len(all.Devices))
+	err := c.enroll(ctx, all, progress, func(_ context.Context, first int, batch []api.Credential) error {
+		copy(credentials[first:], batch)
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	return credentials, nil
+}
+
+// EnrollTo is EnrollAgain for a long list. It writes the credentials as they come, in the same order, each as a line of JSON.
+func (c *Client) EnrollTo(ctx context.Context, w io.Writer, all api.Applications, progress func(done int)) error {
+	turns := make([]chan struct{}, len(all.Devices)/api.MaxEnrolment+2)
+	for i := range turns {
+		turns[i] = make(chan struct{})
+	}
+	close(turns[0])
+	return c.enroll(ctx, all, progress, func(ctx context.Context, first int, batch []api.Credential) error {
+		var lines bytes.Buffer
+		lines.Grow(len(batch) * credentialBytes)
+		for i, encoder := 0, json.NewEncoder(&lines); i < len(batch); i++ {
+			if err := encoder.Encode(&batch[i]); err != nil {
+				return err
+			}
+		}
+		turn := first / api.MaxEnrolment
+		select {
+		case <-turns[turn]:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		_, err := lines.WriteTo(w)
+		if err == nil {
+			close(turns[turn+1])
+		}
+		return err
+	})
+}
+
+// credentialBytes is about the length of one in JSON.
+const credentialBytes = 800
+
+// enroll gives take the credentials of each batch, once they have been checked. It does so for several at once.
+func (c *Client) enroll(ctx context.Context, all api.Applications, progress func(done int), take func(ctx context.Context, first int, _ []api.Credential) error) error {
+	// As many more may have been enrolled, and be having their credentials checked.
+	asking := make(chan struct{}, enrolmentsInFlight(all.Devices))
+	return inBatches(ctx, all.Devices, api.MaxEnrolment, 2*cap(asking), progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+		in := partOf(all, batch)
+		var issuer string
+		var answer rawAnswer
+		out := api.Enrolment{Devices: make([]api.Credential, 0, len(batch))}
+		asking <- struct{}{}
+		err := c.call(ctx, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer}, &answer)
+		if <-asking; err == nil {
+			err = json.Unmarshal(answer, &out)
+		}
+		if err == nil {
+			err = checkHeld(issuer, in, out.Devices)
+		}
+		if err == nil {
+			err = c.checkCredentials(ctx, issuer, batch, out.Devices)
+		}
+		if err != nil {
+			return err
+		}
+		return take(ctx, first, out.Devices)
+	})
+}
+
+// partOf returns the applications of some of a list's devices.
+func partOf(all api.Applications, devices []api.Applicant) api.Applications {
+	part := api.Applications{Devices: devices, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
+	for _, a := range devices {
+		if fallback, ok := all.Held[a.Name]; ok {
+			part.Held[a.Name] = fallback
+		}
+		if id, ok := all.HeldIDs[a.Name]; ok {
+			part.HeldIDs[a.Name] = id
+		}
+	}
+	return part
+}
+
+// checkHeld checks that each device has a credential, with the id and the fallback that it holds, if any.
+func checkHeld(issuer string, in api.Applications, credentials []api.Credential) error {
+	if len(credentials) != len(in.Devices) {
+		return fmt.Errorf("asked to enrol %d devices, and got %d credentials", len(in.Devices), len(credentials))
+	}
+	for i, a := range in.Devices {
+		if fallback, ok := in.Held[a.Name]; ok && credentials[i].Fallback != fallback {
+			return untrusted(issuer, fmt.Errorf("%q has been given another fallback than it holds", a.Name))
+		}
+		if id, ok := in.HeldIDs[a.Name]; ok && credentials[i].ID != id {
+			return fmt.Errorf("%q is already enrolled with another id than it holds; give it its new credential", a.Name)
+		}
+	}
+	return nil
 }
 
 // Vet is a dry run of Enroll: it returns the error that Enroll would, and enrols nothing.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -34,9 +32,6 @@ func deviceCommand() *cobra.Command {
 		deviceMoveCommand(), deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
-
-// enrolmentRound bounds the credentials that are held in memory.
-const enrolmentRound = 32 * api.MaxEnrolment
 
 func enrollCommand() *cobra.Command {
 	var out, heldPath string
@@ -115,6 +110,9 @@ var (
 )
 
 func parseWatts(text string) (unit.Watts, error) {
+	if watts, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return unit.Watts(watts), nil
+	}
 	var digits string
 	if parts := wholeWatts.FindStringSubmatch(text); parts != nil {
 		digits = strings.Join(strings.Fields(parts[1]), "")
@@ -158,56 +156,34 @@ func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	input.addDeviceFaults(api.CheckApplicants(applicants, regions), 0)
+	input.addDeviceFaults(api.CheckApplicants(applicants, regions))
 	return applicants, input, input.badLinesError("nothing was enrolled")
 }
 
-// addDeviceFaults marks the line of each device that has a fault. The faults' indexes count from the row first.
-func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
+// addDeviceFaults marks the line of each device that has a fault.
+func (s *csvInput) addDeviceFaults(faults []api.Fault) {
 	for _, fault := range faults {
 		if row, ok := fault.Device(); ok {
-			s.addBadLine(s.lines[first+row], fault.Message)
+			s.addBadLine(s.lines[row], fault.Message)
 		}
 	}
 }
 
 func (s session) enroll(applicants []api.Applicant, held api.Applications, input *csvInput, w io.Writer) error {
-	explain := func(err error, first int, consequence string) error {
+	explain := func(err error, consequence string) error {
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
-			input.addDeviceFaults(problem.Errors, first)
+			input.addDeviceFaults(problem.Errors)
 		}
 		return cmp.Or(input.badLinesError(consequence), err)
 	}
 	// If the list needs several requests, check all of it first. A single request is all or nothing anyway.
 	if len(applicants) > api.MaxEnrolment {
 		if err := s.Vet(s.ctx, applicants, s.bar("checked", len(applicants))); err != nil {
-			return explain(err, 0, "nothing was enrolled")
+			return explain(err, "nothing was enrolled")
 		}
 	}
-	buffer := bufio.NewWriter(w)
-	encoder, enrolled := json.NewEncoder(buffer), s.bar("enrolled", len(applicants))
-	var writing errgroup.Group // one round's credentials, while the next round is enrolled
-	defer func() { _ = writing.Wait() }()
-	for first := 0; first < len(applicants); first += enrolmentRound {
-		held.Devices = applicants[first:min(first+enrolmentRound, len(applicants))]
-		credentials, err := s.EnrollAgain(s.ctx, held, func(done int) { enrolled(first + done) })
-		if err != nil {
-			return explain(err, first, "enrolment stopped")
-		}
-		if err := writing.Wait(); err != nil {
-			return err
-		}
-		writing.Go(func() (err error) {
-			for i := 0; i < len(credentials) && err == nil; i++ {
-				err = encoder.Encode(&credentials[i])
-			}
-			return err
-		})
-	}
-	if err := writing.Wait(); err != nil {
-		return err
-	}
-	return buffer.Flush()
+	held.Devices = applicants
+	return explain(s.EnrollTo(s.ctx, w, held, s.bar("enrolled", len(applicants))), "enrolment stopped")
 }
 
 // onDevice makes a command whose argument is a device's name or id.
