@@ -21,7 +21,7 @@ import (
 const (
 	methodBackupHistory = "backup.history"
 
-	maxFrame = 1 << 30
+	usualFrame, maxFrame = 8 << 20, 1 << 30
 )
 
 // Backup writes all that a group had committed when it was called. It works from any node, and carries on if the leader changes.
@@ -177,10 +177,12 @@ func writeFrame(w io.Writer, body []byte) error {
 }
 
 func readFrame(r io.Reader) ([]byte, error) {
-	var frame bytes.Buffer // grows with what arrives, whatever the length claims
+	var frame bytes.Buffer // past usualFrame it grows with what arrives, whatever the length claims
 	_, err := io.CopyN(&frame, r, 4)
 	if err == nil {
-		_, err = io.CopyN(&frame, r, int64(min(binary.BigEndian.Uint32(frame.Bytes()), maxFrame))+4)
+		rest := int(min(binary.BigEndian.Uint32(frame.Bytes()), maxFrame)) + 4
+		frame.Grow(min(rest, usualFrame) + bytes.MinRead)
+		_, err = io.CopyN(&frame, r, int64(rest))
 	}
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the backup is cut short; use another copy")
