@@ -57,7 +57,7 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 func (s *Server) HandleRelayed() {
 	s.settler.Serve()
 	straysJob.Handle(s.settler, s.findStrays)
-	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
+	handleRelayed(s, enrolmentCall, s.admit, s.relayedEnrolments)
 	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
 	handleRelayed(s, editCall, s.editDevices, nil)
 	signInCall.Handle(s.cfg.Leaders, s.redeem)
