@@ -60,7 +60,7 @@ func (s *Shard) standing(position int) (State, Cause) {
 	case c.heard == 0:
 		return StateNew, CauseNeverHeard
 	case s.ledger.SureFor(a) > 0:
-	case s.timeline.Now.Sub(c.heard) > 2*s.assignment.Terms.CheckIn:
+	case s.longUnheard(c):
 		return StateFallback, CauseUnheard
 	case a.MissedPlan():
 		return StateFallback, CauseDeaf
@@ -86,6 +86,24 @@ func (s *Shard) standing(position int) (State, Cause) {
 	return state, Cause(c.about.reason)
 }
 
+func (s *Shard) longUnheard(c *contact) bool {
+	return s.timeline.Now.Sub(c.heard) > 2*s.assignment.Terms.CheckIn
+}
+
+// standingOnItsWay is [Shard.standing] for a member that has just been released, and so has no share.
+func (s *Shard) standingOnItsWay(position int) (State, Cause) {
+	switch c := &s.contacts[position]; {
+	case c.travel.suspended:
+		return StateSuspended, CauseSuspended
+	case c.heard == 0:
+		return StateNew, CauseNeverHeard
+	case s.longUnheard(c):
+		return StateFallback, CauseUnheard
+	default:
+		return StateStandby, Cause(c.about.reason)
+	}
+}
+
 // A Search asks for the members that match all of its parts. A part that is zero matches every member.
 type Search struct {
 	// Text, in lower case, is part of a name, of an id, of a tag or of the name of a program.
@@ -98,6 +116,9 @@ type Search struct {
 	From, Limit int
 	// Enrolled asks for the devices that this shard enrolled, wherever they are, in place of those that it serves. The tally is of the latter.
 	Enrolled bool `json:",omitempty"`
+	// Moving says, of the devices on their way to or from this shard, whether it is the one to count them.
+	// Between two shards neither serves a device, and shards that are read a moment apart may both.
+	Moving map[checkin.DeviceID]bool `json:",omitempty"`
 }
 
 // A Tally counts the members that match a search's text and time, whatever their state.
@@ -145,6 +166,12 @@ func (s *Shard) Search(q Search) (found Found) {
 		}
 		state, cause := s.standing(i)
 		gone := s.contacts[i].travel.presence == Gone
+		if counted, moving := q.Moving[s.contacts[i].id]; moving {
+			if counted && gone && s.roster.members[i].Revoked == 0 {
+				state, cause = s.standingOnItsWay(i)
+			}
+			gone = !counted
+		}
 		if !gone {
 			found.Tally.States[state]++
 			found.Tally.Causes[cause].Devices++
@@ -158,8 +185,9 @@ func (s *Shard) Search(q Search) (found Found) {
 		default:
 			found.Onward++
 			if len(found.Devices) < q.Limit {
-				found.Devices = append(found.Devices, s.device(i))
-				found.Next = i + 1
+				d := s.device(i)
+				d.State, d.Cause = state, cause
+				found.Devices, found.Next = append(found.Devices, d), i+1
 			}
 		}
 	}

@@ -150,3 +150,19 @@ func TestARevisionGainsNoRegionThatIsAddedLater(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryListHasAMovingHomeOnce(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("coast", 1)[0]
+		w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{h.ID}, "north"))
+		for region, end := "coast", time.Now().Add(lease); region != "north"; time.Sleep(50 * time.Millisecond) {
+			for _, filter := range []client.DeviceFilter{{Search: h.Name}, {State: "new"}} {
+				page := must(w.Devices(w.ctx, filter))
+				if len(page.Devices) != 1 || page.Matches != 1 || page.States["new"] != 1 || time.Now().After(end) {
+					w.Fatalf("%+v finds %+v", filter, page)
+				}
+				region = page.Devices[0].Region
+			}
+		}
+	})
+}

@@ -42,7 +42,7 @@ func (q *deviceQuery) search() (shard.Search, error) {
 		search.Since = unit.FromTime(q.Since)
 	}
 	// A move never changes a device's place in the whole list, so its pages have each device once.
-	search.Enrolled = q.Region == "" && search == shard.Search{}
+	search.Enrolled = q.Region == "" && search.Text == "" && search.Since == 0 && state == 0 && cause == 0
 	return search, nil
 }
 
@@ -85,10 +85,11 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 		}
 	}
 	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
+	moving := movingDevices(s.cfg.FleetConfig().Topology.Routes)
 	var asking sync.WaitGroup
 	ask := func(ctx context.Context, i, from, limit int) {
 		own := search
-		own.From, own.Limit = from, limit
+		own.From, own.Limit, own.Moving = from, limit, moving[ids[i]]
 		asking.Go(func() { found[i], errs[i] = s.cfg.Shards.Search(ctx, ids[i], own) })
 	}
 	brief, cancel := context.WithTimeout(ctx, longSummaryTimeout)
@@ -125,6 +126,23 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	}
 	moved, err := s.served(ctx, released...)
 	return reply(s.pageOf(ids, found, errs, first, moved), err)
+}
+
+// movingDevices returns each shard's [shard.Search.Moving]. A device counts in its old region until its move has ended.
+func movingDevices(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
+	moving := make(map[shard.ID]map[checkin.DeviceID]bool)
+	for _, r := range routes {
+		if r.To == 0 {
+			continue
+		}
+		for _, id := range r.Shards {
+			if moving[id] == nil {
+				moving[id] = make(map[checkin.DeviceID]bool)
+			}
+			moving[id][r.Device] = id == r.At
+		}
+	}
+	return moving
 }
 
 // pageOf joins the shards' answers. The page begins in the shard at index first.
