@@ -13,7 +13,7 @@ func rootCommand() *cobra.Command {
 	root := command.Root("prearm", "Keep a fleet of home devices armed as fast frequency reserve")
 	command.AddSection(root, "Trying it", demoCommand(), devCommand(), emulateCommand(), simCommand())
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), restoreNodeCommand(), recoverCommand(),
-		retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
+		salvageCommand(), retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
 		forecastCommand(), contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", prequalifyCommand(), telemetryCommand(),
