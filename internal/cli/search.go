@@ -51,20 +51,25 @@ device's id, name, region and state, when it was enrolled, why it offers nothing
 
 // listDevices returns one page or, if the filter has no limit, every page.
 func (s session) listDevices(filter client.DeviceFilter) ([]api.Device, error) {
-	devices, onePage := []api.Device{}, filter.Limit != 0
+	onePage := filter.Limit != 0
 	filter.Limit = cmp.Or(filter.Limit, rosterPage)
-	for {
-		page, err := s.Devices(s.ctx, filter)
-		devices = append(devices, page.Devices...)
-		if err != nil || page.Next == "" {
-			return devices, err
-		}
-		if onePage {
-			fmt.Fprintf(s.err, "%d more match: add --after %s\n", page.Matches-page.Skipped-len(devices), page.Next)
-			return devices, nil
-		}
-		filter.After = page.Next
+	page, err := s.Devices(s.ctx, filter)
+	devices, total := page.Devices, page.Matches-page.Skipped
+	if err != nil || page.Next == "" {
+		return devices, err
 	}
+	if onePage {
+		fmt.Fprintf(s.err, "%d more match: add --after %s\n", total-len(devices), page.Next)
+		return devices, nil
+	}
+	listed := s.bar("listed", total)
+	for err == nil && page.Next != "" {
+		filter.After = page.Next
+		page, err = s.Devices(s.ctx, filter)
+		devices = append(devices, page.Devices...)
+		listed(len(devices))
+	}
+	return devices, err
 }
 
 func deviceTagCommand() *cobra.Command {
