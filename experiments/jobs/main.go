@@ -23,7 +23,7 @@ var (
 	regions  = flag.Int("regions", 5, "how many regions they are in")
 	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
-	stages   = flag.String("stages", "roster,statements,revoke,backup,increment,restart,restore", "what to time after enrolling")
+	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,restore", "what to time after enrolling")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
 
@@ -51,7 +51,10 @@ func main() {
 	c := found()
 	defer c.stop()
 	all := map[string]func(){
-		"enrol": c.enrol, "roster": c.roster, "statements": c.statements, "revoke": c.revoke,
+		"enrol":  func() { c.job("enrol", "device enroll devices.csv --out credentials") },
+		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
+		"list":   func() { c.job("list devices", "device list") },
+		"roster": c.roster, "statements": c.statements, "revoke": c.revoke,
 		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore,
 	}
 	for stage := range strings.SplitSeq(strings.TrimSuffix("enrol,"+*stages, ","), ",") {
@@ -62,16 +65,12 @@ func main() {
 	}
 }
 
-// enrol also waits for what the nodes have put off, such as pair keys, so that no other job is charged for it.
-func (c *cluster) enrol() {
-	c.job("enrol", "device enroll devices.csv --out credentials")
-	c.timed("until the nodes rest", c.rest)
-}
-
 func (c *cluster) roster() {
 	c.job("status", "status")
 	c.job("show a device", "device show home-7")
-	c.job("list devices", "device list")
+	c.job("a page of 100", "device list --limit 100")
+	c.job("a page of 10,000", "device list --limit 10000")
+	c.job("search", "device list home-77 --limit 100")
 	c.job("list the newest", "device list --enrolled-since "+time.Now().UTC().Format(time.RFC3339))
 	c.job("suspend", "device suspend home-8")
 	c.job("availability", "availability")
