@@ -44,5 +44,18 @@ Each figure below is from one run, under order 1. The first three columns are `T
 
 The first is only a better bet, since two cars can rise together. The second covers every rise that goes unreported. We had guessed that it would take 3% of the contract and leave holes in a hand-over. Here it took about 1.2%, and left none.
 
-It is kept as the variant `draw-room`, and is not in the product, because the other tests of hand-overs, blocks and products were not run on it. It also has two known gaps. A region of heaters alone would have a ceiling of about 100%, so no room to refill a gap while old plans are in force.
-And the room should follow the switched load in the ceiling, which includes running responses, and be kept out of loans too. Having loads report at 2% would shrink the room to match, but released devices report at 5%.
+It is kept as the variant `draw-room`. It lost because a region of heaters alone would have a ceiling of about 100%, so no room to refill a gap while old plans are in force. It also charges for loads that cannot rise.
+
+**Chosen: room for each load to reach its rating, up to 2% of the budget in all.** The ledger sums that headroom over its ceiling, so running responses and silent homes count too. The 2% is what lies between full pay and promise 5, so it takes nothing from a fleet in calm.
+It covers every unreported rise while up to 40% of the plans are switched loads. A shard that is over its share adds the same room to its excess, so that no other share grows into it.
+
+| | before | after |
+|---|---|---|
+| `TestHarshSchedules/4110017`, which is kept | fails | passes |
+| wandering heaters, and a dip in a hand-over: the most that it got, in 12 seeds | 105.15% | 103.6% |
+| half of the heaters rise 14%, and a third of those are cut off: 4 seeds | 104.4 to 105.75% | 104.0 to 104.97% |
+| **the cost:** least reserve as 30% of the contract is handed over, with 30% of the loads unsteady, 2 seeds | 99.4 and 100% | 98.6 and 99.5% |
+
+Simulated loads that are steady draw their ratings, and cost nothing. Real ones draw less, so expect a real fleet to give up all 2%.
+
+Counting each load at its rating *in* the ceiling would have needed no margin, but a car at 6 A would then take five times its watts. Nor does a borrower keep the margin as it returns a loan. By reading, that would tie up most of the 3% that may be in transit, and its homes are in reach.

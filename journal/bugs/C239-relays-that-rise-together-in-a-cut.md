@@ -4,7 +4,7 @@
 - **Symptom.** A region of heaters alone is cut off, and every heater then draws 14% more. A dip before their leases end gets 114% of the contract, with 101% reported.
   The same holds for cars that rise by less than 6 A, and for chargers that do not report their current. Draws that wander independently seldom show it.
   One did in `TestHarshSchedules/4110017`, by 0.13%: a hand-over had filled the ceiling to 104.98%, and one car drew 4.6% over its plan, which is too little for it to report.
-  [Room for that under the ceiling](../varying-loads.md#room-under-the-ceiling) mends that seed, but is not in the product.
+  [Room for that under the ceiling](../varying-loads.md#room-under-the-ceiling) has mended that, for rises of up to 2% of the contract (`TestAHandOverLeavesRoomForSilentHeatersToDrawMore`).
 - **Cause.** A relay sheds all or nothing, promise 1 makes it shed, and no server can take another home's plan away in a cut.
 - **Test.** `virtual.TestCutOffHeatersWhoseDrawHasRisenKeepUnderTheCeiling` is expected to fail.
 - **Attempts.** See [loads whose draw varies](../varying-loads.md#relays).

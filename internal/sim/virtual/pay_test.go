@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // paidInFull settles an event, and demands a pay factor of 1.
@@ -30,9 +29,6 @@ func TestASoundFleetIsPaidInFull(t *testing.T) {
 	for seed := 1; seed <= 20 && (seed == 1 || depth.Long()); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == 8 && known.Bug(t, "C262", "event 1 is not paid in full") {
-				return
-			}
 			dip := func(at int) string {
 				return fmt.Sprintf("[%ds, 50], [%ds, 49.6], [%ds, 49.6], [%ds, 50]", at, at+1, at+6, at+7)
 			}
