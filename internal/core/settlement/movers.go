@@ -118,21 +118,21 @@ func ownerOf(visits []visit, e Event) shard.ID {
 
 // add puts a device in an extract. That has the timeline and the gaps of its first shard, which date its enrolment, and the timelines of its others.
 func (m *Movers) add(visits []visit) {
-	first, member, used := visits[0].in, *visits[0].member, 0
+	first, member, overfull := visits[0].in, *visits[0].member, false
 	var route []shard.ID
 	var timelines []timeline.Timeline
 	for _, v := range visits {
 		member.Follow(v.member, &v.in.Timeline)
-		used = max(used, v.in.Allowance[member.ID])
+		overfull = overfull || v.in.Overfull[member.ID]
 		route, timelines = append(route, v.in.Shard), append(timelines, v.in.Timeline)
 	}
 	key := fmt.Sprint(route)
 	x := m.byRoute[key]
 	if x == nil {
-		x = &shard.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Gaps: first.Gaps, Allowance: shard.Allowance{}}
+		x = &shard.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Gaps: first.Gaps, Overfull: map[checkin.DeviceID]bool{}}
 		m.Extracts, m.byRoute[key] = append(m.Extracts, x), x
 	}
-	x.Members, x.Allowance[member.ID], m.devices[member.ID] = append(x.Members, member), used, x
+	x.Members, x.Overfull[member.ID], m.devices[member.ID] = append(x.Members, member), overfull, x
 }
 
 // LeaveOut takes the movers out of a shard's own extract.

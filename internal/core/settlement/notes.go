@@ -2,7 +2,6 @@ package settlement
 
 import (
 	"slices"
-	"time"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -73,17 +72,28 @@ func (s Surroundings) Neighbours(e Event) (near Span) {
 	return near
 }
 
+// A wayBack is what equipment was set to deliver after a release.
+type wayBack struct {
+	Span
+	power unit.Watts
+}
+
+func wayBackOf(crossing unit.UTC, r *checkin.Report) wayBack {
+	released := crossing.Add(r.Duration)
+	return wayBack{Span{released, released.Add(r.Notes.WayBack)}, r.Notes.WayBackPower}
+}
+
 // endWaysBack ends each of a device's ways back at its next crossing, from which on the next report
-// counts that power. It returns the earlier event's report whose way back shows in this event's series, if any.
-func endWaysBack(placements []Placement, e Event) (earlier *checkin.Report) {
+// counts that power. It returns the earlier event's way back that shows in this event's series, if any.
+func endWaysBack(placements []Placement, e Event) (earlier wayBack) {
 	for i := range placements {
 		p := &placements[i]
-		wayBack, released := &p.Report.Notes.WayBack, p.Crossing.Add(p.Report.Duration)
+		length, released := &p.Report.Notes.WayBack, p.Crossing.Add(p.Report.Duration)
 		if i+1 < len(placements) && placements[i+1].Crossing > p.Crossing {
-			*wayBack = min(*wayBack, max(placements[i+1].Crossing.Sub(released), 0))
+			*length = min(*length, max(placements[i+1].Crossing.Sub(released), 0))
 		}
-		if p.Event != 0 && p.Event != e.ID && p.Crossing < e.Start && *wayBack > 0 && released.Add(*wayBack) > e.Shown().From {
-			earlier = &checkin.Report{Crossing: p.Crossing, Duration: p.Report.Duration, Notes: p.Report.Notes}
+		if p.Event != 0 && p.Event != e.ID && p.Crossing < e.Start && *length > 0 && released.Add(*length) > e.Shown().From {
+			earlier = wayBackOf(p.Crossing, &p.Report)
 		}
 	}
 	return earlier
@@ -92,18 +102,17 @@ func endWaysBack(placements []Placement, e Event) (earlier *checkin.Report) {
 // addWaysBack adds what a record's equipment was set to deliver after each release. No tick takes two of them.
 func (s *Series) addWaysBack(r Record) {
 	from := s.From
-	add := func(report *checkin.Report) {
-		if report != nil && report.Notes.WayBack >= time.Millisecond {
-			until := endOf(report).Add(report.Notes.WayBack)
-			first, end := s.tickFrom(max(from, endOf(report))), s.tickFrom(max(from, until))
-			s.wayBack[first] += min(report.Notes.WayBackPower, r.Rating)
-			s.wayBack[end] -= min(report.Notes.WayBackPower, r.Rating)
-			from = max(from, until)
+	add := func(w wayBack) {
+		if w.From < w.To {
+			first, end := s.tickFrom(max(from, w.From)), s.tickFrom(max(from, w.To))
+			s.wayBack[first] += min(w.power, r.Rating)
+			s.wayBack[end] -= min(w.power, r.Rating)
+			from = max(from, w.To)
 		}
 	}
 	add(r.earlier)
 	for _, report := range r.Reports {
-		add(report)
+		add(wayBackOf(report.Crossing, report))
 	}
 }
 

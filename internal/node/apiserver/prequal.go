@@ -44,7 +44,7 @@ func (s *Server) testLog(ctx context.Context, in *testLogQuery) (*body[api.TestL
 	for _, id := range region.Shards {
 		reach := settlement.ReportsFor(span)
 		query := shard.Query{From: reach.From, To: reach.To, Tests: true}
-		if err := s.settler.Slices(ctx, id, &query, func(x *shard.Extract, _ bool) { log.Add(x) }); err != nil {
+		if err := s.settler.Bundles(ctx, id, &query, log.Add); err != nil {
 			return nil, err
 		}
 	}

@@ -26,7 +26,7 @@ const (
 	floodingHome checkin.DeviceID = 1 << 40
 )
 
-func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (shard.Extract, error) {
+func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]byte, error) {
 	report := checkin.Report{Number: 1, Crossing: floodTime, Duration: time.Minute}
 	for i := range 64 {
 		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * time.Second / 2, Watts: unit.Watts(i % 2 * 5000)})
@@ -42,14 +42,14 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (sh
 		}
 	}
 	f.largest = max(f.largest, len(w.Bytes()))
-	return shard.DecodeExtract(w.Bytes())
+	return w.Bytes(), nil
 }
 
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	flooded := &floodedShard{blocks: 100}
 	s := &Settler{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}
-	x, _, err := s.slice(t.Context(), 1, shard.Query{From: floodTime, To: floodTime}, 0)
-	if err != nil {
+	var x shard.Extract
+	if err := s.Bundles(t.Context(), 1, &shard.Query{From: floodTime, To: floodTime}, x.Gather); err != nil {
 		t.Fatal(err)
 	}
 	reports := map[checkin.DeviceID]int{}

@@ -43,13 +43,13 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 }
 
 // timelineQuery asks for only the end of a shard's log, and its timeline.
-var timelineQuery = shard.Query{After: 1 << 62, Devices: noDevices, NoMembers: true}
+var timelineQuery = shard.Query{After: 1 << 62, NoMembers: true}
 
 // readMovers reads the devices that have moved to or from a shard. Routes only grow, so the present ones name every shard that had them.
 func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID) (*settlement.Movers, error) {
 	routes := s.FleetConfig().Topology.Routes
 	partners := routes.Partners(id)
-	own := make([][]shard.Extract, len(r.Joint))
+	extracts := make([]shard.Extract, len(r.Joint))
 	var reading errgroup.Group
 	reading.SetLimit(workers())
 	for i, cut := range r.Joint {
@@ -58,14 +58,11 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 		}
 		q := queryFor(r, cut)
 		q.Movers, q.From, q.To = true, q.From.Add(-contextMargin), q.To.Add(contextMargin)
-		reading.Go(func() error {
-			return s.Slices(ctx, cut.Shard, &q, func(x *shard.Extract, _ bool) { own[i] = append(own[i], *x) })
-		})
+		reading.Go(func() error { return s.Bundles(ctx, cut.Shard, &q, extracts[i].Gather) })
 	}
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
-	extracts := slices.Concat(own...)
 	// A shard has had a device only if the fleet group sent it there, and the shard that enrolled it has let it go, or has forgotten it.
 	settlement.DropStays(extracts, func(in *shard.Extract, device checkin.DeviceID) bool {
 		return !slices.Contains(routes.Of(device).Shards, in.Shard)
@@ -87,11 +84,17 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 	return r.GatherMovers(id, extracts), nil
 }
 
-// Standing is [Settler.Slices], less the reports that other shards have withdrawn.
+// Standing is [Settler.Bundles], less the reports that other shards have withdrawn.
 func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
 	var failure error
-	err := s.Slices(ctx, id, &q, func(x *shard.Extract, _ bool) {
-		if failure = cmp.Or(failure, s.DropWithdrawnElsewhere(ctx, x, q)); failure == nil {
+	elsewhere := sync.OnceValues(func() (withdrawn, error) { return s.withdrawnElsewhere(ctx, id, q) })
+	err := s.Bundles(ctx, id, &q, func(x *shard.Extract) {
+		if len(x.Reports) > 0 {
+			var w withdrawn
+			w, failure = elsewhere()
+			x.Drop(w.withdrawals, w.own)
+		}
+		if failure == nil {
 			visit(x)
 		}
 	})
@@ -103,46 +106,62 @@ func (s *Settler) DropWithdrawnElsewhere(ctx context.Context, x *shard.Extract, 
 	if len(x.Reports) == 0 {
 		return nil
 	}
-	var own shard.Journeys
-	var withdrawals []shard.Filed
+	w, err := s.withdrawnElsewhere(ctx, x.Shard, q)
+	x.Drop(w.withdrawals, w.own)
+	return err
+}
+
+// withdrawn is what [shard.Extract.Drop] needs.
+type withdrawn struct {
+	withdrawals []shard.Filed
+	own         shard.Journeys
+}
+
+func (s *Settler) withdrawnElsewhere(ctx context.Context, own shard.ID, q shard.Query) (w withdrawn, _ error) {
 	q.Movers, q.NoParts, q.Through = true, true, 0
-	for _, id := range s.FleetConfig().Topology.Routes.Partners(x.Shard) {
+	for _, id := range s.FleetConfig().Topology.Routes.Partners(own) {
 		err := s.eachPage(ctx, id, q, func(page *shard.Extract) {
 			journeys := page.Journeys()
-			if id == x.Shard {
-				own = journeys
+			if id == own {
+				w.own = journeys
 			}
-			for _, w := range page.Parts {
-				withdrawals = append(withdrawals, journeys.Along(w))
+			for _, part := range page.Parts {
+				w.withdrawals = append(w.withdrawals, journeys.Along(part))
 			}
 		})
 		if err != nil {
-			return err
+			return withdrawn{}, err
 		}
 	}
-	x.Drop(withdrawals, own)
-	return nil
+	return w, nil
 }
 
-// addOtherEras lets an extract date the reports that moved devices had dated by their earlier shards.
-func (s *Settler) addOtherEras(ctx context.Context, x *shard.Extract) error {
+// otherEras are the timelines of the shards that have been asked for them.
+type otherEras struct {
+	asked     []shard.ID
+	timelines []timeline.Timeline
+}
+
+// add lets the answer to q date the reports that moved devices had dated by their earlier shards.
+func (o *otherEras) add(ctx context.Context, s *Settler, q shard.Query, x *shard.Extract) error {
+	if !q.NoMembers || q.After != 0 || q.Movers { // a statement goes by its joint cuts instead
+		return nil
+	}
 	routes := s.FleetConfig().Topology.Routes
-	asked := []shard.ID{x.Shard}
-	var others []timeline.Timeline
 	for i := 0; i < len(x.Reports) && routes != nil; i++ {
 		if f := &x.Reports[i]; !x.Timeline.Has(f.Report.Dating.Era) {
 			for _, id := range routes.Of(f.Device).Shards {
-				if slices.Contains(asked, id) {
+				if id == x.Shard || slices.Contains(o.asked, id) {
 					continue
 				}
-				other, err := s.Shards.Extract(ctx, id, timelineQuery)
+				other, err := s.ExtractPage(ctx, id, timelineQuery)
 				if err != nil {
 					return err
 				}
-				asked, others = append(asked, id), append(others, other.Timeline)
+				o.asked, o.timelines = append(o.asked, id), append(o.timelines, other.Timeline)
 			}
 		}
 	}
-	x.Timeline = x.Timeline.Beside(others)
+	x.Timeline = x.Timeline.Beside(o.timelines)
 	return nil
 }

@@ -28,7 +28,7 @@ type holdings map[shard.ID]holding
 
 func (holdings) LastKnown(shard.ID) (shard.Summary, bool) { return shard.Summary{}, false }
 
-func (all holdings) Extract(_ context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+func (all holdings) Extract(_ context.Context, id shard.ID, q shard.Query) ([]byte, error) {
 	const index = 5
 	h, x := all[id], shard.Extract{Through: cmp.Or(q.Through, index)}
 	if q.Movers {
@@ -40,10 +40,10 @@ func (all holdings) Extract(_ context.Context, id shard.ID, q shard.Query) (shar
 	w := shard.NewExtractWriter(q, x)
 	for i := 0; i < len(h.reports) && q.After < index; i++ {
 		if err := w.Add(index, h.reports[i].Append(wire.Fixed(nil, mover))); err != nil {
-			return x, err
+			return nil, err
 		}
 	}
-	return shard.DecodeExtract(w.Bytes())
+	return w.Bytes(), nil
 }
 
 // Promises 4, 9 and 10.

@@ -1,8 +1,8 @@
 package settler
 
 import (
+	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -45,8 +45,6 @@ type portion struct {
 	// Rows are in the task's format, and compressed.
 	Rows []byte `json:",omitempty"`
 
-	// sliced says that the records came in several slices.
-	sliced bool
 	// movers are left out of the shard's own reports. moved are the records of those that it had when the event began.
 	movers *settlement.Movers
 	moved  []*settlement.Folded
@@ -66,29 +64,14 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 		p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
 		return p, err
 	}
-	var parts [][]settlement.Row
+	var rows bytes.Buffer
 	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
-		parts = append(parts, settlement.Rows(r, t.Region, records, s.FleetConfig().Envelope.Side))
+		t.Format.Encode(&rows, settlement.Rows(r, t.Region, records, s.FleetConfig().Envelope.Side))
 	})
-	rows := slices.Concat(parts...)
-	if err == nil && p.sliced {
-		rows, err = s.sorted(ctx, p.Cut, rows)
-	}
 	if err == nil {
-		p.Rows = s2.Encode(nil, t.Format.Encode(rows))
+		p.Rows = s2.Encode(nil, rows.Bytes())
 	}
 	return p, err
-}
-
-// sorted puts the rows of a cut in order of enrolment.
-func (s *Settler) sorted(ctx context.Context, cut settlement.Cut, rows []settlement.Row) ([]settlement.Row, error) {
-	roster, err := s.roster(ctx, cut.Shard, cut.Through)
-	position := make(map[string]int, len(roster))
-	for i := range roster {
-		position[roster[i].ID.String()] = i
-	}
-	slices.SortStableFunc(rows, func(a, b settlement.Row) int { return position[a.Device] - position[b.Device] })
-	return rows, err
 }
 
 // queryFor asks for the reports of a revision's event, in one of its cuts.
@@ -148,31 +131,39 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 	for _, f := range p.moved {
 		finish(f)
 	}
-	if p.sliced = whole == nil; !p.sliced {
-		finish(whole)
-		return nil
+	if whole == nil {
+		return s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) { finish(r.Fold(p.movers.LeaveOut(x))) })
 	}
-	return s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, _ bool) { finish(r.Fold(p.movers.LeaveOut(x))) })
+	for i, f := range whole {
+		finish(f)
+		whole[i] = nil
+	}
+	return nil
 }
 
-// count tallies a shard's records. It returns them too, if they came in one slice.
-func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole *settlement.Folded, err error) {
+// count tallies a shard's records. It returns them too, unless they take too much memory.
+func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole []*settlement.Folded, err error) {
 	tally = r.NewTally()
 	for _, f := range p.moved {
 		tally.Add(f)
 	}
-	err = s.Slices(ctx, p.Cut.Shard, &q, func(x *shard.Extract, more bool) {
-		p.Cut.Through, p.Cut.FirstMinute = x.Through, x.FirstMinute(q)
-		if r.IsJoint(p.Cut.Shard) {
-			p.Cut.FirstMinute -= int64(contextMargin / time.Minute) // its movers are read with that margin
+	bundles, held := 0, 0
+	err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) {
+		if bundles++; bundles == 1 {
+			p.Cut.Through, p.Cut.FirstMinute = x.Through, x.FirstMinute(q)
 		}
 		folded := r.Fold(p.movers.LeaveOut(x))
 		tally.Add(folded)
-		q.NoParts = q.NoParts || more // the records will be folded again, and counting needs no power
 		if !q.NoParts {
-			whole = folded
+			whole, held = append(whole, folded), held+folded.Detach()
+		}
+		if held > s.room() {
+			whole, q.NoParts = nil, true // the records will be folded again, and counting needs no power
 		}
 	})
+	if r.IsJoint(p.Cut.Shard) {
+		p.Cut.FirstMinute -= int64(contextMargin / time.Minute) // its movers are read with that margin
+	}
 	return tally, whole, err
 }
 

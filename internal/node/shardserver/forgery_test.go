@@ -112,7 +112,11 @@ func (c *cluster) send(batch shard.Batch) (replies []checkin.Reply) {
 }
 
 func (c *cluster) saved() []shard.Filed {
-	x, err := c.gateway.Extract(c.t.Context(), theShard, shard.Query{To: c.gateway.Time()})
+	page, err := c.gateway.Extract(c.t.Context(), theShard, shard.Query{To: c.gateway.Time()})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	x, err := shard.DecodeExtract(page)
 	c.must(err)
 	return x.Reports
 }
