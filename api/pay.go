@@ -8,11 +8,22 @@ import (
 
 // A Month is what was sold, held and delivered in one of the market's months, so far. A figure that cannot be known is null.
 type Month struct {
-	From     time.Time    `json:"from"`
-	To       time.Time    `json:"to" doc:"The month's end, or now if that is sooner."`
-	TimeZone string       `json:"time_zone"`
-	Hours    []RegionHour `json:"hours"`
-	Events   []MonthEvent `json:"events" doc:"Those that began in it."`
+	From     time.Time     `json:"from"`
+	To       time.Time     `json:"to" doc:"The month's end, or now if that is sooner."`
+	TimeZone string        `json:"time_zone"`
+	Regions  []RegionMonth `json:"regions"`
+	Hours    []RegionHour  `json:"hours"`
+	Events   []MonthEvent  `json:"events" doc:"Those that began in it."`
+}
+
+// A RegionMonth adds up one region's hours. A sum is null if any hour's figure is.
+type RegionMonth struct {
+	Region    string   `json:"region"`
+	Products  []string `json:"products"`
+	Sold      *int64   `json:"sold_wh"`
+	Held      int64    `json:"held_wh"`
+	Delivered *int64   `json:"delivered_mj"`
+	Payable   *int64   `json:"payable_wh"`
 }
 
 // A RegionHour is one region's part of one hour. Capacity is in watt-hours: a megawatt for the whole hour is 1,000,000.

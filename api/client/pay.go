@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"net/url"
 
 	"prearm/api"
@@ -15,6 +17,11 @@ func (c *Client) Month(ctx context.Context, month string) (api.Month, error) {
 // Holders returns a page of a region's homes, with what each held in a month.
 func (c *Client) Holders(ctx context.Context, month, region, after string) (api.HoldersPage, error) {
 	return fetch[api.HoldersPage](ctx, c, get("/v1/months/"+url.PathEscape(month)+"/homes?"+url.Values{"region": {region}, "after": {after}}.Encode()))
+}
+
+// Energy returns a CSV file of each home's energy in a month's statements. The caller must close it, and add up the rows of one home.
+func (c *Client) Energy(ctx context.Context, month string) (io.ReadCloser, error) {
+	return c.Open(ctx, http.MethodGet, "/v1/months/"+url.PathEscape(month)+"/energy.csv")
 }
 
 // Telemetry returns what a grid operator watches.

@@ -11,20 +11,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
-	"prearm/api/client"
 	"prearm/internal/core/pay"
 	"prearm/protocol/checkin"
 )
-
-// eventsAtOnce is how many statements' records are read together.
-const eventsAtOnce = 2
 
 func payCommand() *cobra.Command {
 	var out string
@@ -51,15 +45,6 @@ Settle the month's events first. A figure that cannot be known is left empty.`,
 	return cmd
 }
 
-func regionsOf(m *api.Month) (regions []string) {
-	for _, h := range m.Hours {
-		if h.From.Equal(m.From) {
-			regions = append(regions, h.Region)
-		}
-	}
-	return regions
-}
-
 // scaled writes a figure in a larger unit, or the given text if it is not known.
 func scaled[T int64 | float64](figure *T, unit float64, decimals int, unknown string) string {
 	if figure == nil {
@@ -71,10 +56,9 @@ func scaled[T int64 | float64](figure *T, unit float64, decimals int, unknown st
 func printMonth(t table, m *api.Month) {
 	t.line("from %s to %s, by the clocks of %s\n", when(m.From), when(m.To), m.TimeZone)
 	t.row("REGION", "SOLD MW·H", "HELD", "PAYABLE", "DELIVERED KWH")
-	for _, region := range regionsOf(m) {
+	for _, sum := range m.Regions {
 		const unknown = "UNKNOWN"
-		sum := pay.Sum(m.Hours, region)
-		t.row(region, scaled(sum.Sold, 1e6, 3, unknown), scaled(sum.Held, 1e6, 3, unknown), scaled(sum.Payable, 1e6, 3, unknown), scaled(sum.Delivered, 3.6e9, 2, unknown))
+		t.row(sum.Region, scaled(sum.Sold, 1e6, 3, unknown), scaled(&sum.Held, 1e6, 3, unknown), scaled(sum.Payable, 1e6, 3, unknown), scaled(sum.Delivered, 3.6e9, 2, unknown))
 	}
 	var unsettled, open []uint64
 	for _, e := range m.Events {
@@ -117,7 +101,8 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 		}
 	}), write("-homes.csv", func(row func(...string)) {
 		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j")
-		for _, region := range regionsOf(m) {
+		for _, sum := range m.Regions {
+			region := sum.Region
 			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
 				device := h.ID.String()
 				if h == (pay.Home{}) {
@@ -132,7 +117,8 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 // homesOf returns each region's. It keeps one line for each home, however many events there were.
 func (s session) homesOf(m *api.Month, month string) (map[string]pay.Homes, error) {
 	homes := make(map[string]pay.Homes)
-	for _, region := range regionsOf(m) {
+	for _, sum := range m.Regions {
+		region := sum.Region
 		homes[region] = make(pay.Homes)
 		for after, more := "", true; more; {
 			page, err := s.Holders(s.ctx, month, region, after)
@@ -145,34 +131,29 @@ func (s session) homesOf(m *api.Month, month string) (map[string]pay.Homes, erro
 			after, more = page.Next, page.Next != ""
 		}
 	}
-	var mu sync.Mutex
-	reading, ctx := errgroup.WithContext(s.ctx)
-	reading.SetLimit(eventsAtOnce)
-	for _, e := range slices.DeleteFunc(slices.Clone(m.Events), func(e api.MonthEvent) bool { return e.Revision == 0 }) {
-		reading.Go(func() error {
-			records, w := io.Pipe()
-			defer records.Close()
-			go func() { w.CloseWithError(s.Export(ctx, e.Event, e.Revision, client.RecordsCSV, w)) }()
-			return readEnergy(records, func(region string, h pay.Home) {
-				mu.Lock()
-				defer mu.Unlock()
-				if own := homes[region]; own != nil {
-					own.Add(h)
-				}
-			})
-		})
+	energy, err := s.Energy(s.ctx, month)
+	if err != nil {
+		return nil, err
 	}
-	return homes, reading.Wait()
+	defer energy.Close()
+	delivered := map[string]int64{}
+	err = readEnergy(energy, func(region string, h pay.Home) {
+		if own := homes[region]; own != nil {
+			own.Add(h)
+			delivered[region] += h.Delivered
+		}
+	})
+	if err == nil && slices.ContainsFunc(m.Regions, func(r api.RegionMonth) bool { return r.Delivered != nil && *r.Delivered != delivered[r.Region] }) {
+		err = errors.New("the homes' energy does not add up to the hours', as when a statement is revised meanwhile: try again")
+	}
+	return homes, err
 }
 
-// readEnergy visits the records of a statement that have any energy.
+// readEnergy visits the rows of a month's energy.
 func readEnergy(records io.Reader, visit func(region string, h pay.Home)) error {
-	file := csvInput{name: "a statement's records", keepsNoLines: true}
+	file := csvInput{name: "the month's energy", keepsNoLines: true}
 	err := file.read(records, []column{headed("device"), headed("name"), headed("region"), headed("energy_j")}, func(cells []string) error {
 		joules, err := strconv.ParseFloat(cells[3], 64)
-		if cells[3] == "" || joules == 0 && err == nil {
-			return nil
-		}
 		var id checkin.DeviceID
 		if err = errors.Join(err, id.UnmarshalText([]byte(cells[0]))); err == nil {
 			visit(cells[2], pay.Home{ID: id, Name: strings.Clone(cells[1]), Delivered: int64(math.Round(joules * 1000))})

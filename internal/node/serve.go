@@ -11,8 +11,14 @@ import (
 	"syscall"
 	"time"
 
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/shard"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/console"
+	"prearm/internal/node/nodedir"
+	"prearm/internal/node/settler"
 )
 
 const (
@@ -65,9 +71,23 @@ func (n *Node) serveAPI(listener net.Listener) error {
 	return nil
 }
 
+// earningsFiles returns the node's, and offers them to its peers.
+func (n *Node) earningsFiles() *settler.EarningsFiles {
+	files := settler.NewEarningsFiles(n.folder.Disk, n.folder.Path(nodedir.EarningsDir), func(id shard.ID) (others []rpc.Callee) {
+		for _, seat := range n.topology().Seats(topology.GroupID(id)) {
+			if seat != n.self.ID && n.mesh.Reachable(seat) {
+				others = append(others, n.mesh.Peer(seat))
+			}
+		}
+		return others
+	})
+	mesh.Handle(n.mesh, settler.EarningsMethod, files.Serve)
+	return files
+}
+
 func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
-		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
+		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n, Earnings: n.earningsFiles(),
 		FleetConfig: n.FleetConfig, HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
 		Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing, ClientSecret: os.Getenv("PREARM_OIDC_CLIENT_SECRET"),
 	})

@@ -21,19 +21,13 @@ type Sums struct {
 
 // Sum adds up a region's hours.
 func Sum(hours []api.RegionHour, region string) Sums {
-	plus := func(a, b *int64) *int64 {
-		if a == nil || b == nil {
-			return nil
-		}
-		return new(*a + *b)
-	}
-	s := Sums{new(int64), new(int64), new(int64), new(int64)}
-	for _, h := range hours {
-		if h.Region == region {
-			s = Sums{plus(s.Sold, h.Sold), plus(s.Held, &h.Held), plus(s.Payable, h.Payable), plus(s.Delivered, h.Delivered)}
+	sum := api.RegionMonth{Sold: new(int64), Delivered: new(int64), Payable: new(int64)}
+	for i := range hours {
+		if hours[i].Region == region {
+			addHour(&sum, &hours[i])
 		}
 	}
-	return s
+	return Sums{sum.Sold, &sum.Held, sum.Payable, sum.Delivered}
 }
 
 // A Home is what is known of one in a region's month: the watt-seconds that it was seen to hold, and the millijoules in its records.

@@ -4,6 +4,7 @@ package pay
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"prearm/api"
@@ -18,9 +19,10 @@ const millisPerHour = int64(time.Hour / time.Millisecond)
 
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
 func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]shard.PeriodFloor) api.Month {
-	m := api.Month{From: span.From.Time(), To: span.To.Time(), Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
+	m := api.Month{From: span.From.Time(), To: span.To.Time(), Regions: []api.RegionMonth{}, Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
 	held := make([]map[unit.UTC]int64, len(regions))
 	for i, region := range regions {
+		m.Regions = append(m.Regions, api.RegionMonth{Region: region.Name, Products: []string{}, Sold: new(int64), Delivered: new(int64), Payable: new(int64)})
 		held[i] = make(map[unit.UTC]int64)
 		for _, id := range region.Shards {
 			for _, floor := range floors[id] {
@@ -30,13 +32,17 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 	}
 	for from := span.From; from < span.To; from = from.Add(time.Hour) {
 		hour, rows := settlement.Span{From: from, To: min(from.Add(time.Hour), span.To)}, make([]api.RegionHour, len(regions))
+		sales, events := salesIn(books.Sales, hour), eventsIn(books.Events, hour)
 		for i, region := range regions {
 			row := &rows[i]
 			*row = api.RegionHour{From: from.Time(), Region: region.Name, Held: held[i][from] / millisPerHour}
-			row.Products, row.Sold = sold(books.Sales, region.Name, hour)
-			row.Delivered, row.Factor = performed(books.Events, region, hour)
+			row.Products, row.Sold = sold(sales, region.Name, hour)
+			row.Delivered, row.Factor = performed(events, region, hour)
 		}
 		findPayable(rows)
+		for i := range rows {
+			addHour(&m.Regions[i], &rows[i])
+		}
 		m.Hours = append(m.Hours, rows...)
 	}
 	for i := range books.Events {
@@ -45,6 +51,48 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		}
 	}
 	return m
+}
+
+func addHour(sum *api.RegionMonth, h *api.RegionHour) {
+	sum.Sold, sum.Held, sum.Delivered, sum.Payable = plus(sum.Sold, h.Sold), sum.Held+h.Held, plus(sum.Delivered, h.Delivered), plus(sum.Payable, h.Payable)
+	for _, name := range h.Products {
+		if !slices.Contains(sum.Products, name) {
+			sum.Products = append(sum.Products, name)
+		}
+	}
+}
+
+// plus adds to a sum, which is not known if either is not.
+func plus(sum, more *int64) *int64 {
+	if sum == nil || more == nil {
+		return nil
+	}
+	*sum += *more
+	return sum
+}
+
+// Statements returns the revisions whose energy a span's hours count.
+func Statements(span settlement.Span, books *fleet.Month) (revisions []*settlement.Revision) {
+	for i := range books.Events {
+		if c := &books.Events[i]; c.Event.Crossing >= span.From && settled(c).Number != 0 {
+			revisions = append(revisions, settled(c))
+		}
+	}
+	return revisions
+}
+
+func salesIn(sales []settlement.Sale, hour settlement.Span) []settlement.Sale {
+	from := func(t unit.UTC) int { return sort.Search(len(sales), func(i int) bool { return sales[i].From >= t }) }
+	return sales[max(from(hour.From+1)-1, 0):from(hour.To)]
+}
+
+func eventsIn(events []fleet.Case, hour settlement.Span) (meeting []*fleet.Case) {
+	for i := range events {
+		if e := &events[i].Event; e.Crossing < hour.To && e.End >= hour.From {
+			meeting = append(meeting, &events[i])
+		}
+	}
+	return meeting
 }
 
 func sold(sales []settlement.Sale, region string, hour settlement.Span) (products []string, wattHours *int64) {
@@ -78,14 +126,10 @@ func settled(c *fleet.Case) *settlement.Revision {
 	return new(settlement.Revision)
 }
 
-func performed(events []fleet.Case, region topology.Region, hour settlement.Span) (millijoules *int64, factor *float64) {
+func performed(events []*fleet.Case, region topology.Region, hour settlement.Span) (millijoules *int64, factor *float64) {
 	millijoules, factor = new(int64), new(1.0)
-	for i := range events {
-		e := &events[i].Event
-		if e.Crossing >= hour.To || e.End < hour.From {
-			continue
-		}
-		r := settled(&events[i])
+	for _, c := range events {
+		e, r := &c.Event, settled(c)
 		if k, known := r.FactorOf(region.Name); !known {
 			factor = nil
 		} else if factor != nil {

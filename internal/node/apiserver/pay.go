@@ -19,6 +19,10 @@ import (
 func (s *Server) payRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}", id: "get-month", summary: "See what each region sold, held and delivered in each hour of a month"}, s.month)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}/homes", id: "list-holders", summary: "See what each of a region's homes held in a month"}, s.holders)
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/months/{month}/energy.csv", id: "export-energy", summary: "Export each home's energy in a month's statements; add up the rows of one home",
+		media: csvMedia, timeout: longTimeout, gate: s.exports,
+	}, s.exportEnergy)
 }
 
 // MonthPath names a month in a route.
@@ -34,26 +38,40 @@ func (p MonthPath) parse() (shard.Month, error) {
 	return shard.MonthOf(t), nil
 }
 
-func (s *Server) month(ctx context.Context, in *MonthPath) (*body[api.Month], error) {
+// booksOf returns a month so far, and what the books hold of it.
+func (s *Server) booksOf(ctx context.Context, in MonthPath) (span settlement.Span, books fleet.Month, _ error) {
 	month, err := in.parse()
+	if err != nil {
+		return span, books, err
+	}
+	months := s.cfg.FleetConfig().Months
+	if span = (settlement.Span{From: months.Start(month), To: min(months.Start(month+1), s.now())}); span.To <= span.From {
+		return span, books, invalid("%s has not begun", in.Month)
+	}
+	books, err = s.cfg.Fleet.Month(ctx, span)
+	return span, books, err
+}
+
+type monthQuery struct {
+	MonthPath
+	Bare bool `query:"bare" doc:"Leave out the hours."`
+}
+
+func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], error) {
+	span, books, err := s.booksOf(ctx, in.MonthPath)
 	if err != nil {
 		return nil, err
 	}
 	config := s.cfg.FleetConfig()
-	span := settlement.Span{From: config.Months.Start(month), To: min(config.Months.Start(month+1), s.now())}
-	if span.To <= span.From {
-		return nil, invalid("%s has not begun", in.Month)
-	}
-	books, err := s.cfg.Fleet.Month(ctx, span)
-	if err != nil {
-		return nil, err
-	}
 	floors, err := s.floors(ctx, config.Topology.Shards(), books.Floors)
 	if err != nil {
 		return nil, err // a sum without that shard would look like a shortfall
 	}
 	m := pay.Month(span, config.Topology.Regions, &books, floors)
 	m.TimeZone = cmp.Or(config.TimeZone, "UTC")
+	if in.Bare {
+		m.Hours = m.Hours[:0]
+	}
 	return reply(m, nil)
 }
 

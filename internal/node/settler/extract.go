@@ -80,12 +80,18 @@ func (s *Settler) refuseUndated(ctx context.Context, id shard.ID, through uint64
 	if undated == 0 {
 		return nil
 	}
-	roster, err := s.ExtractPage(ctx, id, shard.Query{Through: through, After: through})
-	if err != nil || 2*undated <= len(roster.Members) {
+	homes, err := s.roster(ctx, id, through)
+	if err != nil || 2*undated <= len(homes) {
 		return err
 	}
 	return fmt.Errorf("most homes of shard %d have over %d reports that may be of that time, since %w: "+
 		"say how far cluster time was out in all of that period, with prearm clock link", id, maxUndated, ErrUndated)
+}
+
+// roster returns a shard's members as of a log entry, in order of enrolment.
+func (s *Settler) roster(ctx context.Context, id shard.ID, through uint64) ([]shard.Member, error) {
+	x, err := s.ExtractPage(ctx, id, shard.Query{Through: through, After: through})
+	return x.Members, err
 }
 
 // eachPage visits the pages of the answer to a query, as they were saved.

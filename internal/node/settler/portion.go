@@ -45,6 +45,7 @@ type portion struct {
 	// Rows are in the task's format, and compressed.
 	Rows []byte `json:",omitempty"`
 
+	earnings settlement.PackedEarnings
 	// movers are left out of the shard's own reports. moved are the records of those that it had when the event began.
 	movers *settlement.Movers
 	moved  []*settlement.Folded
@@ -62,6 +63,9 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 			turnout.Add(r, records)
 		})
 		p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
+		if err == nil {
+			s.Earnings.keep(claimOf(r, p.Cut), p.earnings, s.FleetConfig().Retention.Before)
+		}
 		return p, err
 	}
 	var rows bytes.Buffer
@@ -98,7 +102,13 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 	for _, x := range p.movers.Extracts {
 		p.moved = append(p.moved, r.Fold(x))
 	}
-	err := s.fill(ctx, r, &p, queryFor(r, cut), keep)
+	var earnings settlement.Earnings
+	err := s.fill(ctx, r, &p, queryFor(r, cut), func(records []settlement.Record) {
+		earnings = earnings.With(records)
+		keep(records)
+	})
+	p.earnings = earnings.Pack()
+	p.Cut.Earnings = p.earnings.Sum()
 	return p, err
 }
 

@@ -11,13 +11,13 @@ function shifted(month, months) {
   return new Date(first.setUTCMonth(first.getUTCMonth() + months)).toISOString().slice(0, 7);
 }
 
-/** The sum of a figure, or NaN if any hour's is not known. @param {any[]} hours @param {string} name */
-const sum = (hours, name) => hours.reduce((total, hour) => total + (hour[name] ?? NaN), 0);
+/** The sum of a figure, or NaN if any region's is not known. @param {any[]} regions @param {string} name */
+const sum = (regions, name) => regions.reduce((total, region) => total + (region[name] ?? NaN), 0);
 
 export function monthPanel({ watch, follow, argument }) {
   const current = toInput(watch.now).slice(0, 7);
   const month = argument ?? current;
-  const books = follow(() => get(`v1/months/${month}`), 60);
+  const books = follow(() => get(`v1/months/${month}?bare=true`), 60);
   const [links, body] = [el("nav.buttons"), el("div.scroll.stack", { id: "month" })];
   const node = panel(".wide", "The month", "", links, body);
   fill(links, [-1, 0, 1].map((months) => shifted(month, months)).filter((other) => other <= current)
@@ -30,18 +30,17 @@ export function monthPanel({ watch, follow, argument }) {
   return { node, update };
 }
 
-function monthTable({ hours, events }) {
-  const scale = powerScale(sum(hours, "held_wh"));
+function monthTable({ regions, events }) {
+  const scale = powerScale(sum(regions, "held_wh"));
   const cell = (text) => el(`span.${text === UNKNOWN ? "stale" : ""}`, text);
   const row = (name, own) => [
-    name, [...new Set(own.flatMap((hour) => hour.products ?? []))].join(", "),
+    name, [...new Set(own.flatMap((region) => region.products))].join(", "),
     ...["sold_wh", "held_wh", "payable_wh"].map((figure) => cell(scale.text(sum(own, figure)))), cell(fixed(sum(own, "delivered_mj") / 3.6e9, 1)),
   ];
-  const regions = [...new Set(hours.map((hour) => hour.region))];
   const open = events?.filter((event) => !event.closed) ?? [];
   return [
     open.length > 0 && el("p.note", "These figures may change, with ", el("a", { href: "#/events" }, plural(open.length, "statement")), " not yet closed."),
     table(["Region", "<Products", `Sold, ${scale.unit}h`, "Held", "Payable", "Delivered, kWh"],
-      [row("all", hours), ...regions.map((name) => row(el("span.quiet", name), hours.filter((hour) => hour.region === name)))]),
+      [row("all", hours), ...regions.map((own) => row(el("span.quiet", own.region), [own]))]),
   ];
 }
