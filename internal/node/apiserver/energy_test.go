@@ -1,0 +1,59 @@
+package apiserver_test
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"prearm/internal/node/nodedir"
+	"prearm/protocol/checkin"
+)
+
+// addEnergy adds a file's joules to each device's, by its id, name and region.
+func addEnergy(sums map[string]float64, file io.ReadCloser) map[string]float64 {
+	defer file.Close()
+	rows := must(csv.NewReader(file).ReadAll())
+	for _, row := range rows[1:] {
+		cell := func(name string) string { return row[slices.Index(rows[0], name)] }
+		if joules, _ := strconv.ParseFloat(cell("energy_j"), 64); joules != 0 {
+			sums[cell("device")+" "+cell("name")+" "+cell("region")] += joules
+		}
+	}
+	return sums
+}
+
+func TestAMonthsEnergyIsThatOfItsLatestRevisionsRecords(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes, want := w.armedFleet(), map[string]float64{}
+		for event := uint64(1); event <= 2; event++ {
+			crossing := w.dip()
+			for i, h := range homes {
+				if w.checkIn(h, h.report(checkin.ReportNumber(event), crossing)); i == len(homes)/2 {
+					must(w.Settle(w.ctx, event))
+				}
+			}
+			path := fmt.Sprintf("/v1/events/%d/statements/%d/records.csv", event, must(w.Settle(w.ctx, event)).Revision)
+			addEnergy(want, must(w.Open(w.ctx, http.MethodGet, path)))
+			w.live(homes, lease)
+		}
+		check := func(when string) {
+			if got := addEnergy(map[string]float64{}, must(w.At(4).Energy(w.ctx, time.Now().Format("2006-01")))); len(got) == 0 || !maps.Equal(got, want) {
+				w.Errorf("%s, the month has %v, and its statements %v", when, got, want)
+			}
+		}
+		check("at first")
+		w.stop(1, 2)
+		time.Sleep(10 * time.Second)
+		check("without two nodes")
+		for n := 1; n <= 5; n++ {
+			w.ok(w.bench.Disk.RemoveAll(fmt.Sprintf("%s/n%d/data/%s", folder, n, nodedir.EarningsDir)))
+		}
+		check("without any node's earnings")
+	})
+}
