@@ -36,7 +36,6 @@ const (
 const (
 	maxStubs        = checkin.MaxReports
 	maxFingerprints = 42
-	fingerprintStep = 6
 )
 
 // leastRedating is how far two dates of a report may miss each other, and still be taken for the same.
@@ -108,9 +107,9 @@ func Repeats(r, earlier *checkin.Report) bool {
 
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
-	// stubs are those of the latest, and fingerprints of those before them; each oldest first.
-	stubs        stubList
-	fingerprints []uint64
+	stubs stubPlace
+	// highest is the highest number of any, so a report with a higher one is new.
+	highest checkin.ReportNumber
 	// count is the highest report number saved. It rises by at most one with each report, so that a
 	// forged number cannot make it jump.
 	count checkin.ReportNumber
@@ -124,34 +123,26 @@ type filing struct {
 	lastPart uint32
 }
 
-// holds reports whether a report is known to be saved. The boot that made it may go back to a date
-// that was withdrawn, after a second theft. Any other boot that sends such a date has it from an old disk.
-func (f *filing) holds(r *checkin.Report, boot checkin.Nonce) bool {
-	stubs := f.stubs.of(r.ID())
-	for _, latest := range slices.Backward(stubs) {
-		if r.Nonce == boot && latest.stub == stubOf(r) {
-			return latest.covers(r)
-		}
+// holds reports whether a report is known to be saved.
+func (f *filing) holds(st *stubStore, r *checkin.Report, boot checkin.Nonce) bool {
+	return r.Number <= f.highest && st.holds(f.stubs, r, boot)
+}
+
+// namesakes returns the stubs that have a report's id.
+func (f *filing) namesakes(st *stubStore, r *checkin.Report) []datedStub {
+	if r.Number > f.highest {
+		return nil
 	}
-	return slices.ContainsFunc(stubs, func(saved datedStub) bool { return saved.covers(r) }) ||
-		len(f.fingerprints) > 0 && slices.Contains(f.fingerprints, stubOf(r).fingerprint())
+	return st.recall(f.stubs).stubs.of(r.ID())
 }
 
 // add notes that a report has been saved.
-func (f *filing) add(r *checkin.Report) {
+func (f *filing) add(st *stubStore, r *checkin.Report) {
 	if r.Number > f.count {
 		f.count++
 	}
-	if len(f.fingerprints) >= maxFingerprints {
-		f.fingerprints = slices.Delete(f.fingerprints, 0, 1)
-	}
-	if f.stubs.len() >= maxStubs {
-		if n := len(f.fingerprints); n == cap(f.fingerprints) { // to double it would waste up to half
-			f.fingerprints = append(make([]uint64, 0, n+fingerprintStep), f.fingerprints...)
-		}
-		f.fingerprints = append(f.fingerprints, f.stubs.takeOldest().fingerprint())
-	}
-	f.stubs.add(datedStubOf(r))
+	f.highest = max(f.highest, r.Number)
+	st.add(&f.stubs, datedStubOf(r))
 }
 
 // renewAllowances forgets how much a device has filed. A thief may have used up its bounds in its name.
@@ -167,7 +158,7 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (sav
 		if clampReport(report, c.rating) {
 			s.noteBreach(from.position, OverRating)
 		}
-		if !c.filing.holds(report, cmp.Or(q.Nonce, c.nonce)) && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
+		if !c.filing.holds(&s.stubs, report, cmp.Or(q.Nonce, c.nonce)) && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
 			break
 		}
 		saved = report.Number
@@ -191,7 +182,7 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 	}
 	f.activeUntil = activeUntil
 	s.withdrawMisdated(from, report, into)
-	f.add(report)
+	f.add(&s.stubs, report)
 	s.reports++
 	return true
 }

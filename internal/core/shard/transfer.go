@@ -129,6 +129,7 @@ func (s *Shard) transfer(t *Transfer) {
 type parcel struct {
 	member  Member
 	contact contact
+	stubs   stubStore // has the contact's
 	// held and sent are its plans, so that a request which is sent again gets the same answer (promise 3).
 	held, sent plan.Plan
 }
@@ -139,12 +140,13 @@ func (s *Shard) pack(position int) []byte {
 	m.Earliest, _ = m.Told(&s.timeline)
 	c.filing.quotaFull -= s.ledger.Now.Slow
 	c.filing.activeUntil -= s.age
-	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), c), a.Held.Plan), a.Sent.Plan)
+	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), &c, &s.stubs), a.Held.Plan), a.Sent.Plan)
 }
 
 func unpack(packed []byte) (parcel, error) {
 	r := wire.NewReader(packed)
-	p := parcel{member: readMember(&r), contact: readContact(&r), held: checkin.ReadPlan(&r), sent: checkin.ReadPlan(&r)}
+	p := parcel{member: readMember(&r)}
+	p.contact, p.held, p.sent = readContact(&r, &p.stubs), checkin.ReadPlan(&r), checkin.ReadPlan(&r)
 	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
 		r.Fail()
 	}
@@ -170,6 +172,7 @@ func (s *Shard) adopt(p parcel) {
 	suspended := c.travel.suspended
 	c.id, c.rating, c.voter, c.breaches, c.suspended = m.ID, m.Rating, voter{}, 0, false
 	c.travel = travel{moves: c.travel.moves + 1, after: c.granted}
+	c.filing.stubs = s.stubs.addBase(p.stubs.base(c.filing.stubs))
 	c.filing.quotaFull += s.ledger.Now.Slow
 	c.filing.activeUntil += s.age
 	s.contacts[i] = c

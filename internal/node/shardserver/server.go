@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/fanout"
@@ -29,6 +31,9 @@ type Config struct {
 	Archive *archive.Archive
 	Clock   clock.Clock
 	Keys    notary.Keys
+	// Dir is a folder of Disk for scratch files. With no Disk, all stays in memory.
+	Disk vfs.FS
+	Dir  string
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
 	Assignment func(shard.ID) shard.Assignment
@@ -86,6 +91,9 @@ func New(cfg Config) *Server {
 	k.tasks.Go(k.renewShares)
 	k.tasks.Go(k.gatherNews)
 	k.tasks.Go(k.keepTime)
+	if cfg.Disk != nil {
+		k.tasks.Go(k.fileStubs)
+	}
 	if cfg.Expiry != nil {
 		k.tasks.Go(k.prune)
 	}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+func shardOf(t testing.TB, homes int) *Shard {
+	s, applicants := New(1), make([]Applicant, homes)
+	for i := range applicants {
+		applicants[i] = Applicant{ID: 1<<48 | checkin.DeviceID(i+1), Rating: 3000}
+	}
+	if _, err := s.enroll(applicants, 0); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// everyHomeReports notes one event's reports.
+func everyHomeReports(s *Shard, event int) {
+	for i := range s.contacts {
+		r := checkin.Report{Nonce: 3e9, Number: checkin.ReportNumber(event + 1), Crossing: 1_800_000_000_000, Duration: 6 * time.Second, Energy: unit.Millijoules(i) * unit.Joule}
+		s.contacts[i].filing.add(&s.stubs, &r)
+	}
+}
+
+func fileStubs(s *Shard) (file []byte) {
+	stubs, filed := s.TidyStubs()
+	file = slices.Clone(stubs)
+	filed(bytes.NewReader(file))
+	return file
+}
+
+// Promise 4. Replicas file their stubs at different times, and must still agree.
+func TestWhereTheStubsAreChangesNoAnswerAndNoSnapshot(t *testing.T) {
+	const homes = 3
+	random, plain, s := rand.New(rand.NewPCG(1, 2)), shardOf(t, homes), shardOf(t, homes)
+	var model [homes]remembered
+	finish, held := func() {}, 0
+	for step := range 20_000 {
+		switch random.IntN(200) {
+		case 0:
+			stubs, filed := s.TidyStubs()
+			finish = func() { filed(bytes.NewReader(slices.Clone(stubs))) }
+		case 1, 2, 3, 4:
+			finish()
+			finish = func() {}
+		case 5:
+			snapshot := s.Snapshot()
+			restored, err := Restore(snapshot)
+			if s = restored; err != nil || !bytes.Equal(snapshot, plain.Snapshot()) {
+				t.Fatalf("at step %d the snapshots differ, or the error is %v", step, err)
+			}
+		}
+		i, boot := random.IntN(homes), checkin.Nonce(random.IntN(2))
+		r := &checkin.Report{
+			Nonce: checkin.Nonce(random.IntN(2)), Number: checkin.ReportNumber(step/40 + random.IntN(8)), Energy: unit.Millijoules(random.IntN(2)),
+			Crossing: unit.UTC(random.IntN(3) * 60_000), EarlyEnd: random.IntN(4) == 0,
+		}
+		f, want := &s.contacts[i].filing, model[i].holds(r, boot)
+		if f.holds(&s.stubs, r, boot) != want || !slices.Equal(f.namesakes(&s.stubs, r), model[i].stubs.of(r.ID())) {
+			t.Fatalf("at step %d it differs from a plain list about %+v", step, r)
+		}
+		if want {
+			held++
+			continue
+		}
+		model[i].add(datedStubOf(r))
+		f.add(&s.stubs, r)
+		plain.contacts[i].filing.add(&plain.stubs, r)
+	}
+	if held < 1000 || held > 19_000 {
+		t.Errorf("%d reports were held, which tests too little", held)
+	}
+}
+
+func TestFiledStubsTakeNoMemoryHoweverManyEventsThereWere(t *testing.T) {
+	s := shardOf(t, 100)
+	for event := range 60 {
+		everyHomeReports(s, event)
+		if fileStubs(s); cap(s.stubs.tail) > 0 {
+			t.Fatalf("after event %d they take %d bytes", event, cap(s.stubs.tail))
+		}
+	}
+}
+
+func TestAShardWhoseStubsAreDamagedGoesNoFurther(t *testing.T) {
+	s := shardOf(t, 10)
+	everyHomeReports(s, 0)
+	fileStubs(s)[5]++
+	for _, use := range []func(){func() { s.Snapshot() }, func() { s.Apply(1, 0, &Entry{}, false) }} {
+		func() {
+			defer func() {
+				if cause := fmt.Sprint(recover()); !strings.Contains(cause, "checksum") {
+					t.Errorf("it ended with %s", cause)
+				}
+			}()
+			use()
+		}()
+	}
+}
+
+// BenchmarkStubs has a full shard with a full history.
+func BenchmarkStubs(b *testing.B) {
+	s := shardOf(b, 50_000)
+	for event := range 50 {
+		everyHomeReports(s, event)
+	}
+	fileStubs(s)
+	b.Run("two events and a tidying", func(b *testing.B) {
+		for b.Loop() {
+			everyHomeReports(s, 50)
+			everyHomeReports(s, 51)
+			fileStubs(s)
+		}
+	})
+	b.Run("a snapshot after one", func(b *testing.B) {
+		for everyHomeReports(s, 52); b.Loop(); {
+			s.Snapshot()
+		}
+	})
+}
