@@ -14,6 +14,8 @@ const (
 	minGap = time.Millisecond
 	// While a batch runs, the next waits for one part in gapRatio of what a batch takes.
 	gapRatio = 8
+	// regulars is how many goroutines are kept between batches. A new one must grow its stack, which can cost more than its batch.
+	regulars = 4
 )
 
 // Limits bound the batches of one [Run].
@@ -27,6 +29,8 @@ type Limits struct {
 func Run(ctx context.Context, wake <-chan struct{}, limits Limits, next func() (batch func())) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	idle, kept := make(chan func()), 0
+	defer close(idle)
 	slots := make(chan struct{}, limits.Running)
 	var took atomic.Int64
 	var began time.Time
@@ -51,12 +55,29 @@ func Run(ctx context.Context, wake <-chan struct{}, limits Limits, next func() (
 		}
 		start, end := time.Now(), make(chan struct{})
 		began, ended = start, end
-		running.Go(func() {
+		job := func() {
 			batch()
 			took.Store(int64(time.Since(start)))
 			close(end)
 			<-slots
-		})
+		}
+		select {
+		case idle <- job:
+		default:
+			if kept < regulars {
+				kept++
+				running.Go(func() { stay(job, idle) })
+			} else {
+				running.Go(job)
+			}
+		}
+	}
+}
+
+func stay(first func(), later <-chan func()) {
+	first()
+	for job := range later {
+		job()
 	}
 }
 
