@@ -9,12 +9,15 @@ import (
 
 func TestOnlyAStormCrowdsANode(t *testing.T) {
 	for name, c := range map[string]struct {
-		perSecond, cores int
-		crowded          bool
+		perSecond int
+		cores     float64
+		crowded   bool
 	}{
-		"calm":                       {500, 1, false},
-		"a storm":                    {20_000, 1, true},
-		"a storm that cores swallow": {20_000, 8, false},
+		"calm":                             {500, 1, false},
+		"a storm":                          {20_000, 1, true},
+		"a storm that cores swallow":       {20_000, 8, false},
+		"a small storm on a starved node":  {500, 0.1, true},
+		"a trickle on a node with no core": {100, 0, false},
 	} {
 		var crowd Crowd
 		now := unit.Instant(time.Hour)

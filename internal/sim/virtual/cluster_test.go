@@ -72,6 +72,8 @@ type cluster struct {
 	recording bool
 	// limited says that each machine is behind a link of package uplink.
 	limited bool
+	// crowded says that each node finds so little of a core spare that a small storm crowds it.
+	crowded bool
 	traffic *traffic // nil unless it is counted
 
 	layout          scenario.Cluster
@@ -93,7 +95,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		c.newcomers = next.Build
 	}
 	c.recording = s.Name == "recorded"
-	c.limited = s.LimitsPackets()
+	c.limited, c.crowded = s.LimitsPackets(), isCrowded(s)
 	if s.Name == counted {
 		c.traffic = &traffic{counts: map[string]int{}}
 	}

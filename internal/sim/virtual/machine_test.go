@@ -93,6 +93,9 @@ func (m *machine) Start() (err error) {
 	if m.traffic != nil {
 		world = m.countTraffic(world)
 	}
+	if m.crowded {
+		world.SpareCores = func() float64 { return 0.05 }
+	}
 	if m.limited {
 		world = m.link.Wrap(world, m.site().Mesh)
 	}

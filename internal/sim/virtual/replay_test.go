@@ -25,8 +25,12 @@ const failedFolder = "testdata/failed"
 // eachSeed runs a subtest for each seed that PREARM_SEEDS names, as FIRST-LAST. Otherwise the
 // quick run has the first few. The long run has 20 and the audit 200, each with all that have failed.
 func eachSeed(t *testing.T, few uint64, test func(t *testing.T, seed uint64)) {
+	eachSeedUpTo(t, depth.Choose(few, 20, 200), test)
+}
+
+func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64)) {
 	var seeds []uint64
-	first, last := uint64(1), depth.Choose(few, 20, 200)
+	first := uint64(1)
 	if named := os.Getenv("PREARM_SEEDS"); named != "" {
 		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
 			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
