@@ -18,12 +18,8 @@ import (
 )
 
 const (
-	// The fleet group's leader asks the nodes for their costs every balanceInterval, and goes by
-	// the median of the last costsKept. So a few busy seconds on one machine move no homes.
+	// The fleet group's leader asks the nodes for their costs every balanceInterval.
 	balanceInterval = 2 * time.Second
-	costsKept       = 15
-	// leastCosts is how many it needs before it acts.
-	leastCosts = 3
 	// moveHomesInterval is the least time between two moves: about what homes take to hear of one.
 	moveHomesInterval = 20 * time.Second
 	// recountInterval is how often a node adds up the homes by which it paces a storm.
@@ -110,28 +106,24 @@ func (n *Node) probePeers() (peers []netip.AddrPort) {
 
 // balanceHomes moves homes to suit the nodes' machines, while this node leads the fleet group.
 func (n *Node) balanceHomes() {
-	history := make(map[topology.NodeID][]storm.Machine)
+	var survey balance.Survey
 	var nextMove unit.Instant
 	for clock.Sleep(n.ctx, balanceInterval) {
 		if n.fleetServer.Leader() != n.self.ID {
-			clear(history)
+			survey = balance.Survey{}
 			continue
 		}
 		if n.shardServer.InDip() {
 			continue // a storm would distort the measurements
 		}
+		machines := make(map[topology.NodeID]storm.Machine)
 		for id, status := range n.statuses(n.ctx) {
-			machines := append(history[id], status.Machine)
-			history[id] = machines[max(len(machines)-costsKept, 0):]
+			machines[id] = status.Machine
 		}
-		findings := make(map[topology.NodeID]balance.Finding)
-		for _, member := range n.topology().Members() {
-			if machines := history[member.ID]; len(machines) >= leastCosts {
-				findings[member.ID] = balance.FindingOf(machines)
-			}
-		}
-		measured := balance.Basis{Costs: balance.Credible(findings), Sizes: n.shardSizes()}
-		if now := n.cfg.World.Clock.Now(); now >= nextMove && n.homePlan().WorthMoving(n.topology(), measured) {
+		survey.Note(machines)
+		costs, known := survey.Costs(n.topology().Members())
+		measured := balance.Basis{Costs: costs, Sizes: n.shardSizes()}
+		if now := n.cfg.World.Clock.Now(); known && now >= nextMove && n.homePlan().WorthMoving(n.topology(), measured) {
 			nextMove = now.Add(moveHomesInterval)
 			n.moveHomes(measured)
 		}

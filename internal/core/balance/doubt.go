@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,15 +12,65 @@ import (
 // A Finding is what a node's measurements say of its cost: the likeliest, and the range that they allow.
 type Finding struct{ Least, Likeliest, Most time.Duration }
 
-// FindingOf returns the medians of what a node has lately said of its machine.
-func FindingOf(said []storm.Machine) Finding {
+// A Survey keeps what each node has lately said of its machine. It goes by the medians
+// of the last answersKept, so a few busy seconds move no homes. The zero value is empty.
+type Survey struct {
+	said   map[topology.NodeID][]storm.Machine
+	rounds int
+}
+
+const answersKept, leastAnswers = 15, 3
+
+// Note takes one round of answers. A node that has restarted has measured no rate yet, and keeps its last.
+func (s *Survey) Note(answers map[topology.NodeID]storm.Machine) {
+	if s.rounds++; s.said == nil {
+		s.said = make(map[topology.NodeID][]storm.Machine)
+	}
+	for n, m := range answers {
+		said := s.said[n]
+		if cores := m.Cores; m.Packets == 0 && len(said) > 0 {
+			m = said[len(said)-1]
+			m.Cores = cores
+		}
+		s.said[n] = append(said[max(len(said)+1-answersKept, 0):], m)
+	}
+}
+
+// Costs returns the credible costs of the members, or false if it is too soon to say.
+func (s *Survey) Costs(members []topology.Node) (Costs, bool) {
+	var rates []storm.PacketRate
+	for _, n := range members {
+		if said := s.said[n.ID]; len(said) > 0 && said[len(said)-1].Packets > 0 {
+			rates = append(rates, said[len(said)-1].Packets)
+		}
+	}
+	findings := make(map[topology.NodeID]Finding)
+	for _, n := range members {
+		if said := s.said[n.ID]; len(said) >= leastAnswers {
+			findings[n.ID] = findingOf(said, median(rates))
+		}
+	}
+	return Credible(findings), s.rounds >= leastAnswers
+}
+
+func median[T cmp.Ordered](all []T) (middle T) {
+	if len(all) > 0 {
+		middle = slices.Sorted(slices.Values(all))[len(all)/2]
+	}
+	return middle
+}
+
+// findingOf takes a rate that was never measured to be the usual one.
+func findingOf(said []storm.Machine, usual storm.PacketRate) Finding {
 	var least, likeliest, most []time.Duration
 	for _, m := range said {
+		if m.Packets == 0 {
+			m.Slowest, m.Packets, m.Fastest = usual, usual, usual
+		}
 		least = append(least, m.HomeCostAt(m.Fastest))
 		likeliest = append(likeliest, m.HomeCost())
 		most = append(most, m.HomeCostAt(m.Slowest))
 	}
-	median := func(costs []time.Duration) time.Duration { return slices.Sorted(slices.Values(costs))[len(costs)/2] }
 	return Finding{Least: median(least), Likeliest: median(likeliest), Most: median(most)}
 }
 
@@ -30,9 +81,9 @@ func Credible(findings map[topology.NodeID]Finding) Costs {
 	for n, f := range findings {
 		costs[n] = f.Likeliest
 	}
-	median := costs.of(topology.Nobody)
+	middle := costs.of(topology.Nobody)
 	for n, f := range findings {
-		costs[n] = min(max(median, f.Least), f.Most)
+		costs[n] = min(max(middle, f.Least), f.Most)
 	}
 	return costs
 }
