@@ -1,6 +1,6 @@
 package main
 
-// This file has the forgeries for the trials grow, products, site and standby.
+// This file has the forgeries for the trials grow, products, site, standby and upkeep.
 
 import (
 	"bytes"
@@ -75,6 +75,31 @@ func (f forger) stallChanges() {
 		}
 	}
 }
+
+// exitWith changes how the last command of a name ended.
+func (f forger) exitWith(name string, exit int) {
+	f.forged.commands = slices.Clone(f.commands)
+	for i, c := range slices.Backward(f.commands) {
+		if c.Name == name {
+			f.forged.commands[i].Exit = exit
+			return
+		}
+	}
+}
+
+// editRestored changes every answer that the restored cluster gave on a route.
+func (f forger) editRestored(route string, change func(*Call)) {
+	f.forged.restored = nil
+	for _, c := range f.restored {
+		own := *c
+		if c.route() == route {
+			change(&own)
+		}
+		f.forged.restored = append(f.forged.restored, &own)
+	}
+}
+
+func firstOf([]json.RawMessage) int { return 0 }
 
 var ownForgeries = map[string][]forgery{
 	"grow": {
@@ -151,7 +176,14 @@ var ownForgeries = map[string][]forgery{
 				h.replies = slices.DeleteFunc(h.replies, func(r reply) bool { return h.region == 0 && from < r.at && r.at < from+f.run.Lease })
 			})
 		}},
-		{116, "a stand-down is forgotten", func(f forger) { f.edit("GET contract", replace(`"stood_down":\["\w+"\]`, `"stood_down":[]`)) }},
+		{116, "a stand-down is forgotten", func(f forger) {
+			p := f.pausesPlayed[0]
+			f.edit("GET contract", func(c *Call) {
+				if p.down+settling < c.Start && c.End < p.recalled && f.inTouch(c.Node, c.Start) { // at any other time either answer may be right
+					replace(`"stood_down":\["\w+"\]`, `"stood_down":[]`)(c)
+				}
+			})
+		}},
 		{116, "standing down unsells a share", func(f forger) { f.edit("PUT contract/arming", replace(`"south":1000000`, `"south":0`)) }},
 		{117, "homes of a region that stood down keep a watt", func(f forger) {
 			f.editHomes(func(h *home) {
@@ -191,5 +223,37 @@ var ownForgeries = map[string][]forgery{
 			})
 		}},
 		{120, "the south takes nothing over", func(f forger) { f.editAll("GET capacity", replace(`"armed_w":1[45]\d{5},`, `"armed_w":1010000,`)) }},
+		{125, "telemetry calls that shard's region whole", func(f forger) { f.editAll("GET telemetry", replace(`"whole":false`, `"whole":true`)) }},
+	},
+	"upkeep": {
+		{63, "a removed node has a seat again", func(f forger) { f.edit("GET cluster", replace(`"seats":\[\{"node":\d+`, `"seats":[{"node":6`)) }},
+		{63, "a removed node runs on", func(f forger) { f.exitWith(removedNodeStarts, -1) }},
+		{63, "a drain never ends", func(f forger) { f.editAll("DELETE nodes/node-6", func(c *Call) { c.Status = http.StatusConflict }) }},
+		{64, "the last backup fails", func(f forger) { f.exitWith(backsUp, 1) }},
+		{64, "the restored cluster never answers", func(f forger) { f.forged.restored = nil }},
+		{64, "an enrolment is not restored", func(f forger) { f.editRestored("GET devices", replace(`"name":"op-00001`, `"name":"lost`)) }},
+		{64, "a revoked device is restored as live", func(f forger) {
+			f.editRestored("GET devices", func(c *Call) { c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"revoked"`), []byte(`"new"`)) })
+		}},
+		{64, "a block is not restored", func(f forger) { f.editRestored("GET contract", replace(`"from":"20`, `"from":"21`)) }},
+		{64, "a revoked token is restored", func(f forger) {
+			f.editRestored("GET tokens", replace(`^\[`, fmt.Sprintf(`[{"name":%q},`, f.confirmed("DELETE tokens/*")[0].part(1))))
+		}},
+		{64, "an imported dip is not restored", func(f forger) { f.editRestored("GET events", without(firstOf)) }},
+		{64, "an audit entry is not restored", func(f forger) { f.editRestored("GET audit", without(firstOf)) }},
+		{64, "restored revisions have other records", func(f forger) {
+			f.editRestored("GET events/*/statements/*/records.csv", func(c *Call) { c.File = "other" })
+		}},
+		{75, "a damaged backup restores", func(f forger) { f.exitWith(restoresDamaged, 0) }},
+		{91, "an older token works after the restore", func(f forger) { f.editRestored("GET contract", func(c *Call) { c.Status = http.StatusOK }) }},
+		{127, "the first backup's reports are not restored", func(f forger) { f.editRestored("GET devices/*/activations", without(firstOf)) }},
+		{127, "a ticket opens another backup", func(f forger) { f.exitWith(usesOtherTicket, 0) }},
+		{125, "telemetry has sold a watt more", func(f forger) { f.edit("GET telemetry", replace(`"sold_w":800000`, `"sold_w":800001`)) }},
+		{125, "telemetry holds a tenth too much", func(f forger) { f.edit("GET telemetry", replace(`"held_w":8`, `"held_w":9`)) }},
+		{125, "or too little", func(f forger) { f.edit("GET telemetry", replace(`"held_w":8`, `"held_w":7`)) }},
+		{128, "a token raises a rating", func(f forger) { f.answer(http.StatusNoContent, refusedFor(raisesRating)) }},
+		{129, "an event closes by itself", func(f forger) {
+			f.edit("GET events", replace(`^\[`, `[{"id":99999,"start":"2100-01-01T00:00:00Z","state":"closed"},`))
+		}},
 	},
 }

@@ -75,6 +75,7 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 	if err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, "trial.json"), t), os.WriteFile(scenario, []byte(t.scenario(false)), 0o644)); err != nil {
 		return err
 	}
+	afterwards := ctx
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(t.Duration)*time.Second+4*time.Minute)
 	defer cancel()
 	program, args := prearm, []string{"sim", "run", scenario, "--out", filepath.Join(dir, "sim")}
@@ -84,6 +85,8 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 	if t.Upgrade != nil {
 		t.Upgrade.prearm, t.Upgrade.folder, program = prearm, installation(installed), filepath.Join(installed, "prearm")
 		err = t.Upgrade.folder.install(filepath.Join(filepath.Dir(prearm), "release"), "prearm")
+	} else if t.Upkeep != nil {
+		t.Upkeep.prearm, t.Upkeep.dir = prearm, dir
 	} else if t.Mixed {
 		program, started, err = t.mixHomes(prearm, dir)
 		args = append(args, "--hosts", "2")
@@ -116,6 +119,10 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 	if worked != nil {
 		err = <-worked
 	}
+	if u := t.Upkeep; u != nil {
+		err = errors.Join(err, u.restore(afterwards))
+		err = errors.Join(err, writeJSON(u.path("commands.json"), u.commands))
+	}
 	if code := sim.ProcessState.ExitCode(); code != 0 && code != 1 && !t.excuses(log.String()) {
 		err = errors.Join(err, fmt.Errorf("the simulator ended with %v: see sim.log", sim.ProcessState))
 	} else if os.Getenv("KEEP") == "" {
@@ -126,7 +133,8 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 
 // excuses reports whether the simulator played to the end, and failed only for a reason that the trial gave it.
 func (t *trial) excuses(log string) bool {
-	return t.Upgrade != nil && onlyDisksUnread.MatchString(log) || t.Growth != nil && onlyRegionUnknown.MatchString(log)
+	return t.Upgrade != nil && onlyDisksUnread.MatchString(log) || t.Growth != nil && onlyRegionUnknown.MatchString(log) ||
+		t.Upkeep != nil && onlyRemovedNodesEnded.MatchString(log)
 }
 
 func (t *trial) operate(ctx context.Context, dir string) error {
