@@ -73,8 +73,10 @@ func (u *upkeep) chooseAddresses() error {
 }
 
 func (u *upkeep) unpack(ctx context.Context, name, file, out string, more ...string) bool {
-	return u.run(ctx, name, append([]string{"restore", file, "--out", u.path("work", out), "--nodes", u.path("work", "nodes.yaml"),
-		"--authority", u.path("sim", "cluster", "operator", "authority.json")}, more...)...)
+	return u.run(ctx, name, append([]string{
+		"restore", file, "--out", u.path("work", out), "--nodes", u.path("work", "nodes.yaml"),
+		"--authority", u.path("sim", "cluster", "operator", "authority.json"),
+	}, more...)...)
 }
 
 // tryDamaged restores a full backup with one bit changed, one that lacks its last byte, and an incremental one alone.
