@@ -63,11 +63,7 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	}
 	s.Config = s.Config.next()
 	s.Config.setRoutes(routes)
-	noun := "devices"
-	if len(changed) == 1 {
-		noun = "device"
-	}
-	return fmt.Sprintf("began to move %d %s to region %q: %v", len(changed), noun, m.Region, m.Devices), nil
+	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil
 }
 
 func (c *Config) setRoutes(routes topology.Routes) {
