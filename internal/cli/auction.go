@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"prearm/api"
@@ -26,6 +27,7 @@ func contractBookCommand() *cobra.Command {
 	var (
 		form     recordingForm
 		product  string
+		ours     map[string]string
 		oversell bool
 	)
 	cmd := remote(&cobra.Command{
@@ -33,6 +35,8 @@ func contractBookCommand() *cobra.Command {
 		Short: "Book an auction's results",
 		Long: `Book an auction's results: all of them, or none. A row changes only its own region and time.
 Give each row's times, or its date and the number of its hour, from 1 to 23, 24 or 25.
+Rows for the other direction than this fleet's are left out. A region named
+like SE3-nordic-ffr takes the rows of SE3 for that product.
 
 from,to,region,product,mw
 2030-01-09 00:00,2030-01-09 01:00,north,nordic-fcr-d-up,4.2
@@ -43,7 +47,10 @@ from,to,region,product,mw
 		if err != nil {
 			return err
 		}
-		rows := resultsReader{zone: form.zone, order: form.order, product: product, regions: slices.Sorted(maps.Keys(before.Contract.Shares))}
+		rows := resultsReader{
+			zone: form.zone, order: form.order, product: product, ours: ours,
+			regions: slices.Sorted(maps.Keys(before.Contract.Shares)), side: before.Contract.Product.Side,
+		}
 		if zone, err := s.marketZone(); err != nil {
 			return err
 		} else if zone != time.UTC { // which is only the default
@@ -57,6 +64,11 @@ from,to,region,product,mw
 			return err
 		}
 		file.noteIgnored(s.err)
+		if len(rows.results) == 0 {
+			return fmt.Errorf("nothing was booked: this fleet answers a %s in frequency, and every row is for the other direction", rows.side.Event())
+		} else if rows.otherSide > 0 {
+			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
+		}
 		if err := s.refuseOverselling(rows.results, oversell); err != nil {
 			return err
 		}
@@ -64,10 +76,11 @@ from,to,region,product,mw
 		if err != nil {
 			return err
 		}
-		return s.show(status, func(t table) { printResults(t, rows.results, status) })
+		return s.show(status, func(t table) { printResults(t, rows.results, status, cmp.Or(rows.zone, time.UTC)) })
 	})
 	form.addZoneFlags(cmd)
 	cmd.Flags().StringVar(&product, "product", "", "for the rows that name none: a preset's name, or a file that defines it")
+	cmd.Flags().StringToStringVar(&ours, "read-as", nil, "read the market's name of a product or region as ours: `THEIRS=OURS`, and may be repeated")
 	oversellFlag(cmd, &oversell)
 	return cmd
 }
@@ -113,17 +126,21 @@ func raises(before, next api.Contract) (raised []api.Result) {
 			most[region] = max(most[region], share)
 		}
 	}
-	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares}}, next.Blocks...) {
+	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares, Product: &next.Product, Products: next.Products}}, next.Blocks...) {
 		for region, share := range b.Shares {
 			if share > most[region] && share <= contract.MaxShare {
-				raised = append(raised, api.Result{To: b.To, Region: region, Share: share})
+				r := api.Result{To: b.To, Region: region, Share: share, Product: b.Product}
+				if own, named := b.Products[region]; named {
+					r.Product = &own
+				}
+				raised = append(raised, r)
 			}
 		}
 	}
 	return raised
 }
 
-func printResults(t table, results []api.Result, status api.ContractStatus) {
+func printResults(t table, results []api.Result, status api.ContractStatus, zone *time.Location) {
 	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool {
 		return !slices.ContainsFunc(status.Contract.Blocks, func(b api.Block) bool { return b.To.Equal(r.To) })
 	})
@@ -140,7 +157,7 @@ func printResults(t table, results []api.Result, status api.ContractStatus) {
 				lost++
 			}
 		}
-		t.row(region, when(own[0].From), when(own[len(own)-1].To), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
+		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
 	}
 	if ended := len(results) - len(booked); ended > 0 {
 		t.line("%d of the rows had already ended, and were not booked", ended)

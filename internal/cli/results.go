@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"prearm/api"
 	"prearm/internal/sys/timetext"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -23,6 +25,7 @@ var resultColumns = []column{
 	headed("mw", "(accepted|sold|awarded)?(volume|quantity|capacity)?mw"),
 	headed("to", "(delivery)?(to|end)(time)?").ifAny(),
 	headed("product", "service").ifAny(),
+	headed("direction", "(flow|regulation)direction", "riktning").ifAny(),
 }
 
 // A resultsReader takes the rows of an auction's results.
@@ -31,25 +34,38 @@ type resultsReader struct {
 	order   timetext.DateOrder
 	product string // of the rows that name none
 	regions []string
+	side    plan.Side         // of the fleet
+	ours    map[string]string // our names for the market's, of regions and products
 
-	results []api.Result
+	results   []api.Result
+	otherSide int // rows that were left out
+}
+
+var directions = map[string]plan.Side{
+	"up": plan.Low, "upward": plan.Low, "upwards": plan.Low, "upp": plan.Low, "low": plan.Low,
+	"down": plan.High, "downward": plan.High, "downwards": plan.High, "ned": plan.High, "high": plan.High,
 }
 
 func (f *resultsReader) take(cells []string) (err error) {
-	date, hour, from, region, mw, to, product := cells[0], cells[1], cells[2], cells[3], cells[4], cells[5], cmp.Or(cells[6], f.product)
-	r := api.Result{Region: region}
-	if !slices.Contains(f.regions, region) {
-		return fmt.Errorf("unknown region %q: the regions are %q", region, f.regions)
+	date, hour, from, region, mw, to := cells[0], cells[1], cells[2], cells[3], cells[4], cells[5]
+	product, side, err := f.sold(cmp.Or(cells[6], f.product), cells[7])
+	if err != nil {
+		return err
+	} else if side != f.side {
+		f.otherSide++
+		return nil
+	}
+	r := api.Result{Product: product}
+	if r.Region, err = f.regionOf(region, product); err != nil {
+		return err
 	}
 	megawatts, err := decimal(mw)
 	if err != nil || !(megawatts >= 0 && megawatts <= contract.MaxShare.MW()) {
 		return fmt.Errorf("mw %q: write megawatts, such as 1.5, or 0 for a period that was lost", mw)
 	}
-	if r.Share = unit.FromMW(megawatts); product != "" {
-		r.Product = new(contract.Product)
-		if *r.Product, err = loadProduct(product); err != nil {
-			return err
-		}
+	r.Share, date = unit.FromMW(megawatts), atMidnight.ReplaceAllString(date, "")
+	if ends := hourRange.FindStringSubmatch(hour); ends != nil && from == "" {
+		from, to = ends[1]+cmp.Or(ends[2], ":00"), ends[3]+cmp.Or(ends[4], ":00")
 	}
 	if from == "" {
 		r.From, r.To, err = f.numberedHour(date, hour)
@@ -63,6 +79,44 @@ func (f *resultsReader) take(cells []string) (err error) {
 	return err
 }
 
+var (
+	// atMidnight is what spreadsheets and databases add to a date.
+	atMidnight = regexp.MustCompile(`[ T]0?0:00(:00(\.0+)?)?$`)
+	hourRange  = regexp.MustCompile(`^(\d\d?)(:\d\d)?\pZ*[-–]\pZ*(\d\d?)(:\d\d)?$`)
+)
+
+// sold returns a row's side and, if that is the fleet's and the row names one, its product.
+func (f *resultsReader) sold(name, direction string) (*contract.Product, plan.Side, error) {
+	switch side, known := directions[strings.ToLower(direction)]; {
+	case direction != "" && !known:
+		return nil, side, fmt.Errorf("direction %q: write up or down", direction)
+	case known && side != f.side:
+		return nil, side, nil
+	case name == "":
+		return nil, f.side, nil
+	}
+	product, err := loadProduct(cmp.Or(f.ours[name], name))
+	if err != nil {
+		err = fmt.Errorf("%w; if that is the market's name, add --read-as %q", err, name+"=OURS")
+	} else if direction != "" && product.Side != f.side {
+		err = fmt.Errorf("direction %q is not that of %v", direction, product)
+	}
+	return &product, product.Side, err
+}
+
+// regionOf returns the region that takes a bidding zone's sale: one named ZONE-PRODUCT, or else the zone's own.
+func (f *resultsReader) regionOf(zone string, product *contract.Product) (string, error) {
+	switch zone = cmp.Or(f.ours[zone], zone); {
+	case zone == "":
+		return "", errors.New("this row names no region: if it holds totals or units, remove it")
+	case product != nil && slices.Contains(f.regions, zone+"-"+product.String()):
+		return zone + "-" + product.String(), nil
+	case !slices.Contains(f.regions, zone):
+		return "", fmt.Errorf("unknown region %q: the regions are %q; if that is the market's name, add --read-as %q", zone, f.regions, zone+"=OURS")
+	}
+	return zone, nil
+}
+
 // numberedHour counts a day's hours from 1, as markets do. So one on which the clocks change has 23 or 25.
 func (f *resultsReader) numberedHour(date, hour string) (from, to time.Time, _ error) {
 	midnights, err := f.moments(date, "00:00")
@@ -70,9 +124,9 @@ func (f *resultsReader) numberedHour(date, hour string) (from, to time.Time, _ e
 		return from, to, err
 	}
 	day := midnights[0].In(f.zone)
-	n, _ := strconv.Atoi(hour)
-	if hours := int(day.AddDate(0, 0, 1).Sub(day).Hours()); n < 1 || n > hours {
-		return from, to, fmt.Errorf("hour %q: the hours of %s are numbered from 1 to %d in %v", hour, date, hours, f.zone)
+	n, _ := decimal(hour)
+	if hours := day.AddDate(0, 0, 1).Sub(day).Hours(); n < 1 || n > hours || n != math.Trunc(n) {
+		return from, to, fmt.Errorf("hour %q: the hours of %s are numbered from 1 to %g in %v", hour, date, hours, f.zone)
 	}
 	return day.Add(time.Duration(n-1) * time.Hour), day.Add(time.Duration(n) * time.Hour), nil
 }
@@ -126,6 +180,9 @@ func clockOnly(text string) bool { return len(text) <= len("00:00:00") }
 // written reads a time, which takes its date from another cell if it has none. 24:00 is the end of a day.
 func (f *resultsReader) written(date, text string) (t time.Time, zoned bool, err error) {
 	if clockOnly(text) {
+		if _, _, err := timetext.ParseLocal(date+" 00:00", f.order); err != nil && !errors.Is(err, timetext.ErrDateOrder) {
+			return t, false, fmt.Errorf("date %q: write it as 2030-01-09", date)
+		}
 		text = date + " " + text
 	}
 	usual := strings.NewReplacer(" 24:00", " 00:00", "T24:00", "T00:00").Replace(text)

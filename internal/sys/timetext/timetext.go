@@ -37,7 +37,7 @@ func Parse(text string) (time.Time, error) {
 
 // ParseLocal is like [Parse], but also takes a time with no zone. It then returns what a clock in UTC that showed it would mean.
 func ParseLocal(text string, order DateOrder) (t time.Time, zoned bool, err error) {
-	parts := form.FindStringSubmatch(strings.ToUpper(text))
+	parts := form.FindStringSubmatch(strings.ToUpper(wordyDate.ReplaceAllStringFunc(text, inFigures)))
 	if parts == nil {
 		return t, false, errForm
 	}
@@ -46,8 +46,10 @@ func ParseLocal(text string, order DateOrder) (t time.Time, zoned bool, err erro
 	case len(year) == 4:
 	case order == MonthFirst:
 		year, month, day = day, year, month
-	case order == DayFirst, parts[2] == ".":
+	case order == DayFirst, parts[2] == ".", onlyADay(year):
 		year, day = day, year
+	case onlyADay(month):
+		year, month, day = day, year, month
 	default:
 		return t, false, ErrDateOrder
 	}
@@ -67,6 +69,20 @@ func ParseLocal(text string, order DateOrder) (t time.Time, zoned bool, err erro
 		return t, false, errForm
 	}
 	return t, offset != "", nil
+}
+
+func onlyADay(digits string) bool { return len(digits) == 2 && digits > "12" }
+
+var wordyDate = regexp.MustCompile(`^(\d\d?[ -]\pL+[ -]|\pL+ \d\d?, )\d{4}`)
+
+// inFigures rewrites a date that names its month in English.
+func inFigures(date string) string {
+	for _, layout := range []string{"2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2, 2006", "January 2, 2006"} {
+		if t, err := time.Parse(layout, date); err == nil {
+			return t.Format(time.DateOnly)
+		}
+	}
+	return date
 }
 
 // fixedZone returns the zone of an offset, or nil if text is none.
