@@ -155,6 +155,18 @@ func (c Curve) Plan() plan.Curve {
 	return plan.Curve{Level: c.Level}.WithWatts(c.Watts)
 }
 
+// String gives the curve in words, with its own product's frequencies.
+func (c Curve) String() string {
+	switch l := c.Levels; {
+	case l == Levels{} || c.Watts == 0:
+		return c.Plan().String()
+	case c.Shape == "line":
+		return fmt.Sprintf("%d W on a line from %.3f Hz to %.3f Hz", c.Watts, l.Trigger, l.Full)
+	default:
+		return fmt.Sprintf("%d W from %.3f Hz", c.Watts, l.Trigger+(l.Full-l.Trigger)*float64(c.Level)/float64(plan.Deepest))
+	}
+}
+
 // A Device is what the cluster knows of one device.
 type Device struct {
 	ID checkin.DeviceID `json:"id"`

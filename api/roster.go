@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -36,6 +37,16 @@ var CauseWords = map[string]string{
 	"suspended":       "suspended by an operator",
 	"unsuited":        "cannot serve this product",
 }
+
+// CauseWordsOn is CauseWords, in a fleet of the given side.
+func CauseWordsOn(side plan.Side, cause string) string {
+	if mirrored := highCauseWords[cause]; side == plan.High && mirrored != "" {
+		return mirrored
+	}
+	return CauseWords[cause]
+}
+
+var highCauseWords = map[string]string{"empty": "battery too full", "export_limit": "at its import limit", "false_response": "sees a rise that is not there"}
 
 // MaxEdited is the most devices in one DeviceEdit.
 const MaxEdited = 1000

@@ -251,12 +251,12 @@ func deviceShowCommand() *cobra.Command {
 			}
 			t.row("last heard", fmt.Sprintf("%s, offering %d W", when(d.Heard), d.Offer))
 			if d.Held != nil {
-				t.row("plan held", fmt.Sprintf("version %d: %v, surely valid for %.0f s more", d.Held.Version, d.Held.Curve.Plan(), d.LeaseLeft))
+				t.row("plan held", fmt.Sprintf("version %d: %v, surely valid for %.0f s more", d.Held.Version, d.Held.Curve, d.LeaseLeft))
 			}
 			if d.Sent != nil && (d.Held == nil || d.Sent.Version != d.Held.Version) {
-				t.row("plan sent", fmt.Sprintf("version %d: %v", d.Sent.Version, d.Sent.Curve.Plan()))
+				t.row("plan sent", fmt.Sprintf("version %d: %v", d.Sent.Version, d.Sent.Curve))
 			}
-			t.row("fallback", d.Fallback.Plan())
+			t.row("fallback", d.Fallback)
 			if len(activations) > 0 {
 				t.line("")
 				printActivations(t, activations)
@@ -268,7 +268,7 @@ func deviceShowCommand() *cobra.Command {
 func printActivations(t table, activations []api.Activation) {
 	t.row("DEVICE", "REPORT", "CROSSING", "EVENT", "PLAN", "SECONDS", "ENERGY J")
 	for _, a := range activations {
-		plan := a.Curve.Plan().String()
+		plan := a.Curve.String()
 		if a.Version == 0 {
 			plan = "fallback: " + plan
 		}

@@ -12,6 +12,8 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sys/command"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func meterCommand() *cobra.Command {
@@ -144,7 +146,11 @@ func (s session) showEvents(events []api.Event) error {
 }
 
 func printEvents(t table, events []api.Event) {
-	t.row("EVENT", "CROSSING", "SECONDS", "NADIR HZ", "STATE", "REVISION", "RECORDS", "MISSING")
+	extreme := "NADIR HZ"
+	if len(events) > 0 && plan.SideOf(unit.FromHz(events[0].Nadir)) == plan.High {
+		extreme = "HIGHEST HZ"
+	}
+	t.row("EVENT", "CROSSING", "SECONDS", extreme, "STATE", "REVISION", "RECORDS", "MISSING")
 	for _, e := range events {
 		cells := []any{e.ID, when(e.Crossing), fmt.Sprintf("%.1f", e.End.Sub(e.Crossing).Seconds()), fmt.Sprintf("%.3f", e.Nadir), e.State}
 		if st := e.Statement; st != nil {

@@ -175,11 +175,11 @@ func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first
 	if page.Skipped+len(page.Devices) >= page.Matches && page.Unknown == 0 {
 		page.Next = ""
 	}
-	page.States, page.Causes = describeTally(&tally)
+	page.States, page.Causes = s.describeTally(&tally)
 	return page
 }
 
-func describeTally(t *shard.Tally) (states map[string]int, causes []api.CauseTotal) {
+func (s *Server) describeTally(t *shard.Tally) (states map[string]int, causes []api.CauseTotal) {
 	states = make(map[string]int)
 	for state, n := range t.States {
 		if n > 0 {
@@ -188,7 +188,7 @@ func describeTally(t *shard.Tally) (states map[string]int, causes []api.CauseTot
 	}
 	for cause, total := range t.Causes {
 		if name := shard.CauseNames[cause]; name != "" && total.Devices > 0 {
-			causes = append(causes, api.CauseTotal{Cause: name, Words: api.CauseWords[name], Devices: total.Devices, Rating: total.Rating})
+			causes = append(causes, api.CauseTotal{Cause: name, Words: api.CauseWordsOn(s.side(), name), Devices: total.Devices, Rating: total.Rating})
 		}
 	}
 	slices.SortStableFunc(causes, func(a, b api.CauseTotal) int { return cmp.Compare(b.Rating, a.Rating) })

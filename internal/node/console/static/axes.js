@@ -8,6 +8,8 @@ export const envelope = { nominal_hz: 50, trigger_hz: 49.8, release_hz: 49.85, p
 
 // rises says that the fleet answers a rise in frequency, and not a dip.
 export const rises = () => envelope.trigger_hz > envelope.nominal_hz;
+// extreme names the furthest that frequency went in an event.
+export const extreme = () => (rises() ? "Highest" : "Nadir");
 
 /** The frequency that is so much further into an event than another. @param {number} hz @param {number} by */
 export const deeper = (hz, by) => (rises() ? hz + by : hz - by);

@@ -1,4 +1,5 @@
 // The panels that answer "is the contract covered now?"
+import { rises } from "./axes.js";
 import { el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, duration, percent, plural, powerScale, productName, productNames, UNKNOWN } from "./format.js";
@@ -119,7 +120,7 @@ export function regionsPanel({ capacity }) {
     const power = powerScale(Math.max(...(capacity.value?.regions.map((r) => r.share_w) ?? [0])));
     date(node, capacity, `power in ${power.unit}`);
     show(body, capacity, ({ regions }) => table(
-      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", "Told of a dip"],
+      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", `Told of a ${rises() ? "rise" : "dip"}`],
       regions.map((region) => row(region, power))));
     fill(loans, capacity.value && describeLoans(capacity.value, power));
   }
