@@ -145,24 +145,6 @@ func (p *plans) judges(sold product) bool {
 	return p.slice < firstForm || sold.curveForm == p.forms[p.slice-firstForm]
 }
 
-// movingLimit returns what the fleet may have of one product, while that moves between regions: each region's greatest share of it.
-// It is zero unless regions sell different products in one of the contracts.
-func (p *plans) movingLimit(contracts []contract, level int) (limit float64) {
-	if !slices.ContainsFunc(contracts, func(c contract) bool { return c.sellsOther(len(p.Regions), c.products[0].curveForm) }) {
-		return 0
-	}
-	for i := range p.Regions {
-		var most float64
-		for _, c := range contracts {
-			if p.judges(c.products[i]) {
-				most = max(most, ceiling*c.shares[i]*c.products[i].height(level))
-			}
-		}
-		limit += most
-	}
-	return limit
-}
-
 // sellsOther reports whether a region, or any in the fleet, sells a product of another form.
 func (c *contract) sellsOther(who int, than curveForm) bool {
 	if who < len(c.products) {
@@ -205,9 +187,6 @@ func (p *plans) allowed(who int, leased, outlasted []contract, level int) float6
 		own = max(own, p.limit(who, &leased[i], level))
 	}
 	limit := own
-	if who == len(p.Regions) && p.slice >= firstForm && len(p.forms) > 1 {
-		limit = max(limit, p.movingLimit(slices.Concat(outlasted, leased), level))
-	}
 	for i := range outlasted {
 		most := p.limit(who, &outlasted[i], level)
 		if who < len(p.Regions) && p.slice == everything {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -30,7 +31,29 @@ func movedToLine(s *story) {
 	s.run.Moves = []history.Move{{Device: uint64(s.homes[0].ID), After: 10, Region: 1}}
 }
 
+// swapped has the north turn from static to droop, and the south the other way. So many homes in the south
+// take a kilowatt of static while all of the north's 100 kW are still valid.
+func swapped(homes int) func(*story, *home) {
+	return func(s *story, _ *home) {
+		static, droop := history.Product{Trigger: 49.8, Release: 49.85, Manner: "latch"}, history.Product{Trigger: 49.8, Full: 49.5, Release: 49.85, Manner: "follow"}
+		changedInCalm(s, 0, kilowatt, history.Change{Shares: []unit.Watts{100_000, 100_000}, Products: []history.Product{droop, static}})
+		s.run.Products = []history.Product{static, droop}
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Devices: homes, Share: 100_000})
+		for i := range s.calls {
+			s.calls[i].Regions = append(s.calls[i].Regions, history.Capacity{Region: "south"})
+		}
+		for i := range homes {
+			h := &home{Device: s.homes[0].Device, facts: map[string]fact{"able": able(-6, 2000)}}
+			h.ID, h.Region = h.ID+100+checkin.DeviceID(i), 1
+			h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(17.8, 1, 0), got(17.9, granting(1, 10, kilowatt, 120)), holds(18, 10, kilowatt)
+			s.homes = append(s.homes, h)
+		}
+	}
+}
+
 var productDoctorings = []doctoring{
+	{"two regions swap products, and the fleet holds 105% of one", "", "", swapped(5)},
+	{"or 106%, though each region keeps to its share", "overshoot", "static plans in force in the fleet came to 106000 W", swapped(6)},
 	{"a home that has moved serves its new region's product", "", "", func(s *story, _ *home) {
 		movedToLine(s)
 	}},

@@ -1,0 +1,29 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+
+	"prearm/internal/sys/depth"
+)
+
+// Either contract has 100 kW of static, so the fleet may never hold over 105 kW of it (promise 5).
+func TestTwoRegionsSwapTheirProducts(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, more := range map[string]string{
+		"in-calm":        "",
+		"one-is-cut-off": "faults: [{at: 9s, do: cut_region, region: north, for: 30s}]",
+		"after-a-dip":    "frequency: {points: [[0s, 50], [2s, 50], [2.5s, 49.75], [6s, 49.75], [6.5s, 50]]}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, fmt.Sprintf(`
+name: swap-%s
+duration: 120s
+contract: {lease: 24s}
+regions: [{name: north, devices: 300, mw: 0.1}, {name: south, devices: 300, mw: 0.1, product: droop}]
+amendments: [{at: 10s, products: {north: droop, south: static}}]
+%s`, name, more)), crash).demandRecovery(t)
+		})
+	}
+}
