@@ -53,7 +53,7 @@ func (c *Config) ProposalIsFresh(now unit.UTC) bool {
 func (c *Config) proposed(now Now) contract.Contract {
 	other := Config{Schedule: c.Proposal.Schedule}
 	now.Cluster = cmp.Or(now.Cluster, c.Proposal.Since)
-	return other.due(now).Within(c.Rollout.Due)
+	return c.Rollout.withinBoth(other.due(now))
 }
 
 // HeldAt is [Config.At], with no more due or ordered than a proposal allows.

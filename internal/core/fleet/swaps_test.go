@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"testing"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+func soldApart(north contract.Product, northShare unit.Watts, coast contract.Product, coastShare unit.Watts) *contract.Schedule {
+	c := sold(north, northShare, coastShare)
+	c.Products = map[string]contract.Product{"coast": coast}
+	return &contract.Schedule{Standing: c.WithProducts(c.ProductOf)}
+}
+
+// Shards 1 and 2 are the north's, and 3 is the coast's. Each row gives what the two regions are ordered.
+func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
+	static, droop := contract.Static, contract.Droop
+	for name, c := range map[string]struct {
+		old, next       *contract.Schedule
+		proposed, begun [2]unit.Watts
+		held            [3]shard.Summary
+		then            [2]unit.Watts
+	}{
+		"they swap": {
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, static, 1000), [2]unit.Watts{0, 1000}, [2]unit.Watts{0, 0},
+			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 400}, {Leftovers: 300}}, [2]unit.Watts{700, 100},
+		},
+		"one joins the other": {
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 1000), [2]unit.Watts{1000, 1000}, [2]unit.Watts{1000, 1000},
+			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 500}}, [2]unit.Watts{1000, 1000},
+		},
+		"one joins as the other shrinks": {
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 400), [2]unit.Watts{0, 400}, [2]unit.Watts{400, 400},
+			[3]shard.Summary{2: {OwnExcess: 200}}, [2]unit.Watts{800, 400},
+		},
+		"one grows as the other leaves": {
+			soldApart(static, 1000, static, 1000), soldApart(static, 2000, droop, 1000), [2]unit.Watts{1000, 1000}, [2]unit.Watts{1000, 1000},
+			[3]shard.Summary{2: {Leftovers: 750}}, [2]unit.Watts{1250, 1000},
+		},
+	} {
+		g := founded(t)
+		check := func(stage string, want [2]unit.Watts) {
+			shares := g.Config.HeldAt(Now{Cluster: g.Time}).Rollout.Ordered.Shares
+			if got := [2]unit.Watts{shares["north"], shares["coast"]}; got != want {
+				t.Errorf("%s: %s they are ordered %v, want %v", name, stage, got, want)
+			}
+		}
+		g.must(Command{Amend: c.old})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		g.must(Command{Propose: c.next})
+		check("once it is proposed", c.proposed)
+		g.must(Command{Amend: c.next})
+		check("once it is sold", c.begun)
+		for i := range c.held {
+			c.held[i].Shard = shard.ID(i + 1)
+			c.held[i].Assignment = g.Config.Assignment(c.held[i].Shard)
+		}
+		if step := g.Config.NextStep(c.held[:]); step != nil {
+			g.must(Command{Advance: step})
+		}
+		check("after one step", c.then)
+	}
+}
