@@ -12,12 +12,17 @@ import (
 const MaxTestShare = 70 * unit.Megawatt
 
 // A Test is the last prequalification test that was ordered. There is one at a time.
-// One that was stopped has no warrant, and ends when its homes have had time to hear of that.
+// One that was stopped has no warrant, but keeps its end: a home that is cut off plays on until then (promise 5).
 type Test struct {
 	Signed     warrant.Signed
 	Region     string
 	Start, End unit.UTC
+	// StoppedEnd is the latest end of the region's earlier tests, if one that was stopped would have outlasted this.
+	StoppedEnd unit.UTC `json:",omitempty"`
 }
+
+// lastEnd returns when no home can be playing this test, or an earlier one.
+func (t *Test) lastEnd() unit.UTC { return max(t.End, t.StoppedEnd) }
 
 // Pending reports whether the test is being played, or is still to be, and was not stopped.
 func (t *Test) Pending(now unit.UTC) bool { return t != nil && t.Signed != "" && now < t.End }
@@ -27,7 +32,7 @@ func (t *Test) forRegion(region string) shard.Test {
 	if t == nil || t.Region != region {
 		return shard.Test{}
 	}
-	return shard.Test{Signed: t.Signed, Start: t.Start, End: t.End}
+	return shard.Test{Signed: t.Signed, Start: t.Start, End: t.lastEnd()}
 }
 
 func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal) {
@@ -51,10 +56,14 @@ func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal)
 		return "", refuse(Invalid, "it starts in %v: every home must first check in, so give %v to %v", notice, terms.LongestInterval(), warrant.MaxNotice)
 	case share > MaxTestShare:
 		return "", refuse(Conflict, "%s has a share of %g MW, and a test would disturb the grid: lower it to %g MW or less", region.Name, share.MW(), MaxTestShare.MW())
-	case last != nil && last.Region != region.Name && s.Time <= last.End.Add(shard.TestMargin):
-		return "", refuse(Conflict, "the homes in %s may be responding to their test until %v: wait until then", last.Region, last.End.Add(shard.TestMargin))
+	case last != nil && last.Region != region.Name && s.Time <= last.lastEnd().Add(shard.TestMargin):
+		return "", refuse(Conflict, "the homes in %s may be responding to their test until %v: wait until then", last.Region, last.lastEnd().Add(shard.TestMargin))
 	}
-	s.setTest(&Test{Signed: signed, Region: region.Name, Start: test.Start, End: test.End()})
+	next := &Test{Signed: signed, Region: region.Name, Start: test.Start, End: test.End()}
+	if last != nil && last.lastEnd() > next.End {
+		next.StoppedEnd = last.lastEnd()
+	}
+	s.setTest(next)
 	return fmt.Sprintf("ordered a test of %s, from %v to %v, with up to %d W from each home", region.Name, test.Start, test.End(), test.MostWatts), nil
 }
 
@@ -63,8 +72,7 @@ func (s *State) stopTest() string {
 	if !last.Pending(s.Time) {
 		return ""
 	}
-	heard := s.Time.Add(s.Config.Rollout.Ordered.LongestInterval())
-	s.setTest(&Test{Region: last.Region, Start: last.Start, End: min(last.End, heard)})
+	s.setTest(&Test{Region: last.Region, Start: last.Start, End: last.lastEnd()})
 	return fmt.Sprintf("stopped the test of %s that began, or was to begin, at %v", last.Region, last.Start)
 }
 

@@ -43,14 +43,19 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 	}
 	refused(order(key, 2*time.Minute, north.Shards...), "is being tested")
 
+	planned := g.Config.Test.End
 	g.must(Command{StopTest: true})
-	heard := g.Time.Add(g.Config.Rollout.Ordered.LongestInterval())
-	if told := g.Config.Assignment(coast.Shards[0]).Test; told.Signed != "" || told.Start == 0 || told.End != heard {
-		t.Errorf("after the stop the coast is told %+v, want no warrant and an end at %v", told, heard)
+	if told := g.Config.Assignment(coast.Shards[0]).Test; told.Signed != "" || told.Start == 0 || told.End != planned {
+		t.Errorf("after the stop the coast is told %+v, want no warrant and an end at %v", told, planned)
 	}
 	refused(order(key, time.Minute, north.Shards...), "may be responding to their test")
 	if refusal := order(key, 2*time.Minute, coast.Shards...); refusal != nil {
 		t.Errorf("the same region cannot be tested again at once: %v", refusal)
+	}
+	planned = g.Config.Test.End
+	g.must(Command{StopTest: true})
+	if refusal := order(key, time.Minute, coast.Shards...); refusal != nil || g.Config.Assignment(coast.Shards[0]).Test.End != planned {
+		t.Errorf("an earlier test is refused with %v, or hides the stopped one's end: %+v", refusal, g.Config.Test)
 	}
 	g.must(Command{StopTest: true})
 	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, MaxTestShare+1, 100)}})
