@@ -60,8 +60,8 @@ func (iv IV) Next() IV {
 	return iv
 }
 
-// ResendSize is the size in bytes to which a resent request is padded. No reply is longer, so a
-// gateway can answer any resend, and a replayed one still cannot amplify a flood.
+// ResendSize is the size in bytes to which a resent request is padded. No reply is longer, but for warrants,
+// which can wait. So a gateway can answer any resend, and a replayed one still cannot amplify a flood.
 const ResendSize = 160
 
 // The fixed parts of a message, in CBOR.

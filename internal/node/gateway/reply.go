@@ -103,12 +103,25 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Gateways = r.redirection(to)
 	reply.Seats = r.seats(to)
 	r.body = reply.Append(r.body[:0])
-	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.gateway.cfg.Protocols.Encode(r.body, to.protocol))
-	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
-		return Limited // no amplification: a replay from a forged address gets no more bytes than it sent
+	for !r.seal(&a) {
+		if reply.Widening == "" && reply.Test == "" {
+			return Limited
+		}
+		reply.Widening, reply.Test, reply.Next = "", "", min(reply.Next, warrantDelay)
+		r.body = reply.Append(r.body[:0])
 	}
 	r.out = to.deliver(r.out, r.sealed)
 	return a.outcome
+}
+
+// warrantDelay is how soon a home is to come back for a warrant that did not fit the reply to its resend.
+const warrantDelay = time.Second
+
+// seal seals the body, and reports whether it may be sent. A replay from a forged address gets no more bytes than it sent.
+func (r *replier) seal(a *answer) bool {
+	to := a.to
+	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.gateway.cfg.Protocols.Encode(r.body, to.protocol))
+	return a.first || to.web != nil || len(r.sealed) <= int(to.size)
 }
 
 // flush sends the queued replies, and ends the batch.
