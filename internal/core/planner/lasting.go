@@ -1,16 +1,23 @@
 package planner
 
+import "prearm/protocol/unit"
+
 // batteryUse is the percentage of the batteries' offers that is counted on, before a switched load is let off a long response.
 const batteryUse = 90
 
-// leftToBatteries reports whether a switched load is to have no share of a long timed product. Cars leave and tanks run
-// cold, and no home may take their place once frequency is back. So loads carry only what batteries cannot.
-// One is let off only while the target is covered without it, and batteries then refill the surplus.
-func (d *decision) leftToBatteries() bool {
-	if !d.a.Switched || d.a.Frozen || d.a.Holding.Watts > 0 || !d.Product.WantsSurplus() {
-		return false
+// lasting limits a share of a long timed product, in which no home may take the place of one that drops out. Cars
+// leave and tanks run cold, so loads carry only what batteries cannot. Batteries keep near their even parts, so that
+// none runs down, and an owner who opts out takes little away. Covering the target comes before both; the surplus does not.
+func (d *decision) lasting(want unit.Watts) unit.Watts {
+	if d.a.Frozen || d.a.Holding.Watts > 0 || !d.Product.WantsSurplus() {
+		return want
 	}
 	o := d.others
-	batteries := (o.Fillable - o.OfferedSwitched).Percent(batteryUse)
-	return o.Floor.Total >= d.Target && batteries+o.PlannedSwitched >= d.mark(Aim)
+	switch gap, batteries := d.Target-o.Floor.Total, o.Fillable-o.OfferedSwitched; {
+	case !d.a.Switched:
+		return min(want, max(gap, d.fair()+d.a.Offer.Percent(deadband)))
+	case gap <= 0 && batteries.Percent(batteryUse)+o.PlannedSwitched >= d.mark(Aim):
+		return 0
+	}
+	return want
 }
