@@ -126,7 +126,9 @@ func raises(before, next api.Contract) (raised []api.Result) {
 			most[region] = max(most[region], share)
 		}
 	}
-	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares, Product: &next.Product, Products: next.Products}}, next.Blocks...) {
+	products := maps.Collect(maps.All(before.Products)) // a region that is left out keeps its own
+	maps.Copy(products, next.Products)
+	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares, Product: &next.Product, Products: products}}, next.Blocks...) {
 		for region, share := range b.Shares {
 			if share > most[region] && share <= contract.MaxShare {
 				r := api.Result{To: b.To, Region: region, Share: share, Product: b.Product}

@@ -71,7 +71,11 @@ func (s clusterStatus) print(t table) {
 	if len(s.Capacity.Regions) == 0 {
 		t.line("The reserve is not known; %s", spare)
 	} else {
-		t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), productsSold(s.Capacity.Product, s.Capacity.Regions), spare)
+		var earlier string
+		if fleet.ArmedEarlier > 0 {
+			earlier = fmt.Sprintf(", and %s MW still for an earlier product", megawatts(fleet.ArmedEarlier))
+		}
+		t.line("%s MW armed of %s MW sold (%v)%s; %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), productsSold(s.Capacity.Product, s.Capacity.Regions), earlier, spare)
 		t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
 		for _, r := range s.Capacity.Regions {
 			printReserve(t, r.Name, r.Reserve)

@@ -113,6 +113,7 @@ func addReading(sum *api.Reserve, r *Reading, sold contract.Product, now unit.UT
 		return
 	}
 	sum.Armed += shard.Armed(floor, sold)
+	sum.ArmedEarlier += r.Floor[plan.Deepest] + r.EarlierFloor - shard.Armed(floor, sold)
 	sum.Ceiling += r.Ceiling[plan.Deepest]
 	for level := range sum.ArmedCurve {
 		sum.ArmedCurve[level] += floor[level]

@@ -22,13 +22,20 @@ const (
 	fallbackPercent = 5
 	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
 	overduePercent = 20
+	// turnPatience is how long homes may take to turn to another product, before the contract is short. PrearmContractShort waits as long.
+	turnPatience = time.Minute
 	// proposalPatience is how long a proposal may wait to be recorded. It outlasts an election or two.
 	proposalPatience = 10 * time.Second
 )
 
 func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) []api.Warning {
 	w := health.Warnings{}
-	if f := c.Fleet; f.Armed < f.Share.Percent(coveredPercent) {
+	switch f := c.Fleet; {
+	case f.Armed >= f.Share.Percent(coveredPercent):
+	case f.Armed+f.ArmedEarlier >= f.Share.Percent(coveredPercent) && c.Change != nil && c.Time.Sub(c.Change.Since) < turnPatience:
+		w.Add("contract_short", api.Notice, "", "Nothing: each home takes the new product at its next check-in.",
+			"The product is changing. Of %.3f MW sold, %.3f MW is armed for the new one, and %.3f MW still for the earlier.", f.Share.MW(), f.Armed.MW(), f.ArmedEarlier.MW())
+	default:
 		w.Add("contract_short", api.Critical, "",
 			"The regions' warnings give the cause. If it will last, lower the contract and tell the buyer.",
 			"%.3f MW is surely armed, of %.3f MW sold.", f.Armed.MW(), f.Share.MW())

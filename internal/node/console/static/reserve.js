@@ -15,10 +15,11 @@ export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.device
 
 // judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
 // covered, though never short, while some of it is unheard.
-function judge({ armed_w, share_w, lent_w, unknown_shards }) {
+function judge({ armed_w, armed_earlier_w = 0, share_w, lent_w, unknown_shards }) {
   if (share_w === 0) return { word: "None owed", tone: "quiet" };
   if (armed_w >= share_w) return { word: "Covered", tone: "" };
   if (unknown_shards > 0) return { word: "Not known", tone: "stale" };
+  if (armed_earlier_w > 0 && armed_w + armed_earlier_w >= ENOUGH * share_w) return { word: "Changing", tone: "warning" };
   if (armed_w >= ENOUGH * share_w) return { word: "Just short", tone: "warning" };
   return { word: "Short", tone: armed_w + lent_w >= ENOUGH * share_w ? "warning" : "alarm" };
 }
@@ -64,7 +65,8 @@ export function verdictPanel({ capacity, cluster }, givesWay) {
         el(`strong.${tone}`, { id: "verdict" }, word),
         el(`span.${tone}`, { id: "armed" }, heard(fleet, power.text(fleet.armed_w)), el("small", ` ${power.unit} armed`))),
       gauge(fleet, tone, 1.1),
-      el("p.note", lastKnown(fleet, power) ?? (fleet.share_w > 0 && `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`)),
+      el("p.note", lastKnown(fleet, power) ?? (fleet.share_w > 0 && `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`),
+        fleet.armed_earlier_w > 0 && ` (${power.full(fleet.armed_earlier_w)} more is still on an earlier product)`),
       figures([
         ["Contract", power.text(fleet.share_w), power.unit],
         ["Ceiling", heard(fleet, power.text(fleet.ceiling_w)), power.unit],
