@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"prearm/internal/cli/clitest"
+	"prearm/internal/sys/depth"
 )
 
 // commands returns a page's sh blocks and its comments marked "test", in order.
@@ -48,6 +49,19 @@ func TestTheTutorialsWork(t *testing.T) {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/"+page), "127.0.0.", ownNetwork()))
+		})
+	}
+}
+
+func TestTheSellingGuidesWork(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	need(t, "jq", "apt-get install jq")
+	for page, world := range map[string]string{"sell.md": read(t, "testdata/market.bash"), "both-sides.md": "set -eux\n"} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			network := ownNetwork()
+			bash(t, t.TempDir(), strings.NewReplacer("10.0.0.", network, "127.0.0.", network).Replace(world+commands(t, "../docs/guides/"+page)))
 		})
 	}
 }

@@ -1,6 +1,6 @@
 # Over-frequency
 
-**Today** a fleet has a *side*. One that answers rises is a second cluster, which runs the same code in a mirror. A battery's agent is a member of both. [The guide](../docs/guides/sell.md#over-frequency) has the steps.
+**Today** a fleet has a *side*. One that answers rises is a second cluster, which runs the same code in a mirror. A battery's agent is a member of both. [The guide](../docs/guides/both-sides.md) has the steps.
 
 ## The problem
 
