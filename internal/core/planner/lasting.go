@@ -14,9 +14,9 @@ func (d *decision) lasting(want unit.Watts) unit.Watts {
 	}
 	o := d.others
 	switch gap, batteries := d.Target-o.Floor.Total, o.Fillable-o.OfferedSwitched; {
-	case !d.a.Switched:
+	case !d.a.Switched && o.PlannedSwitched == 0: // until then, loads need the whole surplus to leave by
 		return min(want, max(gap, d.fair()+d.a.Offer.Percent(deadband)))
-	case gap <= 0 && batteries.Percent(batteryUse)+o.PlannedSwitched >= d.mark(Aim):
+	case d.a.Switched && (gap <= 0 || d.keep.Watts == 0 && d.batteriesCouldFill(gap)) && batteries.Percent(batteryUse)+o.PlannedSwitched >= d.mark(Aim):
 		return 0
 	}
 	return want
