@@ -24,20 +24,32 @@ func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
 		then            [2]unit.Watts
 	}{
 		"they swap": {
-			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, static, 1000), [2]unit.Watts{0, 1000}, [2]unit.Watts{0, 0},
-			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 400}, {Leftovers: 300}}, [2]unit.Watts{700, 100},
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, static, 1000),
+			[2]unit.Watts{0, 1000},
+			[2]unit.Watts{0, 0},
+			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 400}, {Leftovers: 300}},
+			[2]unit.Watts{700, 100},
 		},
 		"one joins the other": {
-			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 1000), [2]unit.Watts{1000, 1000}, [2]unit.Watts{1000, 1000},
-			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 500}}, [2]unit.Watts{1000, 1000},
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 1000),
+			[2]unit.Watts{1000, 1000},
+			[2]unit.Watts{1000, 1000},
+			[3]shard.Summary{{Leftovers: 500}, {Leftovers: 500}},
+			[2]unit.Watts{1000, 1000},
 		},
 		"one joins as the other shrinks": {
-			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 400), [2]unit.Watts{0, 400}, [2]unit.Watts{400, 400},
-			[3]shard.Summary{2: {OwnExcess: 200}}, [2]unit.Watts{800, 400},
+			soldApart(static, 1000, droop, 1000), soldApart(droop, 1000, droop, 400),
+			[2]unit.Watts{0, 400},
+			[2]unit.Watts{400, 400},
+			[3]shard.Summary{2: {OwnExcess: 200}},
+			[2]unit.Watts{800, 400},
 		},
 		"one grows as the other leaves": {
-			soldApart(static, 1000, static, 1000), soldApart(static, 2000, droop, 1000), [2]unit.Watts{1000, 1000}, [2]unit.Watts{1000, 1000},
-			[3]shard.Summary{2: {Leftovers: 750}}, [2]unit.Watts{1250, 1000},
+			soldApart(static, 1000, static, 1000), soldApart(static, 2000, droop, 1000),
+			[2]unit.Watts{1000, 1000},
+			[2]unit.Watts{1000, 1000},
+			[3]shard.Summary{2: {Leftovers: 750}},
+			[2]unit.Watts{1250, 1000},
 		},
 	} {
 		g := founded(t)
