@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 )
 
@@ -30,6 +31,11 @@ func (s *Shard) RevokeAgain(id checkin.DeviceID, disown bool) {
 
 // awaitsEpoch reports whether there has been a loss for which no epoch has begun.
 func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
+
+// waitsToFill reports whether the shard is short, and may raise no share yet. It cannot tell when that will end.
+func (s *Shard) waitsToFill() bool {
+	return s.learning() && s.ledger.Planned.Total < s.assignment.Share.Percent(100-contract.TolerancePercent)
+}
 
 // forget drops the loans, and has the ledger relearn its plans. lease is the longest that a forgotten
 // plan can have.

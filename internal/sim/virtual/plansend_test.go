@@ -28,7 +28,7 @@ func TestARestoredFleetRearmsAsAfterAnOutageOnceItsPlansAreKnownToHaveEnded(t *t
 			t.Parallel()
 			rearms := func(o *operator) error {
 				defer func() { t.Logf("97%% was armed %v after the nodes started", time.Since(o.zero.Add(up))) }()
-				return o.insist(time.Minute, func() error {
+				return o.insist(18*time.Second, func() error {
 					c, err := o.client.Capacity(o.ctx)
 					if err == nil && c.Fleet.Armed < c.Fleet.Share.Percent(97) {
 						err = fmt.Errorf("only %d W are armed", c.Fleet.Armed)
