@@ -43,7 +43,7 @@ func (c *Client) checkCredentials(ctx context.Context, issuer string, applicants
 	for i, a := range applicants { // the issuer chooses only the shard, and the second node says whose that is
 		asked.Devices = append(asked.Devices, checkin.Place(a.Name, []checkin.ShardID{credentials[i].ID.Shard()}))
 	}
-	terms, err := fetch[api.DeviceTerms](ctx, second, request{method: http.MethodPost, path: "/v1/devices/terms", body: asked})
+	terms, err := fetchMany[api.DeviceTerms](ctx, second, request{method: http.MethodPost, path: "/v1/devices/terms", body: asked})
 	if err != nil {
 		return fmt.Errorf("asking a second node about the new credentials: %w", err)
 	}

@@ -99,7 +99,7 @@ func (c *Client) enroll(ctx context.Context, all api.Applications, progress func
 		asking <- struct{}{}
 		err := c.call(ctx, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer}, &answer)
 		if <-asking; err == nil {
-			err = json.Unmarshal(answer, &out)
+			err = answer.decode(&out)
 		}
 		if err == nil {
 			err = checkHeld(issuer, in, out.Devices)
