@@ -18,7 +18,8 @@ import (
 )
 
 // A pair key takes as long to work out as a signature to check. So a node works out each only once, in the
-// background and on half of its cores, and keeps it on disk. See journal/pair-keys.md.
+// background, and keeps it on disk. A shard that serves homes gets half of its cores for that.
+// See journal/pair-keys.md.
 
 const (
 	// pageKeys is how many keys are looked over, and stored, at once.
@@ -251,6 +252,7 @@ type page struct {
 	due     []int               // positions
 	// putOff says that others wait for the enrolment to end, and full that the roster does not end in this page.
 	putOff, full bool
+	deserted     bool // none of the shard's homes holds a plan
 }
 
 func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int) page {
@@ -259,6 +261,7 @@ func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int)
 		if page.putOff = p.pairs.tableOf(id, state) != t || enrolling && state.Deserted(); page.putOff {
 			return
 		}
+		page.deserted = state.Deserted()
 		lacking, unsaved := t.lacking(first)
 		page.due = slices.DeleteFunc(lacking, func(position int) bool { return enrolling && !state.HasCheckedIn(position) })
 		page.putOff, page.full = len(page.due) < len(lacking), first+pageKeys <= state.Members()
@@ -270,7 +273,10 @@ func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int)
 }
 
 func (p *pairer) pairPage(ctx context.Context, t *table, page page) {
-	cores := max(runtime.GOMAXPROCS(0)/2, 1)
+	cores := runtime.GOMAXPROCS(0)
+	if !page.deserted || p.cfg.Busy() {
+		cores = max(cores/2, 1)
+	}
 	learn := func(position int) { p.pairs.learn(t, position, page.members[position-page.first]) }
 	for positions := range slices.Chunk(page.due, cores*stint) {
 		if len(positions) >= stint {
