@@ -34,7 +34,12 @@ In virtual time, 300 homes with a lease of 120 s and an envelope of an hour had 
 | a restore | an hour, by the rule |
 | a restore, and `plans-end 0s` | 19.8 s |
 
-That is one check-in period. We believe that homes which are heard just before the word get an empty plan, and are not recalled, but have not traced it. It was not measured at 100,000 homes, where the handshakes add some seconds.
+We took that for one check-in period, which was wrong. Traced, 15 s of it is the wait for evidence of calm: a forgotten plan may have begun a response just before it ended, and the shard has heard nothing of the grid meanwhile.
+Only the last 5 s were spent waiting for homes to check in. While a short shard relearns, its spare homes now check in three times as often, as in a hand-over. That took the whole from 20.2 s to 16.6.
+It costs up to three times the check-ins of calm, while the fleet is short anyway. It was not measured at 100,000 homes, where the handshakes add some seconds.
+
+**The default stays the envelope's lease.** We looked again for something that the cluster could know without the operator. The last reply that each home has heard dates the old cluster's end only for the homes on the roster, which is the gap above.
+The old cluster could keep what it grants to homes that are in no backup under 5%. But any older backup may be the one that is restored, and a fleet that never makes one could not grow.
 
 ## A share that rose too soon
 

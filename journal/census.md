@@ -19,7 +19,7 @@ libraries that we tried lost 240,000 of 240,000 saved records that way (`experim
 
 **The rules** (`internal/cluster/multiraft/census.go`). A vote lives for one second.
 
-1. For 1.1 s after starting, a seat says nothing at all.
+1. For 1.1 s after starting, a seat says nothing at all. The time to read the disk [counts](bugs/N281-the-quiet-start-began-late.md).
 2. It asks the other four for their term and the end of their log, until one round, of under a second, is either
    - *warm:* three seats that are past their own census answer, and one leads in the highest term among them; or
    - *cold:* all four answer, and at most two of the five disks are empty.

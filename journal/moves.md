@@ -73,3 +73,9 @@ availability and the contract all go by a shard's present region. It was not bui
 - Nobody answers a home between release and adoption. If a majority is lost just then, for most of a lease, the lease lapses.
 - To settle, a shard reads all the movers of each shard with which it has exchanged a home.
 - A retired region keeps its shards, since they hold its history.
+
+## Lists
+
+A filtered list missed a home in the second when neither shard served it. Waiting for such homes, as a call about one does, could starve a list for the whole of a mass move.
+So the routes decide: the API tells each shard which of its moving homes it is to count, and the old one counts a home until its move has ended, even after the release (`TestEveryListHasAMovingHomeOnce`).
+A home that arrives between two pages of a filtered list can still be on both, or on neither. The list of all devices has each once.

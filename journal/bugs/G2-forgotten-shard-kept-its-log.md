@@ -5,5 +5,5 @@
   The test shows the log being kept. We did not play on until the replicas differed.
 - **Fix.** A node drops every seat of a group that its fleet config lacks, at a start too. It is given a new seat only once it has acted on the present config, which is judged by edition: after a loss, versions go back.
 - **Cost.** At first the seat was just deleted, with reports that had been confirmed as saved. Renaming its folder would not keep them, since its entries are in the node's one log and its history in the one archive.
-  So the node first writes all three to one file under `forgotten/` (`Host.Salvage`). The file is named by its hash, so a repeat after a crash overwrites nothing else. No command reads it back yet.
+  So the node first writes all three to one file under `forgotten/` (`Host.Salvage`). The file is named by its hash, so a repeat after a crash overwrites nothing else. `prearm salvage` replays it, and writes its devices and reports as CSV (`apiserver.TestAForgottenShardsDevicesAndReportsCanBeRead`).
 - **Test.** `node.TestANodeSetsAsideAShardThatAnAcceptedLossHasForgotten`, which failed before.

@@ -56,7 +56,7 @@ For ten minutes the machine's host took 35% to 89% of its processor time. Four t
 It happened again to a replay of `products` and `site`, with homes 5 and 10 s behind.
 One thing was learnt: a seat halts if an entry takes 1.5 s to apply, and starvation alone can do that. It goes on by itself afterwards.
 
-## Not traced
+## Traced later
 
 In one `site`, on cores that were shared with other work, enrolments took 20 to 30 s each from the zone's return until 40 s after the last fault. About 1.5 a second were finished, and those that timed out were sent again.
-No answer was wrong, but the last reads began too late to finish, which breaks 51.
+No answer was wrong, but the last reads began too late to finish, which breaks 51. [O280](../bugs/O280-a-new-leader-waited-for-its-own-gate.md) is the likely cause.
