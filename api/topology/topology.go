@@ -254,19 +254,17 @@ func (t Topology) Sites() (sites []Site) {
 	return sites
 }
 
-// Gateways returns the active nodes at which a shard's homes check in. If there is more than one zone,
-// they are not all in the same. The shards' sets overlap round a ring of the nodes, so that load can
+// Gateways returns the active nodes at which a shard's homes check in. No zone has more of them than it may
+// have seats, so a home soon finds a live one. The shards' sets overlap round a ring of the nodes, so that load can
 // pass from any node to any other. Seats would not do: they form groups of five that share no shard.
 func (t Topology) Gateways(id checkin.ShardID) (gateways Seats) {
-	active := t.activeInterleaved()
-	count := min(len(active), len(gateways))
+	active, limit, count := t.activeInterleaved(), t.ZoneLimit(), 0
 	start := (int(id) - 1) * len(active) / max(len(t.Groups)-1, 1)
-	for i := range count {
-		gateways[i] = active[(start+i)%len(active)]
-	}
-	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(gateways[0]) })
-	if len(elsewhere) > 0 && !slices.ContainsFunc(elsewhere, gateways.Has) {
-		gateways[count-1] = elsewhere[int(id)%len(elsewhere)]
+	for i := range active {
+		if node := active[(start+i)%len(active)]; count < len(gateways) && t.seatsIn(t.zoneOf(node), gateways) < limit {
+			gateways[count] = node
+			count++
+		}
 	}
 	return gateways
 }

@@ -185,15 +185,15 @@ func TestASeatStaysVacantRatherThanGiveAZoneTheMajority(t *testing.T) {
 	checkPlaced(t, top)
 }
 
-func TestAShardsGatewaysAreNeverAllInOneZone(t *testing.T) {
-	for _, zones := range []string{"aaaaabbbbbccccc", "aaaaaaaaaaaabbcc", "aaaab"} {
+func TestNoZoneHasMoreOfAShardsGatewaysThanOfItsSeats(t *testing.T) {
+	for _, zones := range []string{"aaaaabbbbbccccc", "aaaaaaaaaaaabbcc", "aaaab", "abcabca"} {
 		top, used := zoned(zones, len(zones)), map[NodeID]bool{}
 		for _, id := range top.Shards() {
 			gateways := top.Gateways(id)
 			for _, gateway := range gateways {
 				used[gateway] = true
 			}
-			if distinct := slices.Compact(slices.Sorted(slices.Values(gateways[:]))); len(distinct) < Voters || mostInAZone(top, gateways) == Voters {
+			if distinct := slices.Compact(slices.Sorted(slices.Values(gateways[:]))); len(distinct) < Voters || mostInAZone(top, gateways) > top.ZoneLimit() {
 				t.Errorf("in %s, shard %d has the gateways %v", zones, id, gateways)
 			}
 		}
