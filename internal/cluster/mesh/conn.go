@@ -22,14 +22,16 @@ type conn struct {
 	hangUp context.CancelCauseFunc
 	missed atomic.Int32 // ticks since the last frame came
 	wake   chan struct{}
+	slack  func() time.Duration
 
 	mu     sync.Mutex
 	buffer []byte     // whole frames
-	long   []transfer // too long for the buffer; each gives one part to every write, if its pace allows
+	long   []transfer // too long for the buffer; each gives one part to every write, if the pace allows
+	pace   pace
 }
 
-func newConn(ctx context.Context, c *tls.Conn) *conn {
-	k := &conn{tls: c, wake: make(chan struct{}, 1)}
+func (m *Mesh) newConn(ctx context.Context, c *tls.Conn) *conn {
+	k := &conn{tls: c, slack: m.slack, wake: make(chan struct{}, 1)}
 	k.decoder = newDecoder(c, k.hear)
 	k.ctx, k.hangUp = context.WithCancelCause(ctx)
 	// Closing the TLS connection would first write to a peer that may not be reading.
@@ -43,15 +45,16 @@ func (c *conn) hear(frame message) {
 	switch {
 	case frame.isReceipt():
 		c.mu.Lock()
-		if i := slices.IndexFunc(c.long, func(t transfer) bool { return t.call == frame.call }); i >= 0 {
-			c.long[i].pace.noteReceipt(time.Now())
-		}
+		c.pace.noteReceipt(time.Now(), c.slack(), slices.ContainsFunc(c.long, func(t transfer) bool { return t.paced }))
 		c.mu.Unlock()
 		c.wakeWriter()
 	case frame.kind == kindPart:
 		c.send(message{kind: kindPart, call: frame.call})
 	}
 }
+
+// miss counts a tick, and returns how many there have been since the last frame came, beyond the slack.
+func (c *conn) miss() int { return int(c.missed.Add(1)) - int(c.slack()/PingInterval) }
 
 // run hands each message that arrives to receive, until the conn ends.
 func (c *conn) run(receive func(message) error) error {
@@ -77,7 +80,7 @@ func (c *conn) send(m message) {
 	case len(m.body) <= maxPart && len(c.buffer) < maxBuffered:
 		c.buffer = appendFrame(c.buffer, m)
 	case len(c.long) < 2*maxCalls:
-		c.long = append(c.long, transfer{m, paceFor(len(m.body))})
+		c.long = append(c.long, transfer{m, len(m.body) > maxUnpaced})
 	default:
 		c.hangUp(errors.New("it has stopped reading"))
 	}
@@ -128,24 +131,22 @@ func (c *conn) take(spare []byte) (frames []byte, more bool) {
 	defer c.mu.Unlock()
 	frames = c.buffer
 	c.buffer = spare
-	for range len(c.long) {
-		t := c.long[0]
-		c.long[0] = transfer{} // so that its body can be freed
-		c.long = c.long[1:]
+	buffered := len(frames)
+	var served []transfer // which go to the back
+	c.long = slices.DeleteFunc(c.long, func(t transfer) bool {
 		switch {
-		case t.pace.waits():
-			c.long = append(c.long, t)
+		case t.paced && c.pace.waits(), len(frames) >= maxBuffered && len(frames) > buffered:
+			return false
 		case len(t.body) <= maxPart:
 			frames = appendFrame(frames, t.message)
 		default:
 			frames = appendFrame(frames, message{kind: kindPart, call: t.call, body: t.body[:maxPart]})
 			t.body = t.body[maxPart:]
-			t.pace.noteSent(time.Now())
-			c.long = append(c.long, t)
+			c.pace.noteSent(time.Now())
+			served = append(served, t)
 		}
-		if len(frames) >= maxBuffered {
-			break
-		}
-	}
+		return true
+	})
+	c.long = append(c.long, served...)
 	return frames, len(c.long) > 0
 }

@@ -2,46 +2,42 @@ package mesh
 
 import "time"
 
-// A large message that is written all at once fills the queue of a slow link. Every probe then waits
-// behind it, and the node is taken for dead. So each part gets a receipt, and such a message has
+// Large messages that are written all at once fill the queue of a slow link. Every probe then waits
+// behind them, and the node is taken for dead. So each part gets a receipt, and a connection has
 // only as many parts on their way as come through promptly. See journal/bugs/N250-a-large-enrolment-on-slow-links.md.
 
 // A transfer is what is left to write of a message.
 type transfer struct {
 	message
-	pace *pace
+	paced bool
 }
 
-// A pace holds back the parts of one message. A nil pace never does.
+// A pace holds back the parts of a connection's large messages.
 type pace struct {
-	window int         // the most parts that may lack a receipt
-	sent   []time.Time // when each of those was written
+	extra   int         // how many more parts than one may lack a receipt
+	sent    []time.Time // when each of those was written
+	heardAt time.Time   // of the last receipt
 }
 
-func paceFor(size int) *pace {
-	if size <= maxUnpaced {
-		return nil
-	}
-	return &pace{window: 1}
-}
-
-func (p *pace) waits() bool { return p != nil && len(p.sent) >= p.window }
+func (p *pace) waits() bool { return len(p.sent) > p.extra }
 
 func (p *pace) noteSent(now time.Time) {
-	if p != nil {
-		p.sent = append(p.sent, now)
+	if len(p.sent) == 0 && now.Sub(p.heardAt) > paceMemory {
+		p.extra = 0
 	}
+	p.sent = append(p.sent, now)
 }
 
-// noteReceipt doubles the window in each round trip while receipts are prompt, and shrinks it while they are not.
-func (p *pace) noteReceipt(now time.Time) {
-	if p == nil || len(p.sent) == 0 {
+// noteReceipt doubles the window in each round trip while it is used and receipts are prompt, and shrinks it while they are not.
+// The slack is delay that other traffic causes. Yielding to that would stop the commits which end it.
+func (p *pace) noteReceipt(now time.Time, slack time.Duration, held bool) {
+	if len(p.sent) == 0 {
 		return
 	}
-	if now.Sub(p.sent[0]) < promptReceipt {
-		p.window++
-	} else {
-		p.window = max(1, p.window-1)
+	if now.Sub(p.sent[0]) >= promptReceipt+slack {
+		p.extra = max(p.extra-1, 0)
+	} else if held {
+		p.extra++
 	}
-	p.sent = p.sent[1:]
+	p.sent, p.heardAt = p.sent[1:], now
 }

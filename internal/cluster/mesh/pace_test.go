@@ -39,14 +39,41 @@ func TestLargeCallsFillASlowLinkAndItsNodeStillAnswers(t *testing.T) {
 	})
 }
 
+func TestManyLargeCallsShareOneWindow(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
+		c.Net.SetRate(1, 800_000)
+		var large sync.WaitGroup
+		defer large.Wait()
+		for to := mesh.NodeID(2); to <= 5; to++ {
+			c.Mesh(to).Handle("swallow", swallow)
+			for range 8 {
+				large.Go(func() {
+					if _, err := c.Mesh(1).Call(t.Context(), to, "swallow", make([]byte, 330_000)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		for range 30 {
+			asked := time.Now()
+			if _, err := c.Mesh(2).Call(t.Context(), 1, "echo", nil); err != nil || time.Since(asked) >= 500*time.Millisecond {
+				t.Fatalf("a small call took %v: %v", time.Since(asked), err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestALargeCallToADistantNodeTakesFewRoundTrips(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
 		const roundTrip = 80 * time.Millisecond
 		c.Net.SetDelay(roundTrip / 2)
 		c.Mesh(2).Handle("swallow", swallow)
-		began := time.Now()
-		if _, err := c.Mesh(1).Call(t.Context(), 2, "swallow", make([]byte, 2<<20)); err != nil || time.Since(began) > 6*roundTrip {
-			t.Errorf("it took %v: %v", time.Since(began), err)
+		for _, trips := range []time.Duration{6, 1} { // the second has the window that the first left
+			began := time.Now()
+			if _, err := c.Mesh(1).Call(t.Context(), 2, "swallow", make([]byte, 2<<20)); err != nil || time.Since(began) > trips*roundTrip {
+				t.Errorf("it took %v: %v", time.Since(began), err)
+			}
 		}
 	})
 }
