@@ -1,8 +1,10 @@
 package device
 
 import (
+	"slices"
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -23,7 +25,7 @@ const (
 	// While the device is re-arming, its back-off starts steadyResends resends later than usual.
 	steadyResends = 3
 	// A first wait of over longWait allows for a storm's whole queue. Silence after that is more likely a dead
-	// gateway than a slow one, so a device that is re-arming halves its later waits, down to longWait.
+	// gateway than a slow one. Later waits are no shorter, or resends would fill the links that are left: journal/lost-site.md.
 	longWait = 1500 * time.Millisecond
 	// stormJitter is the most by which a wait is shortened at random while the device is re-arming. At
 	// other times it is a quarter of the wait. In a long outage, the smaller jitter saves as many
@@ -48,11 +50,14 @@ const (
 
 type retry struct {
 	home       int
-	last       int          // the gateway that last answered
-	since      unit.Instant // when it began to
-	leaving    bool         // the last send went to another gateway, because of mustChangeGateway
-	unanswered int          // sends since the last reply, counted across requests
-	detour     int          // where among the other gateways the resends begin
+	last       int                           // the gateway that last answered
+	since      unit.Instant                  // when it began to
+	leaving    bool                          // the last send went to another gateway, because of mustChangeGateway
+	unanswered int                           // sends since the last reply, counted across requests
+	detour     int                           // where among the other gateways the resends begin
+	down       [len(checkin.Gateways{})]bool // as the last reply said
+	// misled says that a try to leave the last gateway has failed. The next does not go by down, which may be a thief's word.
+	misled bool
 	// first is the wait before a request's first resend.
 	first     time.Duration
 	roundTrip time.Duration // from the first sending of the last request that was answered, in time or late
@@ -67,6 +72,7 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 	if gateway != r.last || othersSilent {
 		r.last = gateway
 		r.since = now
+		r.misled = false
 	}
 	r.home = gateway
 	r.unanswered = 0
@@ -77,6 +83,24 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 
 // Prefer makes a gateway the home gateway, as the last reply asked.
 func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateways }
+
+// Avoid says which gateways the last reply called down. The first sends of a request pass them over.
+func (d *Device) Avoid(down [len(checkin.Gateways{})]bool) { d.retry.down = down }
+
+// other returns a gateway that is not the given one, and a different one for each turn until all have had theirs.
+// With heed, it leaves out those that are said to be down, unless all are.
+func (d *Device) other(gateway, turn int, heed bool) int {
+	others, down := make([]int, 0, len(d.retry.down)), &d.retry.down
+	for step := 1; step < d.config.Gateways; step++ {
+		if next := (gateway + step) % d.config.Gateways; !heed || next >= len(down) || !down[next] {
+			others = append(others, next)
+		}
+	}
+	if len(others) == 0 {
+		return (gateway + 1) % d.config.Gateways
+	}
+	return others[(d.retry.detour+turn)%len(others)]
+}
 
 // mustChangeGateway reports whether the device has used one gateway for too long. That gateway may be
 // a stolen node, which only another can reveal.
@@ -113,7 +137,7 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 			// r.first came from the gateway that is being left, so cap it. A stolen node would name
 			// the maximum, so that each lost packet kept the device with it for 7 s more.
 			r.home = r.last
-			return (r.last + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
+			return d.other(r.last, 0, !r.misled), max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
 		case routine: // a renewal is not urgent, and in calm a reply can take 250 ms
 			return r.home, max(r.first, defaultResendDelay)
 		default:
@@ -124,30 +148,16 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 		// The other gateway did not answer, so go back to the home gateway. If several were dead,
 		// trying them all first could let a short lease run out. The next request tries to leave
 		// again.
-		r.leaving = false
+		r.leaving, r.misled = false, true
 		r.unanswered = 1
 		return r.home, max(r.first, defaultResendDelay)
 	}
 
 	// Resends try each of the other gateways before the home gateway again. They start at the random
-	// detour, which spreads a dead gateway's devices evenly over the rest. But in a storm the home
-	// gateway is more likely slow than dead, and a duplicate costs least there, so resend 2
-	// also goes to it, and so does resend 4 unless the first wait was long.
-	turn, extraTurns := try, 2
-	if r.first > longWait {
-		extraTurns = 1
-	}
-	switch {
-	case !d.exchange.rearming:
-	case try%2 == 0 && try/2 <= extraTurns:
-		turn = 0
-	default:
-		turn -= min(try/2, extraTurns)
-	}
+	// detour, which spreads a dead gateway's devices evenly over the rest.
 	gateway = r.home
-	turn %= gateways
-	if turn > 0 {
-		gateway = (r.home + 1 + (r.detour+turn)%(gateways-1)) % gateways
+	if turn := d.turnOf(try) % gateways; turn > 0 {
+		gateway = d.other(r.home, turn, try < gateways)
 	}
 	limit := d.resendLimit(try)
 	jitter := limit / 4
@@ -157,12 +167,29 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	return gateway, limit - jitter + d.randomDuration(jitter)
 }
 
+// turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. In a storm
+// that gateway is more likely slow than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits
+// are long it gets only resend 3, since a lost site may have had both it and the first of the others.
+func (d *Device) turnOf(try int) int {
+	if !d.exchange.rearming {
+		return try
+	}
+	homeward := []int{2, 4}
+	if d.retry.first > longWait {
+		homeward = []int{3}
+	}
+	before, found := slices.BinarySearch(homeward, try)
+	if found {
+		return 0
+	}
+	return try - before
+}
+
 // resendLimit returns the longest wait after the given resend, counted from 1.
 func (d *Device) resendLimit(try int) time.Duration {
 	first := d.retry.first
 	limit, backoffSteps := first, try
 	if d.exchange.rearming {
-		limit = max(first/2, min(first, longWait))
 		backoffSteps -= steadyResends
 	}
 	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device

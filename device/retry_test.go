@@ -7,6 +7,7 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // sendsAfterARelease returns when and where a device sends, in a minute with no reply.
@@ -41,10 +42,10 @@ func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 
 func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
 	const ms = time.Millisecond
-	for resend, later := range map[time.Duration]time.Duration{1200 * ms: 1200 * ms, 2400 * ms: longWait, 4000 * ms: 2000 * ms} {
+	for _, want := range []time.Duration{1200 * ms, 2400 * ms, 4000 * ms} {
 		for seed := range uint64(20) {
-			times, _ := sendsAfterARelease(seed, resend)
-			for i, want := range []time.Duration{resend, later, later, later} {
+			times, _ := sendsAfterARelease(seed, want)
+			for i := range 4 {
 				if gap := times[i+1] - times[i]; gap < want-stormJitter || gap > want+SamplePeriod {
 					t.Errorf("resend %d came after %v, want up to %v", i+1, gap, want)
 				}
@@ -53,13 +54,49 @@ func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
 	}
 }
 
-// A lost site may have had three of a home's five gateways.
-func TestInALargeStormFourGatewaysAreTriedWithinNineSeconds(t *testing.T) {
+// A lost site may have had two of a home's five gateways.
+func TestInALargeStormTheFirstThreeSendsGoToThreeGateways(t *testing.T) {
 	for seed := range uint64(20) {
-		times, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
-		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:5]))); len(tried) != 4 || times[4]-times[0] > 9*time.Second {
-			t.Errorf("it went to the gateways %v, at %v", gateways[:5], times[:5])
+		_, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
+		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:3]))); len(tried) != 3 || gateways[3] != gateways[0] {
+			t.Errorf("it went to the gateways %v", gateways[:4])
 		}
+	}
+}
+
+func TestGatewaysThatAreSaidToBeDownAreTriedLast(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(seed)
+		r.boot()
+		r.Device.noteReply(0, 0, time.Second)
+		r.Device.Avoid([5]bool{1: true, 3: true})
+		var gateways []int
+		for range 10 {
+			gateway, _ := r.Device.route(0, false)
+			gateways = append(gateways, gateway)
+		}
+		distinct := func(tried []int) []int { return slices.Compact(slices.Sorted(slices.Values(tried))) }
+		if !slices.Equal(distinct(gateways[:3]), []int{0, 2, 4}) || len(distinct(gateways)) != 5 {
+			t.Errorf("it went to the gateways %v", gateways)
+		}
+	}
+}
+
+// Gateway 0 is stolen, 2 and 4 are dead, and the thief says that 1 and 3 are (promise 9).
+func TestNoGatewayKeepsADeviceByCallingTheOthersDown(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	d, tried := r.Device, map[int]bool{}
+	for range 20 {
+		now := unit.Instant(0).Add(time.Hour)
+		d.noteReply(now, 0, time.Second)
+		d.Avoid([5]bool{1: true, 3: true})
+		gateway, _ := d.route(now, true)
+		tried[gateway] = true
+		d.route(now, true)
+	}
+	if !tried[1] || !tried[3] {
+		t.Errorf("it tried to leave only for %v", tried)
 	}
 }
 

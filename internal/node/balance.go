@@ -45,7 +45,7 @@ func (n *Node) homePlan() *balance.Plan {
 	default:
 		divided = cached.divided
 	}
-	live := divided.With(n.shardSizes())
+	live := divided.With(n.shardSizes(), n.host.AbsentPeers()...)
 	n.cachedHomePlan.Store(&homePlan{config: c, divided: divided, live: live, counted: now})
 	return live
 }
@@ -80,6 +80,14 @@ func (n *Node) machine() storm.Machine {
 func (n *Node) crowded() bool {
 	g := n.openedGateway.Load()
 	return g != nil && g.Crowded()
+}
+
+// slack returns how long a storm's packets may now hold up a round trip to another node.
+func (n *Node) slack() time.Duration {
+	if g := n.openedGateway.Load(); g != nil {
+		return g.Slack()
+	}
+	return 0
 }
 
 // stormBeat returns the time between the beats of a storm, and whether there is one.

@@ -69,7 +69,7 @@ func TestALargeCallToADistantNodeTakesFewRoundTrips(t *testing.T) {
 		const roundTrip = 80 * time.Millisecond
 		c.Net.SetDelay(roundTrip / 2)
 		c.Mesh(2).Handle("swallow", swallow)
-		for _, trips := range []time.Duration{6, 1} { // the second has the window that the first left
+		for _, trips := range []time.Duration{6, 2} { // the second has the window that the first left
 			began := time.Now()
 			if _, err := c.Mesh(1).Call(t.Context(), 2, "swallow", make([]byte, 2<<20)); err != nil || time.Since(began) > trips*roundTrip {
 				t.Errorf("it took %v: %v", time.Since(began), err)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/raftstore"
@@ -69,6 +70,9 @@ func newHost(cfg Config, l limits) *Host {
 	}
 	if cfg.Arriving == nil {
 		cfg.Arriving = func(NodeID) bool { return false }
+	}
+	if cfg.Slack == nil {
+		cfg.Slack = func() time.Duration { return 0 }
 	}
 	if cfg.Crowded == nil {
 		cfg.Crowded = func() bool { return false }

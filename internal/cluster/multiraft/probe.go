@@ -1,12 +1,15 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
 
@@ -29,6 +32,7 @@ type probeReply struct {
 	leaders     int           // see [Host.leadersInReach]
 	strain      time.Duration // see [strainGauge]
 	starved     bool
+	sees        int // see [presence]
 }
 
 // A peer is another node. The host's lock guards all but its channel.
@@ -43,8 +47,9 @@ type peer struct {
 	asked      bool   // a probe of it is in flight
 	doubtedAt  uint64 // the tick at which it was last reported for being late
 	probeReply
-	hasNews bool     // our own claims have changed, and it should ask for them now
-	doubted []NodeID // and it should probe these
+	presence presence
+	hasNews  bool     // our own claims have changed, and it should ask for them now
+	doubted  []NodeID // and it should probe these
 }
 
 // answeredWithin reports whether the peer's last answer is less than so many ticks old, whatever has happened since.
@@ -112,9 +117,13 @@ func (h *Host) probePeers() {
 	if h.disk.stalled.Load() >= int64(alertStall) {
 		h.rota.alertUntil = now + alertTicks
 	}
+	slack := uint64(h.Slack() / probeInterval)
 	watched, inTurn := h.rota.choose(ring)
 	for _, id := range ring {
 		p, watches := h.peers[id], slices.Contains(watched, id)
+		if p.up && p.asked && now-p.repliedAt <= slack {
+			p.answeredAt = now
+		}
 		silent := now - p.answeredAt
 		late, lost := silent == recentAnswerTicks+1 && now >= p.doubtedAt+alertTicks, silent >= lostPeerTicks && !h.Arriving(id)
 		if p.up && watches && (late || lost) {
@@ -122,6 +131,9 @@ func (h *Host) probePeers() {
 			h.doubt(id)
 		}
 		p.up = p.up && !lost
+		if silent >= gonePeerTicks {
+			p.presence.end()
+		}
 		if watches || !p.up || now < h.rota.alertUntil || slices.Contains(inTurn, id) {
 			signal(p.probeDue)
 		} else if !p.asked {
@@ -174,6 +186,11 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		p.asked = false
 		p.note(err == nil, h.ticks.Load())
 		p.probeReply = answer
+		if err == nil {
+			p.presence.note(answer.sees, h.ticks.Load())
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			p.presence.end()
+		}
 		if changed {
 			h.reroute()
 		}
@@ -182,11 +199,16 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 }
 
 func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(probeTimeout, func() { // a storm may have begun meanwhile
+		clock.Sleep(ctx, h.Slack())
+		cancel(context.DeadlineExceeded)
+	})
+	defer timeout.Stop()
 	reply, err := h.Mesh.Call(ctx, id, methodProbe, request)
 	if err != nil {
-		return probeReply{}, err
+		return probeReply{}, cmp.Or(context.Cause(ctx), err)
 	}
 	r := wire.NewReader(reply)
 	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), strain: time.Duration(r.Uint())}
@@ -194,6 +216,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
+	answer.sees = int(r.UpTo(math.MaxUint16))
 	for r.More() {
 		group := readGroup(&r)
 		answer.claims[group] = r.Uint()
@@ -215,7 +238,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
-	reply = wire.Uint(reply, h.leadersInReach())
+	reply = wire.Uint(wire.Uint(reply, h.leadersInReach()), h.peersThere())
 	for group, term := range h.ownClaims() {
 		reply = wire.Uint(wire.Uint(reply, group), term)
 	}
@@ -280,18 +303,4 @@ func (h *Host) steadyReach() (nodes int) {
 		}
 	}
 	return nodes
-}
-
-// WellPeers returns the other nodes that have been up for wellPeerTicks, and reach as many nodes as this one does.
-func (h *Host) WellPeers() []NodeID {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	reach := h.reach()
-	well := make([]NodeID, 0, reach)
-	for id, p := range h.peers {
-		if p.well(h.ticks.Load(), reach) {
-			well = append(well, id)
-		}
-	}
-	return well
 }

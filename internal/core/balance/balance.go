@@ -53,6 +53,7 @@ type Plan struct {
 	Seats float64
 
 	shards map[checkin.ShardID]*division
+	absent []topology.NodeID
 }
 
 // A division is one shard's homes, by the gateway that they prefer.
@@ -188,19 +189,49 @@ func (p *Plan) Part(n topology.NodeID) float64 {
 }
 
 // With returns the nodes' loads under this plan if the shards have so many homes, and not those that it was made for.
-func (p *Plan) With(homes Sizes) *Plan {
-	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards}
+// The homes of absent nodes count at their other gateways.
+func (p *Plan) With(homes Sizes, absent ...topology.NodeID) *Plan {
+	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards, absent: absent}
 	for _, id := range slices.Sorted(maps.Keys(p.shards)) {
 		d := p.shards[id]
+		adopted := d.orphansForEach(absent)
 		for i, node := range d.gateways {
-			if node != topology.Nobody {
-				actual.Homes[node] += float64(homes[id]) * d.homes[i] / d.total
+			if node != topology.Nobody && !slices.Contains(absent, node) {
+				actual.Homes[node] += float64(homes[id]) * (d.homes[i] + adopted) / d.total
 			}
 		}
 		actual.Seats += float64(min(homes[id], 1)*topology.Voters) / float64(len(p.Homes))
 		actual.Mean += float64(homes[id]) / float64(len(p.Homes))
 	}
 	return actual
+}
+
+// orphansForEach returns how many of the absent nodes' homes come to each of the other gateways.
+func (d *division) orphansForEach(absent []topology.NodeID) float64 {
+	var orphans, left float64
+	for i, node := range d.gateways {
+		if slices.Contains(absent, node) {
+			orphans += d.homes[i]
+		} else if node != topology.Nobody {
+			left++
+		}
+	}
+	return orphans / max(left, 1)
+}
+
+// Down returns those of a device's gateways that [Plan.With] was told are absent.
+func (p *Plan) Down(id checkin.DeviceID) (down checkin.Down) {
+	if len(p.absent) == 0 || p.shards[id.Shard()] == nil {
+		return down
+	}
+	count := 0
+	for _, node := range p.shards[id.Shard()].gateways {
+		if count < len(down) && slices.Contains(p.absent, node) {
+			down[count] = uint16(node)
+			count++
+		}
+	}
+	return down
 }
 
 // Storm returns how long a storm would keep the slowest node busy, if the nodes had the given costs.

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"time"
 
 	"prearm/protocol/unit"
@@ -15,6 +16,8 @@ const (
 	ackWork = 0.75
 	// ackMargin is for an acknowledgement's way to the gateway, its commit, and the way back.
 	ackMargin = 500 * time.Millisecond
+	// maxSlack bounds what a storm adds to the time in which a silent leader is replaced.
+	maxSlack = 4 * time.Second
 )
 
 // Progress is how far one gateway has got with a storm. Calm predicts a storm only within a factor of two,
@@ -57,11 +60,20 @@ func (p *Progress) Answered(n Node, reports, acknowledgements int, now unit.Inst
 // follows it should have been answered. That waits for all reports, and for the acknowledgements before it.
 func (p *Progress) AckDelay(n Node, now unit.Instant) time.Duration {
 	expected := n.ResendDelay(0)
-	// Reports that have not arrived may be in a queue before the gateway, whose speed only calm has shown.
-	unseen := float64(expected) * max(1-float64(p.queued)/max(n.Homes, 1), 0)
 	work := float64(max(p.queued-p.saved, 0)) + ackWork*float64(max(p.saved-p.acknowledged, 0))
 	seen := work * float64(now.Sub(p.earlier.since)) / max(p.earlier.work+p.latest.work, 1)
 	// The first answers come slowly, and this gateway may die. So a storm is taken to outlast its estimate only as it does so.
 	most := min(max(expected, now.Sub(p.began)), maxResendDelay)
-	return time.Duration(min(unseen+seen+float64(min(ackMargin, expected)), float64(most)))
+	// The gateway cannot see what is queued in its link. That is empty when the storm is over, by calm's estimate or by the pace so far.
+	margin, elapsed := float64(min(ackMargin, expected)), float64(now.Sub(p.began))
+	done := max(float64(p.saved)+ackWork*float64(p.acknowledged), 1) / max((1+ackWork)*n.Homes, 1)
+	unseen := min(float64(n.length()), elapsed/done+margin) - elapsed
+	return time.Duration(min(max(unseen, seen+margin), float64(most)))
+}
+
+// Slack returns how long the storm may hold up a round trip between nodes: as long as the link needs for the homes that have reported.
+// Nodes that took such a delay for a death would hold elections, and send their batches again, when they can least afford to.
+func (p *Progress) Slack(n Node) time.Duration {
+	packets := (packetsPerHome - 1) * min(float64(p.queued), 2*n.Homes)
+	return min(time.Duration(packets*float64(time.Second)/float64(cmp.Or(n.Packets, usualRate))), maxSlack)
 }

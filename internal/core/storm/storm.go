@@ -160,18 +160,22 @@ func CommitDelay(took time.Duration) time.Duration {
 // allows for a machine that turns out slower than it measured.
 const (
 	MinResendDelay = 300 * time.Millisecond
-	maxResendDelay = 4 * time.Second
+	maxResendDelay = 6 * time.Second
 	reportsPercent = 70
 	// resendLead brings the resend forward. A short storm is over before copies can pile up, and a lost report would wait.
 	resendLead = 450 * time.Millisecond
 )
 
+// length returns how long a storm should keep the node busy.
+func (n Node) length() time.Duration {
+	return Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
+}
+
 // ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing
 // and sending that reply. If it is longer than the estimate, this node or a peer is slower than
 // expected, and took is used instead.
 func (n Node) ResendDelay(took time.Duration) time.Duration {
-	length := Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
-	expected := max(length*reportsPercent/100-resendLead, MinResendDelay)
+	expected := max(n.length()*reportsPercent/100-resendLead, MinResendDelay)
 	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
 	return min(max(expected, measured), maxResendDelay)
 }

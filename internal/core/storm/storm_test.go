@@ -26,7 +26,7 @@ func TestHowTheConstantsRelate(t *testing.T) {
 		"a gateway is late before the first resends reach it":   Node{}.Defers(1, MinResendDelay),
 		"a resend after a lost reply is not taken to cross it":  CrossingWait < MinResendDelay,
 		"a storm outlasts an acknowledgement's first resends":   MinSpan >= 4*MinResendDelay,
-		"a request is resent at least twice in its life":        2*maxResendDelay < plan.RequestLife,
+		"a request is resent in its life, with time to answer":  maxResendDelay+MinSpan < plan.RequestLife,
 		"a gateway with no replies to send takes a whole batch": BatchLimit(0) == MaxBatch,
 		"a gateway with many shards still forwards to each":     BatchLimit(1000) == MinBatch,
 		"an entry takes a whole shard's reports":                MaxEntry >= 80*topology.ShardSize,

@@ -101,6 +101,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
+	reply.Down = r.plan.Down(to.sender.Device)
 	reply.Seats = r.seats(to)
 	r.body = reply.Append(r.body[:0])
 	for !r.seal(&a) {
@@ -139,10 +140,10 @@ func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 	return to.renewing && !to.frozen && r.keys.outdates(to.sender.Epoch) && r.gateway.invite(to, r.keys.newest().Epoch, now)
 }
 
-// redirection returns a home's gateways, unless this is the one that it should prefer. A home in a
-// storm is left where it is, since it may have come from a gateway that is up but cannot serve it.
+// redirection returns a home's gateways, unless this is the one that it should prefer. A home that reports is left where it
+// is until it has acknowledged, since it may have come from a gateway that is up but cannot serve it. It is told then, since the next dip may come before a renewal.
 func (r *replier) redirection(to *request) checkin.Gateways {
-	if to.reporting || to.acknowledging {
+	if to.reporting {
 		return checkin.Gateways{}
 	}
 	return r.elsewhere(to.sender.Device)

@@ -254,6 +254,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.outcome = Overflow
 		}
 	}
+	w.gateway.slack.Store(int64(w.gateway.progress.Slack(node)))
 }
 
 // answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.

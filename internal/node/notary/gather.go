@@ -67,7 +67,7 @@ type gathering struct {
 
 // gather checks the claims while another seat does. It asks more seats only if that one is slow, or leaves a claim out.
 func (g *gathering) gather(ctx context.Context) error {
-	asking, stop := context.WithTimeout(ctx, gatheringTime)
+	asking, stop := context.WithTimeout(ctx, gatheringTime+g.cfg.Mesh.Slack())
 	defer stop()
 	g.seats = g.otherSeats(g.id)
 	g.answers = make(chan shard.Voucher, 2*len(g.seats))
@@ -82,7 +82,7 @@ func (g *gathering) gather(ctx context.Context) error {
 		g.tally.Batch = g.docket.batch.Hash(g.id)
 		g.tally.Add(g.vouch(g.tally.Batch, genuine))
 	}
-	overdue := time.NewTicker(patience + time.Since(began))
+	overdue := time.NewTicker(patience + g.cfg.Mesh.Slack() + time.Since(began))
 	defer overdue.Stop()
 	for g.answered < g.asked && len(g.unproved()) > 0 && asking.Err() == nil && g.leading() {
 		select {
