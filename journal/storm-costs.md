@@ -94,7 +94,7 @@ Homes sent 2.7 to 3.2 packets each, against 2.7 at most. So what is left there i
 With three of seven nodes killed at the peak, 1% of reports were not saved after 21 s. Homes had been told to resend after 4 s, and went back to their dead gateway at the second and fourth resends. So the third other gateway was asked after 20 s.
 
 A first wait that long has already allowed for the queue. A device now halves its later waits, down to 1.5 s, and goes home only once. The third other gateway is asked after 2.5 times the first wait, not 5.
-**That gain is arithmetic.** The one run that tried it was spoilt by starved machines, and its homes sent 5.9 packets each. Sooner resends may have made that worse.
+**That gain is arithmetic.** The one run that tried it was spoilt by starved machines, and its homes sent 5.9 packets each. **They did cause a collapse, and [are gone](lost-site.md).**
 Halving down to 0.6 s gave `storm-field` 3.83 and 3.66 s against 3.80, with more packets, and was not kept.
 
 A node also counts five packets for a home, not six, which is nearer to what the counters showed.

@@ -43,3 +43,23 @@ func TestAMachineThatIsNeverSteadyIsNotMeasuredWithoutEnd(t *testing.T) {
 		t.Errorf("it sent %d trains", p.trains)
 	}
 }
+
+func TestANodeThatStartsAmongDipsGoesByItsMedianPeer(t *testing.T) {
+	address := func(port int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(port)) }
+	rates := []storm.PacketRate{9000, 2000, 3000}
+	p := &Prober{theirs: map[netip.AddrPort]storm.PacketRate{}, cfg: Config{
+		Peers: func() []netip.AddrPort { return []netip.AddrPort{address(0), address(1), address(2)} },
+		Homes: func() int { return 1000 },
+		Busy:  func() bool { return true },
+	}}
+	p.begin(0)
+	for _, ask := range p.out {
+		peer := &Prober{peers: []netip.AddrPort{ask.Addr}}
+		peer.note(rates[ask.Addr.Port()])
+		peer.receive(ask, 0)
+		p.receive(peer.out[0], 0)
+	}
+	if got := p.Machine().Packets; got != 3000 || p.train != nil {
+		t.Errorf("it takes its rate for %d, with the train %v", got, p.train)
+	}
+}
