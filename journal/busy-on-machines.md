@@ -50,3 +50,8 @@ By the last two rows, some machines that played homes were losing 40 to 54% of t
 The `energy` examples that we read, in the second row, were a false alarm of the checker, which has since been mended.
 
 **So the lost site is still unanswered for 8d66f110.** Its homes resend sooner, and sent 5.9 packets each. That may be the starved machines, or it may be a collapse that the change invites. It needs a run on quiet ones. The only sound figure is d2704111's 23 s, which misses the target of 10.
+
+## The next question
+
+[A model in virtual time](lost-site.md) showed that it was a collapse, and its cure takes 9 to 12 s there. But the model has no processor, no TCP and no tunnel.
+**Does the cure hold on the machines? And where do a node's cores and its bytes go, in a calm that has no pair keys left to derive?** One run of `busy-site-loss` answers both, since it begins with two plain storms.
