@@ -68,11 +68,11 @@ func TestGatewaysThatAreSaidToBeDownAreTriedLast(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newRig(seed)
 		r.boot()
-		r.Device.noteReply(0, 0, time.Second)
-		r.Device.Avoid([5]bool{1: true, 3: true})
+		r.noteReply(0, 0, time.Second)
+		r.Avoid([5]bool{1: true, 3: true})
 		var gateways []int
 		for range 10 {
-			gateway, _ := r.Device.route(0, false)
+			gateway, _ := r.route(0, false)
 			gateways = append(gateways, gateway)
 		}
 		distinct := func(tried []int) []int { return slices.Compact(slices.Sorted(slices.Values(tried))) }
