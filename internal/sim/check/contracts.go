@@ -12,6 +12,7 @@ import (
 type contract struct {
 	index    int // in world.contracts
 	from     time.Duration
+	taken    time.Duration // it was recorded at some time between from and this
 	binds    time.Duration // from when the contract before it no longer applies
 	products []product     // by region
 	shares   []float64     // watts, by region
@@ -30,7 +31,7 @@ func (w *world) takeContracts() error {
 		if len(change.Shares) != len(w.Regions) {
 			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
 		}
-		c := contract{index: len(w.contracts), from: change.At, binds: w.changedAt(change) + w.Lease, products: w.productsOf(change)}
+		c := contract{index: len(w.contracts), from: change.At, taken: max(change.At, change.Taken), binds: w.changedAt(change) + w.Lease, products: w.productsOf(change)}
 		for _, share := range change.Shares {
 			c.shares = append(c.shares, float64(share))
 			c.total = c.total + float64(share)
@@ -75,6 +76,16 @@ func (w *world) contractsAt(t time.Duration) (due, old *contract) {
 		return &w.contracts[i], &w.contracts[i-1]
 	}
 	return &w.contracts[i], &w.contracts[i]
+}
+
+// mayBeSoldAt returns the contracts of which any may have been the recorded one at t, since the operator's call had yet to return.
+func (w *world) mayBeSoldAt(t time.Duration) []contract {
+	due, _ := w.contractsAt(t)
+	first := due.index
+	for first > 0 && t < w.contracts[first].taken {
+		first--
+	}
+	return w.contracts[first : due.index+1]
 }
 
 // leasedAt returns the contracts whose plans may be valid at t. The last is the one that is due.

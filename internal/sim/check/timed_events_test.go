@@ -1,0 +1,30 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/sim/history"
+	"prearm/protocol/unit"
+)
+
+// Frequency passes 49.7 Hz at 10.75 s, and is back by 13 s. The operator replaces a product that lasts for 30 s.
+func TestAnEventIsAsLongAsTheProductThatMayHaveBeenSold(t *testing.T) {
+	for _, c := range []struct {
+		asked, answered time.Duration
+		must, may       bool
+	}{{9, 10, false, false}, {10, 11, false, true}, {11, 12, true, true}} {
+		var w world
+		w.Regions = []history.Region{{Share: 1000}}
+		w.Products = []history.Product{{Trigger: 49.7, Release: 49.75, Manner: "timed", Endurance: 30}}
+		w.Changes = []history.Change{{At: c.asked * time.Second, Taken: c.answered * time.Second, Shares: []unit.Watts{1000}}}
+		if err := w.takeContracts(); err != nil {
+			t.Fatal(err)
+		}
+		dip := newTrace([]history.Point{{At: 10 * time.Second, Hz: 50}, {At: 11 * time.Second, Hz: 49.6}, {At: 13 * time.Second, Hz: 50}})
+		long := func(hz float64) bool { return w.eventsIn(dip, hz, 0)[0].to > 40*time.Second }
+		if must, may := long(-meterUncertaintyHz), long(meterUncertaintyHz); must != c.must || may != c.may {
+			t.Errorf("%+v: that it must last is %v, and that it may is %v", c, must, may)
+		}
+	}
+}
