@@ -54,14 +54,14 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 	s.Config = s.Config.next()
 	s.Config.Widening = &Widening{w, signed}
 	s.Config.Rollout.Revision++
-	s.watch()
+	s.watch(s.Time)
 	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Side.Frequency(e.Trigger), e.LeastSustain, e.LongestSustain(), e.Timed), nil
 }
 
-// watch tells the books how to find events from now on, by the envelope and the schedule.
-func (s *State) watch() {
+// watch tells the books how to find events from a time on, by the envelope and the schedule.
+func (s *State) watch(since unit.UTC) {
 	var watches settlement.Watches
-	for _, from := range append([]unit.UTC{s.Time}, s.Config.Schedule.Edges(s.Time, unit.LastUTC)...) {
+	for _, from := range append([]unit.UTC{since}, s.Config.Schedule.Edges(since, unit.LastUTC)...) {
 		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.AsSold().At(from), from))
 	}
 	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
