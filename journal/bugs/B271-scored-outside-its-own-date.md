@@ -1,0 +1,8 @@
+# A faulty sensor's report was scored 20 s outside its own date
+
+- **Status.** Fixed. The schedule that showed it still fails, for a reason that is given last.
+- **Found by** reading the placements of `TestRebootSchedules/5200032`, under order 1 at d483b892.
+- **Cause.** A report's neighbours can narrow its loose date. If its shape then fits nothing, it goes to the event that holds the whole of that date. But it kept the best guess from before the narrowing, so its power was charted outside the event.
+- **Fix.** The guess is held within the date. (`settlement.TestAReportIsScoredWithinTheDateThatItsNeighbourLeavesIt`)
+- **What remains.** In that schedule the meter's clock was 20 s slow, and it then rebooted, so dates were loose. Two sensors read 0.05 Hz low, which is 0.01 Hz more than a depth may be out.
+  Their reports fitted no event, and are `unplaced`, where the checker holds that the clocks dated them. Ignoring the depth would place them, but would also pay a false trip of the right length. We left them unpaid and listed.
