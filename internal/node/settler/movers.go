@@ -149,17 +149,15 @@ func (o *otherEras) add(ctx context.Context, s *Settler, q shard.Query, x *shard
 	}
 	routes := s.FleetConfig().Topology.Routes
 	for i := 0; i < len(x.Reports) && routes != nil; i++ {
-		if f := &x.Reports[i]; !x.Timeline.Has(f.Report.Dating.Era) {
-			for _, id := range routes.Of(f.Device).Shards {
-				if id == x.Shard || slices.Contains(o.asked, id) {
-					continue
-				}
-				other, err := s.ExtractPage(ctx, id, timelineQuery)
-				if err != nil {
-					return err
-				}
-				o.asked, o.timelines = append(o.asked, id), append(o.timelines, other.Timeline)
+		for _, id := range routes.Of(x.Reports[i].Device).Shards {
+			if id == x.Shard || slices.Contains(o.asked, id) {
+				continue
 			}
+			other, err := s.ExtractPage(ctx, id, timelineQuery)
+			if err != nil {
+				return err
+			}
+			o.asked, o.timelines = append(o.asked, id), append(o.timelines, other.Timeline)
 		}
 	}
 	x.Timeline = x.Timeline.Beside(o.timelines)
