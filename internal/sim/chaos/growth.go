@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/plan"
 )
 
 // DrawGrowth is Draw for a fleet that grows meanwhile. Among the dips and the faults its first region splits, a
@@ -43,5 +44,24 @@ func DrawGrowth(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	sold := max(last+recovery/2, d.Duration-recovery)
 	d.Amendments = []scenario.Amendment{{At: sold, MW: map[string]float64{added: second.Share().Percent(40).MW()}}}
 	d.last(sold + max(d.Contract.Lease+5*time.Second, recoveryAfterLoans))
+	d.allowForMoves(last)
 	return d.Scenario
+}
+
+// allowForMoves makes the run long enough for every move to end. A home leaves once its load is back, and
+// the moves go in turn, for up to a lease each. Only the sustain time ends a faulty sensor's response.
+func (d *drawing) allowForMoves(asked time.Duration) {
+	for _, dip := range d.storms() {
+		asked = max(asked, dip.Release)
+	}
+	if d.Fleet.Stuck.Share > 0 {
+		d.Contract.Sustain = min(d.Contract.Sustain, time.Minute)
+		asked += d.Contract.Sustain + recovery
+	}
+	for _, step := range d.Growth {
+		if step.Move != nil {
+			asked += d.Contract.Lease
+		}
+	}
+	d.last(asked + plan.ReturnWindow)
 }
