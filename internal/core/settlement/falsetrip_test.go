@@ -3,6 +3,7 @@ package settlement
 import (
 	"testing"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -17,12 +18,13 @@ func TestDepthAloneMovesNoReportFromTheEventThatItsDateNames(t *testing.T) {
 	}
 }
 
-// B271. The first report's shape fits nothing, so only its distance from the second says when it was.
+// B271. The report's shape fits nothing, and its neighbours have narrowed a date whose guess was 20 s early.
 func TestAReportIsScoredWithinTheDateThatItsNeighbourLeavesIt(t *testing.T) {
-	first, second := square{100, 6, 49.6}, square{140, 6, 49.6}
-	tooLong := changed(first.dated(first.at-20, 40), func(r *checkin.Report) { r.Duration += seconds(3) })
-	next := changed(second.dated(second.at, 0.02), func(r *checkin.Report) { r.Dating.Gap = seconds(second.at - first.at) })
-	if p := place(surroundingsOf(first, second), tooLong, next)[0]; p.Event != 1 || p.Crossing.Sub(at(first.at)).Abs() > seconds(1) {
-		t.Errorf("it is placed in event %d at %v, and began at %v", p.Event, p.Crossing, at(first.at))
+	dip := square{100, 6, 49.6}
+	tooLong := changed(dip.dated(dip.at-20, 0.02), func(r *checkin.Report) { r.Duration += seconds(3) })
+	narrowed := Placement{Filed: &shard.Filed{Report: tooLong}, date: date{Span: Span{at(99.5), at(100.5)}, best: tooLong.Crossing, loose: true}}
+	options := NewPlacer(surroundingsOf(dip), new(shard.Extract)).options(&narrowed)
+	if len(options) != 1 || !narrowed.date.Holds(options[0].best) {
+		t.Errorf("its options are %v, and its date %v", options, narrowed.date.Span)
 	}
 }
