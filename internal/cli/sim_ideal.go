@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/core/storm"
 	"prearm/internal/node"
 	"prearm/internal/sim/ideal"
 	"prearm/internal/sim/run"
@@ -48,7 +47,7 @@ real devices reach it. prearm sim run --ideal starts it for you.`,
 	cmd.Flags().StringVar(&listen, "listen", "", "the `HOST:PORT` at which it took packets")
 	cmd.Flags().DurationVar(&terms.Lease, "lease", terms.Lease, "the lease of each plan")
 	cmd.Flags().DurationVar(&terms.Sustain, "sustain", terms.Sustain, "the sustain time of each plan")
-	cmd.Flags().DurationVar(&resend, "resend", storm.MinResendDelay, "how soon homes resend: on a slow link, give the time that it takes to carry all reports")
+	cmd.Flags().DurationVar(&resend, "resend", 0, "how soon homes resend (default: as the real nodes last told them)")
 	return command.MustGive(cmd, "data", "listen")
 }
 

@@ -22,6 +22,7 @@ import (
 const batchSize = 128
 
 // Serve answers on every core until conn is closed. It tells homes to resend after the given time.
+// With zero they keep the time that the real nodes last gave them.
 func Serve(conn udp.Conn, secrets []seal.Secret, terms contract.Terms, resend time.Duration) {
 	var receiving sync.Mutex // a Conn has one reader at a time
 	var workers sync.WaitGroup

@@ -157,7 +157,7 @@ func (c *runner) play(ctx context.Context) error {
 		return err
 	}
 	if c.Ideal {
-		if err := c.cluster.BecomeIdeal(c.scenario.Contract); err != nil {
+		if err := c.cluster.BecomeIdeal(c.scenario.Contract, c.scenario.Devices()); err != nil {
 			return err
 		}
 	}
