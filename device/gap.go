@@ -49,12 +49,15 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 
 // expireReading begins a gap once the next reading is overdue. A read that hangs takes far longer to fail.
 func (d *Device) expireReading(now unit.Instant) {
+	if d.config.ReadingLasts == 0 {
+		return
+	}
 	r, e := &d.resumption, d.equipment
 	expires := max(r.read, r.started).Add(d.config.ReadingLasts)
 	if d.setpoint == 0 {
 		expires = max(r.read, r.commanded, r.accepted).Add(d.config.ReadingLasts) // a read waits behind the hand-back
 	}
-	if d.config.ReadingLasts == 0 || e.Unread || now <= expires {
+	if e.Unread || now <= expires {
 		return
 	}
 	expires = max(expires, r.commanded)
