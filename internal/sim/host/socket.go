@@ -19,12 +19,13 @@ func Listen() (udp.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return polled{conn}, nil
+	return polled{udp.Trains(conn)}, nil
 }
 
 type polled struct{ udp.Conn }
 
 func (p polled) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
-	time.Sleep(min(wait, pollInterval))
+	// All lanes wake at the same moments, which saves waking a thread for each.
+	time.Sleep(min(wait, pollInterval-time.Duration(time.Now().UnixNano())%pollInterval))
 	return p.Conn.Receive(batch, 0)
 }

@@ -41,3 +41,6 @@ func (s socket) Send(batch []Packet) {
 		_, _ = s.WriteToUDPAddrPort(p.Data, p.Addr)
 	}
 }
+
+// Trains changes nothing but on Linux.
+func Trains(c Conn) Conn { return c }
