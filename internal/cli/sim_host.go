@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -108,14 +109,15 @@ func (f *simHostFlags) config(path string) (c host.Config, err error) {
 	}
 	cluster.Prefer(f.index)
 	c = host.Config{
-		Scenario: s.Scaled(f.scale),
-		Index:    f.index,
-		Count:    f.count,
-		Step:     f.step,
-		Enroller: cluster,
-		Clock:    clock.NewRuntime(),
-		Listen:   host.Listen,
-		History:  history.Dir(filepath.Join(f.out, "history")),
+		Scenario:  s.Scaled(f.scale),
+		Index:     f.index,
+		Count:     f.count,
+		Step:      f.step,
+		Enroller:  cluster,
+		Clock:     clock.NewRuntime(),
+		Listen:    host.Listen,
+		Gradually: true,
+		History:   history.Dir(filepath.Join(f.out, "history")),
 	}
 	if len(f.gateways) > 0 {
 		c.Gateways, err = host.Resolve(f.gateways)
@@ -148,11 +150,17 @@ func (f *simHostFlags) play(cmd *cobra.Command, h *host.Host) error {
 		if late := time.Since(zero); late > time.Second {
 			fmt.Fprintf(cmd.ErrOrStderr(), "time zero was %v ago, so the scenario is joined part way\n", late.Round(time.Second))
 		}
-		h.SetZero(zero)
+		beginAt(h, zero)
 		<-ended
 	case <-ended:
 	}
 	return nil
+}
+
+// beginAt fixes time zero. It also collects the garbage of arming, or a collection might fall in the first storm.
+func beginAt(h *host.Host, zero time.Time) {
+	h.SetZero(zero)
+	runtime.GC()
 }
 
 func parseStart(text string) (time.Time, error) {

@@ -200,7 +200,7 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *m
 	defer disk.Close()
 	h, err := host.Start(ctx, host.Config{
 		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member, PacketRate: f.packetRate,
-		Listen: host.Listen, Disk: disk, History: dir,
+		Listen: host.Listen, Disk: disk, History: dir, Gradually: true,
 	})
 	cluster.Close()
 	if err != nil {
@@ -208,7 +208,7 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *m
 	}
 	zero, err := member.AwaitZero(ctx)
 	if err == nil {
-		h.SetZero(zero)
+		beginAt(h, zero)
 		h.Wait(ctx)
 	}
 	if err := errors.Join(err, h.Close(), ctx.Err()); err != nil {

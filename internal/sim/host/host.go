@@ -59,6 +59,9 @@ type Config struct {
 	// have their own line, but a host's share one, which may drop a burst. The time that they queue
 	// for it counts as part of their wait.
 	PacketRate int
+	// Gradually switches the devices on no faster than they are answered, until time zero. A real home does the arithmetic
+	// of its handshake by itself, but a host's queue for its cores, and meanwhile ask the nodes again and again.
+	Gradually bool
 }
 
 // Number tells the host from all others of its run.
@@ -113,6 +116,18 @@ func (w *world) hertz(t history.Time) float64 {
 
 // Start enrols the slice and boots it. Frequency is nominal until SetZero.
 func Start(ctx context.Context, config Config) (*Host, error) {
+	h, err := build(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	h.running.Go(func() { h.stop(h.journal.run(h.stopped)) })
+	for _, l := range h.lanes {
+		h.running.Go(func() { h.stop(l.run(h.stopped)) })
+	}
+	return h, nil
+}
+
+func build(ctx context.Context, config Config) (*Host, error) {
 	if config.Index < 0 || config.Index >= config.Count {
 		return nil, fmt.Errorf("host %d of %d: count hosts from 0", config.Index, config.Count)
 	}
@@ -145,10 +160,6 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 			l.network.gap = time.Second * time.Duration(lanes) / time.Duration(config.PacketRate)
 		}
 		h.lanes = append(h.lanes, l)
-	}
-	h.running.Go(func() { h.stop(h.journal.run(h.stopped)) })
-	for _, l := range h.lanes {
-		h.running.Go(func() { h.stop(l.run(h.stopped)) })
 	}
 	return h, nil
 }

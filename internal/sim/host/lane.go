@@ -33,6 +33,11 @@ const (
 	// bootSpread is the time over which the devices are first switched on.
 	bootSpread = 2 * time.Second
 
+	// Under Config.Gradually, these bound the devices that have been switched on and never answered: laneJoining
+	// in a lane, or hostJoining in all if that is more, but lateJoining in a lane that is over joiningLag late.
+	laneJoining, hostJoining, lateJoining = 500, 4000, 32
+	joiningLag                            = 200 * time.Millisecond
+
 	usualDatagram = 144
 )
 
@@ -53,10 +58,12 @@ type lane struct {
 	phase   int
 	phaseAt history.Time
 
+	joining       int            // counts the sites that are joining
 	brokenSensors []brokenSensor // yet to fail, soonest first
 
 	network  network
 	in, out  []udp.Packet
+	arrivals []arrival
 	filling  *batch
 	flushing *batch
 	inFlight bool    // the journal is writing the batch in flushing
@@ -67,8 +74,6 @@ type lane struct {
 	body, sealed []byte
 	packet       []byte
 	addresses    map[*directory.Node]netip.AddrPort
-
-	prefetched byte // keeps the compiler from dropping the reads
 
 	stats   Stats
 	failure error
@@ -110,8 +115,8 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 	}
 
 	for i, m := range members {
-		l.sites[i] = site{member: m, index: i}
-		l.sites[i].client = *handshake.NewClient(&m.keys, handshake.Kept{})
+		l.sites[i] = site{member: *m, index: i}
+		l.sites[i].client = *handshake.NewClient(&l.sites[i].keys, handshake.Kept{})
 		l.introduce(&l.sites[i])
 	}
 	return l, nil
@@ -120,31 +125,37 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 func (l *lane) close() error { return errors.Join(l.record.Close(l.now), l.conn.Close()) }
 
 func (l *lane) run(ctx context.Context) error {
-	l.phaseAt = l.host.now()
 	var idle time.Duration
 	for ctx.Err() == nil && l.failure == nil {
-		n, err := l.conn.Receive(l.in, idle)
-		if err != nil {
-			return err
-		}
-		l.now = l.host.now()
-		l.strike()
-		l.read()
-		l.breakSensors()
-		for _, p := range l.in[:n] {
-			l.arrive(p)
-		}
-		landed := l.land()
-		l.confirmWrites()
-		l.flush()
-
-		idle = l.host.config.Grain
-		if n == burst || landed == burst || len(l.synced) > 0 {
+		if l.turn(idle) {
 			idle = 0
 			runtime.Gosched() // there may be more lanes than cores
+		} else {
+			idle = l.host.config.Grain
 		}
 	}
 	return l.failure
+}
+
+// turn waits for packets for up to the given time, does a burst of each kind of work, and reports whether more is waiting.
+func (l *lane) turn(wait time.Duration) (busy bool) {
+	if l.phaseAt == 0 {
+		l.phaseAt = l.host.now()
+	}
+	n, err := l.conn.Receive(l.in, wait)
+	if err != nil {
+		l.failure = err
+		return false
+	}
+	l.now = l.host.now()
+	l.strike()
+	l.read()
+	l.breakSensors()
+	l.arriveAll(l.in[:n])
+	landed := l.land()
+	l.confirmWrites()
+	l.flush()
+	return n == burst || landed == burst || len(l.synced) > 0
 }
 
 // read takes every reading that has fallen due. None is ever skipped.
@@ -161,6 +172,7 @@ func (l *lane) read() {
 		truth := l.world.hertz(l.phaseAt)*1000 + 0.5
 		measured := l.host.config.Scenario.Fleet.Homes == scenario.Measured
 		for i := range sites {
+			l.warmReadings(sites[i:cap(sites)])
 			seen := truth
 			if measured {
 				sensor := &sites[i].home.Sensor // only here, since it is in no cache
@@ -249,8 +261,8 @@ func (l *lane) confirmWrites() {
 		}
 	}
 	n := min(len(l.synced), burst)
-	for _, w := range l.synced[:n] {
-		l.prefetch(&l.sites[w.site])
+	for i, w := range l.synced[:n] {
+		warm(i, n, func(i int) *site { return &l.sites[l.synced[i].site] })
 		if s := &l.sites[w.site]; s.lives == w.lives {
 			l.store(s, extent{l.flushing.offset + w.place.offset, w.place.size})
 			s.device.Synced(s.clock(l.now), w.mark)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"net/netip"
 
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/udp"
@@ -68,22 +69,38 @@ func (l *lane) recordPosts(s *site, packets int) {
 	}
 }
 
-// arrive puts a datagram from the socket on the network to its device.
-func (l *lane) arrive(p udp.Packet) {
-	l.stats.Received++
-	x, sealed, err := seal.ParseAck(p.Data)
-	i := int(binary.BigEndian.Uint32(x.Token[:]))
-	if err != nil || x.TokenSize != tokenSize || i >= len(l.sites) {
-		return
+// An arrival is a datagram that has reached the socket.
+type arrival struct {
+	site   *site
+	port   uint8
+	from   netip.AddrPort
+	sealed []byte
+}
+
+// arriveAll puts datagrams from the socket on the network to their devices.
+func (l *lane) arriveAll(packets []udp.Packet) {
+	l.arrivals = l.arrivals[:0]
+	for _, p := range packets {
+		l.stats.Received++
+		x, sealed, err := seal.ParseAck(p.Data)
+		if i := int(binary.BigEndian.Uint32(x.Token[:])); err == nil && x.TokenSize == tokenSize && i < len(l.sites) {
+			l.arrivals = append(l.arrivals, arrival{&l.sites[i], x.Token[tokenSize-1], p.Addr, sealed})
+		}
 	}
-	s := &l.sites[i]
-	if s.replyDelay == 0 {
-		l.prefetch(s)
+	for i, a := range l.arrivals {
+		if l.network.RTT == 0 {
+			warm(i, len(l.arrivals), func(i int) *site { return l.arrivals[i].site })
+		}
+		l.arrive(a)
 	}
-	gateway := l.gatewayAt(s, p.Addr)
+}
+
+func (l *lane) arrive(a arrival) {
+	s := a.site
+	gateway := l.gatewayAt(s, a.from)
 	lands := l.now.Add(s.replyDelay)
 	for range l.network.copies(&s.line, toHome, lands) {
-		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), gateway: int16(gateway), port: x.Token[tokenSize-1], inbound: true}
+		f := flight{lands: lands, reached: l.now, data: a.sealed, site: int32(s.index), gateway: int16(gateway), port: a.port, inbound: true}
 		if s.replyDelay > 0 {
 			l.launch(f)
 		} else {
@@ -106,6 +123,7 @@ func (l *lane) land() int {
 		case !ok:
 			return n
 		case f.inbound:
+			warm(0, 1, func(int) *site { return &l.sites[f.site] })
 			l.deliver(f)
 		default:
 			l.depart(f)
@@ -175,6 +193,7 @@ func (l *lane) deliver(f flight) {
 		l.record.Extra(l.now, s.index, 0, 1)
 		return
 	}
+	count(&l.joining, &s.joining, false)
 	if s.client.Protocol() > checkin.FirstProtocol {
 		l.stats.Newer++
 	}

@@ -18,6 +18,8 @@ import (
 type Command struct {
 	Path string
 	Args []string
+	// Env is added to the environment.
+	Env []string
 	// Log is the file that its output is added to.
 	Log string
 	// Cores, unless empty, are the only ones that it may run on.
@@ -60,6 +62,7 @@ func Start(c Command) (*Process, error) {
 	defer log.Close()
 	p := &Process{cmd: exec.Command(c.Path, c.Args...), log: c.Log, done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, tiedToParent()
+	p.cmd.Env = append(os.Environ(), c.Env...)
 	if p.Stdin, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}

@@ -69,6 +69,10 @@ func (c *runner) startHosts(started *hosts, step, devices int) (err error) {
 	if count == 0 {
 		count = (devices-1)/devicesPerHost + 1
 	}
+	var env []string
+	if len(c.hostCores) > 1 { // with a thread for each core in every host, they would take turns at all of them
+		env = []string{fmt.Sprint("GOMAXPROCS=", max(2, (len(c.hostCores)-1)/count+1))}
+	}
 	for i := range count {
 		h := host{name: fmt.Sprintf("host-%d", len(c.hosts)+len(c.late))}
 		args := []string{
@@ -82,7 +86,7 @@ func (c *runner) startHosts(started *hosts, step, devices int) (err error) {
 			args = append(args, "--pprof", h.pprof)
 		}
 		log := filepath.Join(c.Out.path(logsDir), h.name+".log")
-		if h.Process, err = proc.Start(proc.Command{Path: c.Program, Args: args, Log: log, Cores: c.hostCores}); err != nil {
+		if h.Process, err = proc.Start(proc.Command{Path: c.Program, Args: args, Env: env, Log: log, Cores: c.hostCores}); err != nil {
 			return err
 		}
 		*started = append(*started, h)
