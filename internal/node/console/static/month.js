@@ -41,6 +41,6 @@ function monthTable({ regions, events }) {
   return [
     open.length > 0 && el("p.note", "These figures may change, with ", el("a", { href: "#/events" }, plural(open.length, "statement")), " not yet closed."),
     table(["Region", "<Products", `Sold, ${scale.unit}h`, "Held", "Payable", "Delivered, kWh"],
-      [row("all", hours), ...regions.map((own) => row(el("span.quiet", own.region), [own]))]),
+      [row("all", regions), ...regions.map((own) => row(el("span.quiet", own.region), [own]))]),
   ];
 }
