@@ -43,6 +43,7 @@ func (p *Placement) sightings(e Event) (seen []sighting) {
 type census struct {
 	records int
 	seen    map[checkin.Era][]Span
+	result  []sighting
 }
 
 func (c *census) add(f *Folded) {
@@ -56,17 +57,18 @@ func (c *census) add(f *Folded) {
 }
 
 // agreed returns, for each era, the span outside which most of the homes say that the event was not. It counts
-// the silent homes too: a few that lie could be most of those that have reports (promise 8).
-func (c *census) agreed() (agreed []sighting) {
+// the silent homes too: a few that lie could be most of those that have reports (promise 8). Nothing may be added afterwards.
+func (c *census) agreed() []sighting {
 	for era, spans := range c.seen {
 		if most := c.records / 2; len(spans) > most {
 			slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(b.From, a.From) })
 			from := spans[most].From
 			slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.To, b.To) })
-			agreed = append(agreed, sighting{era, Span{from, spans[most].To}})
+			c.result = append(c.result, sighting{era, Span{from, spans[most].To}})
 		}
 	}
-	return agreed
+	c.seen = nil
+	return c.result
 }
 
 // judgeMembership drops the records with no report whose devices were revoked before the event, or enrolled after it.
