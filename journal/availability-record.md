@@ -41,5 +41,6 @@ The clock now comes first. For that, droop time which static has cancelled is st
 - The record is in the fleet group's snapshot. It is bounded at 36,576 revisions, about 25 months. By arithmetic that is up to 7 MB of JSON before compression.
 - A date that moves by under a second is taken for noise, so a mean can then be too high by about one part in 1,800.
 - A shard that has forgotten time, in a restore or an accepted loss, cannot be told from one whose clock was corrected. The cause is `clock`, and the earlier revision stays.
-- A restore takes the record back with the rest of the books, so a revision's number can then be used again.
+- A restore takes the record back with the rest of the books, and at first a revision's number could then be used again. Later revisions of earlier half hours are now numbered from the cluster's age in seconds, as events are, so two restores of one backup differ too.
+  A half hour that was over an hour old at the backup keeps its number until its figures change. To renumber those too would have been tighter, since a clock's correction in the forgotten time may have raised one. But it would have put a new revision on every half hour that was ever invoiced.
 - A half hour over an hour old is revised when it is next read, not at the moment of the correction.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"prearm/protocol/unit"
 )
@@ -38,7 +39,32 @@ const (
 	Disowning Cause = "disowning"
 	Clock     Cause = "clock"
 	Product   Cause = "product"
+	// Restore stands also for an accepted loss.
+	Restore Cause = "restore"
 )
+
+// A Gap is a time whose additions a record has forgotten. People may hold the answers of that time.
+type Gap struct {
+	From, To unit.UTC
+	// Number is above that of every forgotten revision.
+	Number int
+}
+
+// rising is how long after its start a half hour's figures go on rising, if nothing is corrected.
+const rising = 90 * time.Minute
+
+// Gaps are in order.
+type Gaps []Gap
+
+// least returns the least number that a half hour's revision may have. One whose figures were final, and have not changed, keeps its own.
+func (gaps Gaps) least(from unit.UTC, changed bool) (number int) {
+	for _, g := range gaps {
+		if from < g.To && (changed || g.From < from.Add(rising)) {
+			number = g.Number
+		}
+	}
+	return number
+}
 
 // A Revision is a half hour's figures between two corrections.
 type Revision struct {
@@ -72,24 +98,27 @@ func (r Record) Answer(f Figures) Record {
 }
 
 // Changes reports whether Add would change the record.
-func (r Record) Changes(f Figures) bool {
+func (r Record) Changes(f Figures, gaps Gaps) bool {
 	held := r.Of(f.From)
 	if len(held) == 0 {
 		return f.Mean+f.Lowest+f.Disowned > 0 && !r.Dropped(f.From)
 	}
 	latest := held[len(held)-1]
-	return !reflect.DeepEqual(latest.followedBy(f, 0), latest)
+	return !reflect.DeepEqual(latest.followedBy(f, 0, gaps), latest)
 }
 
 // Add records figures that were worked out at the given time.
-func (r *Record) Add(f Figures, now unit.UTC) {
-	if !r.Changes(f) {
+func (r *Record) Add(f Figures, now unit.UTC, gaps Gaps) {
+	if !r.Changes(f, gaps) {
 		return
 	}
 	first, end := r.index(f.From), r.index(f.From+1)
 	next := Revision{Figures: f, Number: 1}
+	if least := gaps.least(f.From, true); least > 1 {
+		next = Revision{Figures: f, Number: least, Cause: Restore, Begun: now}
+	}
 	if first < end {
-		next = (*r)[end-1].followedBy(f, now)
+		next = (*r)[end-1].followedBy(f, now, gaps)
 		if next.Number == (*r)[end-1].Number {
 			(*r)[end-1] = next
 			return
@@ -105,13 +134,16 @@ func (r *Record) Add(f Figures, now unit.UTC) {
 }
 
 // followedBy returns the revision raised to newer figures, or else the next revision.
-func (v Revision) followedBy(f Figures, now unit.UTC) Revision {
+func (v Revision) followedBy(f Figures, now unit.UTC, gaps Gaps) Revision {
 	if cause := v.outdatedBy(&f.Basis); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
-		return Revision{Figures: f, Number: v.Number + 1, Cause: cause, Begun: now}
+		return Revision{Figures: f, Number: max(v.Number+1, gaps.least(f.From, true)), Cause: cause, Begun: now}
 	} else if cause == "" {
 		f.Until = max(f.Until, v.Until)
 	}
 	f.Mean, f.Lowest = max(f.Mean, v.Mean), max(f.Lowest, v.Lowest)
+	if least := gaps.least(f.From, f.Mean > v.Mean || f.Lowest > v.Lowest); least > v.Number {
+		return Revision{Figures: f, Number: least, Cause: Restore, Begun: now}
+	}
 	v.Figures = f
 	return v
 }

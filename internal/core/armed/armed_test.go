@@ -3,6 +3,7 @@ package armed
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
@@ -38,16 +39,16 @@ func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
 		"a device is disowned":            {Figures{Mean: 400, Basis: Basis{Datings: dated, Disownings: 200}}, 400, Disowning},
 	} {
 		var r Record
-		r.Add(first, 1)
+		r.Add(first, 1, nil)
 		c.then.From = noon
 		for range 2 {
-			r.Add(c.then, 2)
+			r.Add(c.then, 2, nil)
 		}
 		latest := r[len(r)-1]
 		if latest.Mean != c.mean || latest.Cause != c.cause || latest.Number != len(r) || (len(r) == 2) != (c.cause != "") || r[0].Mean < first.Mean {
 			t.Errorf("%s: the record is %+v", name, r)
 		}
-		if r.Changes(c.then) {
+		if r.Changes(c.then, nil) {
 			t.Errorf("%s: the same figures would be recorded again and again", name)
 		}
 	}
@@ -56,7 +57,7 @@ func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
 func TestTheFirstAndLatestRevisionsAreKept(t *testing.T) {
 	var r Record
 	for i := range unit.Watts(20) {
-		r.Add(Figures{From: noon, Mean: 100 - i, Basis: Basis{Disownings: i}}, 0)
+		r.Add(Figures{From: noon, Mean: 100 - i, Basis: Basis{Disownings: i}}, 0, nil)
 	}
 	var numbers []int
 	for _, v := range r.Of(noon) {
@@ -70,9 +71,32 @@ func TestTheFirstAndLatestRevisionsAreKept(t *testing.T) {
 func TestTheOldestHalfHoursAreDroppedForGood(t *testing.T) {
 	var r Record
 	for i := range unit.UTC(maxHalfHours + 2) {
-		r.Add(Figures{From: noon + i, Mean: 1}, 0)
+		r.Add(Figures{From: noon + i, Mean: 1}, 0, nil)
 	}
-	if len(r) != maxHalfHours || !r.Dropped(noon+1) || r.Dropped(noon+2) || r.Changes(Figures{From: noon, Mean: 1}) {
+	if len(r) != maxHalfHours || !r.Dropped(noon+1) || r.Dropped(noon+2) || r.Changes(Figures{From: noon, Mean: 1}, nil) {
 		t.Errorf("the record has %d half hours, from %v", len(r), r[0].From)
+	}
+}
+
+func TestNoForgottenRevisionsNumberIsGivenToOtherFigures(t *testing.T) {
+	gaps := Gaps{{From: noon, To: noon.Add(2 * time.Hour), Number: 500}}
+	for name, c := range map[string]struct {
+		begins       time.Duration
+		backedUp, is unit.Watts
+		want         int
+	}{
+		"long before the backup":   {-3 * time.Hour, 7, 7, 1},
+		"the same, but it rises":   {-3 * time.Hour, 7, 8, 500},
+		"running at the backup":    {0, 7, 7, 500},
+		"in the forgotten time":    {time.Hour, 0, 7, 500},
+		"wholly after the restore": {2 * time.Hour, 0, 7, 1},
+	} {
+		var r Record
+		f := Figures{From: noon.Add(c.begins), Mean: c.backedUp}
+		r.Add(f, 0, nil)
+		f.Mean = c.is
+		if r.Add(f, 1, gaps); r[len(r)-1].Number != c.want || r.Changes(f, gaps) {
+			t.Errorf("%s: the record is %+v", name, r)
+		}
 	}
 }

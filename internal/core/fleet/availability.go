@@ -14,6 +14,7 @@ type Availability struct {
 	Record armed.Record
 	// Additions counts the commands that have added to the record.
 	Additions uint64
+	Gaps      armed.Gaps `json:",omitempty"`
 }
 
 // A HalfHour is a Period with the revisions of its availability.
@@ -54,7 +55,7 @@ func (s *State) recordArmed(a *Armed) *Refusal {
 	}
 	s.Availability.Additions++
 	for _, f := range a.Figures {
-		s.Availability.Record.Add(f, s.Time)
+		s.Availability.Record.Add(f, s.Time, s.Availability.Gaps)
 	}
 	return nil
 }

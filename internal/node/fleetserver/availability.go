@@ -103,7 +103,7 @@ func (s *Server) gatherFloors(ctx context.Context, span settlement.Span) (_ []ar
 func (s *Server) commitNews(ctx context.Context, figures []armed.Figures, additions uint64) error {
 	news := slices.Clone(figures)
 	err := s.read(ctx, func(state *fleet.State) {
-		news = slices.DeleteFunc(news, func(f armed.Figures) bool { return !state.Availability.Record.Changes(f) })
+		news = slices.DeleteFunc(news, func(f armed.Figures) bool { return !state.Availability.Record.Changes(f, state.Availability.Gaps) })
 	})
 	if err != nil {
 		return err

@@ -38,7 +38,11 @@ func TestMembershipIsUnknownOnlyInTheForgottenTime(t *testing.T) {
 				return fmt.Errorf("dip %d has %+v, and %d rows say that membership is unknown; want %+v", i+1, s.Totals, rows, want)
 			}
 		}
-		return nil
+		halfHours, err := o.client.Availability(o.ctx, o.zero, o.zero)
+		if err == nil && halfHours[0].Revision < 70 {
+			err = fmt.Errorf("a forgotten revision may have had the number of %+v", halfHours[0])
+		}
+		return err
 	}
 	s := parsed(t, `{name: forgotten-membership, seed: 1, duration: 130s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
   frequency: {points: [[0s, 50], [8s, 50], [8.5s, 49.6], [11s, 49.6], [11.5s, 50], [50s, 50], [50.5s, 49.6], [53s, 49.6], [53.5s, 50],

@@ -35,7 +35,7 @@ function availability(periods, now) {
       : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, share_w ? percent(armed_mean_w, share_w) : "–")];
     const sold = share_w ? power.text(share_w) : "–";
     const before = earlier_revisions.map((earlier) => `${power.text(earlier.armed_mean_w)} in ${earlier.revision}`).join(", ");
-    const revised = cause ? el("span.warning", `${revision}, ${cause}: the mean was ${before}`) : String(revision ?? "–");
+    const revised = cause ? el("span.warning", `${revision}, ${cause}`, earlier_revisions.length > 0 && `: the mean was ${before}`) : String(revision ?? "–");
     return [minute(from), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor, revised];
   };
   return [
