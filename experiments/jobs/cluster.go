@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"prearm/internal/sim/proc"
@@ -28,6 +29,8 @@ type cluster struct {
 	// out is the last command's output, and used is the processor time of all commands so far.
 	out  bytes.Buffer
 	used time.Duration
+	// peak is the last command's memory, in bytes.
+	peak int64
 }
 
 func found() *cluster {
@@ -72,6 +75,7 @@ func (c *cluster) run(args string) error {
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("prearm %s: %w: %s", args, err, chatter.Bytes()[max(chatter.Len()-500, 0):])
 	}
+	c.peak = cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss << 10
 	c.used += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	return nil
 }
@@ -81,7 +85,7 @@ func (c *cluster) job(label, args string) { c.timed(label, func() error { return
 func (c *cluster) timed(label string, job func() error) {
 	began, nodesBefore, before := time.Now(), c.nodesUsed(), c.used
 	check(job())
-	fmt.Printf("%-22s %6.1f %6.1f %5.1f\n", label, time.Since(began).Seconds(), (c.nodesUsed() - nodesBefore).Seconds(), (c.used - before).Seconds())
+	fmt.Printf("%-22s %7.2f %6.1f %5.1f\n", label, time.Since(began).Seconds(), (c.nodesUsed() - nodesBefore).Seconds(), (c.used - before).Seconds())
 }
 
 func (c *cluster) nodesUsed() (all time.Duration) {

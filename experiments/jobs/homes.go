@@ -64,8 +64,8 @@ func readHomes(count int) []home {
 	return all
 }
 
-// report has every home report every dip. It takes their traffic keys from a node's folder, to spare the handshakes.
-func report(first time.Time) error {
+// report has every home send its own form of each report. It takes their traffic keys from a node's folder, to spare the handshakes.
+func report(reports []checkin.Report) error {
 	secrets := must(node.ReadSecrets(vfs.Default, "c/n0/data"))
 	var all errgroup.Group
 	all.SetLimit(24)
@@ -77,8 +77,8 @@ func report(first time.Time) error {
 			for from := -checkin.MaxReports; from < *dips; from += checkin.MaxReports {
 				q := checkin.Request{Number: checkin.NewNumber(0, uint32(from+checkin.MaxReports+1)), AckOnly: true}
 				for dip := max(from, 0); dip < min(from+checkin.MaxReports, *dips); dip++ {
-					crossing := unit.FromTime(first.Add(time.Duration(dip) * dipsApart))
-					q.Reports = append(q.Reports, checkin.Report{Number: checkin.ReportNumber(dip + 1), Crossing: crossing, Duration: 6 * time.Second})
+					q.Reports = append(q.Reports, reports[dip])
+					q.Reports[dip-from].Number = checkin.ReportNumber(dip + 1)
 				}
 				if err := exchange(conn, some, q, secrets[len(secrets)-1]); err != nil {
 					return err
@@ -90,14 +90,18 @@ func report(first time.Time) error {
 	return all.Wait()
 }
 
+func wattsOf(key handshake.DeviceKey, n checkin.ReportNumber) unit.Watts {
+	return 2000 + unit.Watts(key[n%32])
+}
+
 // request returns a home's signed form of q.
 func (h *home) request(q checkin.Request) []byte {
 	own := keyOf(h.Name)
 	q.Nonce = checkin.Nonce(binary.BigEndian.Uint64(own[:])) | 1
 	for j := range q.Reports {
-		r, w := &q.Reports[j], 2000+unit.Watts(own[j])
+		r, w := &q.Reports[j], wattsOf(own, q.Reports[j].Number)
 		r.Nonce, r.Dating.Era, r.Version, r.Curve, r.Baseline = q.Nonce, h.era, plan.Version(r.Number), plan.Curve{Watts: w}, w
-		r.ToFull, r.Depth, r.Energy = 300*time.Millisecond, 200, w.For(r.Duration)
+		r.ToFull, r.Depth, r.Energy = min(300*time.Millisecond, r.Duration), 200, w.For(r.Duration)
 		r.Power = []checkin.Breakpoint{{After: r.ToFull / 2}, {After: r.ToFull, Watts: w}, {After: r.Duration, Watts: w}}
 	}
 	if len(q.Reports) == 0 {

@@ -2,6 +2,7 @@
 // The homes send reports through the gateways, but do not otherwise check in.
 //
 //	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 7
+//	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 450 -stages month
 //
 // Each line has a job's seconds, and the processor seconds of the nodes and of the command.
 package main
@@ -13,6 +14,8 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 	"strings"
 	"time"
 )
@@ -55,7 +58,7 @@ func main() {
 		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
 		"list":   func() { c.job("list devices", "device list") },
 		"roster": c.roster, "statements": c.statements, "revoke": c.revoke,
-		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore,
+		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore, "month": c.month,
 	}
 	for stage := range strings.SplitSeq(strings.TrimSuffix("enrol,"+*stages, ","), ",") {
 		if stage == "statements" {
@@ -91,7 +94,11 @@ func (c *cluster) dip() {
 	check(os.WriteFile("trace.csv", trace, 0o600))
 	// A report is not saved before its date, and a trace not before its end.
 	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 13*time.Second)))
-	c.timed("(the homes report)", func() error { return report(first) })
+	reports := make([]checkin.Report, *dips)
+	for i := range reports {
+		reports[i] = checkin.Report{Crossing: unit.FromTime(first.Add(time.Duration(i) * dipsApart)), Duration: 6 * time.Second}
+	}
+	c.timed("(the homes report)", func() error { return report(reports) })
 	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 4*time.Second)))
 	check(c.run("meter import trace.csv --start " + first.Add(-10*time.Second).UTC().Format(time.RFC3339)))
 }
