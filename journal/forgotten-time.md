@@ -51,7 +51,10 @@ It is not counted among the records. A report always settles the matter.
 **What we had not foreseen.** With only an imported recording, and wall clocks that are not trusted, nothing dates any enrolment. So every device with no report is `membership_unknown`, just as every report is `unplaced`.
 Three tests had called those `missing`, by the wall clock. `prearm clock trust wall` gives the old answer.
 
-**What stays.** A device that is enrolled again without its credential has no row in an event between the restore and that enrolment, unless it reports. Otherwise every later device would be listed in every event since the restore.
+**Enrolled again without its credential.** At first such a device had no row in an event between the restore and that enrolment, unless it reported. To list every later device in every event since the restore would never end, and a limit of some days would only be a guess.
+But the device itself gives the answer: its first request names a plan, which no new device has. The shard then treats it as one that came with its credential, and notes that entry, so that earlier revisions stay as they were. A liar gains a row with no energy.
+
+**What stays.** Until such a device is heard, it cannot be told from a new one.
 Format 1 kept only when its first gap began, so an upgraded shard takes that gap to last until the upgrade.
 
 ## Names (B74, O50)

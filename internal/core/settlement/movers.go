@@ -27,6 +27,8 @@ type visit struct {
 	shard.Stay
 	in     *shard.Extract
 	member *shard.Member
+	// later says that it surely began after the event, so the rating that it brought may have been raised since.
+	later bool
 }
 
 // DropStays takes some devices' stays out of the answers to a query for movers.
@@ -65,10 +67,12 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 		for j := range x.Members {
 			members[x.Members[j].ID] = &x.Members[j]
 		}
+		times := x.Timeline.Map(r.Around.Clocks)
 		for _, s := range x.Stays {
 			// The shard that enrolled a device gives it a record, unless that shard is read here too.
 			if members[s.Device] != nil && r.IsJoint(s.Device.Shard()) {
-				visits[s.Device] = append(visits[s.Device], visit{s, x, members[s.Device]})
+				began := times.Locate(checkin.Moment{Era: times.EraOf(s.Index), Time: s.Since})
+				visits[s.Device] = append(visits[s.Device], visit{s, x, members[s.Device], began.From > r.Event.End})
 			}
 		}
 	}
@@ -122,7 +126,9 @@ func (m *Movers) add(visits []visit) {
 	var route []shard.ID
 	var timelines []timeline.Timeline
 	for _, v := range visits {
-		member.Follow(v.member, &v.in.Timeline)
+		if member.Follow(v.member, &v.in.Timeline); !v.later {
+			member.Rating = max(member.Rating, v.member.Rating)
+		}
 		overfull = overfull || v.in.Overfull[member.ID]
 		route, timelines = append(route, v.in.Shard), append(timelines, v.in.Timeline)
 	}

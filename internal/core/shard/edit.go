@@ -3,7 +3,9 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -71,10 +73,11 @@ type Edit struct {
 // MaxTagBytes bounds one device's tags, with the spaces between them.
 const MaxTagBytes = 128
 
-// A raise is a rise of a member's rating. Statements are bounded by ratings, so one that was made before it goes by the old one.
+// A raise is a rise of a member's rating. Statements are bounded by ratings, so those of earlier events go by the old one.
 type raise struct {
 	position int
 	index    uint64
+	at       unit.UTC
 	from     unit.Watts
 }
 
@@ -106,7 +109,7 @@ func (s *Shard) rerate(position int, rating unit.Watts) {
 	case rating < m.Rating:
 		c.about.limit = rating
 	case rating > m.Rating:
-		r.raises = append(r.raises, raise{position, s.index, m.Rating})
+		r.raises = append(r.raises, raise{position, s.index, s.timeline.Now, m.Rating})
 		r.uncount(m.Rating)
 		r.ratings[rating]++
 		r.largest = max(r.largest, rating)
@@ -121,22 +124,41 @@ func (s *Shard) rated(position int) Member {
 	return m
 }
 
-// undoRaises gives copies of the members from a position on the ratings that they had after a log entry.
-func (r *roster) undoRaises(members []Member, first int, through uint64) {
-	for _, raise := range slices.Backward(r.raises) {
-		if i := raise.position - first; raise.index > through && 0 <= i && i < len(members) {
+// undoChanges makes copies of the members from a position on as they were after a query's last log entry, and at its RatedAt.
+func (s *Shard) undoChanges(members []Member, first int, q *Query) {
+	var times *timeline.Map
+	for _, raise := range slices.Backward(s.roster.raises) {
+		if times == nil {
+			times = new(s.timeline.AsOf(q.Through)).Map(q.Clocks)
+		}
+		if i := raise.position - first; 0 <= i && i < len(members) && (raise.index > q.Through || q.RatedAt != 0 && s.surelyAfter(raise, q.RatedAt, times)) {
 			members[i].Rating = raise.from
+		}
+	}
+	for _, back := range s.roster.comebacks {
+		if i := back.position - first; 0 <= i && i < len(members) && back.index > q.Through {
+			members[i].Earliest = checkin.Moment{}
 		}
 	}
 }
 
+// surelyAfter reports whether a raise came after a time on the trace, and does not repeat one from before it that was forgotten.
+func (s *Shard) surelyAfter(r raise, t unit.UTC, times *timeline.Map) bool {
+	mayHideIt := func(g Gap) bool { return g.After < r.index && times.Locate(g.From).From <= t }
+	return times.Locate(checkin.Moment{Era: times.EraOf(r.index), Time: r.at}).From > t &&
+		!slices.ContainsFunc(s.gaps, func(g Gap) bool { return mayHideIt(g) && r.at.Sub(g.To.Time) < repeatTime })
+}
+
+// repeatTime is how long after a restore an operator may still be repeating forgotten changes.
+const repeatTime = 7 * 24 * time.Hour
+
 func appendRaise(b []byte, r raise) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, r.position), r.index), r.from)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, r.position), r.index), r.at), r.from)
 }
 
 func (s *Shard) readRaises(r *wire.Reader) {
 	s.roster.raises = wire.ReadList(r, func(r *wire.Reader) raise {
-		return raise{readPosition(r, len(s.contacts)), r.Uint(), unit.Watts(r.Uint())}
+		return raise{readPosition(r, len(s.contacts)), r.Uint(), unit.UTC(r.Uint()), unit.Watts(r.Uint())}
 	})
 }
 

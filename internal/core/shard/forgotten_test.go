@@ -451,3 +451,37 @@ func TestASecondDisasterLeavesAHomeThatIsEnrolledAgainAMemberSinceTheFirst(t *te
 		}
 	}
 }
+
+// It is enrolled without its credential an hour after the restore, and had no power in a dip in between.
+func TestAHomeThatComesBackWithAPlanHasARecordSinceTheRestore(t *testing.T) {
+	for version, want := range map[plan.Version]int{0: 0, 7: 1} {
+		w := armed(t, 1, static, 10)
+		r := w.regions[0]
+		restoreNow(w, r)
+		w.run(time.Minute)
+		dip := r.Summary().Time
+		w.run(time.Minute)
+		late := shard.Applicant{ID: checkin.Place("late", []shard.ID{r.Summary().Shard}), Name: "late", Rating: 3000}
+		w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}})
+		before := r.Summary().Index
+		first := checkin.Request{Number: checkin.NewNumber(1, 1), Nonce: 1, Version: version}
+		w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(late.ID, first.Append(nil))})
+		s, err := shard.Restore(r.Snapshot())
+		if err != nil {
+			t.Fatal(err)
+		}
+		records := func(through uint64) int {
+			revision := &settlement.Revision{Event: settlement.Event{ID: 1, Start: dip, End: dip + 5000}}
+			revision.Around.Clocks.TrustWall = true
+			q := shard.Query{Through: through, Device: late.ID, Clocks: revision.Around.Clocks}
+			x, _ := shard.DecodeExtract(shard.NewExtractWriter(q, s.BeginExtract(q)).Bytes())
+			tally, folded := revision.NewTally(), revision.Fold(&x)
+			tally.Add(folded)
+			tally.Apply(folded)
+			return settlement.Total(folded.Records).Devices[settlement.Missing]
+		}
+		if earlier, got := records(before), records(s.Summary().Index); earlier != 0 || got != want {
+			t.Errorf("with plan %d it has %d records, and %d in a revision from before it was heard", version, got, earlier)
+		}
+	}
+}

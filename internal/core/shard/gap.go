@@ -39,6 +39,28 @@ func (s *Shard) forgottenSince() checkin.Moment {
 	return s.gaps[0].From
 }
 
+// A comeback is the entry which showed that a member's enrolment repeats a forgotten one.
+type comeback struct {
+	position int
+	index    uint64
+}
+
+// noteFirstRequest looks at the first that the shard has had from a device. If it names a plan, and nothing has been
+// forgotten since the device's enrolment, then that plan is from an earlier enrolment.
+func (s *Shard) noteFirstRequest(position int, q *checkin.Request) {
+	m, n := &s.roster.members[position], len(s.gaps)
+	if q.Version != 0 && n > 0 && s.gaps[n-1].After < m.Index && m.Earliest == (checkin.Moment{}) {
+		m.Earliest = s.forgottenSince()
+		s.roster.comebacks = append(s.roster.comebacks, comeback{position, s.index})
+	}
+}
+
+func appendComeback(b []byte, c comeback) []byte { return wire.Uint(wire.Uint(b, c.position), c.index) }
+
+func (s *Shard) readComeback(r *wire.Reader) comeback {
+	return comeback{readPosition(r, len(s.contacts)), r.Uint()}
+}
+
 // gapsBefore returns the gaps that had ended by a log entry.
 func (s *Shard) gapsBefore(index uint64) []Gap {
 	return slices.DeleteFunc(slices.Clone(s.gaps), func(g Gap) bool { return g.open() || g.After >= index })

@@ -165,7 +165,7 @@ func (s *Shard) adopt(p parcel) {
 		s.ledger.Open(m.Kind, 0)
 		s.contacts = append(s.contacts, contact{})
 	case Gone:
-		s.roster.readmit(i, m.Rating, s.index)
+		s.roster.readmit(i, m.Rating, s.index, s.timeline.Now)
 	default:
 		return
 	}
@@ -184,14 +184,14 @@ func (s *Shard) adopt(p parcel) {
 }
 
 // readmit counts a member again that had gone. Its rating may have been raised meanwhile.
-func (r *roster) readmit(position int, rating unit.Watts, index uint64) {
+func (r *roster) readmit(position int, rating unit.Watts, index uint64, now unit.UTC) {
 	m := &r.members[position]
 	if at := slices.Index(r.leaving, position); at >= 0 {
 		r.leaving = slices.Delete(r.leaving, at, at+1)
 		r.uncount(m.Rating)
 	}
 	if rating != m.Rating {
-		r.raises = append(r.raises, raise{position, index, m.Rating})
+		r.raises = append(r.raises, raise{position, index, now, m.Rating})
 	}
 	m.Rating, r.largest = rating, max(r.largest, rating)
 	r.ratings[rating]++

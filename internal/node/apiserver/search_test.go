@@ -13,6 +13,7 @@ import (
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/unit"
 )
 
 // names returns those of every page of a search, and checks the pages' counts.
@@ -153,6 +154,7 @@ func TestAHomeThatCannotServeTheProductSaysSo(t *testing.T) {
 
 func TestRerating(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		homes := w.homes("coast", 1)
 		h := homes[0]
 		w.live(homes, 6*time.Second)
@@ -182,6 +184,15 @@ func TestRerating(t *testing.T) {
 		}
 		if after := w.exportAll(w.At(2), 1); after != before {
 			w.Errorf("the revision was\n%s\nand is now\n%s", before, after)
+		}
+		if again := must(w.Settle(w.ctx, 1)); again.Revision != 1 {
+			w.Errorf("with the raised rating, the earlier event's statement is %+v", again)
+		}
+		w.checkIn(h, checkin.Report{
+			Number: 5, Crossing: unit.FromTime(w.dip()), Dating: lies[0].Dating, Duration: 5 * time.Second, Energy: 1 << 39,
+		})
+		if later := must(w.Settle(w.ctx, 2)); later.Energy < h.Rating.For(5*time.Second).Joules() {
+			w.Errorf("a later event's statement is %+v", later)
 		}
 	})
 }

@@ -87,7 +87,7 @@ func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
 	if r.Neighbours.To != 0 {
 		span = span.Hull(settlement.ReportsFor(r.Neighbours))
 	}
-	return shard.Query{From: span.From, To: span.To, Through: cut.Through, Expired: cut.Expired, Clocks: r.Around.Clocks}
+	return shard.Query{From: span.From, To: span.To, Through: cut.Through, Expired: cut.Expired, RatedAt: r.Event.End, Clocks: r.Around.Clocks}
 }
 
 // readPortion folds one shard's reports, and gives the records to keep.
