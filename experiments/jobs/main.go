@@ -14,10 +14,11 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 	"strings"
 	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 var (
