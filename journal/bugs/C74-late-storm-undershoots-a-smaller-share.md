@@ -1,6 +1,6 @@
 # A share that shrank in a dip fell far below its new size
 
-- **Status.** Mended. **Open** for [a slow release](#a-slow-release).
+- **Status.** Fixed, with [a slow release](#a-slow-release) too: see [shrinking beside responses](../shrinking-beside-responses.md). Both tests keep their assertions. The rest of this page is from before that.
 - **Found by** the promise check's `blocks` trial, on real processes, with seed 1703485 at efc0263.
 - **Symptom.** Under droop, a block shrank a region from 1,000 to 600 kW just before the release, and three nodes were out for the next 2 s. The region then fell to 92.7% of its new share, for about a second.
   In virtual time, with a lease of 24 s and 3 s without a majority, it fell to between 30% and 68%, for about a second.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // turnAfterADip halves the share and changes the product just after a release, so the loads that are still off fill the new ceiling twice over.
@@ -31,9 +30,6 @@ func TestARegionTurnsToASmallerShareOfAnotherProductAsLoadsComeBack(t *testing.T
 			t.Parallel()
 			o := turnAfterADip(t, product, 0)
 			least := 0.97 - o.Regions[0].DeviceRating
-			if product != "nordic-ffr" {
-				least = 0.9 // for C260, which has a test of its own
-			}
 			afterLease := slices.Min(o.Series.Regions[0].Deliverable[int(36/o.Series.StepS):])
 			o.demand(t, o.Regions[0].DeliverableMin >= least && afterLease >= 0.97*0.4, "a lease after the change it had %v MW: %+v", afterLease, o.Regions)
 		})
@@ -43,10 +39,7 @@ func TestARegionTurnsToASmallerShareOfAnotherProductAsLoadsComeBack(t *testing.T
 func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C260", "could deliver only") {
-		return
-	}
-	for seed := uint64(0); seed < 16 && !t.Failed(); seed++ { // about one play in four is short
+	for seed := uint64(0); seed < 16 && !t.Failed(); seed++ { // C260 showed in about one play in four
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			o := turnAfterADip(t, "nordic-fcr-d-up-static", seed)
 			east := o.Regions[0]
