@@ -104,7 +104,7 @@ func (rep *Replica) proposeComparison() {
 	}()
 }
 
-// beginComparison takes the state at a comparison, which is the end of the span,
+// beginComparison hashes the state at a comparison, which is the end of the span,
 // and leaves the rest to another goroutine. The caller holds rep.applying.
 func (rep *Replica) beginComparison(history span) {
 	c := &rep.comparison
@@ -115,24 +115,28 @@ func (rep *Replica) beginComparison(history span) {
 	if !rep.caughtUp() || rep.host.Pruned(rep.id) > history.from { // it may have deleted some of that history
 		return
 	}
-	var state []byte
+	state := xxhash.New()
+	take := func(piece []byte) { _, _ = state.Write(piece) } // it never fails
 	began := time.Now()
 	err := rep.protect(func() error {
-		if machine, ok := rep.machine.(Compressed); ok {
-			state = machine.Uncompressed()
-		} else {
-			state = rep.machine.Snapshot()
+		switch machine := rep.machine.(type) {
+		case Streamed:
+			machine.Stream(take)
+		case Compressed:
+			take(machine.Uncompressed())
+		default:
+			take(machine.Snapshot())
 		}
 		return nil
 	})
 	// The time is capped because the process may have been paused.
 	c.cost.Store(int64(min(time.Since(began), applyTimeout)))
 	if err == nil {
-		rep.work.Go(func() { rep.compare(state, history) })
+		rep.work.Go(func() { rep.compare(state.Sum64(), history) })
 	}
 }
 
-func (rep *Replica) compare(state []byte, history span) {
+func (rep *Replica) compare(state uint64, history span) {
 	sum, err := rep.hash(state, history)
 	if err != nil {
 		return // the archive has failed, and is stopping the node
@@ -167,12 +171,12 @@ func (rep *Replica) compare(state []byte, history span) {
 	}
 }
 
-func (rep *Replica) hash(state []byte, history span) (uint64, error) {
+func (rep *Replica) hash(state uint64, history span) (uint64, error) {
 	if rep.store.Shelf == nil {
-		return xxhash.Sum64(state), nil
+		return state, nil
 	}
 	archived, err := rep.store.Shelf.Hash(history.from, history.to)
-	return xxhash.Sum64(state) ^ archived, err
+	return state ^ archived, err
 }
 
 func (c *comparison) keep(h stateHash) {

@@ -26,6 +26,10 @@ type stubStore struct {
 	// fault, unless nil, is for why the file has failed.
 	fault *error
 
+	// window has what was last read from the file, which was at least readAhead bytes.
+	window              []byte
+	windowAt, readAhead uint32
+
 	// last is what was last recalled, and from where.
 	last     remembered
 	lastFrom stubPlace
@@ -65,7 +69,7 @@ func (st *stubStore) link(at uint32) (_ datedStub, before uint32) {
 	return readDatedStub(&r), before
 }
 
-// base returns a device's, encoded.
+// base returns a device's, encoded. It is valid until the next call.
 func (st *stubStore) base(at stubPlace) []byte {
 	if at.baseBytes == 0 {
 		return []byte(nothingRemembered)
@@ -74,7 +78,7 @@ func (st *stubStore) base(at stubPlace) []byte {
 	if from := int(at.base) - st.filed; from >= 0 {
 		b = st.tail[from:][:at.baseBytes]
 	} else {
-		b = st.read(make([]byte, at.baseBytes), at.base)
+		b = st.read(at.base, at.baseBytes)
 	}
 	encoded, checksum := b[:len(b)-crc32.Size], b[len(b)-crc32.Size:]
 	if crc32.ChecksumIEEE(encoded) != binary.BigEndian.Uint32(checksum) {
@@ -83,11 +87,15 @@ func (st *stubStore) base(at stubPlace) []byte {
 	return encoded
 }
 
-func (st *stubStore) read(b []byte, from uint32) []byte {
-	if n, err := st.file.ReadAt(b, int64(from)); n < len(b) {
-		st.fail(err)
+func (st *stubStore) read(from, n uint32) []byte {
+	if from < st.windowAt || from+n > st.windowAt+uint32(len(st.window)) {
+		size := min(int(max(n, st.readAhead)), st.filed-int(from))
+		st.window, st.windowAt = slices.Grow(st.window[:0], size)[:size], from
+		if got, err := st.file.ReadAt(st.window, int64(from)); got < size {
+			st.fail(err)
+		}
 	}
-	return b
+	return st.window[from-st.windowAt:][:n]
 }
 
 func (st *stubStore) fail(err error) {
@@ -140,12 +148,9 @@ func (st *stubStore) append(b []byte, at stubPlace) []byte {
 	return st.recall(at).append(b)
 }
 
-// inMemory returns a copy of the store that needs no file, for going through every device.
-func (st *stubStore) inMemory() *stubStore {
-	if st.filed == 0 {
-		return &stubStore{tail: st.tail}
-	}
-	return &stubStore{tail: append(st.read(make([]byte, st.filed, st.size()), 0), st.tail...), fault: st.fault}
+// inTurn returns a view of the store, for going through every device.
+func (st *stubStore) inTurn() *stubStore {
+	return &stubStore{file: st.file, filed: st.filed, tail: st.tail, fault: st.fault, readAhead: 128 << 10}
 }
 
 // StubBytes returns how much memory [Shard.TidyStubs] could free.
@@ -154,8 +159,8 @@ func (s *Shard) StubBytes() int { return len(s.stubs.tail) }
 // TidyStubs returns all that the shard remembers of its saved reports. It no longer reads any file that it was given.
 // Once the bytes are in a file, and before the next call, filed may be given that file, and frees their memory.
 func (s *Shard) TidyStubs() (_ []byte, filed func(io.ReaderAt)) {
-	old, places := s.stubs.inMemory(), make([]stubPlace, len(s.contacts))
-	tidy := stubStore{tail: make([]byte, 0, len(old.tail)+8*len(s.contacts))}
+	old, places := s.stubs.inTurn(), make([]stubPlace, len(s.contacts))
+	tidy := stubStore{tail: make([]byte, 0, int(old.size())+8*len(s.contacts))}
 	for i := range s.contacts {
 		s.encoded = old.append(s.encoded[:0], s.contacts[i].filing.stubs)
 		places[i] = tidy.addBase(s.encoded)

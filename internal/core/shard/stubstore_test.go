@@ -54,7 +54,8 @@ func TestWhereTheStubsAreChangesNoAnswerAndNoSnapshot(t *testing.T) {
 			finish()
 			finish = func() {}
 		case 5:
-			snapshot := s.Snapshot()
+			var snapshot []byte
+			s.StreamSnapshot(func(piece []byte) { snapshot = append(snapshot, piece...) })
 			restored, err := Restore(snapshot)
 			if s = restored; err != nil || !bytes.Equal(snapshot, plain.Snapshot()) {
 				t.Fatalf("at step %d the snapshots differ, or the error is %v", step, err)
@@ -92,6 +93,24 @@ func TestFiledStubsTakeNoMemoryHoweverManyEventsThereWere(t *testing.T) {
 	}
 }
 
+func TestASnapshotStreamsInSmallPieces(t *testing.T) {
+	s := shardOf(t, 3000)
+	for event := range 9 {
+		everyHomeReports(s, event)
+	}
+	left := s.Snapshot()
+	fileStubs(s)
+	s.StreamSnapshot(func(piece []byte) {
+		var same bool
+		if left, same = bytes.CutPrefix(left, piece); !same || len(piece) > 64<<10 {
+			t.Fatalf("a piece of %d bytes is too long, or not the whole one's", len(piece))
+		}
+	})
+	if len(left) > 0 {
+		t.Errorf("the last %d bytes never came", len(left))
+	}
+}
+
 func TestAShardWhoseStubsAreDamagedGoesNoFurther(t *testing.T) {
 	s := shardOf(t, 10)
 	everyHomeReports(s, 0)
@@ -115,16 +134,15 @@ func BenchmarkStubs(b *testing.B) {
 		everyHomeReports(s, event)
 	}
 	fileStubs(s)
-	b.Run("two events and a tidying", func(b *testing.B) {
-		for b.Loop() {
-			everyHomeReports(s, 50)
-			everyHomeReports(s, 51)
-			fileStubs(s)
-		}
-	})
-	b.Run("a snapshot after one", func(b *testing.B) {
-		for everyHomeReports(s, 52); b.Loop(); {
-			s.Snapshot()
-		}
-	})
+	for name, work := range map[string]func(){
+		"an event and a tidying": func() { everyHomeReports(s, 50); fileStubs(s) },
+		"a whole snapshot":       func() { s.Snapshot() },
+		"a streamed snapshot":    func() { s.StreamSnapshot(func([]byte) {}) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
 }

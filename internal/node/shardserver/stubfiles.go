@@ -14,11 +14,11 @@ import (
 
 const (
 	stubsInterval = 5 * time.Second
-	// A shard's stubs go to its file once they take stubBytesPerHome, which is about two events' worth, and leastStubBytes in all.
-	stubBytesPerHome = 48
+	// A shard's stubs go to its file once they take stubBytesPerHome, which is most of one event's, and leastStubBytes in all.
+	stubBytesPerHome = 16
 	leastStubBytes   = 64 << 10
-	// In a storm they may take stormFactor times as much.
-	stormFactor = 8
+	// They may take so many times as much while a storm may come, and in one.
+	dipFactor, stormFactor = 4, 32
 )
 
 // fileStubs keeps each seat's stubs out of memory, one seat at a time.
@@ -39,6 +39,8 @@ func (p *proposer) fileStubs() {
 		most := max(stubBytesPerHome*state.Members(), leastStubBytes)
 		if p.server.cfg.Host.Crowded() {
 			most *= stormFactor
+		} else if p.server.InDip() {
+			most *= dipFactor
 		}
 		if state.StubBytes() >= most {
 			stubs, filed = state.TidyStubs()
