@@ -54,8 +54,17 @@ func found() *cluster {
 	return c
 }
 
+func resume() *cluster {
+	c := &cluster{root: "c"}
+	for i := range nodes {
+		c.start(i)
+	}
+	check(c.whole())
+	return c
+}
+
 func (c *cluster) start(i int) {
-	args := fmt.Sprintf("node --identity %s/n%d/identity.json --data %[1]s/n%[2]d/data --pprof %s", c.root, i, c.pprof[i])
+	args := fmt.Sprintf("node --identity %s/n%d/identity.json --data %[1]s/n%[2]d/data --pprof=%s", c.root, i, c.pprof[i])
 	c.nodes[i] = must(proc.Start(proc.Command{Path: *program, Args: strings.Fields(args), Log: fmt.Sprintf("n%d.log", i)}))
 }
 

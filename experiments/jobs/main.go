@@ -2,13 +2,14 @@
 // The homes send reports through the gateways, but do not otherwise check in.
 //
 //	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 7
-//	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 450 -stages month
+//	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 450 -stages month,pay,forget-earnings,pay
 //
 // Each line has a job's seconds, and the processor seconds of the nodes and of the command.
 package main
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -28,6 +29,7 @@ var (
 	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
 	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,restore", "what to time after enrolling")
+	kept     = flag.String("keep", "", "the `DIR` to keep the cluster in; if it has one already, the stages go on with that")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
 
@@ -47,21 +49,30 @@ func main() {
 		*profiles = must(filepath.Abs(*profiles))
 		check(os.MkdirAll(*profiles, 0o755))
 	}
-	dir := must(os.MkdirTemp("", "jobs"))
-	defer os.RemoveAll(dir)
-	check(os.Chdir(dir))
+	dir := *kept
+	if dir == "" {
+		dir = must(os.MkdirTemp("", "jobs"))
+		defer os.RemoveAll(dir)
+	}
+	check(errors.Join(os.MkdirAll(dir, 0o700), os.Chdir(dir)))
 
-	writeRoster("devices.csv", 0, *homes)
-	c := found()
+	var c *cluster
+	if _, err := os.Stat("credentials"); err == nil {
+		c = resume()
+	} else {
+		writeRoster("devices.csv", 0, *homes)
+		c, *stages = found(), "enrol,"+*stages
+	}
 	defer c.stop()
 	all := map[string]func(){
 		"enrol":  func() { c.job("enrol", "device enroll devices.csv --out credentials") },
 		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
 		"list":   func() { c.job("list devices", "device list") },
 		"roster": c.roster, "statements": c.statements, "revoke": c.revoke,
-		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore, "month": c.month,
+		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore,
+		"month": c.month, "pay": c.pay, "forget-earnings": c.forgetEarnings,
 	}
-	for stage := range strings.SplitSeq(strings.TrimSuffix("enrol,"+*stages, ","), ",") {
+	for stage := range strings.SplitSeq(strings.TrimSuffix(*stages, ","), ",") {
 		if stage == "statements" {
 			c.dip()
 		}

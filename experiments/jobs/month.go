@@ -9,16 +9,25 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/api/client"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
-// month gives the cluster the events of last month, of which every other comes within a minute of the last, and pays for them.
-func (c *cluster) month() {
+func operator() *client.Client {
+	return must(client.New(must(client.LoadProfile("c/operator/profile.json"))))
+}
+
+func lastMonth() time.Time {
 	now := time.Now().UTC()
-	first := time.Date(now.Year(), now.Month()-1, 1, 1, 0, 0, 0, time.UTC)
-	name, trace := first.Format("2006-01"), []byte("seconds,hz\n")
+	return time.Date(now.Year(), now.Month()-1, 1, 1, 0, 0, 0, time.UTC)
+}
+
+// month gives the cluster the events of last month, of which every other comes within a minute of the last, and settles them.
+func (c *cluster) month() {
+	first, trace := lastMonth(), []byte("seconds,hz\n")
 	var reports []checkin.Report
 	for i := range *dips {
 		at := (time.Duration(i/2)*(27*24*time.Hour/time.Duration(*dips/2+1)) + time.Duration(i%2)*50*time.Second).Truncate(time.Second)
@@ -36,28 +45,30 @@ func (c *cluster) month() {
 	check(c.run("clock trust wall --authority c/operator/authority.json"))
 	check(c.run("meter import trace.csv --start " + first.Format(time.RFC3339)))
 	c.timed("(the homes report)", func() error { return report(reports) })
-	c.job("settle the month", "settle --all-before "+now.Format(time.RFC3339))
-	c.pay("pay", name)
-	api := must(client.New(must(client.LoadProfile("c/operator/profile.json"))))
-	for range 3 {
-		c.timed("the month's page", func() error { return api.Call(context.Background(), "GET", "/v1/months/"+name+"?bare=true", nil, nil) })
-	}
-	c.pay("pay again", name)
+	c.timed("settle the month", func() error {
+		var settling errgroup.Group
+		settling.SetLimit(nodes)
+		for i, api := 0, operator(); i < *dips; i++ {
+			settling.Go(func() error {
+				_, err := api.At(i%nodes).Settle(context.Background(), uint64(i+1))
+				return err
+			})
+		}
+		return settling.Wait()
+	})
+}
 
-	c.nodes[0].Kill()
-	time.Sleep(5 * time.Second)
-	c.start(0)
-	check(c.whole())
-	c.pay("pay after a restart", name)
+func (c *cluster) forgetEarnings() {
 	for i := range nodes {
 		check(os.RemoveAll(fmt.Sprintf("c/n%d/data/earnings", i)))
 	}
-	c.pay("pay with no earnings", name)
 }
 
 // pay checks every home's energy against what it reported.
-func (c *cluster) pay(label, month string) {
-	c.job(label, "pay "+month+" --out pay")
+func (c *cluster) pay() {
+	month, api := lastMonth().Format("2006-01"), operator()
+	c.timed("the month's page", func() error { return api.Call(context.Background(), "GET", "/v1/months/"+month+"?bare=true", nil, nil) })
+	c.job("pay", "pay "+month+" --out pay")
 	rows := bytes.Fields(must(os.ReadFile("pay/" + month + "-homes.csv")))[1:]
 	for _, row := range rows {
 		var want unit.Millijoules
@@ -70,6 +81,10 @@ func (c *cluster) pay(label, month string) {
 			log.Panicf("one of %d rows is %s, and should end in %v", len(rows), row, want)
 		}
 	}
-	fmt.Printf("every home is right, and the command took %d MB\n", c.peak>>20)
+	fmt.Printf("every home is right. The command took at most %d MB, and the nodes", c.peak>>20)
+	for _, n := range c.nodes {
+		fmt.Print(" ", n.Usage().PeakRSS>>20)
+	}
+	fmt.Println()
 	check(os.RemoveAll("pay"))
 }
