@@ -199,7 +199,7 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *m
 	}
 	defer disk.Close()
 	h, err := host.Start(ctx, host.Config{
-		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member, PacketRate: f.packetRate,
+		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: member.InTurn(cluster), Clock: member, PacketRate: f.packetRate,
 		Listen: host.Listen, Disk: disk, History: dir, Gradually: true,
 	})
 	cluster.Close()

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
@@ -39,17 +41,20 @@ type CollectorConfig struct {
 	Dir history.Dir
 	// Quota is the most bytes that all uploads together may write.
 	Quota int64
+	// Log, unless nil, is told who is still awaited.
+	Log *log.Logger
 }
 
 // A Collector serves one run.
 type Collector struct {
-	config   CollectorConfig
-	briefing briefing
-	server   *http.Server
-	turns    chan struct{}
-	zero     atomic.Int64
-	settled  atomic.Bool
-	written  atomic.Int64
+	config    CollectorConfig
+	briefing  briefing
+	server    *http.Server
+	turns     chan struct{}
+	enrolling chan struct{}
+	zero      atomic.Int64
+	settled   atomic.Bool
+	written   atomic.Int64
 }
 
 // Collect serves on the listener until Close.
@@ -63,11 +68,13 @@ func Collect(listener net.Listener, config CollectorConfig) (*Collector, error) 
 		return nil, err
 	}
 	c := &Collector{config: config, briefing: briefing{string(text), config.Hosts}, turns: make(chan struct{}, uploadsAtOnce)}
+	c.enrolling = make(chan struct{}, enrolmentTurns(config))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /briefing", func(w http.ResponseWriter, _ *http.Request) { answer(w, c.briefing) })
 	routes.HandleFunc("GET /time", func(w http.ResponseWriter, _ *http.Request) {
 		answer(w, reading{Now: config.Now(), Zero: history.Time(c.zero.Load()), Settled: c.settled.Load()})
 	})
+	routes.HandleFunc("GET /turn", c.giveTurn)
 	routes.HandleFunc("PUT /history/{name}", c.receive)
 	c.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = c.server.Serve(tls.NewListener(listener, secure)) }() // AwaitHosts reports any host that never got through
@@ -107,24 +114,26 @@ func (c *Collector) expects(name string) bool {
 	return err == nil && node < c.config.Scenario.Cluster.Nodes
 }
 
+// receive takes a file that is compressed, and whose true size is stated.
 func (c *Collector) receive(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("name")
-	if !c.expects(name) || r.ContentLength < 0 {
+	size, err := strconv.ParseInt(r.URL.Query().Get("size"), 10, 64)
+	if !c.expects(name) || err != nil || size < 0 {
 		http.Error(w, fmt.Sprintf("%q is not a file of this run's history, of known length", name), http.StatusBadRequest)
 		return
 	}
-	if r.ContentLength > c.config.Quota || !c.reserve(r.ContentLength) {
+	if size > c.config.Quota || !c.reserve(size) {
 		http.Error(w, "the histories are over the observer's --quota", http.StatusRequestEntityTooLarge)
 		return
 	}
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
-	err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
+	err = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 	if err == nil {
-		err = store(string(c.config.Dir), name, r.Body)
+		err = store(string(c.config.Dir), name, r.Body, size)
 	}
 	if err != nil {
-		c.written.Add(-r.ContentLength)
+		c.written.Add(-size)
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
@@ -138,13 +147,17 @@ func (c *Collector) reserve(bytes int64) bool {
 }
 
 // store writes a temporary file and renames it, so that the name appears only once the file is complete.
-func store(dir, name string, content io.Reader) error {
+func store(dir, name string, compressed io.Reader, size int64) error {
+	content, err := gzip.NewReader(compressed)
+	if err != nil {
+		return err
+	}
 	file, err := os.CreateTemp(dir, ".upload-")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = io.Copy(file, content)
+	_, err = io.CopyN(file, content, size)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
@@ -169,7 +182,7 @@ const (
 )
 
 func (c *Collector) await(ctx context.Context, sender, format string, count int) error {
-	for {
+	for told := time.Now(); ; {
 		var missing []int
 		for i := range count {
 			if _, err := os.Stat(filepath.Join(string(c.config.Dir), fmt.Sprintf(format, i))); err != nil {
@@ -179,8 +192,13 @@ func (c *Collector) await(ctx context.Context, sender, format string, count int)
 		if len(missing) == 0 {
 			return nil
 		}
+		state := fmt.Sprintf("%d of %d %ss have not sent their history, among them %v", len(missing), count, sender, missing[:min(10, len(missing))])
 		if !clock.Sleep(ctx, 250*time.Millisecond) {
-			return fmt.Errorf("%d of %d %ss have not sent their history, among them %v: %w", len(missing), count, sender, missing[:min(10, len(missing))], context.Cause(ctx))
+			return fmt.Errorf("%s: %w", state, context.Cause(ctx))
+		}
+		if c.config.Log != nil && time.Since(told) > 10*time.Second {
+			c.config.Log.Print(state)
+			told = time.Now()
 		}
 	}
 }

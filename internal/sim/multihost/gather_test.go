@@ -75,6 +75,9 @@ func TestHostsTakeTheObserversTimeAndSendTheirHistories(t *testing.T) {
 	if lanes := must(c.config.Dir.Match("lane-*")); len(lanes) != 2 {
 		t.Errorf("got lanes %v", lanes)
 	}
+	if text := must(os.ReadFile(filepath.Join(string(c.config.Dir), "lane-0001-000.bin"))); string(text) != "facts" {
+		t.Errorf("a lane arrived as %q", text)
+	}
 	for _, h := range must(history.ReadHosts(c.config.Dir)) {
 		if (h.Offset-5*time.Minute).Abs() > time.Minute || h.Uncertainty < 5*time.Minute {
 			t.Errorf("a clock that gained 10m is recorded as %v ± %v", h.Offset, h.Uncertainty)

@@ -1,6 +1,7 @@
 package multihost
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
@@ -167,12 +170,14 @@ func (m *Member) send(ctx context.Context, dir history.Dir, name string) error {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
+	var compressed bytes.Buffer
+	w := gzip.NewWriter(&compressed)
+	size, err := io.Copy(w, file)
+	if err := errors.Join(err, w.Close()); err != nil {
 		return err
 	}
 	return persist(ctx, func() error {
-		return m.call(ctx, http.MethodPut, "/history/"+name, io.NewSectionReader(file, 0, info.Size()), nil)
+		return m.call(ctx, http.MethodPut, fmt.Sprintf("/history/%s?size=%d", name, size), compressed.Bytes(), nil)
 	})
 }
 
@@ -196,13 +201,10 @@ func persist(ctx context.Context, try func() error) error {
 	}
 }
 
-func (m *Member) call(ctx context.Context, method, path string, body *io.SectionReader, out any) error {
-	req, err := http.NewRequestWithContext(ctx, method, m.url+path, nil)
+func (m *Member) call(ctx context.Context, method, path string, body []byte, out any) error {
+	req, err := http.NewRequestWithContext(ctx, method, m.url+path, bytes.NewReader(body))
 	if err != nil {
 		return err
-	}
-	if body != nil && body.Size() > 0 {
-		req.Body, req.ContentLength = io.NopCloser(body), body.Size()
 	}
 	resp, err := m.http.Do(req)
 	if err != nil {

@@ -62,7 +62,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 		return err
 	}
 	collector, err := multihost.Collect(r.Listener, multihost.CollectorConfig{
-		Scenario: s, Hosts: r.Hosts, Secret: r.Profile.Token, Dir: r.Out.History(), Quota: r.Quota,
+		Scenario: s, Hosts: r.Hosts, Secret: r.Profile.Token, Dir: r.Out.History(), Quota: r.Quota, Log: chatter,
 		Now: func() history.Time { return observer.Stamp(time.Now()) },
 	})
 	if err != nil {
@@ -134,6 +134,7 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 	if err := errors.Join(observer.Write(r.Out.History(), nil), collector.AwaitHosts(ctx)); err != nil {
 		return err
 	}
+	chatter.Print("the hosts' machines are no longer needed")
 	if r.Ideal {
 		collector.Settle()
 		return nil
@@ -151,7 +152,11 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 	}
 	collector.Settle()
 	chatter.Print("settled; now stop the nodes, and run prearm sim disk on each")
-	return collector.AwaitDisks(ctx)
+	if err := collector.AwaitDisks(ctx); err != nil {
+		return err
+	}
+	chatter.Print("the nodes' machines are no longer needed")
+	return nil
 }
 
 // remoteNode is a node on another machine, whose faults are the operator's to apply.
