@@ -2,6 +2,7 @@ package handshake
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/rand"
 	"math/bits"
 	"slices"
@@ -79,6 +80,7 @@ type Client struct {
 
 	kept   Kept
 	config *Config
+	own    *ecdh.PrivateKey // nil until it is needed
 	pen    pen
 	pairs  pairs
 	// nonce goes in every hello until the next welcome. It is zero while no handshake is under way.
@@ -290,7 +292,7 @@ func (c *Client) lacksNodes(reply *checkin.Reply) bool {
 func (c *Client) prepareToReport(seats checkin.Seats, reply []byte) {
 	c.pen.fill(c.config.Key, c.body, reply)
 	if seats != (checkin.Seats{}) && c.kept.Directory != nil {
-		c.pairs.follow(c.config.Key, seats, c.kept.Directory)
+		c.pairs.follow(c.exchanger(), seats, c.kept.Directory)
 	}
 }
 
@@ -382,7 +384,7 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 func (c *Client) useDirectory(d *directory.Directory) {
 	c.kept.Directory, c.strangers = d, 0
 	if c.pairs.from != nil {
-		c.pairs.follow(c.config.Key, c.pairs.seats, d) // after a restore every node has a new key
+		c.pairs.follow(c.exchanger(), c.pairs.seats, d) // after a restore every node has a new key
 	}
 	var gateways [len(c.gateways)]*directory.Node
 	for i, old := range c.gateways {
@@ -399,7 +401,7 @@ func (c *Client) receiveWelcome(message []byte, gateway int) Result {
 		return Result{}
 	}
 	hello := c.hello()
-	key, ok := hello.openWelcome(message, c.kept.Directory, c.config.Key)
+	key, ok := hello.openWelcome(message, c.kept.Directory, c.exchanger())
 	if !ok {
 		return Result{}
 	}

@@ -12,6 +12,7 @@
 package handshake
 
 import (
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"encoding/binary"
@@ -138,7 +139,7 @@ func (h *Hello) AppendWelcome(b []byte, from Signer, to checkin.PublicKey, key T
 }
 
 // openWelcome returns the key in a welcome, if a node of the directory signed it.
-func (h *Hello) openWelcome(message []byte, d *directory.Directory, own DeviceKey) (key TrafficKey, ok bool) {
+func (h *Hello) openWelcome(message []byte, d *directory.Directory, own *ecdh.PrivateKey) (key TrafficKey, ok bool) {
 	const sealedSize = 32 + 2 + 32 + 16 // HPKE's own key, the epoch, the traffic key and a tag
 	r := wire.NewReader(message)
 	r.Take(1 + len(h.Nonce))
@@ -151,7 +152,8 @@ func (h *Hello) openWelcome(message []byte, d *directory.Directory, own DeviceKe
 	if !ed25519.Verify(node.Key[:], h.signedPart(message[:len(message)-len(signature)]), signature) {
 		return key, false
 	}
-	plain, err := hpke.Open(own.private(), kdf, aead, h.keyInfo(), sealed)
+	recipient, _ := hpke.NewDHKEMPrivateKey(own) // it knows X25519
+	plain, err := hpke.Open(recipient, kdf, aead, h.keyInfo(), sealed)
 	if err != nil {
 		return key, false
 	}

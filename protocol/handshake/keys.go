@@ -7,6 +7,8 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"filippo.io/edwards25519"
+
 	"prearm/protocol/checkin"
 )
 
@@ -28,15 +30,17 @@ func NewDeviceKey() (k DeviceKey) {
 
 // Public returns the public key, which is given to the cluster at enrolment.
 func (k DeviceKey) Public() checkin.PublicKey {
-	return checkin.PublicKey(k.private().PublicKey().Bytes())
+	// The Edwards form has a table for its base point, and so takes a third of X25519's time.
+	private, _ := edwards25519.NewScalar().SetBytesWithClamping(k[:]) // it has 32 bytes
+	return checkin.PublicKey(new(edwards25519.Point).ScalarBaseMult(private).BytesMontgomery())
 }
 
-func (k DeviceKey) private() hpke.PrivateKey {
-	private, err := kem.NewPrivateKey(k[:])
-	if err != nil {
-		panic(err) // any 32 bytes are an X25519 key
+// exchanger is crypto/ecdh's private key, which takes as long to make as to use.
+func (c *Client) exchanger() *ecdh.PrivateKey {
+	if c.own == nil {
+		c.own, _ = ecdh.X25519().NewPrivateKey(c.config.Key[:]) // any 32 bytes are an X25519 key
 	}
-	return private
+	return c.own
 }
 
 // MarshalText writes the key in hex.

@@ -55,12 +55,11 @@ type pairs struct {
 }
 
 // follow works out the keys that it lacks for the given seats.
-func (p *pairs) follow(key DeviceKey, seats checkin.Seats, d *directory.Directory) {
+func (p *pairs) follow(own *ecdh.PrivateKey, seats checkin.Seats, d *directory.Directory) {
 	if seats == p.seats && d == p.from {
 		return
 	}
 	next := pairs{seats: seats, from: d}
-	var own *ecdh.PrivateKey
 	for i, id := range seats {
 		node := d.Node(id)
 		if node == nil {
@@ -69,9 +68,6 @@ func (p *pairs) follow(key DeviceKey, seats checkin.Seats, d *directory.Director
 		if at := slices.Index(p.seats[:], id); at >= 0 && p.keys[at] != (PairKey{}) && p.from.Node(id).Key == node.Key {
 			next.keys[i] = p.keys[at]
 		} else if point, err := new(edwards25519.Point).SetBytes(node.Key[:]); err == nil {
-			if own == nil {
-				own, _ = ecdh.X25519().NewPrivateKey(key[:]) // it has 32 bytes
-			}
 			next.keys[i] = agree(own, point.BytesMontgomery())
 		}
 	}
