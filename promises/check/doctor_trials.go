@@ -138,6 +138,14 @@ var ownForgeries = map[string][]forgery{
 			id, _, _ := f.firstMover()
 			f.edit("GET devices", replace(id, "0000000000000000"))
 		}},
+		{131, "or in a filtered list", func(f forger) {
+			id, _, _ := f.firstMover()
+			f.edit("GET devices", func(c *Call) {
+				if c.query("enrolled_since") != "" {
+					replace(id, "0000000000000000")(c)
+				}
+			})
+		}},
 		{112, "a home's earlier record moves with it", func(f forger) {
 			id, from, to := f.firstMover()
 			f.editRecord(id, func(row string) string { return strings.Replace(row, ","+from+",", ","+to+",", 1) })
@@ -252,6 +260,10 @@ var ownForgeries = map[string][]forgery{
 		{125, "telemetry holds a tenth too much", func(f forger) { f.edit("GET telemetry", replace(`"held_w":8`, `"held_w":9`)) }},
 		{125, "or too little", func(f forger) { f.edit("GET telemetry", replace(`"held_w":8`, `"held_w":7`)) }},
 		{128, "a token raises a rating", func(f forger) { f.answer(http.StatusNoContent, refusedFor(raisesRating)) }},
+		{130, "one home's energy is left out of the month's", func(f forger) {
+			file := f.confirmed("GET months/*/energy.csv")[0].File
+			f.files[file] = bytes.Join(slices.Delete(bytes.SplitAfter(f.files[file], []byte("\n")), 1, 2), nil)
+		}},
 		{129, "an event closes by itself", func(f forger) {
 			f.edit("GET events", replace(`^\[`, `[{"id":99999,"start":"2100-01-01T00:00:00Z","state":"closed"},`))
 		}},

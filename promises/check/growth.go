@@ -99,6 +99,8 @@ func (s story) moverStory() {
 		s.suspendAWhile(id)
 	case 1:
 		s.try(get("devices?limit=10000"))
+	case 2, 3: // a filter that every device passes
+		s.try(get("devices?limit=10000&enrolled_since=2000-01-01T00:00:00Z"))
 	default:
 		s.try([]request{get("devices/%s", id), s.reportsOf(id)}[s.IntN(2)])
 	}

@@ -3,6 +3,8 @@ package main
 // This file plays and judges products, an auction's results and standing down (docs/guides/sell.md).
 
 import (
+	"bytes"
+	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -284,5 +286,40 @@ func (j *judge) months() {
 			}
 		}
 		j.check(123, whole != empty && (!whole || !read || math.Abs(settled-delivered) < 0.01), "a month's energy is not its statements'", "%.3f J, of %.3f J, in %s", delivered, settled, j.name(c))
+	}
+}
+
+// addEnergy adds a file's millijoules, times a sign, to each home's in each region.
+func (r *record) addEnergy(sums map[string]int64, file string, sign int64) {
+	table, _ := csv.NewReader(bytes.NewReader(r.files[file])).ReadAll()
+	for _, row := range table[min(1, len(table)):] {
+		cell := func(column string) string { return row[slices.Index(table[0], column)] }
+		sums[cell("device")+" in "+cell("region")] += sign * int64(math.Round(1000*decode[float64]([]byte(cell("energy_j")))))
+	}
+}
+
+// earnings compares each node's energy.csv with the records of the revisions that its month had just named.
+func (j *judge) earnings() {
+	records, named := map[revision]string{}, map[int][]statement{}
+	for _, c := range j.kept("GET events/*/statements/*/records.csv") {
+		records[keyOf(c)] = c.File
+	}
+	for _, c := range j.confirmed("GET months/*", "GET months/*/energy.csv") {
+		if c.File == "" {
+			named[c.Node] = decode[struct{ Events []statement }](c.Answer).Events
+			continue
+		}
+		excess, read := map[string]int64{}, true
+		j.addEnergy(excess, c.File, 1)
+		for _, s := range named[c.Node] {
+			file := records[revision{s.Event, s.Revision}]
+			read = read && (file != "" || s.Revision == 0)
+			j.addEnergy(excess, file, -1)
+		}
+		for home, millijoules := range excess {
+			if read {
+				j.check(130, millijoules == 0, "a home's energy in a month is not its records'", "%s has %+d mJ in %s", home, millijoules, j.name(c))
+			}
+		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// site loses a zone of two nodes for two minutes. Meanwhile the others restart one at a time, at the peaks of storms,
+// site loses a zone of two nodes for two minutes. Meanwhile the others restart one at a time, just after the loss and at the peaks of storms,
 // with sound and old disks. One loses its disk just before the zone is back, and must wait for that. Two regions are stood down in turn, the second in a dip.
 func (t *trial) site() {
 	t.lease, t.Mixed, t.longOutage, t.cluster = 24, true, true, "zones: 3, zone_rtt: 10ms"
@@ -24,12 +24,13 @@ func (t *trial) site() {
 	t.dip(146, t.between(6, 9), 49.6)
 	t.StandDowns = []standDown{{"south", t.between(36, 54), 96}, {oneOf(t, "north", "east"), t.between(147, 150), 178}}
 	t.drizzle(146, t.QuietAt, 4)
+	t.fault(lost+t.between(2.2, 3), t.between(0.5, 1), "%s, node: %d", oneOf(t, "kill", "rollback, age: 8s"), oneOf(t, left...))
 }
 
-// vouchWithin is how long after the loss of two nodes, or a restart, the others may take to vouch for each other.
-const vouchWithin = 7 * second
+// Three nodes may take vouchAfterLoss to vouch for each other once two are lost, and vouchWithin after any other fault.
+const vouchAfterLoss, vouchWithin = 2 * second, 4 * second
 
-// vouched reports whether a fault restarts one node alone, with a disk, while two others have long been away.
+// vouched reports whether a fault restarts one node alone, with a disk, while two others are away.
 func (r *record) vouched(f fault) bool {
 	if len(f.Nodes) != 1 || !slices.Contains([]string{"kill", "rollback"}, f.Do) || f.Until == 0 {
 		return false
@@ -38,7 +39,7 @@ func (r *record) vouched(f fault) bool {
 	for _, o := range r.run.Faults {
 		if o.From == f.From || o.Do == "clock" || len(o.Nodes) == 0 || o.Until < f.From-vouchWithin || o.From > f.Until+settling {
 			continue
-		} else if o.From > f.From-vouchWithin || o.Until < f.Until+settling {
+		} else if o.From > f.From-vouchAfterLoss || o.Until < f.Until+settling {
 			return false
 		}
 		for _, n := range o.Nodes {

@@ -37,6 +37,7 @@ type command struct {
 const backsUp, removedNodeStarts = "backs up", "starts a removed node"
 
 // upkeep adds two nodes, and later drains each in a storm and removes it. A backup is taken at the peak of every storm, while a leader is struck.
+// For one block, two regions swap their products.
 func (t *trial) upkeep() {
 	t.Upkeep, t.growth = &upkeep{}, "growth:\n  - {at: 2s, nodes: 2}\n"
 	for i := range 5 {
@@ -49,6 +50,8 @@ func (t *trial) upkeep() {
 		t.blow(storm+t.between(0, 1), t.between(1, 4), t.leader())
 		t.drizzle(storm+10, min(at+40, t.QuietAt), 4)
 	}
+	t.regions[1].product = "droop"
+	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", t.between(30, 60), t.between(50, 80)))
 }
 
 func (u *upkeep) path(names ...string) string {
