@@ -25,8 +25,21 @@ func TestGrowthSchedules(t *testing.T) {
 		s.Name, s.Contract.Lease = "growth", min(s.Contract.Lease, 24*time.Second)
 		s.Regions = []scenario.Region{{Name: "north", Devices: 160, MW: 0.09}, {Name: "south", Devices: 80, MW: 0.04}}
 		s = keptOr(t, chaos.DrawGrowth(s, seed))
-		play(t, s, drawDeath(seed), at(s.Duration-time.Second), hasShards(4)).demandRecovery(t)
+		o := play(t, s, drawDeath(seed), at(s.Duration-time.Second), hasShards(4))
+		o.demandRecovery(t)
+		// The run goes on until its moves can have ended, but the reserve may not wait for those.
+		o.demandArmedAt(t, s.Amendments[0].At.Truncate(time.Second)+61*time.Second, s.Sales()[1])
 	})
+}
+
+func (o outcome) demandArmedAt(t *testing.T, when time.Duration, sold scenario.Sale) {
+	t.Helper()
+	step := min(int(when.Seconds()/o.Series.StepS), len(o.Series.Hz)-1)
+	for i, r := range o.Regions {
+		reported, deliverable := o.Series.Regions[i].Reported[step], o.Series.Regions[i].Deliverable[step]
+		o.demand(t, min(reported, deliverable) >= (0.97-r.DeviceRating-r.LiarsRating)*sold.Shares[r.Name].MW(),
+			"not recovered at %v: %s is reported at %v MW, and could deliver %v", when, r.Name, reported, deliverable)
+	}
 }
 
 func hasShards(want int) chore {
