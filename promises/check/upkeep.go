@@ -40,18 +40,18 @@ const backsUp, removedNodeStarts = "backs up", "starts a removed node"
 // For one block, two regions swap their products.
 func (t *trial) upkeep() {
 	t.Upkeep, t.growth = &upkeep{}, "growth:\n  - {at: 2s, nodes: 2}\n"
-	for i := range 5 {
-		at := 8 + 39*float64(i)
+	for i := range 4 {
+		at := 8 + 52*float64(i) // all load is back before the next, or the swap's old responses would outlast the trial
 		storm := t.dip(at, t.between(2, 5), oneOf(t, 49.5, 49.6, 49.7))
 		t.Upkeep.BackupAt = append(t.Upkeep.BackupAt, storm+t.between(0, 1))
-		if i == 1 || i == 3 {
+		if i == 1 || i == 2 {
 			t.Upkeep.DrainAt = append(t.Upkeep.DrainAt, storm-t.between(0, 2))
 		}
 		t.blow(storm+t.between(0, 1), t.between(1, 4), t.leader())
-		t.drizzle(storm+10, min(at+40, t.QuietAt), 4)
+		t.drizzle(storm+10, min(at+53, t.QuietAt), 4)
 	}
 	t.regions[1].product = "droop"
-	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", t.between(30, 60), t.between(50, 80)))
+	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", t.between(30, 70), t.between(61, 75)))
 }
 
 func (u *upkeep) path(names ...string) string {
