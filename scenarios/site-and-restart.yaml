@@ -1,5 +1,5 @@
 # One site of three is lost, one more node restarts, and no operator acts. That is played twice, with a dip in each outage.
-# The first restart comes 15 s after the loss, so the node's peers can vouch for it. The second comes after 1 s, when they cannot:
+# The first restart comes 1 s after the loss, so the node's peers can vouch for it. The second comes with the loss, when they cannot:
 # its groups then wait for the site, and other shards take over their shares once their leases end.
 name: site-and-restart
 seed: 41
@@ -19,6 +19,6 @@ frequency:
     [165s, 50.0], [166s, 49.6], [170s, 49.6], [170.4s, 50.0]]
 faults:
   - {at: 5s, do: kill, node: "zone:0", for: 60s}
-  - {at: 20s, do: kill, node: 4, for: 2s}
+  - {at: 6s, do: kill, node: 4, for: 2s}
   - {at: 105s, do: kill, node: "zone:0", for: 75s}
-  - {at: 106s, do: kill, node: 4, for: 2s}
+  - {at: 105s, do: kill, node: 4, for: 2s}
