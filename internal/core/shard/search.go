@@ -116,9 +116,9 @@ type Search struct {
 	From, Limit int
 	// Enrolled asks for the devices that this shard enrolled, wherever they are, in place of those that it serves. The tally is of the latter.
 	Enrolled bool `json:",omitempty"`
-	// Moving says, of the devices on their way to or from this shard, whether it is the one to count them.
-	// Between two shards neither serves a device, and shards that are read a moment apart may both.
-	Moving map[checkin.DeviceID]bool `json:",omitempty"`
+	// Moved says, of the devices whose routes have this shard, whether it is the one to count them. Any other counts where it was enrolled.
+	// The shard cannot go by whom it serves: between two shards neither does, and shards that are read a moment apart may both.
+	Moved map[checkin.DeviceID]bool `json:",omitempty"`
 }
 
 // A Tally counts the members that match a search's text and time, whatever their state.
@@ -165,20 +165,18 @@ func (s *Shard) Search(q Search) (found Found) {
 			continue
 		}
 		state, cause := s.standing(i)
-		gone := s.contacts[i].travel.presence == Gone
-		if counted, moving := q.Moving[s.contacts[i].id]; moving {
-			if counted && gone && s.roster.members[i].Revoked == 0 {
+		own := s.contacts[i].id.Shard() == s.id
+		counted, moved := q.Moved[s.contacts[i].id]
+		if counted = counted || own && !moved; counted {
+			if s.contacts[i].travel.presence == Gone && s.roster.members[i].Revoked == 0 {
 				state, cause = s.standingOnItsWay(i)
 			}
-			gone = !counted
-		}
-		if !gone {
 			found.Tally.States[state]++
 			found.Tally.Causes[cause].Devices++
 			found.Tally.Causes[cause].Rating += s.contacts[i].rating
 		}
 		switch {
-		case q.Enrolled && s.contacts[i].id.Shard() != s.id, !q.Enrolled && gone:
+		case q.Enrolled && !own, !q.Enrolled && !counted:
 		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause:
 		case i < q.From:
 			found.Before++

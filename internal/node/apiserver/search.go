@@ -85,11 +85,11 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 		}
 	}
 	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
-	moving := movingDevices(s.cfg.FleetConfig().Topology.Routes)
+	counts := countersOf(s.cfg.FleetConfig().Topology.Routes)
 	var asking sync.WaitGroup
 	ask := func(ctx context.Context, i, from, limit int) {
 		own := search
-		own.From, own.Limit, own.Moving = from, limit, moving[ids[i]]
+		own.From, own.Limit, own.Moved = from, limit, counts[ids[i]]
 		asking.Go(func() { found[i], errs[i] = s.cfg.Shards.Search(ctx, ids[i], own) })
 	}
 	brief, cancel := context.WithTimeout(ctx, longSummaryTimeout)
@@ -128,21 +128,18 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	return reply(s.pageOf(ids, found, errs, first, moved), err)
 }
 
-// movingDevices returns each shard's [shard.Search.Moving]. A device counts in its old region until its move has ended.
-func movingDevices(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
-	moving := make(map[shard.ID]map[checkin.DeviceID]bool)
+// countersOf returns each shard's [shard.Search.Moved]. A device counts in its old region until its move has ended.
+func countersOf(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
+	counts := make(map[shard.ID]map[checkin.DeviceID]bool)
 	for _, r := range routes {
-		if r.To == 0 {
-			continue
-		}
 		for _, id := range r.Shards {
-			if moving[id] == nil {
-				moving[id] = make(map[checkin.DeviceID]bool)
+			if counts[id] == nil {
+				counts[id] = make(map[checkin.DeviceID]bool)
 			}
-			moving[id][r.Device] = id == r.At
+			counts[id][r.Device] = id == r.At
 		}
 	}
-	return moving
+	return counts
 }
 
 // pageOf joins the shards' answers. The page begins in the shard at index first.
