@@ -21,14 +21,14 @@ type Survey struct {
 
 const answersKept, leastAnswers = 15, 3
 
-// Note takes one round of answers. A node that has restarted has measured no rate yet, and keeps its last.
+// Note takes one round of answers. A node that has restarted is not yet sure of its rate, and keeps its last.
 func (s *Survey) Note(answers map[topology.NodeID]storm.Machine) {
 	if s.rounds++; s.said == nil {
 		s.said = make(map[topology.NodeID][]storm.Machine)
 	}
 	for n, m := range answers {
 		said := s.said[n]
-		if cores := m.Cores; m.Packets == 0 && len(said) > 0 {
+		if cores := m.Cores; m.Slowest == 0 && len(said) > 0 {
 			m = said[len(said)-1]
 			m.Cores = cores
 		}
@@ -40,7 +40,7 @@ func (s *Survey) Note(answers map[topology.NodeID]storm.Machine) {
 func (s *Survey) Costs(members []topology.Node) (Costs, bool) {
 	var rates []storm.PacketRate
 	for _, n := range members {
-		if said := s.said[n.ID]; len(said) > 0 && said[len(said)-1].Packets > 0 {
+		if said := s.said[n.ID]; len(said) > 0 && said[len(said)-1].Slowest > 0 {
 			rates = append(rates, said[len(said)-1].Packets)
 		}
 	}
@@ -60,11 +60,11 @@ func median[T cmp.Ordered](all []T) (middle T) {
 	return middle
 }
 
-// findingOf takes a rate that was never measured to be the usual one.
+// findingOf takes a rate that was never sure to be the usual one.
 func findingOf(said []storm.Machine, usual storm.PacketRate) Finding {
 	var least, likeliest, most []time.Duration
 	for _, m := range said {
-		if m.Packets == 0 {
+		if m.Slowest == 0 {
 			m.Slowest, m.Packets, m.Fastest = usual, usual, usual
 		}
 		least = append(least, m.HomeCostAt(m.Fastest))
