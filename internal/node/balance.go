@@ -93,7 +93,8 @@ func (n *Node) slack() time.Duration {
 // stormBeat returns the time between the beats of a storm, and whether there is one.
 func (n *Node) stormBeat() (time.Duration, bool) {
 	if g := n.openedGateway.Load(); g != nil && g.InStorm() {
-		return storm.Node{Machine: n.machine(), Mean: n.homePlan().Mean}.ForwardInterval(), true
+		plan := n.homePlan()
+		return storm.Node{Machine: n.machine(), Mean: plan.Mean, Seats: plan.Seats}.ForwardInterval(), true
 	}
 	return 0, false
 }

@@ -27,7 +27,7 @@ type PacketRate int64
 type Machine struct {
 	// Packets is how many it can carry, or zero if that is not known.
 	Packets PacketRate
-	// Slowest and Fastest are the range of its recent measurements of that.
+	// Slowest and Fastest are the range of its recent measurements of that, or zero while those are too few to show one.
 	Slowest, Fastest PacketRate
 	// Cores is how many cores other programs leave to the node.
 	Cores float64
@@ -83,9 +83,10 @@ type Node struct {
 const (
 	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' commit interval.
 	UrgentInterval = 40 * time.Millisecond
-	// crowdedDevicesPerCore is the number of devices to a core beyond which a node forwards every 80 ms instead
-	// of 40 ms. That saves a tenth of its work, which gains more time than the longer interval loses.
-	crowdedDevicesPerCore = 32_000
+	// A beat costs CPU for each seat, and packets for each peer. A node takes one more UrgentInterval, up to mostIntervals, for each
+	// seatsPerInterval on a core, and two at least for manyHomes. The work that this spares outweighs the delay: journal/storm-beat.md.
+	seatsPerInterval, manyHomes = 16, 100_000
+	mostIntervals               = 3
 	// MinSpan is the least time that a storm lasts after its latest report.
 	MinSpan = 2 * time.Second
 	// GatherWait is how long a leader waits for the other gateways' batches.
@@ -101,10 +102,8 @@ const (
 
 // ForwardInterval returns the time between the moments at which the node forwards in a storm.
 func (n Node) ForwardInterval() time.Duration {
-	if n.Mean/n.cores() > crowdedDevicesPerCore {
-		return 2 * UrgentInterval
-	}
-	return UrgentInterval
+	more := max(n.Seats/n.cores()/seatsPerInterval, min(n.Mean/manyHomes, 1))
+	return time.Duration(min(1+more, mostIntervals)) * UrgentInterval
 }
 
 // Span returns how long a storm lasts after its latest report: until the acknowledgements are in.

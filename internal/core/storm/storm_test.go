@@ -79,10 +79,12 @@ func TestTheResendDelayFollowsTheCrowdAndTheMachine(t *testing.T) {
 
 func TestOnlyACrowdedNodeSkipsBeats(t *testing.T) {
 	for node, want := range map[Node]time.Duration{
-		even(48_000, 4, 0):  UrgentInterval,
-		even(48_000, 1, 0):  2 * UrgentInterval,
-		even(160_000, 4, 0): 2 * UrgentInterval,
-		even(1000, 0, 0):    UrgentInterval,
+		even(48_000, 4, 0):                      UrgentInterval,
+		even(48_000, 1, 0):                      UrgentInterval,
+		{Machine: Machine{Cores: 4}, Seats: 72}: 2 * UrgentInterval,
+		{Machine: Machine{Cores: 1}, Seats: 72}: 3 * UrgentInterval,
+		even(160_000, 4, 0):                     2 * UrgentInterval,
+		even(1000, 0, 0):                        UrgentInterval,
 	} {
 		if got := node.ForwardInterval(); got != want {
 			t.Errorf("%+v: got %v, want %v", node, got, want)
