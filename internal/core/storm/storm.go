@@ -87,7 +87,7 @@ const (
 	// seatsPerInterval on a core, and two at least for manyHomes. The work that this spares outweighs the delay: journal/storm-beat.md.
 	seatsPerInterval, manyHomes = 16, 100_000
 	mostIntervals               = 3
-	// MinSpan is the least time that a storm lasts after its latest report.
+	// MinSpan is the least time that a storm lasts after its surge.
 	MinSpan = 2 * time.Second
 	// GatherWait is how long a leader waits for the other gateways' batches.
 	GatherWait = 3 * time.Millisecond
@@ -106,7 +106,7 @@ func (n Node) ForwardInterval() time.Duration {
 	return time.Duration(min(1+more, mostIntervals)) * UrgentInterval
 }
 
-// Span returns how long a storm lasts after its latest report: until the acknowledgements are in.
+// Span returns how long a storm lasts after its [Surge]: until the acknowledgements are in.
 func (n Node) Span() time.Duration { return max(MinSpan, n.ResendDelay(0)*3/2) }
 
 // ForwardDelay returns how much longer a gateway holds a batch that it has held for age: until the

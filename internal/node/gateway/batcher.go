@@ -20,19 +20,17 @@ type batcher struct {
 	id      shard.ID
 
 	// The gateway's lock guards these.
-	waiting    queue
-	serving    queue // the batch that is being forwarded or answered
-	stormUntil unit.Instant
-	forwarded  unit.Instant // when the last batch left
+	waiting   queue
+	serving   queue        // the batch that is being forwarded or answered
+	forwarded unit.Instant // when the last batch left
 
 	// These belong to whoever is serving the batch.
 	bodies  shard.Batch
 	answers shard.Answers
 }
 
-// add queues a request, and reports whether there was room. A report keeps the storm going for span.
-// The caller holds the gateway's lock.
-func (b *batcher) add(c *request, body []byte, now unit.Instant, span time.Duration) bool {
+// add queues a request, and reports whether there was room. The caller holds the gateway's lock.
+func (b *batcher) add(c *request, body []byte, now unit.Instant, node *storm.Node) bool {
 	if b.waiting.empty() {
 		b.gateway.wakeForwarder()
 	}
@@ -42,11 +40,10 @@ func (b *batcher) add(c *request, body []byte, now unit.Instant, span time.Durat
 	if c.reporting {
 		b.gateway.progress.Queued(now)
 	}
-	if until := now.Add(span); c.reporting && until > b.stormUntil {
-		b.stormUntil = until
-		b.gateway.stormUntil.Store(int64(until))
+	if (c.reporting || c.patient) && b.gateway.surge.Add(node, now) {
+		b.gateway.stormUntil.Store(int64(b.gateway.surge.Until))
 	}
-	if !b.waiting.urgent && !c.renewing && now < b.stormUntil {
+	if !b.waiting.urgent && !c.renewing && now < b.gateway.surge.Until {
 		b.waiting.urgent = true
 		b.waiting.heldSince = now
 		b.gateway.wakeForwarder()

@@ -225,7 +225,6 @@ func (w *worker) open(a *arrival) Outcome {
 // admit queues the requests that the shard has to see.
 func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 	peers, node := w.gateway.cfg.Peers(), w.gateway.describe()
-	span := node.Span()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
@@ -249,7 +248,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
 			a.reply = v.restart(&a.request)
-		case a.outcome == underway && !w.gateway.batcher(a.shard).add(&a.request, a.body, now, span):
+		case a.outcome == underway && !w.gateway.batcher(a.shard).add(&a.request, a.body, now, &node):
 			v.land(&a.request)
 			a.outcome = Overflow
 		}
