@@ -55,8 +55,8 @@ type retry struct {
 	leaving    bool                          // the last send went to another gateway, because of mustChangeGateway
 	unanswered int                           // sends since the last reply, counted across requests
 	detour     int                           // where among the other gateways the resends begin
-	down       [len(checkin.Gateways{})]bool // as the last reply said
-	// misled says that a try to leave the last gateway has failed. The next does not go by down, which may be a thief's word.
+	avoided    [len(checkin.Gateways{})]bool // as the last reply said
+	// misled says that a try to leave the last gateway has failed. The next does not go by avoided, which may be a thief's word.
 	misled bool
 	// first is the wait before a request's first resend.
 	first     time.Duration
@@ -84,15 +84,15 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 // Prefer makes a gateway the home gateway, as the last reply asked.
 func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateways }
 
-// Avoid says which gateways the last reply called down. The first sends of a request pass them over.
-func (d *Device) Avoid(down [len(checkin.Gateways{})]bool) { d.retry.down = down }
+// Avoid says which gateways the last reply told the device to avoid. The first sends of a request pass them over.
+func (d *Device) Avoid(gateways [len(checkin.Gateways{})]bool) { d.retry.avoided = gateways }
 
 // other returns a gateway that is not the given one, and a different one for each turn until all have had theirs.
-// With heed, it leaves out those that are said to be down, unless all are.
+// With heed, it leaves out those that are to be avoided, unless all are.
 func (d *Device) other(gateway, turn int, heed bool) int {
-	others, down := make([]int, 0, len(d.retry.down)), &d.retry.down
+	others, avoided := make([]int, 0, len(d.retry.avoided)), &d.retry.avoided
 	for step := 1; step < d.config.Gateways; step++ {
-		if next := (gateway + step) % d.config.Gateways; !heed || next >= len(down) || !down[next] {
+		if next := (gateway + step) % d.config.Gateways; !heed || next >= len(avoided) || !avoided[next] {
 			others = append(others, next)
 		}
 	}
@@ -131,7 +131,7 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	r.unanswered++
 	if try == 0 {
 		r.leaving = d.mustChangeGateway(now, routine)
-		r.detour = d.intn(max(gateways-1, 1))
+		r.detour = d.intn(max(gateways-1, 1) * max(gateways-2, 1)) // even, whether or not one is avoided
 		switch {
 		case r.leaving:
 			// r.first came from the gateway that is being left, so cap it. A stolen node would name

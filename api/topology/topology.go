@@ -259,7 +259,7 @@ func (t Topology) Sites() (sites []Site) {
 // pass from any node to any other. Seats would not do: they form groups of five that share no shard.
 func (t Topology) Gateways(id checkin.ShardID) (gateways Seats) {
 	active, limit, count := t.activeInterleaved(), t.ZoneLimit(), 0
-	start := (int(id) - 1) * len(active) / max(len(t.Groups)-1, 1)
+	start := (int(id) - 1) * len(active) / max(min(len(t.Groups)-1, len(active)), 1) // so a large region's shards differ
 	for i := range active {
 		if node := active[(start+i)%len(active)]; count < len(gateways) && t.seatsIn(t.zoneOf(node), gateways) < limit {
 			gateways[count] = node

@@ -33,7 +33,7 @@ type delivery struct {
 	// redirected says that the device is to prefer the gateway preferred.
 	redirected bool
 	preferred  int
-	down       [len(checkin.Gateways{})]bool
+	avoid      [len(checkin.Gateways{})]bool
 	// lastTheft is the LastTheft of the directory that the device now holds.
 	lastTheft uint64
 	// revoked says that the authority has ended the device's service.
@@ -130,7 +130,7 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	d.revoked = c.client.Kept().Revocation != nil
 	c.mu.Unlock()
 	d.replied = result.Replied
-	d.redirected, d.preferred, d.down = result.Redirected, result.Preferred, result.Down
+	d.redirected, d.preferred, d.avoid = result.Redirected, result.Preferred, result.Avoid
 	d.late = result.Late
 	d.theft = result.Theft
 	if result.Replied || result.Late || result.Changed {

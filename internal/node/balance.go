@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"runtime"
+	"slices"
 	"time"
 
 	"prearm/internal/node/gateway"
@@ -26,9 +27,10 @@ const (
 	recountInterval = time.Second
 )
 
-// A homePlan is the division of the homes that follows from a fleet config, and the load that it gives each node.
+// A homePlan is the division of the homes that follows from a fleet config and who is absent, and the load that it gives each node.
 type homePlan struct {
 	config        *fleet.Config
+	absent        []topology.NodeID
 	divided, live *balance.Plan
 	counted       unit.Instant
 }
@@ -36,18 +38,20 @@ type homePlan struct {
 // homePlan returns which gateway each home is to use, and how many of the enrolled homes that gives each node.
 func (n *Node) homePlan() *balance.Plan {
 	c, now := n.fleetConfig.Load(), n.cfg.World.Clock.Now()
-	var divided *balance.Plan
-	switch cached := n.cachedHomePlan.Load(); {
-	case cached == nil || cached.config != c:
-		divided = balance.New(c.Topology, c.Basis)
-	case now.Sub(cached.counted) < recountInterval:
+	cached := n.cachedHomePlan.Load()
+	current := cached != nil && cached.config == c
+	if current && now.Sub(cached.counted) < recountInterval {
 		return cached.live
-	default:
-		divided = cached.divided
 	}
-	live := divided.With(n.shardSizes(), n.host.AbsentPeers()...)
-	n.cachedHomePlan.Store(&homePlan{config: c, divided: divided, live: live, counted: now})
-	return live
+	next := &homePlan{config: c, absent: n.host.AbsentPeers(), counted: now}
+	if current && slices.Equal(cached.absent, next.absent) {
+		next.divided = cached.divided
+	} else {
+		next.divided = balance.New(c.Topology, c.Basis, next.absent...)
+	}
+	next.live = next.divided.With(n.shardSizes())
+	n.cachedHomePlan.Store(next)
+	return next.live
 }
 
 // shardSizes returns how many homes each shard last said that it has.

@@ -41,7 +41,7 @@ const (
 	optionEpochMark  optionTag = 10
 	optionHorizon    optionTag = 11
 	optionSeats      optionTag = 12
-	optionDown       optionTag = 13
+	optionAvoid      optionTag = 13
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -176,8 +176,8 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.Seats != (Seats{}) {
 		b = appendOption(b, optionSeats, appendGateways(make([]byte, 0, 16), Gateways(a.Seats)))
 	}
-	if a.Down != (Down{}) {
-		b = appendOption(b, optionDown, wire.Uint(wire.Uint(make([]byte, 0, 8), a.Down[0]), a.Down[1]))
+	if a.Avoid != (Avoid{}) {
+		b = appendOption(b, optionAvoid, wire.Uint(wire.Uint(make([]byte, 0, 8), a.Avoid[0]), a.Avoid[1]))
 	}
 	return append(a.Fallback.appendOption(a.appendWarrants(b)), endOfOptions)
 }
@@ -208,8 +208,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Horizon = readHorizon(&options.value)
 		case optionSeats:
 			a.Seats = Seats(readGateways(&options.value))
-		case optionDown:
-			a.Down = Down{uint16(options.value.UpTo(math.MaxUint16)), uint16(options.value.UpTo(math.MaxUint16))}
+		case optionAvoid:
+			a.Avoid = Avoid{uint16(options.value.UpTo(math.MaxUint16)), uint16(options.value.UpTo(math.MaxUint16))}
 		default: // skipped
 		}
 	}

@@ -204,8 +204,8 @@ type Result struct {
 	// Prefer with Preferred, after the device has taken the reply.
 	Redirected bool
 	Preferred  int
-	// Down says, by their indexes, which gateways the reply calls down. The shell may pass it to the device's Avoid.
-	Down [len(checkin.Gateways{})]bool
+	// Avoid says, by their indexes, which gateways the reply says to avoid. The shell may pass it to the device's Avoid.
+	Avoid [len(checkin.Gateways{})]bool
 	// Send, unless nil, is to go to the same gateway at once.
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
@@ -259,9 +259,9 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 		c.prepareToReport(reply.Seats, message)
 	}
 	result := Result{Replied: true}
-	if reply.Down != (checkin.Down{}) {
+	if reply.Avoid != (checkin.Avoid{}) {
 		for i, n := range c.gateways {
-			result.Down[i] = n.ID != 0 && slices.Contains(reply.Down[:], n.ID)
+			result.Avoid[i] = n.ID != 0 && slices.Contains(reply.Avoid[:], n.ID)
 		}
 	}
 	switch {

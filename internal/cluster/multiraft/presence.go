@@ -1,5 +1,7 @@
 package multiraft
 
+import "slices"
+
 // A leader is replaced as soon as it is late, since a needless election costs little. Homes are moved, and
 // their resends served twice, only if a node is gone: in a storm every node may be late.
 
@@ -60,5 +62,6 @@ func (h *Host) AbsentPeers() (absent []NodeID) {
 	if 2*len(absent) > len(h.peers) {
 		return nil
 	}
+	slices.Sort(absent)
 	return absent
 }

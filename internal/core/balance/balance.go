@@ -53,7 +53,6 @@ type Plan struct {
 	Seats float64
 
 	shards map[checkin.ShardID]*division
-	absent []topology.NodeID
 }
 
 // A division is one shard's homes, by the gateway that they prefer.
@@ -61,11 +60,12 @@ type division struct {
 	gateways topology.Seats
 	homes    [topology.Voters]float64
 	total    float64
+	avoid    [topology.Voters]checkin.Avoid
 }
 
 // New returns the plan for a topology. Every node works out the same from the same fleet config.
-// Until the shards have been measured, it goes by what the regions were founded for.
-func New(t topology.Topology, basis Basis) *Plan {
+// Until the shards have been measured, it goes by what the regions were founded for. Absent nodes get no homes.
+func New(t topology.Topology, basis Basis, absent ...topology.NodeID) *Plan {
 	p := &Plan{Homes: map[topology.NodeID]float64{}, shards: map[checkin.ShardID]*division{}}
 	var divisions []*division
 	var total float64
@@ -77,7 +77,8 @@ func New(t topology.Topology, basis Basis) *Plan {
 			}
 			d := &division{gateways: t.Gateways(id), total: float64(max(size, 1))} // homes may come to an empty shard
 			for i, node := range d.gateways {
-				if node != topology.Nobody {
+				d.avoid[i] = toAvoid(t, d.gateways, node, absent)
+				if node != topology.Nobody && !slices.Contains(absent, node) {
 					d.homes[i] = 1
 				}
 			}
@@ -87,12 +88,12 @@ func New(t topology.Topology, basis Basis) *Plan {
 		}
 	}
 	p.addUp(divisions)
-	nodes := slices.Sorted(maps.Keys(p.Homes))
+	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Homes)), func(n topology.NodeID) bool { return slices.Contains(absent, n) })
 	if len(nodes) == 0 {
 		return p
 	}
-	p.Mean = total / float64(len(nodes))
-	p.fit(divisions, wantedHomes(nodes, basis.Costs, p.Mean))
+	p.Mean = total / float64(len(p.Homes))
+	p.fit(divisions, wantedHomes(nodes, basis.Costs, total/float64(len(nodes))))
 	return p
 }
 
@@ -189,15 +190,13 @@ func (p *Plan) Part(n topology.NodeID) float64 {
 }
 
 // With returns the nodes' loads under this plan if the shards have so many homes, and not those that it was made for.
-// The homes of absent nodes count at their other gateways.
-func (p *Plan) With(homes Sizes, absent ...topology.NodeID) *Plan {
-	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards, absent: absent}
+func (p *Plan) With(homes Sizes) *Plan {
+	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards}
 	for _, id := range slices.Sorted(maps.Keys(p.shards)) {
 		d := p.shards[id]
-		adopted := d.orphansForEach(absent)
 		for i, node := range d.gateways {
-			if node != topology.Nobody && !slices.Contains(absent, node) {
-				actual.Homes[node] += float64(homes[id]) * (d.homes[i] + adopted) / d.total
+			if node != topology.Nobody {
+				actual.Homes[node] += float64(homes[id]) * d.homes[i] / d.total
 			}
 		}
 		actual.Seats += float64(min(homes[id], 1)*topology.Voters) / float64(len(p.Homes))
@@ -206,32 +205,34 @@ func (p *Plan) With(homes Sizes, absent ...topology.NodeID) *Plan {
 	return actual
 }
 
-// orphansForEach returns how many of the absent nodes' homes come to each of the other gateways.
-func (d *division) orphansForEach(absent []topology.NodeID) float64 {
-	var orphans, left float64
-	for i, node := range d.gateways {
-		if slices.Contains(absent, node) {
-			orphans += d.homes[i]
-		} else if node != topology.Nobody {
-			left++
+// Avoid returns the gateways that a device should not turn to if the given one is silent: those that
+// are absent, and the one that would be lost with it.
+func (p *Plan) Avoid(id checkin.DeviceID, home topology.NodeID) (avoid checkin.Avoid) {
+	if d := p.shards[id.Shard()]; d != nil {
+		if i := slices.Index(d.gateways[:], home); i >= 0 {
+			return d.avoid[i]
 		}
 	}
-	return orphans / max(left, 1)
+	return avoid
 }
 
-// Down returns those of a device's gateways that [Plan.With] was told are absent.
-func (p *Plan) Down(id checkin.DeviceID) (down checkin.Down) {
-	if len(p.absent) == 0 || p.shards[id.Shard()] == nil {
-		return down
-	}
-	count := 0
-	for _, node := range p.shards[id.Shard()].gateways {
-		if count < len(down) && slices.Contains(p.absent, node) {
-			down[count] = uint16(node)
-			count++
+func toAvoid(t topology.Topology, gateways topology.Seats, home topology.NodeID, absent []topology.NodeID) (avoid checkin.Avoid) {
+	var gone, beside []uint16
+	here, _ := t.Node(home)
+	for _, id := range gateways {
+		switch there, exists := t.Node(id); {
+		case !exists, id == home:
+		case slices.Contains(absent, id):
+			gone = append(gone, uint16(id))
+		case there.Zone == here.Zone:
+			beside = append(beside, uint16(id))
 		}
 	}
-	return down
+	if len(beside) == 1 { // the loss of a larger zone is not survived in any case
+		gone = append(gone, beside...)
+	}
+	copy(avoid[:], gone)
+	return avoid
 }
 
 // Storm returns how long a storm would keep the slowest node busy, if the nodes had the given costs.

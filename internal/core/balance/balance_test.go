@@ -101,6 +101,31 @@ func TestAHomesGatewaysSpanZonesAndADeadNodesHomesSpread(t *testing.T) {
 	}
 }
 
+func TestALostSitesHomesAreDividedEvenlyAndToldToAvoidIt(t *testing.T) {
+	layout, lost := cluster(t, 7, 3, 230_000, 110_000, 70_000, 9000, 8000, 7000, 6000, 5000, 4000, 3000, 2000), []topology.NodeID{1, 4, 7}
+	before, after := New(layout, Basis{}), New(layout, Basis{}, lost...)
+	for n := range after.Homes {
+		if part := after.Part(n); slices.Contains(lost, n) != (part == 0) || part > 0.255 {
+			t.Errorf("node %d has %.3f of the homes", n, part)
+		}
+	}
+	sample(layout, func(id checkin.DeviceID) {
+		for _, plan := range []*Plan{before, after} {
+			gateways := plan.Gateways(id, allUp)
+			home := topology.NodeID(gateways[0])
+			if plan == before && !slices.Contains(lost, home) {
+				continue
+			}
+			avoid := plan.Avoid(id, home)
+			for _, other := range gateways[1:] {
+				if slices.Contains(lost, topology.NodeID(other)) && !slices.Contains(avoid[:], other) {
+					t.Fatalf("a home with the gateways %v is to avoid %v", gateways, avoid)
+				}
+			}
+		}
+	})
+}
+
 func TestHomesMoveOnlyForAGain(t *testing.T) {
 	large, small := cluster(t, 5, 1, 240_000), cluster(t, 5, 1, 1000)
 	noisy := Basis{Costs: Costs{1: 21_000, 2: 20_000, 3: 20_000, 4: 19_000, 5: 20_000}}

@@ -101,7 +101,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
-	reply.Down = r.plan.Down(to.sender.Device)
+	reply.Avoid = r.plan.Avoid(to.sender.Device, cmp.Or(topology.NodeID(reply.Gateways[0]), r.gateway.cfg.Self))
 	reply.Seats = r.seats(to)
 	r.body = reply.Append(r.body[:0])
 	for !r.seal(&a) {

@@ -208,7 +208,7 @@ func (l *lane) deliver(f flight) {
 
 	before, _ := s.device.Plan()
 	s.device.Receive(s.clock(l.now), int(f.gateway), &l.reply)
-	s.device.Avoid(result.Down)
+	s.device.Avoid(result.Avoid)
 	if result.Redirected {
 		s.device.Prefer(result.Preferred)
 	}
