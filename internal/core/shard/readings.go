@@ -10,6 +10,8 @@ import (
 
 // Metered sums what the homes that hold a valid plan last measured. No plan and no payment depends on it.
 type Metered struct {
+	_ struct{} `cbor:",toarray"`
+
 	Homes           int
 	Draw, Delivered unit.Watts
 	// Age is the mean time since those readings arrived.

@@ -22,6 +22,8 @@ const (
 
 // A Sample is what the armed devices that checked in over a short time said of their responses.
 type Sample struct {
+	_ struct{} `cbor:",toarray"`
+
 	// From is when the first of them checked in.
 	From                unit.UTC
 	Devices, Responding int

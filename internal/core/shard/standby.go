@@ -15,6 +15,8 @@ const leaseSteps = 16
 
 // Standby is what a summary says of the lease of the shard's share.
 type Standby struct {
+	_ struct{} `cbor:",toarray"`
+
 	// AtStake is what others may take if the shard falls silent. Changing says that they could still go by an earlier lease.
 	AtStake  unit.Watts `json:",omitempty"`
 	Changing bool       `json:",omitempty"`
