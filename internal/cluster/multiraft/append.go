@@ -23,7 +23,7 @@ type incoming struct {
 
 // takeAppend gives an append to its replica, and waits for no sync.
 func (h *Host) takeAppend(ctx context.Context, peer NodeID, in *incoming) {
-	rep, err := h.admit(in.address, peer)
+	rep, err := h.admit(methodAppend, in.address, peer)
 	if err != nil {
 		return
 	}

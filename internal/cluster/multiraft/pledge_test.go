@@ -131,3 +131,18 @@ func TestAPledgeThatComesLateIsNotHeld(t *testing.T) {
 		}
 	})
 }
+
+// For a moment each node hears only from the next two, and pledges to them. So each is shunned by both of its witnesses (N270).
+func TestPledgesInARingAreTakenBack(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.settle()
+		c.net.hold(func(m message) bool { return m.method == methodProbe && !m.reply && (m.to+5-m.from)%5 > 2 })
+		time.Sleep(2 * time.Second)
+		for id := NodeID(1); id <= 5; id++ {
+			if c.node(id).Replica(group).bond.Load() == nil {
+				t.Fatalf("node %d has not pledged", id)
+			}
+		}
+		c.recover()
+	})
+}

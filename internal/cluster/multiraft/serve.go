@@ -17,29 +17,32 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 		if r.Failed() {
 			return nil, errNoSeat
 		}
-		rep, err := h.admit(e, node)
+		rep, err := h.admit(method, e, node)
 		if err != nil {
 			return nil, err
 		}
 		defer rep.work.Done()
-		if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash && method != methodPledge {
-			return nil, err // those three change no log, and a replica that was given up needs them to be emptied
+		// Those three change no log, and a replica that was given up needs them to be emptied.
+		if method != methodPledge {
+			if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash {
+				return nil, err
+			}
 		}
 		reply, err := handle(rep, ctx, e.from, &r)
 		if err == nil {
-			err = rep.checkFence(e.from, node)
+			err = rep.checkCaller(method, e.from, node)
 		}
 		return reply, err
 	})
 }
 
 // admit returns the replica that a node's message is for. The caller must call its work.Done.
-func (h *Host) admit(e address, node NodeID) (*Replica, error) {
+func (h *Host) admit(method string, e address, node NodeID) (*Replica, error) {
 	rep := h.Replica(e.group)
 	if rep == nil || rep.seat != e.to || e.from == e.to {
 		return nil, errNoSeat
 	}
-	if err := rep.checkFence(e.from, node); err != nil {
+	if err := rep.checkCaller(method, e.from, node); err != nil {
 		return nil, err
 	}
 	if !rep.enter() {

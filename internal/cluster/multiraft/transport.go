@@ -21,6 +21,7 @@ const (
 var (
 	errFenced   = errors.New("the seat is held by another node")
 	errNotReady = errors.New("the seat is not taking part yet")
+	errShunned  = errors.New("the seat has pledged to deal only with two others")
 	errNoVote   = errors.New("no vote")
 )
 
@@ -52,7 +53,16 @@ func (rep *Replica) checkFence(seat int, node NodeID) error {
 		return errFenced
 	}
 	if rep.bond.Load().shuns(node) {
-		return errNotReady
+		return errShunned
+	}
+	return nil
+}
+
+// checkCaller is checkFence for a call that has come in. Any seat may use the replica as a witness, whatever
+// that has pledged itself. Otherwise seats that had pledged in a ring could never take their pledges back.
+func (rep *Replica) checkCaller(method string, seat int, node NodeID) error {
+	if err := rep.checkFence(seat, node); method != methodPledge || !errors.Is(err, errShunned) {
+		return err
 	}
 	return nil
 }
