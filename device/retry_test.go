@@ -57,9 +57,9 @@ func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
 // A lost site may have had two of a home's five gateways.
 func TestInALargeStormTheFirstThreeSendsGoToThreeGateways(t *testing.T) {
 	for seed := range uint64(20) {
-		_, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
-		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:3]))); len(tried) != 3 || gateways[3] != gateways[0] {
-			t.Errorf("it went to the gateways %v", gateways[:4])
+		times, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
+		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:3]))); len(tried) != 3 || gateways[3] != gateways[0] || times[2]-times[0] > 9*time.Second {
+			t.Errorf("it went to the gateways %v, at %v", gateways[:4], times[:4])
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (n *Node) crowded() bool {
 	return g != nil && g.Crowded()
 }
 
-// slack returns how long a storm's packets may now hold up a round trip to another node.
+// slack returns how long homes' packets may now hold up a round trip to another node.
 func (n *Node) slack() time.Duration {
 	if g := n.openedGateway.Load(); g != nil {
 		return g.Slack()

@@ -1,7 +1,6 @@
 package storm
 
 import (
-	"cmp"
 	"time"
 
 	"prearm/protocol/unit"
@@ -16,8 +15,6 @@ const (
 	ackWork = 0.75
 	// ackMargin is for an acknowledgement's way to the gateway, its commit, and the way back.
 	ackMargin = 500 * time.Millisecond
-	// maxSlack bounds what a storm adds to the time in which a silent leader is replaced.
-	maxSlack = 4 * time.Second
 )
 
 // Progress is how far one gateway has got with a storm. Calm predicts a storm only within a factor of two,
@@ -69,11 +66,4 @@ func (p *Progress) AckDelay(n Node, now unit.Instant) time.Duration {
 	done := max(float64(p.saved)+ackWork*float64(p.acknowledged), 1) / max((1+ackWork)*n.Homes, 1)
 	unseen := min(float64(n.length()), elapsed/done+margin) - elapsed
 	return time.Duration(min(max(unseen, seen+margin), float64(most)))
-}
-
-// Slack returns how long the storm may hold up a round trip between nodes: as long as the link needs for the homes that have reported.
-// Nodes that took such a delay for a death would hold elections, and send their batches again, when they can least afford to.
-func (p *Progress) Slack(n Node) time.Duration {
-	packets := (packetsPerHome - 1) * min(float64(p.queued), 2*n.Homes)
-	return min(time.Duration(packets*float64(time.Second)/float64(cmp.Or(n.Packets, usualRate))), maxSlack)
 }

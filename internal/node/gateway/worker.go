@@ -253,7 +253,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.outcome = Overflow
 		}
 	}
-	w.gateway.slack.Store(int64(w.gateway.progress.Slack(node)))
+	w.gateway.linkClear.Store(int64(node.LinkClear(unit.Instant(w.gateway.linkClear.Load()), len(arrivals), now)))
 }
 
 // answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.

@@ -1,0 +1,23 @@
+package storm
+
+import (
+	"cmp"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+const (
+	// packetsPerArrival is what a home's packet is taken to cost the link: itself, its reply, and what nodes say of it, with room to spare.
+	packetsPerArrival = 4
+	// maxSlack bounds what a crowd adds to the time in which a silent leader is replaced.
+	maxSlack = 4 * time.Second
+)
+
+// LinkClear returns when the machine's link will have dealt with some packets from homes that have just come, given when it
+// would have been clear without them. Calls between nodes may be held up until then. Nodes that took that for a death
+// would hold elections, and send their batches again, when they can least afford to. See journal/lost-site.md.
+func (m Machine) LinkClear(before unit.Instant, arrivals int, now unit.Instant) unit.Instant {
+	cost := time.Duration(arrivals) * packetsPerArrival * time.Second / time.Duration(cmp.Or(m.Packets, usualRate))
+	return min(max(before, now).Add(cost), now.Add(maxSlack))
+}

@@ -1,0 +1,21 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+func TestOnlyACrowdThatFillsTheLinkEarnsSlack(t *testing.T) {
+	for perSecond, want := range map[int]time.Duration{10_000: 0, 150_000: 2 * time.Second, 5_000_000: maxSlack} {
+		now, free := unit.Instant(time.Hour), unit.Instant(0)
+		for range 100 {
+			now = now.Add(10 * time.Millisecond)
+			free = Machine{Packets: 200_000}.LinkClear(free, perSecond/100, now)
+		}
+		if got := free.Sub(now); (got - want).Abs() > 20*time.Millisecond {
+			t.Errorf("a second of %d packets gives a slack of %v, want %v", perSecond, got, want)
+		}
+	}
+}
