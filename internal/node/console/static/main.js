@@ -5,6 +5,7 @@
 // figure turns old even when nothing arrives to say so.
 import { alarmBar, alarmsPage } from "./alarms.js";
 import { get, session } from "./api.js";
+import { rises } from "./axes.js";
 import { booksPage } from "./books.js";
 import { contractPage } from "./contract.js";
 import { demoControls } from "./demo.js";
@@ -63,11 +64,12 @@ function open(user) {
   const watch = new Watch();
   const demo = demoControls(byID("demo"));
   const bar = alarmBar(byID("alarms"), { watch, user });
-  let page, leaving, shownZone;
+  const setting = () => `${zone()} ${rises()}`; // a page's headings depend on these
+  let page, leaving, shownSetting;
 
   function route() {
     leaving?.abort();
-    shownZone = zone();
+    shownSetting = setting();
     for (const open of document.querySelectorAll("dialog")) open.close();
     const { signal } = (leaving = new AbortController());
     const [pattern, make] = routes.find(([pattern]) => pattern.test(location.hash));
@@ -81,7 +83,7 @@ function open(user) {
   }
 
   function update() {
-    if (shownZone !== zone()) return route();
+    if (shownSetting !== setting()) return route();
     updateTop(watch, user);
     fill(byID("event"), responseLink(watch));
     bar.update();
