@@ -17,7 +17,7 @@ type Telemetry struct {
 type RegionTelemetry struct {
 	Region  string     `json:"region"`
 	Product string     `json:"product"`
-	Whole   bool       `json:"whole" doc:"Every shard was heard. If not, the figures cover only the rest."`
+	Whole   bool       `json:"whole" doc:"Every shard was heard, and is in touch with its homes. If not, the figures are old, or cover only a part."`
 	Sold    unit.Watts `json:"sold_w"`
 	Held    unit.Watts `json:"held_w" doc:"What is surely armed, as of this reading."`
 

@@ -15,7 +15,7 @@ import (
 func Telemetry(region string, sold contract.Contract, owing settlement.Owing, readings []Reading, now unit.UTC) api.RegionTelemetry {
 	terms := sold.TermsOf(region)
 	t := api.RegionTelemetry{Region: region, Product: terms.Product.String(), Sold: sold.Shares[region]}
-	t.Whole = !slices.ContainsFunc(readings, func(r Reading) bool { return r.Region == region && !r.Heard })
+	t.Whole = !slices.ContainsFunc(readings, func(r Reading) bool { return r.Region == region && (!r.Heard || r.CutOff()) })
 	readings = slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return r.Region != region || !r.Heard })
 	var ages time.Duration
 	for i := range readings {

@@ -98,7 +98,7 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 	case r.Silent > 0:
 		w.Add("region_silent", api.Critical, r.Name,
 			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
-			"%d of the shards of %s have stopped hearing their devices, or are not heard by them.", r.Silent, r.Name)
+			"Homes in %s are cut off: %d of its shards cannot hear them, or cannot be heard.", r.Name, r.Silent)
 	case d.Fallback*100 > d.Enrolled*fallbackPercent:
 		w.Add("devices_on_fallback", api.Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",

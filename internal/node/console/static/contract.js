@@ -48,7 +48,7 @@ export function contractPage({ watch, user, follow }) {
       unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
       figures([
         ["Sold", whole.text(total(contract.shares_w)), whole.unit], ["Product", productsIn(contract, contract)], ["Lease", duration(contract.lease_s)],
-        ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],
+        ["Check-in", duration(contract.check_in_s)], ["Default sustain", duration(contract.sustain_s)],
       ]),
       changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
       table(["Region", "<Product", `Share, ${power.unit}`, "On offer now", "May cover"], regionsOf(contract).map((name) =>

@@ -6,7 +6,7 @@ import { count, duration, powerScale, UNKNOWN } from "./format.js";
 
 /** @param {string} name */
 const link = (name) => el("a", { href: `#/devices?${new URLSearchParams({ region: name })}` }, name);
-/** Hides figures that are sums of only some shards. @param {boolean} whole @param {any[]} cells */
+/** Hides figures that are sums of only some shards or homes. @param {boolean} whole @param {any[]} cells */
 const known = (whole, cells) => cells.map((cell) => (whole ? cell : el("span.stale", UNKNOWN)));
 
 export function regionsPage({ watch, follow }) {

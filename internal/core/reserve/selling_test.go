@@ -1,0 +1,46 @@
+package reserve
+
+import (
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+func TestTheTelemetryOfACutOffRegionIsNotWhole(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		readings := []Reading{{Region: "north", Heard: true, Summary: shard.Summary{Enrolled: 100, Silent: silent}}}
+		if got := Telemetry("north", contract.Contract{}, settlement.Owing{}, readings, 1); got.Whole == silent {
+			t.Errorf("that it is silent is %v, and it shows %+v", silent, got)
+		}
+	}
+}
+
+// Of 1,000 W, 300 W has turned to the new product.
+func TestAChangeOfProductIsAnAlarmOnlyIfItIsShortOrSlow(t *testing.T) {
+	sold := contract.Contract{Terms: contract.Terms{Product: contract.NordicFFR, Lease: 2 * time.Minute}, Shares: map[string]unit.Watts{"north": 1000}}
+	config := &fleet.Config{
+		Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}},
+		Rollout:  fleet.Rollout{Due: sold, Ordered: sold, Shrinking: true, Since: 1},
+	}
+	for _, c := range []struct {
+		earlier  unit.Watts
+		after    time.Duration
+		severity string
+	}{{700, 10 * time.Second, api.Notice}, {600, 10 * time.Second, api.Critical}, {700, time.Minute, api.Critical}} {
+		got := capacityOf(config, []Reading{{Region: "north", Heard: true, Summary: shard.Summary{
+			Shard: 1, Enrolled: 10, Leased: 10, Offered: 2000, Assignment: config.Assignment(1),
+			Floor: shard.Profile{0: 300, plan.Deepest: 300}, EarlierFloor: c.earlier,
+		}}}, unit.UTC(1).Add(c.after))
+		if w := got.Warnings[0]; got.Fleet.Armed != 300 || got.Fleet.ArmedEarlier != c.earlier || w.Code != "contract_short" || w.Severity != c.severity {
+			t.Errorf("%+v: %d W is armed, and %d W for the earlier product, with %+v", c, got.Fleet.Armed, got.Fleet.ArmedEarlier, got.Warnings)
+		}
+	}
+}
