@@ -32,6 +32,10 @@ func (w *world) takeContracts() error {
 			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
 		}
 		c := contract{index: len(w.contracts), from: change.At, taken: max(change.At, change.Taken), binds: w.changedAt(change) + w.Lease, products: w.productsOf(change)}
+		if c.index > 0 && !slices.Equal(c.products, w.contracts[c.index-1].products) {
+			// Not one watt of the old product may be left, and no shard can turn before the operator's call has reached it.
+			c.binds = max(c.binds, min(c.taken, c.from+actWithin)+w.Lease)
+		}
 		for _, share := range change.Shares {
 			c.shares = append(c.shares, float64(share))
 			c.total = c.total + float64(share)

@@ -51,7 +51,17 @@ func swapped(homes int) func(*story, *home) {
 	}
 }
 
+// turnedLate has a change to droop, whose lease would end at 75 s, take some seconds to be confirmed.
+func turnedLate(seconds float64) func(*story, *home) {
+	return func(s *story, _ *home) {
+		confirmedLate(s, seconds, 0)
+		s.run.Changes[0].Droop = true
+	}
+}
+
 var productDoctorings = []doctoring{
+	{"an old product may be held for a lease after its end is confirmed", "overshoot", "at 75.400 s", turnedLate(0.4)},
+	{"but the call is given only a second", "overshoot", "at 76.000 s", turnedLate(3)},
 	{"two regions swap products, and the fleet holds 105% of one", "", "", swapped(5)},
 	{"or 106%, though each region keeps to its share", "overshoot", "static plans in force in the fleet came to 106000 W", swapped(6)},
 	{"a home that has moved serves its new region's product", "", "", func(s *story, _ *home) {
