@@ -82,16 +82,6 @@ func (w *world) contractsAt(t time.Duration) (due, old *contract) {
 	return &w.contracts[i], &w.contracts[i]
 }
 
-// mayBeSoldAt returns the contracts of which any may have been the recorded one at t, since the operator's call had yet to return.
-func (w *world) mayBeSoldAt(t time.Duration) []contract {
-	due, _ := w.contractsAt(t)
-	first := due.index
-	for first > 0 && t < w.contracts[first].taken {
-		first--
-	}
-	return w.contracts[first : due.index+1]
-}
-
 // leasedAt returns the contracts whose plans may be valid at t. The last is the one that is due.
 func (w *world) leasedAt(t time.Duration) []contract {
 	due, _ := w.contractsAt(t)

@@ -8,13 +8,14 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Frequency passes 49.7 Hz at 10.75 s, and is back by 13 s. The operator replaces a product that lasts for 30 s.
-func TestAnEventIsAsLongAsTheProductThatMayHaveBeenSold(t *testing.T) {
+// Frequency is under 49.7 Hz from 10.75 to 11.5 s. The operator replaces a product that lasts for 30 s, whose lease is 5 s.
+func TestAnEventIsAsLongAsTheProductThatMayBeHeld(t *testing.T) {
 	for _, c := range []struct {
 		asked, answered time.Duration
 		must, may       bool
-	}{{9, 10, false, false}, {10, 11, false, true}, {11, 12, true, true}} {
+	}{{4, 5, false, false}, {5, 6, false, true}, {6, 7, true, true}, {11, 12, true, true}} {
 		var w world
+		w.Lease = 5 * time.Second
 		w.Regions = []history.Region{{Share: 1000}}
 		w.Products = []history.Product{{Trigger: 49.7, Release: 49.75, Manner: "timed", Endurance: 30}}
 		w.Changes = []history.Change{{At: c.asked * time.Second, Taken: c.answered * time.Second, Shares: []unit.Watts{1000}}}
