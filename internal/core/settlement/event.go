@@ -45,7 +45,7 @@ func (ws Watches) stays(run Trace) []Event {
 		if !ws.low(s) {
 			continue
 		}
-		w := ws.at(s.At)
+		w := ws.inForce(s.At)
 		if i == 0 || !ws.low(run[i-1]) {
 			start := run.passing(i, w.Band.Release())
 			if len(found) == 0 || start.Sub(found[len(found)-1].End) >= mergeGap {
@@ -59,8 +59,12 @@ func (ws Watches) stays(run Trace) []Event {
 				stay.Crossing = run.passing(i, w.Band.Trigger())
 			}
 		}
-		if w.Timed > 0 && s.Frequency <= w.TimedAt && s.At > timedUntil && (i == 0 || run[i-1].Frequency > w.TimedAt) {
-			stay.Timed, timedUntil = true, run.passing(i, w.TimedAt).Add(w.Timed)
+		if w.Timed > 0 && s.Frequency <= w.TimedAt {
+			lastStart := s.At
+			if i+1 < len(run) && run[i+1].Frequency > w.TimedAt {
+				lastStart = run.passing(i+1, w.TimedAt)
+			}
+			stay.Timed, timedUntil = true, max(timedUntil, lastStart.Add(w.Timed))
 		}
 		if i+1 < len(run) && !ws.low(run[i+1]) {
 			stay.End = run.passing(i+1, w.Band.Release())

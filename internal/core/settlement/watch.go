@@ -13,9 +13,11 @@ import (
 type Watch struct {
 	From unit.UTC
 	Band plan.Band `json:",omitempty"`
-	// Once frequency has been at TimedAt, an event lasts for Timed, as the responses of a timed product do.
+	// While frequency is at TimedAt or under, a home may begin a timed response. So the event lasts for Timed more.
 	TimedAt unit.Millihertz `json:",omitempty"`
 	Timed   time.Duration   `json:",omitempty"`
+	// Lease is how long homes may hold such plans after the next watch has begun.
+	Lease time.Duration `json:",omitempty"`
 }
 
 // WatchOf returns the watch that takes in every response under a contract.
@@ -23,7 +25,7 @@ func WatchOf(band plan.Band, c contract.Contract, from unit.UTC) Watch {
 	w := Watch{From: from, Band: band}
 	for region, share := range c.Shares {
 		if t := c.TermsOf(region); t.Product.Rules.Manner == plan.Timed && share > 0 {
-			w.TimedAt, w.Timed = max(w.TimedAt, t.Product.Rules.Trigger()), max(w.Timed, t.Sustain)
+			w.TimedAt, w.Timed, w.Lease = max(w.TimedAt, t.Product.Rules.Trigger()), max(w.Timed, t.Sustain), c.Lease
 		}
 	}
 	return w
@@ -37,6 +39,21 @@ func (ws Watches) at(t unit.UTC) Watch {
 		return ws[i-1]
 	}
 	return Watch{}
+}
+
+// inForce is at, with the timed products of the earlier watches whose plans may still be valid.
+func (ws Watches) inForce(t unit.UTC) Watch {
+	i := sort.Search(len(ws), func(i int) bool { return ws[i].From > t }) - 1
+	if i < 0 {
+		return Watch{}
+	}
+	w := ws[i]
+	for ; i > 0 && t < ws[i].From.Add(contract.MaxLease); i-- {
+		if earlier := &ws[i-1]; t < ws[i].From.Add(earlier.Lease) {
+			w.TimedAt, w.Timed = max(w.TimedAt, earlier.TimedAt), max(w.Timed, earlier.Timed)
+		}
+	}
+	return w
 }
 
 // Then returns the watches, with next in the place of those that begin no sooner. It leaves out any that changes nothing.
@@ -60,7 +77,7 @@ func (ws Watches) trigger(s Sample) unit.Millihertz { return ws.at(s.At).Band.Tr
 
 // zone counts how many of the levels that bound events a sample is under.
 func (ws Watches) zone(s Sample) int {
-	switch w := ws.at(s.At); {
+	switch w := ws.inForce(s.At); {
 	case w.Timed > 0 && s.Frequency <= w.TimedAt:
 		return 3
 	case s.Frequency <= w.Band.Trigger():
