@@ -18,3 +18,11 @@ A trial as a user could not sell tomorrow. An earlier `contract book`, in [the s
 | `disarm` | A contract of 0 MW. It would wait for every shard, just when one may be away, and the books would say that nothing was sold | A list that `Schedule.At` applies and the books ignore. A command of its own sets it: as an amendment it [went round the proposal](held-before-recorded.md#attacked) |
 
 The hour before the clocks go forward ends at a time that never was, and files write it as 02:00 or as 03:00. The repeated hour is written as 02:00 to 02:00, or twice as 02:00 to 03:00. All four are read.
+
+## Files as markets write them
+
+We tried 129 variants of two files, as spreadsheets save them and people type them, and a few of our own. No variant was misread, but two of our own were.
+A column `Direction` was ignored, so a row that said `Down` was sold upwards. And 0 MW of `nordic-fcr-d-down` zeroed an upward share. Rows of the other direction are left out and counted, so one file serves [both clusters](over-frequency.md).
+
+Hours as ranges, dates with a month's name or a midnight, and dates that can be read only one way were refused, and are read. A row of totals, or a date as a serial number, is refused by name.
+We do not guess what `FFR` means, since it lasts 30 s in Sweden and 30 minutes in Britain: `--read-as` says.

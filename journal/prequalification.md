@@ -15,6 +15,8 @@ No operator buys a response that it has not tested, and a test cannot wait for t
 
 The signed bound on homes is the numbers that their ids begin with. Where homes have moved between regions, that takes in more than the region, and only the shard keeps the test from the rest.
 
+A reply with a warrant can be longer than a resent request, and a gateway sends no such reply twice. So a home that lost the first got nothing for up to 10 s. It gets its plan without the warrant, and is recalled for that.
+
 A shard under test ignores other shards' evidence of calm, or it would take all of its homes for stuck sensors.
 At a real crossing a home releases the test's activation and begins another. That is the rule for a second dip, so load that was off for the test stays off.
 
@@ -38,9 +40,9 @@ The shard then took the other region's calm as evidence, while its own homes had
 
 | | |
 |---|---|
-| Ignore others' calm until the test's planned end | For up to an hour, nobody could stand in for the region. Not built |
+| **A stop drops the warrant, and others' calm is ignored until the planned end** | For up to an hour, nobody can stand in for the region. Chosen at the second try |
 | The shard remembers when a test left it | It needs a new field in the snapshot. Not built |
-| **A stop drops the warrant, and brings the end forward to the last check-in** | Chosen. The margin after any test's end then covers it |
+| A stop also brings the end forward to the last check-in | Our first choice. But homes that are cut off play on, and their share was lent meanwhile: a second reader got 140% of the contract (`TestATestIsStoppedWhileItsRegionIsCutOff`) |
 
 The next order would have erased that margin in the same way. So a shard is under test from the order on, and an order for another region is refused until the margin has passed.
 In `TestStoppingATestMakesNoSuspects`, 14, 21 and 28 of 200 homes became suspects under three products. With the change, none does.

@@ -43,7 +43,35 @@ So the surplus must be armed beforehand, and promise 5 allows 5%. These are the 
 | the same, with households at their real pace | | | 0.0% |
 
 The test's own seed went from 4.4% to 0.7%, which alone would have looked like a cure. The preset now allows 20% over. That is our guess, since we found no limit on over-delivery in that service's terms.
-A full ceiling leaves less room to fill a gap. The least deliverable power was 101%, 97% and 95% with it, and 99%, 99% and 96% without; one charger is 3.7%. A planner that preferred batteries for such a product was not built.
+A full ceiling leaves less room to fill a gap. The least deliverable power was 101%, 97% and 95% with it, and 99%, 99% and 96% without; one charger is 3.7%.
+
+### Choosing homes that last
+
+A full ceiling also stopped the planner's rotation, since the plans were never over its low mark. So whichever loads came first kept their shares. These are the worst errors of six seeds, sorted, in the same fleet. Goroutines ran freely, one run each.
+
+| the dip comes 5 s after arming | | over 3% |
+|---|---|---|
+| as above | 0, 4.2, 6.5, 8.1, 10.7, 11.9% | 5 of 6 |
+| a load gives up its share if batteries can carry it, and the target is covered without it | 0, 0, 0.2, 0.5, 3.7, 6.4% | 2 |
+| and batteries are cut to near their even parts | 7.5 and 7.8%, in the two seeds that had failed | 2 of 2 |
+| **but only once the loads have left; and no load takes a gap that batteries will fill** | 0, 0, 1.3, 2.2, 4.7, 6.6% | 2 |
+| the same, with the dip at 65 s | 0% in all six | 0 |
+
+We guessed that the second row's failures were batteries at their whole offers, running down. They were loads: in the third row those still held 60 and 82 kW, since the batteries' cuts took the surplus that loads need to leave by.
+The first row was not played with the dip at 65 s, and evening the batteries has shown no gain by itself. The first minute stays open, as [C290](bugs/C290-loads-hold-a-long-product-at-first.md).
+
+### How long the event lasts
+
+An event used to run for the endurance from the crossing, if the product was sold at that moment. New fault schedules broke that three ways.
+
+| found | cause | mended |
+|---|---|---|
+| Homes were paid up to 20% short, and were `unplaced` in the next dip | FFR's sale had ended 0.1 s before the crossing, but homes still held its plans. That can happen at the end of any hour | A timed product counts until a lease after its sale |
+| By reading: the same, for a home that takes its plan while frequency is already low | It responds for the whole endurance from then | The endurance counts from the last moment under the trigger |
+| A dip was lengthened, though FFR was sold only after it | The nodes' clocks were wrong, and dated the sale | The meter's time dates it, since the trace goes by that |
+
+The other way was to pay each timed report in full in the event where it began. That needs a new status for a home that is still responding in the next event, and was not built.
+The checker was wrong too: it took a contract to be sold from the instant at which the operator's call began.
 
 ## Widening
 
@@ -60,6 +88,11 @@ On measured traces, 500 homes keep every promise in 16 runs: the four upward pre
 One run showed `nordic-ffr` 7% short for minutes, with every plan in place. The simulator was wrong: it asked whether a home could last for the contract's 15 minutes, and not the product's 30 s. It had been too lenient with the longer products for the same reason.
 
 [Over-frequency](over-frequency.md) has a page of its own.
+
+## What is reported during a change
+
+Only the new product's plans count as armed, so the figure fell to zero at each change, with a critical alarm. Counting the old plans in it would be false: an FCR-D plan does not hold for FFR's 30 s.
+So they are reported beside it, and the alarm waits for a minute, as its Prometheus rule does, if the two cover the contract. As 400 homes turned from `static` to `nordic-ffr` on running nodes, which took 22 s, their sum never fell under 101%.
 
 ## A change of product as loads come back
 

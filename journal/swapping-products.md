@@ -28,4 +28,5 @@ A fleet that sells one product everywhere keeps [its own rule](products-share-wa
 ## Results and costs
 
 The three swaps and the 20 schedules pass the strict checker, under order 1.
-A swap is now a growth, so it needs the fleet group and a summary from every shard. Without them the two regions stay unarmed, and are reported so.
+As processes, 1,000 homes swapped 100 kW of `static` and of `nordic-ffr` in 24 s, in one run. Old and new plans together fell to 72% of the contract, and to 59% in one region. Each step waits for the last to be freed, and homes that check in meanwhile give up their plans.
+A swap is a growth, so it needs the fleet group and a summary from every shard. Without them the two regions stay unarmed, and are reported so.

@@ -24,3 +24,7 @@ The test's control station is built on Scapy's IEC 104 layer, so the encoding is
 
 `BenchmarkStorm` applies a storm's check-ins to one shard. With telemetry in them, the median of seven alternate runs went from 1,558 to 1,634 ns a home for `static`, and from 1,583 to 1,672 for `droop`: about 5%.
 The machine was busy and the ranges overlap. That is the shard's part alone; a whole storm was not timed with and without.
+
+## A region that is cut off
+
+With 36,000 homes cut off, the console showed their region's baseline as 1 MW, from the 1,304 that still had a lease, and the points went out as valid. Only an unheard shard had made them invalid. One that has lost its homes does too.
