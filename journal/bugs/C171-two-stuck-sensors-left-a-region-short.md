@@ -21,3 +21,5 @@
   With a smaller neighbour it misses the demand too. By reading, two homes could also hold a loan for a whole sustain time, and a lender cannot cover for a region that is cut off. It was dropped, and not played through the fault schedules.
 - **Why no fix covers every case.** The fleet's limit has no allowance, promise 5 counts false responses, and promise 1 has them run on. So at most 105% of the contract, less those responses, can be armed.
   Once they pass 8% of the contract and one rating for each region, some region misses the demand under any system. The test's case is under that bound, so this does not prove it hopeless: there a fix must take its room from a sound region, as the attempt did.
+
+**Another attempt.** [A message that ends a response](../ending-responses.md) makes the region whole in the end, but weakens promise 9. It is kept as the variant `yield`.

@@ -15,3 +15,5 @@
   The fleet group would then have to count every growth that an unheard shard might have taken, and nodes would have to [doubt their clocks](C8-block-begun-by-wrong-clocks.md) without it. That was not built. So this is no proof that nothing can mend it.
 - **Attacked.** The review's three cases and its guard pass at 10da2df. On real processes, two blocks with no gap between them broke promise 5: that is [C40](C40-back-to-back-blocks-overshot.md), now mended.
   Another tester read the argument under **Why**. It holds as far as it claims: for a cancellation that the fleet group confirms alone, which it still does. It is no proof that nothing can mend the rest.
+- **The second attempt** built that wait, and is the variant `grow-alone`. `TestAShareGrowsWhileTheFleetGroupIsAway` passed, and the unheard cancellation was refused, so its test fails for that reason instead: the operator can no longer cancel a block while a shard is away.
+  But `TestABlockDoesNotBeginByClocksThatTheLiveMeterContradicts` had 204% of the contract in force. Only the fleet group's leader waits for the meter before it lets a share grow. A shortfall that is shown is the lesser harm, so it is not in the product.

@@ -52,3 +52,19 @@ So step 1 above assumes either that the fleet's reserve is kept whole, or that t
 
 **The proof was checked,** by reading, by a tester of the fix of C21. The arithmetic holds, and it rightly reads the rate as a mean over 10 s. It is not a proof about the promises alone. Step 1 needs the others to cover as far as `cover_percent` allows, and to keep the loan until the dip, as the paragraph above says.
 The test's row holds with those premises. The second row's 1,036 kW rests on the homes' two slots: the rate alone would allow 1,700 kW in 11.5 s, in two bursts 10 s apart. So that row shows only that no steady ramp can do it.
+
+## Ending the responses
+
+That removes the bug, at the price of promise 9: see [letting a server end a response](../ending-responses.md).
+
+## It is no breach of promise 8
+
+`contained` blamed a region's liars for this shortfall. We played the `heal` trial's second cut at half its size, with four seeds each.
+
+| | the north's least deliverable power | `contained` |
+|---|---|---|
+| 0.4% of the homes lie | 57.0, 57.0, 58.0 and 62.4% | broken in all |
+| none lies | 56.8, 58.2, 58.4 and 59.0% | not judged |
+
+So the checker [allows for](../../internal/sim/check/lent.go) what the borrowers truly deliver beyond their shares, up to their published loans. That is looser than it was. Three doctored histories still fail it, and a second reader agreed.
+Seeds 8842617, 730051, 2 and 913721328 of that trial then keep all ten promises in virtual time. **The trial still fails with them,** by reading: the north falls to between 45% and 65%, which breaks its line 15.
