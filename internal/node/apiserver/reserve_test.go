@@ -91,11 +91,12 @@ func TestMetricsKeepToTheConventions(t *testing.T) {
 	})
 }
 
+// The coast gives up more than the north gains, so that the slack under its ceiling leaves no room to grow early.
 func TestAShareGrowsOnlyAfterTheOtherHasShrunk(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		contract := must(w.Contract(w.ctx)).Contract
-		contract.Shares = map[string]unit.Watts{"north": 14_000, "coast": 6000}
+		contract.Shares = map[string]unit.Watts{"north": 14_000, "coast": 5500}
 		must(w.SetContract(w.ctx, contract))
 		w.live(homes[:6], 10*time.Second) // the coast's homes keep their old plans
 		c := must(w.Capacity(w.ctx))
@@ -120,7 +121,7 @@ func TestAShareGrowsOnlyAfterTheOtherHasShrunk(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 			c := must(w.Capacity(w.ctx))
-			return c.Change == nil && c.Regions[0].Armed >= 14_000 && c.Regions[1].ShareLimit == 6000
+			return c.Change == nil && c.Regions[0].Armed >= 14_000 && c.Regions[1].ShareLimit == 5500
 		})
 	})
 }

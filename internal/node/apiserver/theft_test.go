@@ -417,9 +417,10 @@ func TestARevisionThatPaysADeviceWhichHasSinceBeenDisownedCannotBeClosed(t *test
 func TestADisownedDeviceIsLeftOutOfLaterRevisions(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
+		paid := homes[1+slices.IndexFunc(homes[1:], func(h *home) bool { return h.plan.Curve.Watts > 0 })] // the first does not report
 		w.settledDip(homes, 1)
 		first, records := must(w.Settle(w.ctx, 1)), must(w.file(1, client.RecordsCSV))
-		w.ok(w.authority.Disown(w.ctx, homes[1].ID))
+		w.ok(w.authority.Disown(w.ctx, paid.ID))
 		second := must(w.Settle(w.ctx, 1))
 		if second.Excluded != 1 || second.Energy >= first.Energy || second.Records != first.Records {
 			w.Errorf("the totals were %+v, and are %+v", first.Totals, second.Totals)
