@@ -129,6 +129,7 @@ func announceDev(ctx context.Context, dir string, out io.Writer) error {
 		}
 	}
 	fmt.Fprintf(out, "Five nodes are up. For other commands:\n  export PREARM_PROFILE=%s\n", bootstrap.ProfilePath(dir))
+	fmt.Fprintf(out, "  export PREARM_AUTHORITY=%s\n", bootstrap.AuthorityPath(dir))
 	fmt.Fprintf(out, "The console is at https://%s/#token=%s\n", profile.Nodes[0], profile.Token)
 	fmt.Fprintf(out, "Have your browser trust browser-ca.pem, beside that profile. Ctrl-C stops the nodes, and keeps their data.\n")
 	return nil

@@ -39,7 +39,7 @@ func (s Schedule) WithResults(results []Result) (Schedule, error) {
 				continue
 			}
 			if won[r.Region] {
-				return s, fmt.Errorf("%s has two results from %v: add them up, or keep one, since a region sells one product at a time", r.Region, block.From)
+				return s, fmt.Errorf("%s has two results from %v: add them up, or keep one. A region sells one product at a time, so a second needs a region named %[1]s-PRODUCT", r.Region, block.From)
 			}
 			if err := block.take(r); err != nil {
 				return s, err
