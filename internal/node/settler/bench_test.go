@@ -14,8 +14,8 @@ import (
 
 // BenchmarkABusyShard settles and exports the fourth of seven dips that came 20 s apart.
 func BenchmarkABusyShard(b *testing.B) {
-	const homes, dips, perBlock, apart = 20_000, 7, 500, 20 * time.Second
-	f := &madeUpFleet{homes: homes, blocks: dips * homes / perBlock}
+	const homes, dips, perBlock, apart = 50_000, 7, 500, 20 * time.Second
+	f := &madeUpFleet{homes: homes, name: "home", blocks: dips * homes / perBlock}
 	f.block = func(n int, add func(int, *checkin.Report)) {
 		dip := n * perBlock / homes
 		r := checkin.Report{
@@ -39,8 +39,8 @@ func BenchmarkABusyShard(b *testing.B) {
 	f.meter.Add(trace)
 	s, e := f.settler(1), f.meter.Events[3]
 	for b.Loop() {
-		draft, err := s.Draft(b.Context(), &fleet.Case{Event: e, Trace: trace, Basis: settlement.Wall, Spell: f.meter.Spell(e)}, nil)
-		if err != nil || delivered(&draft.Revision) != homes {
+		draft, err := s.DraftNext(b.Context(), &fleet.Case{Event: e, Trace: trace, Basis: settlement.Wall, Spell: f.meter.Spell(e)}, nil)
+		if draft.Revision.Number = 1; err != nil || delivered(&draft.Revision) != homes {
 			b.Fatalf("the cuts are %+v, and the error is %v", draft.Revision.Cuts, err)
 		}
 		if err := s.WriteRecords(b.Context(), &draft.Revision, settlement.CSV, io.Discard); err != nil {

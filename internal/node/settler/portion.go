@@ -1,11 +1,9 @@
 package settler
 
 import (
-	"bytes"
 	"context"
+	"slices"
 	"time"
-
-	"github.com/klauspost/compress/s2"
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -26,6 +24,8 @@ type task struct {
 	// Format, unless empty, asks for the rows in place of the series.
 	Format settlement.Format `json:",omitempty"`
 	Region string            `json:",omitempty"`
+	// Becomes, unless zero, is the number that a draft is about to get.
+	Becomes int `json:",omitempty"`
 	// Closed are the other events' statements that may hold the same reports.
 	Closed []settlement.Revision `json:",omitempty"`
 }
@@ -55,27 +55,28 @@ type portion struct {
 type keeper func([]settlement.Record)
 
 func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion, error) {
-	r := &t.Revision
-	if t.Format == "" {
-		series, turnout := settlement.NewSeries(r.Event), settlement.Turnout{}
-		p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
-			series.Add(records)
-			turnout.Add(r, records)
-		})
-		p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
-		if err == nil {
-			s.Earnings.keep(claimOf(r, p.Cut), p.earnings, s.FleetConfig().Retention.Before)
+	if t.Format != "" {
+		return s.makeRows(ctx, &t)
+	}
+	r, fetch := &t.Revision, t
+	fetch.Format, fetch.Revision.Number = settlement.CSV, t.Becomes
+	prepare := t.Becomes != 0 && !r.IsJoint(t.Cut.Shard) // a mover's name is in another shard
+	series, turnout, rows := settlement.NewSeries(r.Event), settlement.Turnout{}, s.rowWriter(&fetch)
+	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
+		series.Add(records)
+		if turnout.Add(r, records); prepare {
+			rows.add(records)
 		}
+	})
+	if err != nil {
 		return p, err
 	}
-	var rows bytes.Buffer
-	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
-		t.Format.Encode(&rows, settlement.Rows(r, t.Region, records, s.FleetConfig().Envelope.Side))
-	})
-	if err == nil {
-		p.Rows = s2.Encode(nil, rows.Bytes())
+	p.Series, p.TooSoon = series.Append(nil), turnout.TooSoon(r)
+	s.Earnings.keep(claimOf(r, p.Cut), p.earnings, s.FleetConfig().Retention.Before)
+	if fetch.Cut = p.Cut; len(rows.named) >= leastReadyRows {
+		s.stock.put(readyRows{s.rowsKey(&fetch), rows.named, slices.Clone(rows.bytes())})
 	}
-	return p, err
+	return p, nil
 }
 
 // queryFor asks for the reports of a revision's event, in one of its cuts.
