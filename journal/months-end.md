@@ -24,7 +24,31 @@ To cap each region at its own sale would pay nobody for a hand-over. So what reg
 
 ## What it takes
 
-A month's file for 240,000 homes was to take under a minute. **That is not shown.** `prearm pay --out` reads each event's records again, two at a time, so it takes about as long as exporting each: 1.0 to 1.3 s of four cores for [one event](operators-jobs.md). By that, thirty events would take about 35 s, and the 450 of a Nordic month under FCR-D about nine minutes.
+A month's file for 240,000 homes was to take under a minute. At first `prearm pay --out` read each event's records again, two at a time, so it took about as long as exporting each: 1.0 to 1.3 s of four cores for [one event](operators-jobs.md). By that, thirty events would take about 35 s, and the 450 of a Nordic month under FCR-D about nine minutes.
 
 We tried it once, with five nodes on four shared cores and thirty events only 20 s apart. Settling them took 658 s, and `pay` had not finished after 61 s, when we stopped it. It had 95 MB in memory.
-That is 22 s an event, probably because events so close must each be placed among all the others' reports. The cure is to keep each home's energy by month as statements are closed. It was not built.
+That is 22 s an event, probably because events so close must each be placed among all the others' reports.
+
+## Keeping what settling has found
+
+The month needs one number for each home and event: 108 million for 240,000 homes and 450 events. Adding them takes a few seconds. Placing their reports again takes a hundred times that.
+
+| option | |
+|---|---|
+| add each home's energy to its shard's state as a statement closes | Not built. `pay` also counts open statements, and a new revision would have to take the old one out again. It is a megabyte of orders for each event |
+| put the list in the fleet group's history, with the revision | Not built. It is 50 MB in one entry at six million homes |
+| fold each event again on the leaders, and send only sums | Built, and is what happens when nothing is kept |
+| **the leader keeps each cut's list in a file, and the revision has its hash** | Chosen. It takes 8 bytes a record, on one node. With the hash any seat's copy can be trusted, so a new leader asks the others. One that is lost is folded again |
+
+`experiments/jobs -stages month,pay` gave five real nodes 240,000 homes in nine regions, and 450 events, every other one 50 s after the last. Every home reported every event, and every home's figure in the file was checked.
+
+| `prearm pay --out` | s | nodes' processor, s | the command's memory |
+|---|---|---|---|
+| on 32 cores (one run) | 1.3 | 6 | |
+| after a restart of every node, with five cores for all (six runs) | 2.4 to 3.1 | 8 to 11 | under 100 MB |
+| with every file deleted, as after a restore, on 32 cores (one run) | **198** | 3,900 | |
+
+The console's page asks for the regions' sums and not their hours, and took 0.06 to 0.11 s.
+
+**What that run leaves out.** Its homes held no plans, so there were no pages of holders to fetch and no month of availability to add up. Its reports came eight events to a request, so each fold unpacked eight times what it needed:
+in a smaller run that was two thirds of the last row. Statements from format 1 are read from their stored files, at their old speed.

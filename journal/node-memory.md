@@ -1,6 +1,7 @@
 # A node's memory
 
-**Today** a node of `busy` peaks at 2.2 to 3.0 GB, where it took 3.1 to 5.1. **That misses the target** of 2 GB. Both are single runs on separate machines, of 01cb53e5 and 7561ec7a.
+A node of `busy` took 3.1 to 5.1 GB at 7561ec7a, and 2.2 to 3.0 at 01cb53e5, after the changes in this table. The target is 2 GB. Both are single runs on separate machines.
+[Stubs have since left memory](#stubs-in-a-file), [comparisons stream](#snapshots) and [settling takes a quarter as much](settling-in-bundles.md). [The benchmarks](../docs/benchmarks.md) have the newest figure.
 
 | found | change | gain for a node of `busy`, by arithmetic |
 |---|---|---|
@@ -11,7 +12,7 @@
 
 **What those cost.** In a late storm the collector took about a tenth of the nodes' CPU, and expanding visitors' keys 2%. Searching the encoded stubs took 5%, nearly all of it waiting for memory, so they are fetched ahead.
 
-## What is left
+## What was left
 
 One node's live heap after seven dips was 1.6 GB, for about 700,000 seated homes.
 
@@ -26,12 +27,12 @@ One node's live heap after seven dips was 1.6 GB, for about 700,000 seated homes
 
 Half of those keys belonged to homes that had since been moved to another gateway. They are now dropped at the next renewal; that came after this run.
 
-**Memory still grows with events:** by about 24 bytes a home for each of the first eight, and 8 for each of the next 42. It then stops, at about 560 bytes, where it stopped at 960.
+**Memory still grew with events:** by about 24 bytes a home for each of the first eight, and 8 for each of the next 42. It then stops, at about 560 bytes, where it stopped at 960.
 The fingerprints keep a home's resent receipts from using up its quota. To be flat they would have to be on disk, and be read in a storm. We did not build that.
 
 ## A second look at being flat
 
-**Memory still grows with the first 50 events, and no further.** We looked for a way to drop the fingerprints, and took none.
+**Memory still grew with the first 50 events, and no further.** We looked for a way to drop the fingerprints, and took none.
 
 | option | why not |
 |---|---|
@@ -49,3 +50,39 @@ Three smaller cuts were made. They are by arithmetic, for a node of `busy`: a ru
 | a home's stubs grow to fit, and do not double at the eighth | up to 110 |
 
 The fleet group's memory no longer grows with [statements](ten-years-of-books.md#twenty-events-a-day).
+
+## Stubs in a file
+
+Every option above changed what a shard *knows*. But to tell 50 saved reports from forgeries takes 50 hashes, so the question was only where they lie. **They are now in a scratch file, and no rule has changed.**
+
+- A contact keeps the highest number that its home has used. A report with a higher one is new, which is nearly every report, so nothing is searched.
+- Its stub is appended to one run of bytes for the whole shard, with a link to the home's last. That touches no cold memory, so the prefetching is gone. A resend finds the newest stub there.
+- Outside a storm, the node merges those with the old file into a new one. A receipt that comes again after a theft costs one read of under 600 bytes for each request.
+- Snapshots still have everything. So the file has no name, is never synced, and each replica writes it when it likes. If it fails its checksum the seat halts, and a restart mends it.
+
+| bytes a home, on each replica | before | now |
+|---|---|---|
+| in its contact | 48 | 24 |
+| after 7 events | about 170 | under 16 in calm; up to 64 while dips go on, and 512 in one unbroken storm |
+| after 50 or more | 560 | the same as after 7 |
+
+A shard also keeps up to 64 KB, however small it is. In `busy` at a twentieth of its size, the seven nodes' live heaps at the end were 534 MB before, of which stubs were 42, and 466 MB after (one run each).
+
+**What it costs.** Merging a full shard with a full history holds it for 85 ms, and writes 26 MB, once for each event. The file sits in the kernel's cache while there is room, and each comparison reads it. An entry can now wait for a disk.
+A thief who files a very high number makes that home's later reports cost one read each. Format 1 has no highest number, so it is taken from the stubs.
+
+| also considered | why not |
+|---|---|
+| link every stub on disk, and never merge | Fifty reads for each request after a theft: about 200 s of processor for a node of `busy` |
+| a fixed place on disk for each few homes | A storm would write to 20,000 scattered pages, beside the log's syncs |
+| map the file into memory | It would still be counted as the process's, and simulated disks cannot |
+
+## Snapshots
+
+We had taken snapshots for harmless, since a node saves one at a time. But seats also *compare* their states each minute, and for that every group made a whole snapshot at the same moment.
+Comparisons wait for calm, so the first after `busy`'s storms came just before settling, and we had put all of that rise down to settling. By arithmetic it was up to 320 MB a node, and 560 with a full history.
+
+A shard now streams its state into the hash. For a full one that takes 16 ms and 0.3 MB, where it took 25 ms and 40 MB.
+
+**Still whole:** a snapshot that is saved, sent or restored. Saving takes 40 MB for a moment. To stream it would hold the shard for as long as a slow disk takes, so we left it.
+A start reads all of a node's at once: with 240,000 homes and 450 events, nodes peaked at 0.9 to 1.1 GB as they started.

@@ -50,7 +50,7 @@ No honest way back lasts over 75 s, and only those neighbours are read now.
 ## What is left
 
 It is four times the roofline. A leader still encodes an extract and decodes it again, and a report in memory is nearly 300 bytes, so most of a home's reports miss the cache.
-A full shard with all seven dips in reach passes 96 MB, and is then read in slices, twice over.
+A full shard with all seven dips in reach passes 96 MB, and is then read in slices, twice over. [That has since been changed](settling-in-bundles.md).
 
 ## A wrong guess
 

@@ -6,3 +6,5 @@
   In two of 36,000 homes the nodes had a low priority on busy cores. No record was unplaced.
 - **Guesses,** by reading. The meter drops a reading of a clock that takes over 0.9 s, so a node that is always slower dates nothing. Outside the simulator the meter goes on, and a later reading dates those reports.
   Or the readings were slow enough to make every date poor, and a starved host then gave reports whose length fitted no dip.
+- **Tried,** in virtual time. Every node took 0.5, 0.85 or 1 s over every reading of its clock, with 150 homes and that scenario's dip. At 1 s the meter had no reading at all. Every promise was kept each time, since a lone dip is placed by its shape.
+  So the first guess is not enough alone. What is left needs reports whose length or depth is wrong too, which a simulator that runs seconds late can give, and a sound home cannot.
