@@ -195,3 +195,23 @@ func (w *world) timedStays() (stays []span) {
 	}
 	return stays
 }
+
+// timedEvents returns the times that an event must cover. While homes may hold a timed product, which is until a lease
+// after it was last sold, one lasts for its endurance after frequency was last under its trigger.
+func (w *world) timedEvents() (stays []span) {
+	for f, endurance := range w.endurance {
+		level := float64(f.trigger) / 1000
+		sells := func(c change) (sold bool) {
+			for region, share := range c.Shares {
+				sold = sold || share > 0 && c.product(region).form() == f
+			}
+			return sold
+		}
+		for i, hz := range w.hz {
+			if t := int64(i) * tick; hz < level && slices.ContainsFunc(w.applying(t, false), sells) {
+				stays = append(stays, span{t, t + endurance})
+			}
+		}
+	}
+	return stays
+}

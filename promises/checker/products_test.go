@@ -65,6 +65,12 @@ var productForgeries = []forgery{
 	{"an event ends before its timed product does", "settlement:", func(f forger) {
 		document(f, "settlement.json", func(s *settlementFile) { s.Events[0].End = s.Events[0].Start + 5400 })
 	}},
+	{"or 30 s after the crossing, though a response could have begun later", "settlement:", func(f forger) {
+		document(f, "settlement.json", func(s *settlementFile) { s.Events[0].End = s.Events[0].Start + 30_300 })
+	}},
+	{"or a second late", "settlement:", func(f forger) {
+		document(f, "settlement.json", func(s *settlementFile) { s.Events[0].End += 1000 })
+	}},
 	{"a home has a share from both of its regions", "moved:", func(f forger) {
 		f.run(func(r *runFile) {
 			for i := range r.Moves {

@@ -38,7 +38,7 @@ func (w *world) trace(end int64) {
 		}
 	}
 	w.timed = w.timedStays()
-	all := slices.SortedFunc(slices.Values(append(stays, w.timed...)), func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	all := slices.SortedFunc(slices.Values(append(stays, w.timedEvents()...)), func(a, b span) int { return cmp.Compare(a.from, b.from) })
 	stays = nil
 	for _, s := range all {
 		if n := len(stays) - 1; n >= 0 && s.from-stays[n].to < 5*second {
