@@ -132,6 +132,8 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 		}
 		if m.active && m.carried.Watts > 0 && m.asked > m.follows.Watts {
 			power.least = 0 // it steps down when the earlier response ends
+		} else if m.active && m.carried.Watts > 0 && m.follows.Line {
+			power.least = min(power.least, d.meanAsked(span{a.to, ends})) // so does a line that the dip took only part of the way
 		}
 	}
 	lasted := ends - a.to
@@ -153,6 +155,14 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 	}
 	t.wayBack.add(least.Seconds(), most.Seconds())
 	t.wayBackEnergy.add((1-energyWithin)*power.least*least.Seconds(), (1+energyWithin)*power.most*most.Seconds())
+}
+
+// meanAsked returns the mean of the commands in a span.
+func (d *device) meanAsked(s span) (watts float64) {
+	for _, m := range d.during(s) {
+		watts += float64(m.asked) * float64(min(m.to, s.to)-max(m.from, s.from)) / float64(max(s.to-s.from, 1))
+	}
+	return watts
 }
 
 // bothDated reports whether the books must know how long after a report's activation the next began.
