@@ -30,3 +30,17 @@ A fleet that sells one product everywhere keeps [its own rule](products-share-wa
 The three swaps and the 20 schedules pass the strict checker, under order 1.
 As processes, 1,000 homes swapped 100 kW of `static` and of `nordic-ffr` in 24 s, in one run. Old and new plans together fell to 72% of the contract, and to 59% in one region. Each step waits for the last to be freed, and homes that check in meanwhile give up their plans.
 A swap is a growth, so it needs the fleet group and a summary from every shard. Without them the two regions stay unarmed, and are reported so.
+
+## Keeping the reserve meanwhile
+
+A second reader saw 54% as static and droop were swapped. These are the least that 1,400 homes could deliver, of 600 kW, in virtual time with a lease of 60 s. Each is one run, with goroutines free.
+
+| | floor | with `nordic-ffr` | with `droop` |
+|---|---|---|---|
+| as above | | 70% | 45% |
+| a home keeps its old plan, unrenewed, if the shard would fall under a floor | 90, 97% | 79, 79% | 51, 51% |
+| and turns with its whole share when there is room | 90, 94, 98% | 93, 95, 92% | 72, 75, 74% |
+| **and keeps that share until the swap is over** | 90, 94, **98%** | 93, 95, **98%** | 91, 84, **97%** |
+
+Waiting alone only put the dip off. The planner saw a shard far over its small target, so it turned homes at a fraction of their shares, and in the third row cut them again at their next check-in.
+The swap takes 23 s in place of 12. Homes stop waiting with half a lease left, so that the change ends in time, and the run that fell to 84% had reached that. The old plans are another product than the one sold, so that is a reserve for the grid, and not for the buyer.
