@@ -112,7 +112,9 @@ func (d *Device) NoteCommandAccepted(now unit.Instant) {
 // drawChanged records a new draw, given as the watts by which it is under the baseline. After a
 // hand-back, a draw that matches no recent setpoint to within 1% shows that the equipment has resumed.
 func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
-	r.timeLag(now)
+	if under != 0 { // else the baseline has moved with the draw, as when a battery fills, and no command has landed
+		r.timeLag(now)
+	}
 	switch obeyed := r.obeyed(under, 0); {
 	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
