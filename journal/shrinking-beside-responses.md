@@ -23,3 +23,20 @@ Earlier tries changed only the second rule, and left 86% (C74) and 77% ([C23](bu
 
 **The cost.** A plan that covers the gap stays in force after its load is back, so a lender or a growing region could wait longer for that room.
 We saw none of that. With 47% of the contract on loan as a dip began, the lender was whole 19.3 to 21.3 s after the release before, and 19.0 to 20.9 s after, in four seeds.
+
+## When the responding homes cannot hold the share at all
+
+The promise check then turned a region to half its share of a product for batteries alone, just after a dip. Its heaters and cars were still off, could take no plan, and filled the new ceiling. A second dip kept them off, and it was short for over a minute.
+
+Promise 5 lets such responses stand beside the new limit, up to the old one. So a shard's ceiling leaves out the curves of an earlier product, as far as its share was cut. The new product's own curves keep to the new limit.
+Other shares grow into that same room, on the word that a shard's excess never rises. So the fleet config grants this `Leeway` only while no share is to grow, and a lender does not use it.
+
+| the region's least deliverable power | that trial's scenario | five seeds of its test |
+|---|---|---|
+| before | 77% | 81% (one seed) |
+| with the leeway | 95.9% | 92 to 97% |
+| and the loads' last plans are not counted as covering anything: **chosen** | 100.4% | 100.2 to 100.5% |
+
+We first bounded the leeway by the share that the shard had as it turned. That gave nothing, since a proposal shrinks the share before the product turns.
+
+If another region grows in the same change, it has the room first, and the one that turns can still be short until its loads are back. That is [C22](bugs/C22-growth-waits-for-responses.md) from the other side.

@@ -47,3 +47,27 @@ func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
 		})
 	}
 }
+
+// Heaters and cars can take no plan of this product, and a second dip keeps them off.
+func TestARegionIsWholeAsItTurnsToBatteriesAloneWhileItsLoadsAreOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	turnToBatteries(t, 0.1).demandWholeRegions(t)
+}
+
+// Promise 5. The room that the east gives up is the west's.
+func TestARegionThatTurnsToBatteriesAloneTakesNoRoomFromOneThatGrows(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	turnToBatteries(t, 0.45).demandRecovery(t)
+}
+
+func turnToBatteries(t *testing.T, west float64) outcome {
+	return play(t, parsed(t, fmt.Sprintf(`
+name: turn-to-batteries
+duration: 100s
+contract: {lease: 24s}
+regions: [{name: east, devices: 1200, mw: 0.8}, {name: west, devices: 500, mw: 0.1}]
+frequency: {points: [[0s, 50], [2s, 50], [2.5s, 49.75], [6s, 49.75], [6.5s, 50], [32s, 50], [32.5s, 49.6], [38s, 49.6], [38.5s, 50]]}
+amendments: [{at: 14s, mw: {east: 0.4, west: %v}, products: {east: nordic-fcr-d-up}}]`, west)), crash)
+}
