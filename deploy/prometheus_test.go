@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"prearm/api/client"
@@ -45,12 +46,25 @@ func TestARealPrometheusWatchesARealCluster(t *testing.T) {
 	kill(5)
 	server.awaitAlerts(t, "NodeUnreachable")
 	kill(4)
+	server.awaitAlerts(t, "NoSpareNode", "NodeUnreachable")
+	startWithHungDisk(t, demo, 4) // it answers, so the others take their pledges back, but it can vouch for nobody
 	server.awaitAlerts(t, "NoSpareNode", "NodeUnreachable", "RestartWouldWait")
+	kill(4)
 	kill(3)
 	server.awaitAlerts(t, "ContractShort", "MeterSilent", "NoLeader", "NodeUnreachable", "RegionShort")
 	kill(2)
 	kill(1)
 	server.awaitAlerts(t, "NotScraped")
+}
+
+// startWithHungDisk starts a node that never finishes reading its log, since one of the files is a pipe.
+func startWithHungDisk(t *testing.T, demo clitest.Demo, node int) {
+	logs, err := filepath.Glob(filepath.Join(filepath.Dir(demo.Profile), "..", "*", "data", "raft", "log"))
+	if len(logs) < node {
+		t.Fatalf("the nodes' logs are %v: %v", logs, err)
+	}
+	check(t, syscall.Mkfifo(filepath.Join(logs[node-1], "000000000000.wal"), 0o600))
+	call(t, demo, http.MethodPost, fmt.Sprintf("/demo/nodes/%d/start", node))
 }
 
 func panelQueries(t *testing.T, dashboard string) (queries []string) {
