@@ -108,3 +108,57 @@ With 240 orders for each shard that alone is 17 s. The command itself takes 35 t
 
 A restart cannot take under 1.1 s, since a replica stays silent until any vote that it gave has lapsed. The rest is replaying the log, and touching 730 bytes a home for the first time. Reading the snapshots during that silence was not tried.
 Excluding a home still settles every shard.
+
+## The third round
+
+**Five times faster is missed again** for enrolling, a restart and excluding a home. With its pairing, enrolling takes longer than at 7561ec7a. A restore is faster than it was there.
+
+2.4 million homes. The two builds ran side by side on a quiet EPYC, with 16 cores each for five nodes and the command. There were three runs, and the halves were swapped for the second. In seconds:
+
+| | 7561ec7a | e757fcf1 | times faster |
+|---|---|---|---|
+| enrol | 82, 78, 81 | 37, 34, 38 | 2.2 |
+| then pairing, less the 4 s that show it has ended | none | 59, 55, 59 | with that, 0.85 |
+| restart | 4.1, 3.7, 3.7 | 2.5, 2.5, 2.5 | 1.5 |
+| refill an empty node | 9.7, 10.1, 9.8 | 3.1, 3.2, 3.1 | 3.2 |
+| backup | 5.0, 5.1, 5.3 | 4.1, 4.6, 4.3 | 1.2 |
+| restore, with no event | 3.0, 3.2 | 2.2, 2.8 | 1.3 |
+| then start; until enrolment works | 6.1, 6.5; 29, 30 | 4.0, 3.8; 6.3, 6.1 | 1.6; 4.8 |
+| a page of 100; of 10,000; a search; the newest | | at most 0.05; 0.41; 0.05; 0.04 | |
+| *only the third run had an event:* | | | |
+| settle | 4.7 | 1.4 | 3.3 |
+| exclude one home | 4.2 | 1.4 | 3.0 |
+| backup; restore | 7.2; 6.3 | 6.8; 3.7 | 1.1; 1.7 |
+
+The restarts had no event to replay, and the machine's memory had been touched beforehand. So both builds are quicker than in the second round, whose ratios were 2.0 for enrolling and 1.1 for a restart.
+
+### Rooflines
+
+| job | the aim | processor time | least on 16 cores | |
+|---|---|---|---|---|
+| enrol | 16 s | 343 to 369 s | 22 s | The bytes alone, 1.7 GB of credentials, would take about 2 s. JSON and first touching five copies of each home take most of the rest |
+| pairing | | 786 to 854 s | 38 s | 12 million X25519 at 51 µs. That alone is over twice the aim. On five machines of 16 cores it would be 8 s |
+| restart | 0.75 s | 20 s | 1.1 s of silence | The aim is below what promise 6 allows. Replaying the log takes the other 1.3 s, and must wait for a leader to say what is committed |
+| exclude | 0.84 s | 16 s | 1.0 s | It settles every shard again |
+| restore | | 23 s | 1.5 s | It writes five copies of the backup |
+
+### Each change
+
+Processor time is from 240,000 homes on three busy cores, one run each.
+
+| change | gain by itself |
+|---|---|
+| enrolments that wait for one shard share a receipt; the command writes credentials as they come, where it had rounds | not timed apart, and at most the step from 2.0 to 2.2 |
+| applicants are relayed as CBOR, and members sent as a snapshot has them | with the next, the nodes took 14.6 s to enrol, from 16.7. Claiming names after a restore took 2.9 s, from 8.0 |
+| the register is searched by interpolation | 0.28 s, from 0.54 |
+| the client decodes long answers with segmentio's JSON | 3.8 µs a credential, from 14.8. Go's coming library took 7.3 |
+| [the disk is read during the quiet start](bugs/N281-the-quiet-start-began-late.md) | most of the restart's gain, since its processor time is the same |
+| a restore writes four groups at once, reads a frame in one piece, and decodes each history once | from 1.9 times slower than 7561ec7a in the first round to 1.7 times faster, with that round's untimed change |
+
+**Wrong guess:** that waiting for receipts was what kept enrolling from five times. With it gone, the cores were still two thirds busy, and the work itself was too much.
+
+**Not built.**
+
+- The faster JSON on the nodes, which would save about 10 µs a home of 145. It uses unsafe code, and they read what anyone with a token sends.
+- Keeping each shard's part of the last revision, so that an exclusion settles one shard. A live meter changes a revision's inputs all the time, and an exclusion comes days later. It would gain in this benchmark, and seldom in service.
+- Saving the commit index, so that a node could replay during its silence. It would gain about a second.

@@ -32,3 +32,16 @@ A state that is read from a snapshot may have other positions, so it gets a tabl
 - That the pass which looks for homes that have checked in was cheap. It read every waiting home five times a second: 25 s of the nodes' 589 at 2.4 million. A shard where nobody holds a plan is now skipped.
 - That a second without an order ends an enrolment. On starved nodes it did not, and a quarter of their time went on pairing.
 - That three seconds would do for every enrolment. A few homes that reported two seconds after theirs were then unpaired, and N60's test failed.
+
+## A faster X25519, after all
+
+At 2.4 million homes, pairing takes [longer than enrolling](operators-jobs.md#the-third-round). So we built the first option, two ways.
+
+| µs a key | the standard library | the other | |
+|---|---|---|---|
+| eight ladders at once in AVX-512 IFMA, on a crowded Xeon | 111, 90, 109 | 20, 21, 22 | `experiments/ladder`. Not chosen: it is our own cryptography in assembly, and the EPYC on which we time large fleets lacks the instructions |
+| CIRCL, the median of 5,000 taken in turn | 56 | 44 | `variants/circl.patch`. Not chosen: its makers have deprecated the package |
+
+The earlier finding that CIRCL gains nothing probably came of timing the two one after the other, on a busy machine.
+
+A shard in which no home holds a plan is now paired on all of a node's cores, and not half. That should halve the wait on a machine of its own. It was not measured, since five nodes on one machine fill it either way.

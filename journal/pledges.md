@@ -52,6 +52,8 @@ At first a replica waited 5 s, so that brief cuts would bind nobody. A restart 1
 
 We chose the second. It gives up a window of under 0.1 s after a brief cut, and gains one of 4.5 s just when a failover is likeliest to crash a node.
 
+**What we had not foreseen:** on slow links, seats now pledge when nothing is down, and [did so in a ring](bugs/N270-pledges-in-a-ring.md). The 5 s had hidden that bug.
+
 **Why not zero.** Two nodes that have been silent for a moment cannot be told from two that are slow. Until then any three must be able to commit, so [N14's proof](bugs/N14-two-failures-while-a-seat-moves.md) holds. Two ways round it were weighed again, and not built:
 
 - Commit only once a fourth seat has *received* the entry, unless pledged. Every commit would wait for the farther site, and each site's loss would stall all groups for 0.5 s.

@@ -88,3 +88,13 @@ The aim is met for a restart by [pledging sooner](pledges.md#how-soon-to-pledge)
   Promise 5 leaves 5% for anything granted before that. So 97% can be reported no sooner than a lease and the takers' check-ins. Only shorter plans in calm would change that, and they would shorten every outage that the homes ride out.
 - **The cover.** `cover_percent` is a term of the contract: how far a region may go above the share that was sold for it. With 32% of the regions stopped, the rest give 68% × 1.25 = 85%.
   A larger default would put power where the operator never sold it, in contracts that are already stored.
+
+On nine real nodes with 6,000 homes and a lease of 30 s, one run each, with every promise kept:
+
+| the node restarts | under 97% was reported for |
+|---|---|
+| 1 s after a site is paused, under the default cover | 2.4 s. The true reserve never fell under 101% |
+| 1 s after a site is killed | 2.2 s, where it was 38.5 s |
+| together with the site, under a cover of 100% | 38.5 s |
+
+`site-and-restart.yaml` now plays the last two.
