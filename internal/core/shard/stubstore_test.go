@@ -134,8 +134,10 @@ func BenchmarkStubs(b *testing.B) {
 		everyHomeReports(s, event)
 	}
 	fileStubs(s)
+	snapshot := s.Snapshot()
 	for name, work := range map[string]func(){
 		"an event and a tidying": func() { everyHomeReports(s, 50); fileStubs(s) },
+		"a restore":              func() { _, _ = Restore(snapshot) },
 		"a whole snapshot":       func() { s.Snapshot() },
 		"a streamed snapshot":    func() { s.StreamSnapshot(func([]byte) {}) },
 	} {
