@@ -55,3 +55,8 @@ The `energy` examples that we read, in the second row, were a false alarm of the
 
 [A model in virtual time](lost-site.md) showed that it was a collapse, and its cure takes 9 to 12 s there. But the model has no processor, no TCP and no tunnel.
 **Does the cure hold on the machines? And where do a node's cores and its bytes go, in a calm that has no pair keys left to derive?** One run of `busy-site-loss` answers both, since it begins with two plain storms.
+
+It held. At 59f6bcde the storms took 6.8, 6.6, **10.8, 9.4, 10.9**, 9.2 and 6.9 s. Every promise was kept, though several machines lost a tenth to a third of their processor. One survivor had half as many homes as the others, which has since been mended.
+Calm took 0.48 cores a node, and over a third of that went by calls, syncs and waking threads.
+
+**Is a lost site now within 10 s? And how much of calm would fewer calls and syncs spare?** Seven nodes that share a few cores batch by themselves, so one machine cannot say.
