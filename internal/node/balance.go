@@ -23,6 +23,8 @@ const (
 	balanceInterval = 2 * time.Second
 	// moveHomesInterval is the least time between two moves: about what homes take to hear of one.
 	moveHomesInterval = 20 * time.Second
+	// slackTrips bounds the slack, in round trips to most other nodes. So no storm excuses one that is silent while they answer.
+	slackTrips = 5
 	// recountInterval is how often a node adds up the homes by which it paces a storm.
 	recountInterval = time.Second
 )
@@ -89,7 +91,7 @@ func (n *Node) crowded() bool {
 // slack returns how long homes' packets may now hold up a round trip to another node.
 func (n *Node) slack() time.Duration {
 	if g := n.openedGateway.Load(); g != nil {
-		return g.Slack()
+		return min(g.Slack(), slackTrips*n.host.RoundTrip())
 	}
 	return 0
 }

@@ -31,6 +31,7 @@ type Host struct {
 	wellConnectedAt atomic.Uint64 // a tick: see links.go
 	disk            diskGauge
 	strain          strainGauge
+	roundTrip       atomic.Int64
 	calm            atomic.Bool // all of its logs have grown slowly for calmWait
 	fatal           sync.Once
 	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time

@@ -1,6 +1,9 @@
 package multiraft
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A leader is replaced as soon as it is late, since a needless election costs little. Homes are moved, and
 // their resends served twice, only if a node is gone: in a storm every node may be late.
@@ -64,4 +67,23 @@ func (h *Host) AbsentPeers() (absent []NodeID) {
 	}
 	slices.Sort(absent)
 	return absent
+}
+
+// RoundTrip returns how long the quicker half of the peers now take to answer a probe. A dead minority does not lengthen it.
+func (h *Host) RoundTrip() time.Duration { return time.Duration(h.roundTrip.Load()) }
+
+// noteRoundTrip runs at every tick. The caller holds h.mu.
+func (h *Host) noteRoundTrip() {
+	trips := []time.Duration{0} // its own
+	for _, p := range h.peers {
+		switch {
+		case !p.presence.there:
+		case p.asked:
+			trips = append(trips, max(p.took, time.Since(p.askedAt)))
+		default:
+			trips = append(trips, p.took)
+		}
+	}
+	slices.Sort(trips)
+	h.roundTrip.Store(int64(trips[len(trips)/2]))
 }

@@ -45,7 +45,9 @@ type peer struct {
 	answeredAt uint64 // repliedAt, or a later tick at which it owed no answer
 	repliedAt  uint64 // the tick of its last answer, and so of the probeReply
 	asked      bool   // a probe of it is in flight
-	doubtedAt  uint64 // the tick at which it was last reported for being late
+	askedAt    time.Time
+	took       time.Duration // the last probe that was answered
+	doubtedAt  uint64        // the tick at which it was last reported for being late
 	probeReply
 	presence presence
 	hasNews  bool     // our own claims have changed, and it should ask for them now
@@ -117,6 +119,7 @@ func (h *Host) probePeers() {
 	if h.disk.stalled.Load() >= int64(alertStall) {
 		h.rota.alertUntil = now + alertTicks
 	}
+	h.noteRoundTrip()
 	slack := uint64(h.Slack() / probeInterval)
 	watched, inTurn := h.rota.choose(ring)
 	for _, id := range ring {
@@ -177,6 +180,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 			request = wire.Uint(request, node)
 		}
 		p.hasNews, p.doubted, p.asked = false, nil, true
+		p.askedAt = time.Now()
 		h.mu.Unlock()
 
 		answer, err := h.probe(ctx, id, request)
@@ -187,6 +191,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		p.note(err == nil, h.ticks.Load())
 		p.probeReply = answer
 		if err == nil {
+			p.took = time.Since(p.askedAt)
 			p.presence.note(answer.sees, h.ticks.Load())
 		} else if !errors.Is(err, context.DeadlineExceeded) {
 			p.presence.end()

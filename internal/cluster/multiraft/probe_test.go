@@ -1,6 +1,9 @@
 package multiraft
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // A node that was down when a request was first sent does not have it, so no resend may be left to it.
 func TestAPeerIsWellOnlyOnceItHasBeenUpForAWhile(t *testing.T) {
@@ -33,4 +36,16 @@ func TestAPeerIsAbsentUntilItHasBeenBackForAWhile(t *testing.T) {
 	expect(1, "when it is just back")
 	h.ticks.Store(wellPeerTicks)
 	expect(0, "in the end")
+}
+
+func TestOnlyAMajoritysSilenceLengthensTheRoundTrip(t *testing.T) {
+	for silent, long := range map[NodeID]bool{3: false, 4: true} {
+		h := &Host{peers: map[NodeID]*peer{}}
+		for id := range NodeID(6) {
+			h.peers[id] = &peer{presence: presence{there: true}, took: time.Millisecond, asked: id < silent, askedAt: time.Now().Add(-time.Minute)}
+		}
+		if h.noteRoundTrip(); (h.RoundTrip() > time.Millisecond) != long {
+			t.Errorf("with %d of 6 peers silent, the round trip is %v", silent, h.RoundTrip())
+		}
+	}
 }

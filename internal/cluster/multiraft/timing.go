@@ -30,8 +30,8 @@ const (
 	probeTimeout  = time.Second
 	// lostPeerTicks without an answer, or 0.5 s, and a node counts as down.
 	lostPeerTicks = 5
-	// After gonePeerTicks, or 3 s, its homes are sent elsewhere, even if its connection still stands.
-	gonePeerTicks = 30
+	// After gonePeerTicks, or 1.5 s, its homes are sent elsewhere, even if its connection still stands.
+	gonePeerTicks = 15
 	// A peer is steady if it has been up for steadyPeerTicks, or 1.2 s, and has answered in
 	// the last recentAnswerTicks. By the first, every node has had time to see that it is
 	// back: a probe that was lost takes 1 s to fail. The second is well short of 0.5 s.
