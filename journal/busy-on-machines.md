@@ -60,3 +60,8 @@ It held. At 59f6bcde the storms took 6.8, 6.6, **10.8, 9.4, 10.9**, 9.2 and 6.9 
 Calm took 0.48 cores a node, and over a third of that went by calls, syncs and waking threads.
 
 **Is a lost site now within 10 s? And how much of calm would fewer calls and syncs spare?** Seven nodes that share a few cores batch by themselves, so one machine cannot say.
+
+At 0d916422 they took 6.6, 6.4, **10.3, 8.9, 8.8**, 8.2 and 6.7 s, with every promise kept. The four survivors' tunnels were busy throughout the third storm. [Calm](calm.md#a-million-homes) has its own answer.
+
+A killed process closes its connections, but a site that loses power just falls silent. Nodes must then tell silence from [a storm's delay](lost-site.md#slack), by round trips that only real TCP can show.
+**Does a silent site cost more than a killed one, and do plain storms still pass with no election?**
