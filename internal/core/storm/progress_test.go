@@ -46,3 +46,12 @@ func TestAStormsSlowStartLengthensNoDelay(t *testing.T) {
 		t.Errorf("the first homes would wait %v for a gateway that may die, and not %v", got, n.ResendDelay(0))
 	}
 }
+
+// With waits of 4 s, a home whose first gateways were dead let a lease of 24 s end.
+func TestAStormThatWasHeldUpNamesNoDelayThatAShortLeaseCannotAfford(t *testing.T) {
+	n := Node{Machine: Machine{Cores: 1}, Homes: 100, Mean: 100}
+	told := play(new(Progress), n, 100, 4*time.Second, unit.Instant(time.Minute))
+	if short, usual := n.WithinLease(told, 24*time.Second), n.WithinLease(told, 2*time.Minute); told < 3*time.Second || short != 2*time.Second || usual != told {
+		t.Errorf("%v becomes %v under a short lease, and %v under the usual one", told, short, usual)
+	}
+}

@@ -179,6 +179,18 @@ func (n Node) ResendDelay(took time.Duration) time.Duration {
 	return min(max(expected, measured), maxResendDelay)
 }
 
+// sendsPerLease lets a device try each gateway twice, with time to spare.
+const sendsPerLease = 12
+
+// WithinLease cuts a resend delay that a hold-up has stretched, so that it cannot use up a short lease. A lease
+// of zero is unknown. It leaves what a storm always needs, since earlier resends would only lengthen that.
+func (n Node) WithinLease(delay, lease time.Duration) time.Duration {
+	if lease == 0 || delay <= lease/sendsPerLease {
+		return delay
+	}
+	return min(delay, max(lease/sendsPerLease, n.ResendDelay(0)))
+}
+
 const (
 	// lateWait is the wait at a gateway beyond which a resend is more likely due to a queue than to a
 	// loss, or half of the resend delay if that is longer. Gateways are loaded alike,

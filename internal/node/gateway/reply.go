@@ -98,6 +98,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		reply.Confirm = true // an acknowledgement that is already in the queue leaves the node no idle moment
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
 	}
+	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
