@@ -48,3 +48,9 @@ Every gateway calls every shard once an entry, so the small messages grow with n
 **Chosen:** a millisecond for each group, from 10 to 50. A small cluster keeps its short wait.
 
 **A failed measurement.** At a fifth of `growth` the 20 cores were overloaded, and a slow commit spaced the entries whatever the setting.
+
+## In `busy`
+
+Counters on one node's calls, over the 16 s round a storm, less calm's: 43 MB of appends, 25 MB of check-ins and their answers, and 13 MB of questions to the seat that vouches.
+Those [machines](busy-on-machines.md) carry about 200,000 packets a second, of any size. At a storm's peak 25,000 to 35,000 of them are between nodes. So halving those bytes would gain about 7%, and the options that we know [each spare less](storm-costs.md#the-bytes).
+Needless resends cost as much, and [went first](lost-site.md). A storm's bytes were not cut.

@@ -65,3 +65,6 @@ At 0d916422 they took 6.6, 6.4, **10.3, 8.9, 8.8**, 8.2 and 6.7 s, with every pr
 
 A killed process closes its connections, but a site that loses power just falls silent. Nodes must then tell silence from [a storm's delay](lost-site.md#slack), by round trips that only real TCP can show.
 **Does a silent site cost more than a killed one, and do plain storms still pass with no election?**
+
+With the three nodes frozen, the storms took 6.1, 7.6, **11.6, 14.2, 14.2**, 7.5 and 7.7 s. Every promise was kept. Their 47 groups had new leaders within 2 s, and no storm caused another election.
+The bulk of each storm was as quick as before: the medians were 5.4 to 5.5 s. But in the third, one survivor lost a quarter of its processor to other tenants, and in the next two another lost 40 to 60%. So silence itself costs at most 1.3 s.

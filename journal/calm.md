@@ -160,3 +160,24 @@ Each of these saved a little of a machine that is idle anyway, since nodes are s
 | Tickers in step, and skipped heartbeats | 0.13 cores at 120,000 devices | the library was told of answers that never came, and a cut-off leader stepped down 500 ms later |
 
 The common beat, the sockets and the mesh's yield stay, since storms use them too.
+
+## A million homes
+
+`busy` has a target of 0.3 cores for a calm node. On [separate machines](busy-on-machines.md) it takes **0.42**, with an observer that reads the reserve five times a second. The profile is flat.
+Applying is 16%, the gateway 23%, the scheduler 11%, the mesh's reads and writes 9%, syncs 6%, comparing states 4% and the collector 4%.
+
+**A wrong reading.** We had counted 20,000 TCP segments a second from a calm node. That counter includes the machine's tunnel, which carries the homes' datagrams over TCP. A node's own packets to and from its peers are about 3,000 a second.
+It writes 1.26 MB to them: 0.80 of log, 0.24 of check-ins, and 0.17 of shards' summaries. The summaries were 0.31 until they lost their fields' names.
+
+Separate runs differ by more than any cure gains. So one cluster switched designs every 8 s (`experiments/variants/calm.patch`). These are the median node's cores in each turn.
+
+| | cores | calls of appends a second | writes a second |
+|---|---|---|---|
+| as shipped | 0.42, 0.41, 0.41 | 135 | 510 |
+| calls and syncs gather for 3 ms | 0.43, 0.41, 0.47 | 92 | 487 |
+| and a commit is announced with the next entry | 0.39, 0.35, 0.41 | 49 | 377 |
+| those two, and one thread | 0.33, 0.41, 0.37 | 52 | 352 |
+| those two, and a beat of 400 ms | 0.37, 0.33, 0.30, 0.37 | 28 | 334 |
+
+**None is kept.** We had expected a third of the calls to spare a fifth of the CPU. It spared 8%, which is near the noise, and it delays every commit. The slow beat doubles the wait for a reading, and still misses.
+Most of what is left goes by renewals, of which a node serves 7,000 a second and applies 36,000.
