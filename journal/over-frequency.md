@@ -47,6 +47,7 @@ A shard that chose a product for each home would follow the auction with no move
 - Of measured homes, which are slower, 600 could arm only 0.26 MW downwards.
 - As processes, with two clusters and one emulated inverter under `nordic-fcr-d-up-static`: a rise that came while the dip's response was easing down took the inverter from −2.1 kW to −0.6 kW. It was settled with no error.
 - [The guide](../docs/guides/both-sides.md) is a test: two running clusters and one agent, with 2 kW left under the import limit and 3 kW sold each way. The inverter never drew over 2 kW, and each cluster settled only its own event.
+- `prearm prequalify dynamic` played all eight tests to `prearm dev` and that agent, in 54 minutes, while the battery was armed upwards too. At 2 kW it passed rules 1 to 4 and 8 to 10.
 - In Chromium the high side's pages were right but for the words *nadir* and *dip*. `device show` gave every product's plan the frequencies of `static` or `droop`. Those are mended.
 
 No real inverter has been asked to charge. The simulator plays one fleet at a time, so the sum of two responses is tested only in the agent.

@@ -43,4 +43,5 @@ A second reader saw 54% as static and droop were swapped. These are the least th
 | **and keeps that share until the swap is over** | 90, 94, **98%** | 93, 95, **98%** | 91, 84, **97%** |
 
 Waiting alone only put the dip off. The planner saw a shard far over its small target, so it turned homes at a fraction of their shares, and in the third row cut them again at their next check-in.
+It does nothing for [a swap in a dip](bugs/C291-a-swap-in-a-dip-loses-the-reserve.md), which we then learnt that the reader's was.
 The swap takes 23 s in place of 12. Homes stop waiting with half a lease left, so that the change ends in time, and the run that fell to 84% had reached that. The old plans are another product than the one sold, so that is a reserve for the grid, and not for the buyer.
