@@ -11,6 +11,7 @@ def figure(name; f): select(. != null and . != 0) | "\(name) \(f)";
   "unfinished \(.storms | map(.unfinished) | add)",
   "sent \(.storms | map(.packets_per_device.sent) | max)",
   "lag \(.host_lag_ms_max | seconds)",
+  (.host_queue_ms_max | figure("queue"; seconds)),
   (.waits_count | figure("counts"; .)),
   (.lapsed_devices | figure("lapsed"; .)),
   ($cost.storms // [$cost.storm_cpu_us_per_device // empty | {cpu_us_per_device: ., peak_rss_mb: $cost.peak_rss_mb}] | select(.[0].cpu_us_per_device > 0)

@@ -58,6 +58,6 @@ func measureIdealRun(cmd *cobra.Command, out run.Folder) error {
 		return err
 	}
 	summary.Print(cmd.OutOrStdout())
-	printWaits(cmd, summary.Storms, summary.HostLagMSMax)
+	printWaits(cmd, summary.Storms, summary.HostLagMSMax, summary.HostQueueMSMax)
 	return nil
 }

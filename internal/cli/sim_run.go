@@ -172,7 +172,7 @@ func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "the report is", out.Report())
 	summary.Print(cmd.OutOrStdout())
-	printWaits(cmd, summary.Storms, summary.HostLagMSMax)
+	printWaits(cmd, summary.Storms, summary.HostLagMSMax, summary.HostQueueMSMax)
 	if !summary.Kept() {
 		return command.Broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
 	}
@@ -182,7 +182,10 @@ func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 	return nil
 }
 
-func printWaits(cmd *cobra.Command, storms []check.Storm, hostLagMS float64) {
+func printWaits(cmd *cobra.Command, storms []check.Storm, hostLagMS, hostQueueMS float64) {
+	if hostQueueMS >= 1000 {
+		fmt.Fprintf(cmd.OutOrStdout(), "Packets or writes queued in a host for up to %.1f s, which counts in the waits.\n", hostQueueMS/1000)
+	}
 	for _, storm := range storms {
 		fmt.Fprintf(cmd.OutOrStdout(), "host lag %.0f ms, unfinished %d, wait p50 %s p99 %s max %s\n",
 			hostLagMS, storm.Unfinished, inMillis(storm.WaitMS.P50), inMillis(storm.WaitMS.P99), inMillis(storm.WaitMS.Max))

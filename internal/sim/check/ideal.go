@@ -17,6 +17,8 @@ type IdealSummary struct {
 	Devices      int     `json:"devices"`
 	Storms       []Storm `json:"storms"`
 	HostLagMSMax float64 `json:"host_lag_ms_max"`
+	// HostQueueMSMax is the longest that a packet or a write waited in a host.
+	HostQueueMSMax float64 `json:"host_queue_ms_max,omitempty"`
 }
 
 // MeasureIdeal measures the waits as Judge does, and judges nothing.
@@ -37,7 +39,7 @@ func MeasureIdeal(folder history.Folder) (*IdealSummary, error) {
 	if f.findings, err = judgeLanes(folder, w, f.totals, (*device).measureOnlyWaits); err != nil {
 		return nil, err
 	}
-	s := &IdealSummary{Name: w.Name, Ideal: true, Storms: f.allStorms(), HostLagMSMax: w.hostLag()}
+	s := &IdealSummary{Name: w.Name, Ideal: true, Storms: f.allStorms(), HostLagMSMax: w.hostLag(), HostQueueMSMax: w.hostQueue()}
 	for _, region := range w.Regions {
 		s.Devices += region.Devices
 	}

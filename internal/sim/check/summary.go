@@ -61,6 +61,8 @@ type Summary struct {
 
 	Nodes        []Node  `json:"nodes"`
 	HostLagMSMax float64 `json:"host_lag_ms_max"`
+	// HostQueueMSMax is the longest that a packet or a write waited in a host.
+	HostQueueMSMax float64 `json:"host_queue_ms_max,omitempty"`
 
 	Series Series `json:"-"`
 }

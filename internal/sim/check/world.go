@@ -151,6 +151,13 @@ func (w *world) hostLag() (lag float64) {
 	return lag
 }
 
+func (w *world) hostQueue() (ms float64) {
+	for _, host := range w.hosts {
+		ms = max(ms, float64(millis(host.Queued)))
+	}
+	return ms
+}
+
 func (w *world) region(name string) (int, error) {
 	i := slices.IndexFunc(w.Regions, func(r history.Region) bool { return r.Name == name })
 	if i < 0 {

@@ -157,6 +157,8 @@ type Host struct {
 	GivesNotes bool `json:"gives_notes,omitempty"`
 	// Lag is the most that it ran behind true time, from Zero on.
 	Lag time.Duration `json:"lag_ns"`
+	// Queued is the longest that a packet or a write waited in the host. No promise allows for it.
+	Queued time.Duration `json:"queued_ns,omitempty"`
 	// Offset is the host's clock minus the runner's, give or take Uncertainty. Both are zero on the
 	// runner's machine.
 	Offset      time.Duration `json:"offset_ns"`

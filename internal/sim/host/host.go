@@ -230,7 +230,10 @@ func (h *Host) Close() error {
 	if err != nil || h.config.History == nil {
 		return err
 	}
-	return history.WriteHost(h.config.History, history.Host{Index: h.config.Number(), Late: h.config.Step > 0, Lanes: len(h.lanes), GivesNotes: true, Lag: h.Stats().Lag})
+	stats := h.Stats()
+	return history.WriteHost(h.config.History, history.Host{
+		Index: h.config.Number(), Late: h.config.Step > 0, Lanes: len(h.lanes), GivesNotes: true, Lag: stats.Lag, Queued: stats.Queued,
+	})
 }
 
 func (h *Host) closeLanes() (err error) {
@@ -254,6 +257,8 @@ type Stats struct {
 	Newer uint64
 	// Lag is the longest delay in taking any reading, from time zero on.
 	Lag time.Duration
+	// Queued is the longest that a write has taken since then, or that a packet has overstayed in the network model.
+	Queued time.Duration
 }
 
 // Stats returns the totals as of each lane's last burst of work.
@@ -270,6 +275,7 @@ func (h *Host) Stats() (total Stats) {
 		total.Hellos += s.Hellos
 		total.Newer += s.Newer
 		total.Shed += s.Shed
+		total.Queued = max(total.Queued, s.Queued)
 		total.Lag = max(total.Lag, s.Lag)
 	}
 	return total

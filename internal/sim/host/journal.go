@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/device"
+	"prearm/internal/sim/history"
 )
 
 // A Disk is the one file that stands in for the flash memory of all of a host's devices.
@@ -32,7 +33,8 @@ type journal struct {
 type batch struct {
 	data   []byte
 	writes []write
-	offset int64 // of data on the disk, once written
+	offset int64        // of data on the disk, once written
+	began  history.Time // of its first write
 	done   chan struct{}
 }
 

@@ -269,7 +269,17 @@ func (l *lane) confirmWrites() {
 			l.serve(s)
 		}
 	}
+	if n > 0 {
+		l.noteQueued(l.flushing.began)
+	}
 	l.synced = l.synced[n:]
+}
+
+// noteQueued counts work that has been waiting for the lane. Readings go first, so Stats.Lag does not show it.
+func (l *lane) noteQueued(since history.Time) {
+	if zero := l.world.zero; zero != 0 && since >= zero {
+		l.stats.Queued = max(l.stats.Queued, l.now.Sub(since))
+	}
 }
 
 // flush sends the queued packets, hands the queued writes to the journal, and publishes the lane's Stats.

@@ -119,13 +119,14 @@ func (l *lane) launch(f flight) {
 func (l *lane) land() int {
 	for n := range burst {
 		f, ok := l.network.land(l.now)
-		switch {
-		case !ok:
+		if !ok {
 			return n
-		case f.inbound:
+		}
+		l.noteQueued(f.lands)
+		if f.inbound {
 			warm(0, 1, func(int) *site { return &l.sites[f.site] })
 			l.deliver(f)
-		default:
+		} else {
 			l.depart(f)
 		}
 	}

@@ -81,21 +81,7 @@ func BenchmarkHome(b *testing.B) {
 	const homes = 30_000
 	played := dip()
 	played.Regions = []scenario.Region{{Name: "all", Devices: homes, MW: 22}}
-	s := &stepped{cluster: newCluster(played), now: 1}
-	s.cluster.clock = s
-	listen := func() (udp.Conn, error) {
-		s.conns = append(s.conns, &heldConn{})
-		return s.conns[len(s.conns)-1], nil
-	}
-	var err error
-	s.Host, err = build(b.Context(), Config{Scenario: played, Count: 1, Enroller: s.cluster, Clock: s, Listen: listen})
-	must(err)
-	for _, l := range s.lanes {
-		for i := range l.sites {
-			site := &l.sites[i]
-			site.client = *handshake.NewClient(&site.keys, handshake.Kept{Directory: s.cluster.keys.Directory, Key: s.cluster.keys.Key(site.id)})
-		}
-	}
+	s := newStepped(b, played)
 	s.play(50, 8*time.Second)
 	var calm, low, storm time.Duration
 	for b.Loop() {
@@ -112,5 +98,41 @@ func BenchmarkHome(b *testing.B) {
 	}
 	for name, spent := range map[string]time.Duration{"µs/calm-s": calm, "µs/dip-s": low, "µs/storm": storm} {
 		b.ReportMetric(float64(spent.Microseconds())/float64(b.N*homes), name)
+	}
+}
+
+func newStepped(tb testing.TB, played *scenario.Scenario) *stepped {
+	s := &stepped{cluster: newCluster(played), now: 1}
+	s.cluster.clock = s
+	listen := func() (udp.Conn, error) {
+		s.conns = append(s.conns, &heldConn{})
+		return s.conns[len(s.conns)-1], nil
+	}
+	var err error
+	s.Host, err = build(tb.Context(), Config{Scenario: played, Count: 1, Enroller: s.cluster, Clock: s, Listen: listen})
+	must(err)
+	for _, l := range s.lanes {
+		for i := range l.sites {
+			site := &l.sites[i]
+			site.client = *handshake.NewClient(&site.keys, handshake.Kept{Directory: s.cluster.keys.Directory, Key: s.cluster.keys.Key(site.id)})
+		}
+	}
+	return s
+}
+
+func TestAHostSaysHowLongPacketsWaitedForIt(t *testing.T) {
+	played := dip()
+	played.Regions = []scenario.Region{{Name: "all", Devices: 100, MW: 0.07}}
+	played.Network = scenario.Network{RTT: time.Second}
+	s := newStepped(t, played)
+	s.SetZero(s.Wall())
+	s.play(50, 2*time.Second)
+	if queued := s.Stats().Queued; queued > 200*time.Millisecond {
+		t.Errorf("a host that kept up says %v", queued)
+	}
+	s.now = s.now.Add(3 * time.Second)
+	s.play(50, time.Second)
+	if queued := s.Stats().Queued; queued < 2500*time.Millisecond || queued > 3200*time.Millisecond {
+		t.Errorf("a host that stalled for 3 s says %v", queued)
 	}
 }
