@@ -19,3 +19,14 @@ and four loose ways to write a sample. All now pass. A garbled confirmation is n
 
 **Recordings.** A time with no zone needs `--zone`, and `01/02/2027` needs `--dates`. Taking the order from a day above 12 was not built: it would read one month's file and refuse the next day's.
 The hour that autumn repeats is placed by the step back in the file, and refused if the file does not show one.
+
+## Small switches
+
+These are off by default. Each choice was made by argument, and none changes the speed of anything.
+
+| switch | what it gains | why on by default lost |
+|---|---|---|
+| the agent's `fixed_gateways` | a home behind a tunnel or a relay stays connected | no home would follow nodes that are added, moved or removed |
+| `token create --save` | no token is copied by hand | making a token for a wall display would replace your own |
+| `demo --stay` | a calm fleet to try commands on | the demo would show no dip |
+| `sim run --keep` | the disks of a run that passed can be studied | they are large, and a run that fails keeps them anyway |

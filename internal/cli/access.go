@@ -68,7 +68,7 @@ func tokenCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&role, "role", "read", "meter, read, operate or administer")
 	cmd.Flags().Float64Var(&days, "days", fleet.TokenLife.Seconds()/secondsInDay, "how long it lasts, up to 366")
 	// --save spares copying the token by hand. It is off because it replaces the profile's own. Turn it on for a token
-	// that is for you.
+	// that is for you. See journal/safe-defaults.md.
 	cmd.Flags().BoolVar(&save, "save", false, "put it in the profile, in place of the token there")
 	roles := cobra.FixedCompletions([]string{"meter", "read", "operate", "administer"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", roles))

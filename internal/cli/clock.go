@@ -80,7 +80,8 @@ out. It replaces the links that it overlaps. A statement that rests on one says 
 	cmd.Flags().Var(&from, "from", "the start of the period, as cluster time showed it")
 	cmd.Flags().Var(&to, "to", "the end of the period, as cluster time showed it")
 	cmd.Flags().DurationVar(&ahead, "ahead", 0, "how far cluster time was ahead, such as 20s or -1h (default 0: it was right)")
-	// --remove takes back a link that was wrong. It is off because the command is for making one. See journal/ties.md.
+	// --remove takes a link back. It is off because the command is for making one. Turn it on if a link was wrong.
+	// See journal/ties.md.
 	cmd.Flags().BoolVar(&link.Remove, "remove", false, "only take away the period's links")
 	cmd.Flags().StringVar(&link.Reason, "reason", "", "how you know, for the audit log")
 	return cmd

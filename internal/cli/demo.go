@@ -45,8 +45,8 @@ console, until Ctrl-C. Otherwise it ends by itself.`,
 	}
 	cmd.Flags().IntVar(&opts.Devices, "devices", demo.SuitableFleet(), "the size of the fleet; 240000 is the whole contract")
 	cmd.Flags().IntVar(&port, "port", 0, "the console's port on this machine (default: any that is free)")
-	// --stay leaves a fleet to try commands on. It is off so that the demo shows a dip and ends. Turn it on for the
-	// tutorial.
+	// --stay leaves a fleet to try commands on. It is off so that the demo shows a dip and ends. Turn it on to explore
+	// the command line or the console. See journal/safe-defaults.md.
 	cmd.Flags().BoolVar(&stay, "stay", false, "trip nothing, and stay up until interrupted")
 	return cmd
 }

@@ -90,14 +90,14 @@ the scenario could not be run or a node crashed.`,
 	// --expect-recovery also catches a fleet that never comes back. It is off because a scenario may end in a fault: turn
 	// it on for one that heals. See journal/simulator.md.
 	flags.BoolVar(&f.recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
-	// --cpu-profile shows where a storm's time goes. It is off because it disturbs the timing, by an amount that was not
-	// measured. Turn it on to explain a figure, not to take one. See journal/cost-behind-the-gateway.md.
+	// --cpu-profile shows where a storm's time goes. It is off because it disturbs the timing.
+	// Turn it on to explain a figure, not to take one. See journal/cost-behind-the-gateway.md.
 	flags.BoolVar(&f.Profile, "cpu-profile", false, "save CPU and heap profiles of every process over the first storm")
 	// --ideal shows what the homes and their network cost by themselves. It is off because no promise is then checked.
-	// Turn it on to learn the floor under a wait. It speeds nothing up, so it has no gain to measure. See
-	// journal/honest-measure.md.
+	// Turn it on to learn the floor under a wait. See journal/honest-measure.md.
 	flags.BoolVar(&f.Ideal, "ideal", false, "play against nodes that answer at once and store nothing, and give only the waits")
 	// --keep leaves the disks to be looked at. It is off because they are large. Turn it on to study a run that passed.
+	// See journal/safe-defaults.md.
 	flags.BoolVar(&f.keep, "keep", false, "keep the nodes' folders even if all went well")
 	return cmd
 }

@@ -52,7 +52,7 @@ One that has restarted shows a token no reserve until it has caught up.`,
 		return nil
 	})
 	// --check lets a monitor act on the exit status. It is off so that a status which was read is a success. Turn it on in
-	// scripts.
+	// scripts. See journal/alarms.md.
 	cmd.Flags().BoolVar(&check, "check", false, "exit with status 1 if there is anything worse than a notice")
 	return cmd
 }

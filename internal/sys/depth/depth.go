@@ -5,7 +5,7 @@
 //	PREARM_AUDIT=1 go test ./...   audit: the long run, with hundreds of seeds
 //
 // The deeper two reach rarer faults, and are off because of the time that they take. CI turns on the first, and
-// scripts/audit the second, before a release. What each finds beyond the one before was not measured: see journal/audits.md.
+// scripts/audit the second, before a release. See journal/audits.md.
 package depth
 
 import (
