@@ -1,6 +1,6 @@
 # Bugs that fault tests found
 
-**Today** this page has each bug in the product or the simulator that a fault test, a drill or a review has found: how it showed, its cause, the fix, and the test that keeps it out.
+**Today** each new bug gets [a page of its own](bugs/README.md). This page has the earlier ones, in the product or the simulator, that a fault test, a drill or a review found: how each showed, its cause, the fix, and the test that keeps it out.
 Each entry describes the code as it was at the time. Failures that are still not explained are in [the audits](audits.md), and the checker's own mistakes are in [its page](checker.md).
 
 ## A node restarted on a full disk hung, and ignored signals

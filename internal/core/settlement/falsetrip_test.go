@@ -7,7 +7,7 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// Promise 10. To a sensor that reads 0.15 Hz high, the deep dip looks just like the shallow one (B270).
+// Promise 10. To a sensor that reads 0.15 Hz high, the deep dip looks just like the shallow one (B272).
 func TestDepthAloneMovesNoReportFromTheEventThatItsDateNames(t *testing.T) {
 	shallow, deep := square{100, 2, 49.75}, square{120, 2, 49.6}
 	around := surroundingsOf(shallow, deep)
