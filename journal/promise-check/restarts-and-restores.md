@@ -48,6 +48,23 @@ In its first run, with seed 8801, both nodes were removed. A backup from the pea
 That run exited with 1, through two mistakes in the new rules. They expected a refusal to exit with 1, and it exits with 2. And the simulator counts a removed node's exit as a crash.
 Its end is now left out of the history, if it ended once and had said why.
 
+## What was added later, and what it found
+
+The documents then gained four promises, and the check followed: a restart a second after a site's loss (119), each home's energy in a month (130), filtered lists during a move (131) and the length of a timed event (132).
+`site` has one more restart, 2 to 3 s after the loss. In `upkeep`, two regions swap products for one block. The other faults that a seed draws are as before.
+
+| line | in | what | since |
+|---|---|---|---|
+| 44 | `grow` | A filtered list lacked a device whose move had begun as the list was made | mended at e757fcf1 |
+| 15 | `products` | A region that turned to a product for batteries, just after a dip, could deliver 85% | mended at e0e5541a |
+| 19 | `site` | One lease of 24 s lapsed. A storm had taken 4 s, so the home was told to wait as long between resends, and two of its gateways were dead | mended at ba3c5c8d |
+| 15 | `upkeep` | A swap that began in a dip took the fleet's reserve to 54%. That is the price of keeping promise 5 in it | **open**, as C291. The check does not excuse it |
+
+**The swap changed the new trial once.** Its five dips were 39 s apart, so some load was always off, and the change of contract outlasted the trial. Line 109 allows that wait, but its rule expects the change to be over at the end.
+The rule was kept, and the trial has four dips, 52 s apart.
+
+**Not traced.** In one `upkeep`, bookings of blocks piled up from the swap on. About one a second was confirmed, and 10,600 tries got 412. No answer was wrong.
+
 ## Still not played
 
 - **124, prequalification.** Neither checker knows of a test's signal, so each would call every response false.
