@@ -75,7 +75,7 @@ So 240,000 homes on 12 cores take at least 0.3 s, and do take 0.6.
 | ask for a home's memory, and what it points to, two visits ahead; keep its fixed part in line; `expireReading` leaves at once | `BenchmarkHome`, three runs side by side: a storm from 17.2–17.8 µs to 12.8–14.0, a second of calm from 4.8–5.3 to 3.3–3.4, one of a dip from 5.4–6.2 to 3.8–4.0 | kept |
 | on loopback, pass datagrams of one size to the kernel together (`UDP_SEGMENT`); the node's socket still gets each alone | sending took 2.0 core-seconds in place of 3.5, of 13 in all. The total and the p99 did not move beyond the noise, in one run each | kept |
 | give each host threads for only its part of the cores | scheduling took 0.6 core-seconds in place of 1.0; p99 0.93 s against 0.98, and the slowest 1.17 against 1.43; one run each | kept |
-| collect garbage at time zero | a collection was 5% of one storm's profile, and has been in none since | kept |
+| collect garbage at time zero | a collection was 5% of one storm's profile, and was not in the next | kept |
 | wake all lanes at the same moments | not measured alone | kept |
 | `madvise` the homes into huge pages | nothing: 11.4 µs against 11.1. We did not confirm that the pages were had | dropped |
 | pad each home to a pair of cache lines | nothing: 13.4–14.3 µs against 12.8–14.0 | dropped |
@@ -83,9 +83,19 @@ So 240,000 homes on 12 cores take at least 0.3 s, and do take 0.6.
 We had expected the prefetching to halve the cost. It does not, since the core then waits in the prefetch itself: a virtual machine fetches only so many cold lines a second.
 It uses the processor's own instruction, where the cure that was dropped above used plain loads.
 
-With all of them, the ideal of `storm-kill` took 0.93 s on 32 cores, and the hosts ran at most 0.06 s late. That is one run, and the old code's run beside it was spoilt by other tenants.
+With all of them, 20,000 homes on one crowded core waited 0.35, 0.47 and 0.45 s against the ideal. In turn with those runs, the old code's waited 0.41, 0.55 and 0.49. The host's CPU fell by 13 to 18%.
+
+The ideal of `storm-kill` took 0.93 s on 32 cores, and the hosts ran at most 0.06 s late. That is one run, and the old code's run beside it was spoilt by other tenants.
 **So the target of 0.8 s still cannot be shown on one machine.** The hosts' cores are full for 0.6 s, and a home whose gateway was killed then waits 0.3 s to resend.
 Only fewer homes a core would change that.
+
+## A queue that the lag did not show
+
+Lag was measured on readings, which go before all other work. In a run with 60,000 homes on about half a core, no home finished its storm, and each sent 29 packets. The lag was 0.72 s, so it looked like a collapse of the nodes.
+But the history showed that replies had waited in the host for 2 s at the median, and up to 9.4 s. Earlier runs on slow hosts may have hidden the same.
+
+`host_queue_ms_max` is the longest that a packet or a write waited. It is kept apart from the lag, because the checker allows for lag, and would have become looser.
+Holding readings back behind packets would have made one figure true, but would break `act` and `owner` in runs that keep them.
 
 ## The ideal's resends
 
