@@ -63,3 +63,16 @@ func TestANodeThatStartsAmongDipsGoesByItsMedianPeer(t *testing.T) {
 		t.Errorf("it takes its rate for %d, with the train %v", got, p.train)
 	}
 }
+
+func TestOneSlowTrainPacesNobody(t *testing.T) {
+	var p Prober
+	for _, rate := range []storm.PacketRate{1000, 6000, 5900} {
+		if got := p.Machine(); got != (storm.Machine{}) {
+			t.Errorf("after %d trains it goes by %+v", len(p.measured), got)
+		}
+		p.note(rate)
+	}
+	if got := p.Machine(); got != (storm.Machine{Packets: 6000}) {
+		t.Errorf("got %+v, want the best rate and no range yet", got)
+	}
+}
