@@ -37,10 +37,10 @@ type Machine struct {
 // every node alike: as much as replicationPart of the mean node's homes do.
 const (
 	packetsPerHome  = 5 // one of them between nodes
-	workPerHome     = 28 * time.Microsecond
+	workPerHome     = 18 * time.Microsecond
 	replicationPart = 0.25
 	// workPerSeat is what a replica of a shard costs over a whole storm, however few homes it has.
-	workPerSeat = 8 * time.Millisecond
+	workPerSeat = 5 * time.Millisecond
 	// usualRate stands in for a rate that is not known.
 	usualRate PacketRate = 600_000
 )
@@ -86,7 +86,7 @@ const (
 	// A beat costs CPU for each seat, and packets for each peer. A node takes one more UrgentInterval, up to mostIntervals, for each
 	// seatsPerInterval on a core, and two at least for manyHomes. The work that this spares outweighs the delay: journal/storm-beat.md.
 	seatsPerInterval, manyHomes = 16, 100_000
-	mostIntervals               = 3
+	mostIntervals               = 4
 	// MinSpan is the least time that a storm lasts after its surge.
 	MinSpan = 2 * time.Second
 	// GatherWait is how long a leader waits for the other gateways' batches.

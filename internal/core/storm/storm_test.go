@@ -82,7 +82,7 @@ func TestOnlyACrowdedNodeSkipsBeats(t *testing.T) {
 		even(48_000, 4, 0):                      UrgentInterval,
 		even(48_000, 1, 0):                      UrgentInterval,
 		{Machine: Machine{Cores: 4}, Seats: 72}: 2 * UrgentInterval,
-		{Machine: Machine{Cores: 1}, Seats: 72}: 3 * UrgentInterval,
+		{Machine: Machine{Cores: 1}, Seats: 72}: 4 * UrgentInterval,
 		even(160_000, 4, 0):                     2 * UrgentInterval,
 		even(1000, 0, 0):                        UrgentInterval,
 	} {
