@@ -27,8 +27,8 @@ So the two want opposite changes, though they have about as many homes a core. T
 
 ## The end of a storm
 
-Each report kept its shard on the quick beat for 2 s more. On a poor network the last homes report 10 s late. So at 40 ms the nodes used 1.1 to 1.2 cores for some 4 s after everything was applied, against 0.8 in calm.
-A storm now lasts only while a fiftieth of a gateway's homes report or acknowledge in a second, and for the same span after that. In four later runs those seconds took 0.75 to 0.95 cores. That spares about 4 µs a report.
+Each report kept its shard on the quick beat for 2 s more. On a poor network the last homes report 10 s late. So at 40 ms the nodes used 1.0 and 1.15 cores in the 4 s after everything was applied, in two runs, against 0.8 in calm.
+A storm now lasts only while a fiftieth of a gateway's homes report or acknowledge in a second, and for the same span after that. In four later runs those seconds took 0.75 to 1.0 cores. That spares about 3 µs a report.
 A straggler waits for calm's beat, which costs it up to 0.3 s. One home of a large fleet can no longer keep a node in a storm.
 
 ## The first resend
