@@ -84,7 +84,7 @@ func (c *cluster) run(args string) error {
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("prearm %s: %w: %s", args, err, chatter.Bytes()[max(chatter.Len()-500, 0):])
 	}
-	c.peak = cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss << 10
+	c.peak = int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss) << 10 //nolint:unconvert // it has 32 bits on some processors
 	c.used += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	return nil
 }
