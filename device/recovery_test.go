@@ -57,7 +57,7 @@ func (h *served) commit(e shard.Entry) shard.Outcome {
 // ask serves one request as a gateway would, and reports whether it is answered.
 func (h *served) ask(q checkin.Request) (reply checkin.Reply, answered bool) {
 	out := h.commit(shard.Entry{CheckIns: shard.Batch{}.Append(h.id, q.Append(nil))})
-	must(shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
+	must(shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
 		kept := *r
 		kept.Power = append([]checkin.Breakpoint(nil), r.Power...)
 		if kept.Partial {

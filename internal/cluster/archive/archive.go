@@ -1,7 +1,7 @@
 // Package archive keeps a node's saved reports on disk, for years.
 //
-// History is a sequence of opaque blocks, at most one for each entry of a
-// group's log, and can be looked up by the minutes that a block concerns. It is
+// History is a sequence of opaque deposits, at most one for each entry of a
+// group's log, and can be looked up by the minutes that a deposit concerns. It is
 // no part of a snapshot, so it is written once, and is never all in memory.
 package archive
 
@@ -27,7 +27,7 @@ type Archive struct {
 	db    *pebble.DB
 	dir   string
 	fatal func(error)
-	// broken is the first failure. It is for good: a block may be missing, so
+	// broken is the first failure. It is for good: a deposit may be missing, so
 	// no later Sync may succeed and let the log that holds it be cut.
 	broken atomic.Pointer[error]
 	broke  chan struct{} // closed once broken is set
@@ -57,7 +57,7 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	}
 	// Reports are packed already.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Blocks go into files of their own, which compactions do not rewrite.
+	// Deposits go into files of their own, which compactions do not rewrite.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100,
@@ -78,7 +78,7 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	return a, nil
 }
 
-// checkBlobFiles fails if a file of blocks is gone. Pebble would open without it, and panic at the first read.
+// checkBlobFiles fails if a file of deposits is gone. Pebble would open without it, and panic at the first read.
 func (a *Archive) checkBlobFiles(fs vfs.FS) error {
 	for file := range a.db.DebugCurrentVersion().BlobFiles.All() {
 		_, err := fs.Stat(fs.PathJoin(a.dir, file.Physical.FileNum.String()+".blob"))
@@ -90,7 +90,7 @@ func (a *Archive) checkBlobFiles(fs vfs.FS) error {
 	return nil
 }
 
-// verify loads the mark of every shelf and counts its blocks, which reads only their keys.
+// verify loads the mark of every shelf and counts its deposits, which reads only their keys.
 func (a *Archive) verify() error {
 	it, err := a.db.NewIter(nil)
 	if err != nil {

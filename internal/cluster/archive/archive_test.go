@@ -31,13 +31,13 @@ func open(t testing.TB, fs vfs.FS, dir string) (*Archive, chan error) {
 	return a, fatal
 }
 
-func block(index uint64) []byte { return fmt.Append(nil, "block ", index) }
+func deposit(index uint64) []byte { return fmt.Append(nil, "deposit ", index) }
 
 func scan(t *testing.T, s *Shelf, from, to int64, through uint64) (indexes []uint64) {
 	t.Helper()
 	check(t, s.Scan(from, to, through, func(index uint64, b []byte) error {
-		if string(b) != string(block(index)) {
-			t.Errorf("block %d reads %q", index, b)
+		if string(b) != string(deposit(index)) {
+			t.Errorf("deposit %d reads %q", index, b)
 		}
 		indexes = append(indexes, index)
 		return nil
@@ -54,7 +54,7 @@ func TestScanAgreesWithAPlainSearch(t *testing.T) {
 			minutes[index] = append(minutes[index], r.Int64N(40)-10)
 		}
 		for range 2 { // as a replay does
-			check(t, a.Shelf(2).Put(index, block(index), minutes[index]))
+			check(t, a.Shelf(2).Put(index, deposit(index), minutes[index]))
 		}
 		check(t, errors.Join(a.Shelf(1).Put(index, nil, []int64{0}), a.Shelf(3).Put(index, nil, []int64{0})))
 	}
@@ -72,15 +72,15 @@ func TestScanAgreesWithAPlainSearch(t *testing.T) {
 		}
 	}
 	count := 0
-	check(t, a.Shelf(2).Blocks(10, math.MaxUint64, func(b Block) error {
+	check(t, a.Shelf(2).Deposits(10, math.MaxUint64, func(b Deposit) error {
 		count++
 		if !slices.Equal(b.Minutes, minutes[b.Index]) {
-			t.Errorf("block %d has minutes %v, not %v", b.Index, b.Minutes, minutes[b.Index])
+			t.Errorf("deposit %d has minutes %v, not %v", b.Index, b.Minutes, minutes[b.Index])
 		}
 		return nil
 	}))
 	if count != 140 {
-		t.Errorf("got %d blocks after 10, want 140", count)
+		t.Errorf("got %d deposits after 10, want 140", count)
 	}
 }
 
@@ -88,12 +88,12 @@ func TestWhatIsSyncedSurvivesAPowerCut(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	a, _ := open(t, disk, "data/history")
 	s := a.Shelf(1)
-	check(t, errors.Join(s.Put(3, block(3), []int64{7}), s.Sync(5), s.Sync(4), s.Put(6, block(6), []int64{7})))
+	check(t, errors.Join(s.Put(3, deposit(3), []int64{7}), s.Sync(5), s.Sync(4), s.Put(6, deposit(6), []int64{7})))
 
 	a, _ = open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "data/history")
 	through, err := a.Shelf(1).Synced()
 	if got := scan(t, a.Shelf(1), 7, 7, 9); err != nil || through != 5 || !slices.Equal(got, []uint64{3}) {
-		t.Errorf("got blocks %v, synced through %d, %v", got, through, err)
+		t.Errorf("got deposits %v, synced through %d, %v", got, through, err)
 	}
 }
 
@@ -106,7 +106,7 @@ func TestAFailedSyncIsForGood(t *testing.T) {
 		return nil
 	})), "history")
 	s := a.Shelf(1)
-	check(t, s.Put(1, block(1), nil))
+	check(t, s.Put(1, deposit(1), nil))
 	full.Store(true)
 	if s.Sync(1) == nil {
 		t.Error("synced to a full disk")
@@ -115,7 +115,7 @@ func TestAFailedSyncIsForGood(t *testing.T) {
 		t.Errorf("the node was told: %v", err)
 	}
 	full.Store(false)
-	if s.Put(2, block(2), nil) == nil || s.Sync(2) == nil {
+	if s.Put(2, deposit(2), nil) == nil || s.Sync(2) == nil {
 		t.Error("it carried on after a failure")
 	}
 }
@@ -136,7 +136,7 @@ func TestAFullDiskUnderUnsyncedWritesIsReported(t *testing.T) {
 	}
 }
 
-func TestACorruptBlockIsNeverRead(t *testing.T) {
+func TestACorruptDepositIsNeverRead(t *testing.T) {
 	disk := vfs.NewMem()
 	a, _ := open(t, disk, "history")
 	check(t, errors.Join(a.Shelf(1).Put(1, make([]byte, 8<<10), []int64{0}), a.db.Flush(), a.Close()))
@@ -153,7 +153,7 @@ func TestACorruptBlockIsNeverRead(t *testing.T) {
 	}
 	a, fatal := open(t, disk, "history")
 	if a.Shelf(1).Scan(0, 0, 1, func(uint64, []byte) error { return nil }) == nil {
-		t.Fatal("a corrupt block was read")
+		t.Fatal("a corrupt deposit was read")
 	}
 	if err := <-fatal; !strings.Contains(err.Error(), "empty data folder") {
 		t.Errorf("the node was told: %v", err)
@@ -163,7 +163,7 @@ func TestACorruptBlockIsNeverRead(t *testing.T) {
 func TestAVisitorsErrorIsNotTheDisks(t *testing.T) {
 	a, _ := open(t, vfs.NewMem(), "history")
 	s, enough := a.Shelf(1), errors.New("enough")
-	check(t, s.Put(1, block(1), []int64{0}))
+	check(t, s.Put(1, deposit(1), []int64{0}))
 	if err := s.Scan(0, 0, 1, func(uint64, []byte) error { return enough }); !errors.Is(err, enough) {
 		t.Errorf("got %v", err)
 	}
@@ -176,12 +176,12 @@ func TestAVisitorsErrorIsNotTheDisks(t *testing.T) {
 func TestPutSkipsOnlyWhatTheStoredMarkCovers(t *testing.T) {
 	disk := vfs.NewMem()
 	a, _ := open(t, disk, "history")
-	put := func(index uint64) error { return a.Shelf(1).Put(index, block(index), []int64{7}) }
+	put := func(index uint64) error { return a.Shelf(1).Put(index, deposit(index), []int64{7}) }
 	check(t, errors.Join(put(1), a.Shelf(1).Sync(5), put(2), a.Close()))
 
 	a, _ = open(t, disk, "history")
 	check(t, errors.Join(put(3), a.Shelf(1).Cut(3), put(3), put(4)))
 	if got := scan(t, a.Shelf(1), 7, 7, 9); !slices.Equal(got, []uint64{1, 4}) {
-		t.Errorf("got blocks %v, want 1 and 4", got)
+		t.Errorf("got deposits %v, want 1 and 4", got)
 	}
 }

@@ -17,7 +17,7 @@ import (
 // BenchmarkAYear stores 300 events of 240,000 reports, 3.6 GB in all, and then
 // reopens the archive and reads one event. Run it with -benchtime 1x.
 func BenchmarkAYear(b *testing.B) {
-	const events, shards, blocks, size = 300, 12, 20, 50_000
+	const events, shards, deposits, size = 300, 12, 20, 50_000
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	for b.Loop() {
@@ -25,17 +25,17 @@ func BenchmarkAYear(b *testing.B) {
 		a, _ := open(b, vfs.Default, dir)
 		var slowest time.Duration
 		for event := range uint64(events) {
-			for i := range uint64(shards * blocks) {
+			for i := range uint64(shards * deposits) {
 				began := time.Now()
-				check(b, a.Shelf(topology.GroupID(i%shards)).Put(1+event*blocks+i/shards, data, []int64{int64(event) * 1000}))
+				check(b, a.Shelf(topology.GroupID(i%shards)).Put(1+event*deposits+i/shards, data, []int64{int64(event) * 1000}))
 				slowest = max(slowest, time.Since(began))
 			}
-			check(b, a.Shelf(0).Sync((event+1)*blocks))
+			check(b, a.Shelf(0).Sync((event+1)*deposits))
 			if event == 9 {
 				b.ReportMetric(proc("status", "VmHWM")/1000, "MB-peak-at-10")
 			}
 		}
-		b.ReportMetric(proc("io", "wchar")/(events*shards*blocks*size), "writes/byte")
+		b.ReportMetric(proc("io", "wchar")/(events*shards*deposits*size), "writes/byte")
 		b.ReportMetric(proc("status", "VmHWM")/1000, "MB-peak-at-300")
 		b.ReportMetric(slowest.Seconds()*1000, "ms-slowest-put")
 		check(b, a.Close())
@@ -45,13 +45,13 @@ func BenchmarkAYear(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms-open")
 		began, read := time.Now(), 0
 		for id := range topology.GroupID(shards) {
-			check(b, a.Shelf(id).Scan(150_000, 150_001, math.MaxUint64, func(_ uint64, block []byte) error {
-				read += len(block)
+			check(b, a.Shelf(id).Scan(150_000, 150_001, math.MaxUint64, func(_ uint64, deposit []byte) error {
+				read += len(deposit)
 				return nil
 			}))
 		}
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms-scan")
-		if read != shards*blocks*size {
+		if read != shards*deposits*size {
 			b.Fatalf("one event came to %d bytes", read)
 		}
 	}
@@ -66,7 +66,7 @@ func proc(file, counter string) (n float64) {
 	return n
 }
 
-// BenchmarkPut stores the small blocks of a storm's tail, on nine shelves in turn.
+// BenchmarkPut stores the small deposits of a storm's tail, on nine shelves in turn.
 func BenchmarkPut(b *testing.B) {
 	const shelves = 9
 	a, _ := open(b, vfs.NewMem(), "archive")

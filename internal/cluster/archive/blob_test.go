@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// A block of over 1 KiB goes into a blob file. If the disk fails as Pebble finishes that file, the node must
+// A deposit of over 1 KiB goes into a blob file. If the disk fails as Pebble finishes that file, the node must
 // stop with the remedy. The case runs in a process of its own, since a panic there cannot be recovered.
 func TestAFailedBlobFileStopsTheNodeWithTheRemedy(t *testing.T) {
 	const child = "PREARM_TEST_FAILED_BLOB"
@@ -46,9 +46,9 @@ func TestAFailedBlobFileStopsTheNodeWithTheRemedy(t *testing.T) {
 
 	a, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "archive", func(error) {})
 	check(t, err)
-	blocks := 0
-	if err := a.Shelf(1).Blocks(0, 1, func(Block) error { blocks++; return nil }); err != nil || blocks != 1 {
-		t.Errorf("%d blocks are left: %v", blocks, err)
+	deposits := 0
+	if err := a.Shelf(1).Deposits(0, 1, func(Deposit) error { deposits++; return nil }); err != nil || deposits != 1 {
+		t.Errorf("%d deposits are left: %v", deposits, err)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestAnArchiveWithATruncatedBlobFileFailsAndCloses(t *testing.T) {
 		disk := vfs.NewMem()
 		a, _ := open(t, disk, "archive")
 		check(t, errors.Join(a.Shelf(1).Put(1, bytes.Repeat([]byte("report"), 300), []int64{1}), a.Shelf(1).Sync(1), a.Close()))
-		a, _ = open(t, disk, "archive") // which flushes the block
+		a, _ = open(t, disk, "archive") // which flushes the deposit
 		check(t, a.Close())
 		names, err := disk.List("archive")
 		check(t, err)
@@ -67,7 +67,7 @@ func TestAnArchiveWithATruncatedBlobFileFailsAndCloses(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		if err := a.Shelf(1).Blocks(0, 1, func(Block) error { return nil }); err == nil {
+		if err := a.Shelf(1).Deposits(0, 1, func(Deposit) error { return nil }); err == nil {
 			t.Errorf("a blob file of %d bytes was read", size)
 		}
 		_ = a.Close() // which must not panic

@@ -19,7 +19,7 @@ func TestDamageNeverLeavesAHole(t *testing.T) {
 	whole := vfs.NewCrashableMem()
 	for life := range uint64(lives) {
 		a, _ := open(t, whole, "history") // which flushes the last life's log
-		check(t, errors.Join(a.Shelf(1).Put(life+1, block(life+1), []int64{0}), a.Shelf(1).Sync(life+1), a.Close()))
+		check(t, errors.Join(a.Shelf(1).Put(life+1, deposit(life+1), []int64{0}), a.Shelf(1).Sync(life+1), a.Close()))
 	}
 	names, err := whole.List("history")
 	check(t, err)

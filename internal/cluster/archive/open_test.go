@@ -39,8 +39,8 @@ func TestOpeningOnAFullDiskFailsAndLosesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer a.Close()
-	blocks := 0
-	if err := a.Shelf(1).Blocks(0, 1, func(Block) error { blocks++; return nil }); err != nil || blocks != 1 {
-		t.Errorf("%d blocks are left: %v", blocks, err)
+	deposits := 0
+	if err := a.Shelf(1).Deposits(0, 1, func(Deposit) error { deposits++; return nil }); err != nil || deposits != 1 {
+		t.Errorf("%d deposits are left: %v", deposits, err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // the start for nil. It returns nil at the end. Pebble checks all that it reads, so damage breaks the archive.
 func (s *Shelf) Scrub(from []byte, size int) (next []byte, err error) {
 	if from == nil {
-		from = s.key(kindBlock)
+		from = s.key(kindDeposit)
 	}
 	err = s.archive.use(func(db *pebble.DB) error {
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: s.key(kindSynced + 1)})

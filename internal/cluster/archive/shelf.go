@@ -17,10 +17,10 @@ import (
 
 // A key is a group, one of these kinds, and big-endian numbers.
 const (
-	kindBlock  = 'b' // index: the block's minutes and bytes
-	kindHash   = 'h' // index: the hash of the block's index, minutes and bytes
-	kindMinute = 'm' // minute, index: nothing
-	kindSynced = 's' // the shelf's mark
+	kindDeposit = 'b' // index: the deposit's minutes and bytes
+	kindHash    = 'h' // index: the hash of the deposit's index, minutes and bytes
+	kindMinute  = 'm' // minute, index: nothing
+	kindSynced  = 's' // the shelf's mark
 )
 
 // A Shelf is one group's history. It is safe for concurrent use.
@@ -34,18 +34,18 @@ type Shelf struct {
 	through atomic.Uint64
 }
 
-// A Block is what one log entry added to the history.
-type Block struct {
+// A Deposit is what one log entry added to the history.
+type Deposit struct {
 	Index   uint64
 	Minutes []int64 // since 1970, of the crossings in it
 	Data    []byte
 }
 
-// Put stores the block of one log entry, without syncing it: until the next
-// Sync the log holds it. Putting the same block again changes nothing.
-func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
+// Put stores the deposit of one log entry, without syncing it: until the next
+// Sync the log holds it. Putting the same deposit again changes nothing.
+func (s *Shelf) Put(index uint64, deposit []byte, minutes []int64) error {
 	return s.archive.use(func(db *pebble.DB) error {
-		// A block that was synced is here already, or has been pruned and must stay so.
+		// A deposit that was synced is here already, or has been pruned and must stay so.
 		if index <= s.through.Load() {
 			return nil
 		}
@@ -55,10 +55,10 @@ func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 		}
 		batch := db.NewBatch()
 		defer batch.Close()
-		key := s.key(kindBlock, index)
-		op := batch.SetDeferred(len(key), len(head)+len(block))
+		key := s.key(kindDeposit, index)
+		op := batch.SetDeferred(len(key), len(head)+len(deposit))
 		copy(op.Key, key)
-		copy(op.Value[copy(op.Value, head):], block)
+		copy(op.Value[copy(op.Value, head):], deposit)
 		hash := xxhash.NewWithSeed(index)
 		_, _ = hash.Write(op.Value) // it never fails
 		err := errors.Join(op.Finish(), batch.Set(s.key(kindHash, index), hash.Sum(nil), nil))
@@ -72,17 +72,17 @@ func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 	})
 }
 
-// A mark says how far a shelf is whole and synced, and how many blocks that is.
-type mark struct{ through, blocks uint64 }
+// A mark says how far a shelf is whole and synced, and how many deposits that is.
+type mark struct{ through, deposits uint64 }
 
-func (m mark) encode() []byte { return wire.Fixed(wire.Fixed(nil, m.through), m.blocks) }
+func (m mark) encode() []byte { return wire.Fixed(wire.Fixed(nil, m.through), m.deposits) }
 
 func (s *Shelf) lockMark() (unlock func()) {
 	s.markLock <- struct{}{}
 	return func() { <-s.markLock }
 }
 
-// Sync makes every block put so far durable, and records the caller's promise
+// Sync makes every deposit put so far durable, and records the caller's promise
 // that none is missing up to the given index.
 func (s *Shelf) Sync(through uint64) error {
 	defer s.lockMark()()
@@ -96,7 +96,7 @@ func (s *Shelf) Sync(through uint64) error {
 			return err
 		}
 		s.through.Store(through) // if the write fails, the archive is broken for good
-		return db.Set(s.key(kindSynced), mark{through, before.blocks + more}.encode(), pebble.Sync)
+		return db.Set(s.key(kindSynced), mark{through, before.deposits + more}.encode(), pebble.Sync)
 	})
 }
 
@@ -123,9 +123,9 @@ func (s *Shelf) mark(db *pebble.DB) (mark, error) {
 	return m, r.End()
 }
 
-// count returns how many blocks have an index over after and up to through.
+// count returns how many deposits have an index over after and up to through.
 func (s *Shelf) count(db *pebble.DB, after, through uint64) (n uint64, err error) {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: append(s.key(kindBlock, after), 0), UpperBound: append(s.key(kindBlock, through), 0)})
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: append(s.key(kindDeposit, after), 0), UpperBound: append(s.key(kindDeposit, through), 0)})
 	if err != nil {
 		return 0, err
 	}
@@ -144,20 +144,20 @@ func (s *Shelf) verify(db *pebble.DB) error {
 	}
 	s.through.Store(m.through)
 	held, err := s.count(db, 0, m.through)
-	if err == nil && held != m.blocks {
-		err = fmt.Errorf("%v has %d of the %d blocks that were synced", s.group, held, m.blocks)
+	if err == nil && held != m.deposits {
+		err = fmt.Errorf("%v has %d of the %d blocks that were synced", s.group, held, m.deposits)
 	}
 	return err
 }
 
-// Scan visits, once each and in the order of the log, the blocks up to index
-// through that concern a minute from fromMinute to toMinute inclusive. A block's
+// Scan visits, once each and in the order of the log, the deposits up to index
+// through that concern a minute from fromMinute to toMinute inclusive. A deposit's
 // bytes are valid only during its visit.
-func (s *Shelf) Scan(fromMinute, toMinute int64, through uint64, visit func(index uint64, block []byte) error) error {
+func (s *Shelf) Scan(fromMinute, toMinute int64, through uint64, visit func(index uint64, deposit []byte) error) error {
 	return s.ScanRanges([][2]int64{{fromMinute, toMinute}}, 0, through, visit)
 }
 
-// indexes returns in order the indexes, over after and up to through, of the blocks
+// indexes returns in order the indexes, over after and up to through, of the deposits
 // that concern a minute in one of the ranges.
 func (s *Shelf) indexes(minutes [][2]int64, after, through uint64) ([]uint64, error) {
 	var indexes []uint64
@@ -181,20 +181,20 @@ func (s *Shelf) indexes(minutes [][2]int64, after, through uint64) ([]uint64, er
 }
 
 // ScanRanges is Scan over several ranges of minutes, which may overlap, and from
-// the block after a given index.
-func (s *Shelf) ScanRanges(minutes [][2]int64, after, through uint64, visit func(index uint64, block []byte) error) error {
-	return s.Find(minutes, after, through, func(b Block) error { return visit(b.Index, b.Data) })
+// the deposit after a given index.
+func (s *Shelf) ScanRanges(minutes [][2]int64, after, through uint64, visit func(index uint64, deposit []byte) error) error {
+	return s.Find(minutes, after, through, func(b Deposit) error { return visit(b.Index, b.Data) })
 }
 
-// Find is ScanRanges for a caller that wants the blocks' minutes too.
-func (s *Shelf) Find(minutes [][2]int64, after, through uint64, visit func(Block) error) error {
+// Find is ScanRanges for a caller that wants the deposits' minutes too.
+func (s *Shelf) Find(minutes [][2]int64, after, through uint64, visit func(Deposit) error) error {
 	indexes, err := s.indexes(minutes, after, through)
 	if err != nil {
 		return err
 	}
 	for _, index := range indexes {
 		found := false
-		err := s.Blocks(index-1, index, func(b Block) error {
+		err := s.Deposits(index-1, index, func(b Deposit) error {
 			found = true
 			return visit(b)
 		})
@@ -208,15 +208,15 @@ func (s *Shelf) Find(minutes [][2]int64, after, through uint64, visit func(Block
 	return nil
 }
 
-// Blocks visits in order the blocks with an index over after and up to through.
-// A block's Data is valid only during its visit.
-func (s *Shelf) Blocks(after, through uint64, visit func(Block) error) error {
+// Deposits visits in order the deposits with an index over after and up to through.
+// A deposit's Data is valid only during its visit.
+func (s *Shelf) Deposits(after, through uint64, visit func(Deposit) error) error {
 	if after >= through {
 		return nil
 	}
-	return s.each(s.key(kindBlock, after+1), s.key(kindBlock, through), func(index uint64, value []byte) error {
+	return s.each(s.key(kindDeposit, after+1), s.key(kindDeposit, through), func(index uint64, value []byte) error {
 		r := wire.NewReader(value)
-		b := Block{Index: index, Minutes: make([]int64, r.Count())}
+		b := Deposit{Index: index, Minutes: make([]int64, r.Count())}
 		size := len(wire.Uint(nil, len(b.Minutes)))
 		for i := range b.Minutes {
 			b.Minutes[i] = r.Int()
@@ -230,7 +230,7 @@ func (s *Shelf) Blocks(after, through uint64, visit func(Block) error) error {
 	})
 }
 
-// Hash returns a hash of the blocks with an index over after and up to through. It reads only
+// Hash returns a hash of the deposits with an index over after and up to through. It reads only
 // the 8 bytes that were stored with each, so it can cover years.
 func (s *Shelf) Hash(after, through uint64) (uint64, error) {
 	all := xxhash.New()
@@ -244,14 +244,14 @@ func (s *Shelf) Hash(after, through uint64) (uint64, error) {
 	return all.Sum64(), err
 }
 
-// Cut durably removes the blocks after the given index: all of them, for zero.
+// Cut durably removes the deposits after the given index: all of them, for zero.
 func (s *Shelf) Cut(after uint64) error {
 	defer s.lockMark()()
 	return s.archive.use(func(db *pebble.DB) error {
 		left, err := s.mark(db)
 		if err == nil && after < left.through {
 			left.through = after
-			left.blocks, err = s.count(db, 0, after)
+			left.deposits, err = s.count(db, 0, after)
 		}
 		if err != nil {
 			return err
@@ -261,7 +261,7 @@ func (s *Shelf) Cut(after uint64) error {
 	})
 }
 
-// Remove durably removes any blocks with an index over after and up to through. Unlike
+// Remove durably removes any deposits with an index over after and up to through. Unlike
 // Cut, it says that they never belonged here, so the shelf stays synced as far as it was.
 func (s *Shelf) Remove(after, through uint64) error {
 	defer s.lockMark()()
@@ -277,12 +277,12 @@ func (s *Shelf) Remove(after, through uint64) error {
 		if err != nil {
 			return err
 		}
-		left.blocks -= synced
+		left.deposits -= synced
 		return s.erase(db, after, through, left)
 	})
 }
 
-// erase deletes blocks and sets the mark in one write, so that after a crash the shelf is still found to be whole.
+// erase deletes deposits and sets the mark in one write, so that after a crash the shelf is still found to be whole.
 func (s *Shelf) erase(db *pebble.DB, after, through uint64, left mark) error {
 	batch := db.NewBatch()
 	defer batch.Close()
@@ -296,7 +296,7 @@ func (s *Shelf) erase(db *pebble.DB, after, through uint64, left mark) error {
 		}
 	}
 	err = errors.Join(err, minutes.Close(),
-		batch.DeleteRange(s.key(kindBlock, after+1), append(s.key(kindBlock, through), 0), nil),
+		batch.DeleteRange(s.key(kindDeposit, after+1), append(s.key(kindDeposit, through), 0), nil),
 		batch.DeleteRange(s.key(kindHash, after+1), append(s.key(kindHash, through), 0), nil),
 		batch.Set(s.key(kindSynced), left.encode(), nil))
 	if err != nil {
@@ -305,7 +305,7 @@ func (s *Shelf) erase(db *pebble.DB, after, through uint64, left mark) error {
 	return batch.Commit(pebble.Sync)
 }
 
-// Last returns the highest index of a block, up to through, or zero if there is none.
+// Last returns the highest index of a deposit, up to through, or zero if there is none.
 func (s *Shelf) Last(through uint64) (index uint64, err error) {
 	err = s.archive.use(func(db *pebble.DB) (err error) {
 		index, err = s.last(db, through)
@@ -315,7 +315,7 @@ func (s *Shelf) Last(through uint64) (index uint64, err error) {
 }
 
 func (s *Shelf) last(db *pebble.DB, through uint64) (index uint64, err error) {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindBlock), UpperBound: append(s.key(kindBlock, through), 0)})
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindDeposit), UpperBound: append(s.key(kindDeposit, through), 0)})
 	if err != nil {
 		return 0, err
 	}

@@ -25,7 +25,7 @@ const (
 )
 
 // Backup writes all that a group had committed when it was called. It works from any node, and carries on if the leader changes.
-// If the group still has the block that since names, it leaves out the history before that. It returns the
+// If the group still has the deposit that since names, it leaves out the history before that. It returns the
 // index up to which it did so, and the mark for a later backup.
 func (h *Host) Backup(ctx context.Context, id GroupID, since Mark, w io.Writer) (leftOut uint64, last Mark, err error) {
 	at, state, err := h.fetchSnapshot(ctx, id)
@@ -115,8 +115,8 @@ func restoreHistory(s *raftstore.Store, backup io.Reader, through uint64) error 
 		p, err := decodeNextChunk(frame, after)
 		switch {
 		case err == nil && s.Shelf != nil:
-			err = s.SaveHistory(p.blocks, p.through)
-		case err == nil && len(p.blocks) > 0:
+			err = s.SaveHistory(p.deposits, p.through)
+		case err == nil && len(p.deposits) > 0:
 			err = errors.New("the backup holds history for a group that keeps none")
 		}
 		if err != nil {

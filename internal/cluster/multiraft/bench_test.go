@@ -43,7 +43,7 @@ func (shelver) Apply(_, _ uint64, entry []byte) (Applied, error) {
 	if len(entry) < 10_000 {
 		return Applied{}, nil
 	}
-	return Applied{Block: entry[:len(entry)/3], Minutes: []int64{0}}, nil
+	return Applied{Deposit: entry[:len(entry)/3], Minutes: []int64{0}}, nil
 }
 func (shelver) NoteLoss(uint64)      {}
 func (shelver) Snapshot() []byte     { return make([]byte, 5<<20) }

@@ -198,17 +198,17 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 // A historyChunk is all of a group's history over one index and up to another.
 type historyChunk struct {
 	after, through uint64
-	blocks         []archive.Block
+	deposits       []archive.Deposit
 }
 
 func (p historyChunk) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(b, p.after), p.through), len(p.blocks))
-	for _, block := range p.blocks {
-		b = wire.Uint(wire.Uint(b, block.Index), len(block.Minutes))
-		for _, minute := range block.Minutes {
+	b = wire.Uint(wire.Uint(wire.Uint(b, p.after), p.through), len(p.deposits))
+	for _, deposit := range p.deposits {
+		b = wire.Uint(wire.Uint(b, deposit.Index), len(deposit.Minutes))
+		for _, minute := range deposit.Minutes {
 			b = wire.Int(b, minute)
 		}
-		b = wire.Bytes(b, block.Data)
+		b = wire.Bytes(b, deposit.Data)
 	}
 	return b
 }
@@ -216,12 +216,12 @@ func (p historyChunk) append(b []byte) []byte {
 func readChunk(r *wire.Reader) historyChunk {
 	p := historyChunk{after: r.Uint(), through: r.Uint()}
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {
-		block := archive.Block{Index: r.UpTo(p.through), Minutes: make([]int64, r.Count())}
-		for i := range block.Minutes {
-			block.Minutes[i] = r.Int()
+		deposit := archive.Deposit{Index: r.UpTo(p.through), Minutes: make([]int64, r.Count())}
+		for i := range deposit.Minutes {
+			deposit.Minutes[i] = r.Int()
 		}
-		block.Data = r.Bytes()
-		p.blocks = append(p.blocks, block)
+		deposit.Data = r.Bytes()
+		p.deposits = append(p.deposits, deposit)
 	}
 	return p
 }

@@ -19,7 +19,7 @@ func sampleAppend() appendRequest {
 func FuzzDecoders(f *testing.F) {
 	f.Add(sampleAppend().append(nil))
 	f.Add(snapshotPart{3, position{Term: 2, Index: 7}, 5, []byte("x"), true}.append(nil))
-	f.Add(historyChunk{1, 9, []archive.Block{{Index: 4, Minutes: []int64{-1, 5}, Data: []byte("x")}}}.append(nil))
+	f.Add(historyChunk{1, 9, []archive.Deposit{{Index: 4, Minutes: []int64{-1, 5}, Data: []byte("x")}}}.append(nil))
 	f.Add(voteRequest{term: 3, last: position{Term: 2, Index: 7}}.append(nil))
 	f.Add(peerStatus{term: 3, last: position{Term: 2, Index: 7}, leading: true}.encode())
 	f.Add(appendReply{rejected, 3, position{Term: 2, Index: 7}}.append(nil))

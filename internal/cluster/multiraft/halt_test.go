@@ -77,7 +77,7 @@ func (c *cluster) refusesToSkip(index uint64, why string) {
 // poisoned returns the nodes whose history holds the poison.
 func (c *cluster) poisoned() (ids []NodeID) {
 	for _, id := range everyone {
-		c.must(c.node(id).archive.Shelf(group).Blocks(0, math.MaxUint64, func(b archive.Block) error {
+		c.must(c.node(id).archive.Shelf(group).Deposits(0, math.MaxUint64, func(b archive.Deposit) error {
 			if string(b.Data) == poison {
 				ids = append(ids, id)
 			}

@@ -12,12 +12,12 @@ import (
 )
 
 // A snapshot leaves out the history, so a replica that needs one is first sent the
-// blocks that it lacks. A shelf always holds an unbroken start of the history,
+// deposits that it lacks. A shelf always holds an unbroken start of the history,
 // which makes one number enough to say how far it has got, even after a crash.
 //
 // But a replica that missed a skip may have applied what the others left out, and a snapshot would
-// carry it past that record. Such blocks are the last on its shelf, and the leader has none there.
-// So a chunk starts at the leader's block before it, and the replica removes any that lie between.
+// carry it past that record. Such deposits are the last on its shelf, and the leader has none there.
+// So a chunk starts at the leader's deposit before it, and the replica removes any that lie between.
 
 var errChunkFull = errors.New("the chunk is full")
 
@@ -32,13 +32,13 @@ func readHistory(shelf *archive.Shelf, after, through uint64, fullSize int) (his
 		return p, nil
 	}
 	size := 0
-	err := shelf.Blocks(after, through, func(b archive.Block) error {
+	err := shelf.Deposits(after, through, func(b archive.Deposit) error {
 		if size >= fullSize {
 			p.through = b.Index - 1
 			return errChunkFull
 		}
 		b.Data = bytes.Clone(b.Data)
-		p.blocks = append(p.blocks, b)
+		p.deposits = append(p.deposits, b)
 		size += len(b.Data) + 16
 		return nil
 	})
@@ -112,21 +112,21 @@ func (rep *Replica) saveHistoryInTurn(ctx context.Context, p historyChunk) error
 }
 
 func (rep *Replica) saveHistory(ctx context.Context, p historyChunk) error {
-	if err := rep.acquire(ctx, rep.applying); err != nil { // so that no slow entry adds its block meanwhile
+	if err := rep.acquire(ctx, rep.applying); err != nil { // so that no slow entry adds its deposit meanwhile
 		return err
 	}
 	defer func() { <-rep.applying }()
 	gapEnd := p.through
-	if len(p.blocks) > 0 {
-		gapEnd = p.blocks[0].Index - 1
+	if len(p.deposits) > 0 {
+		gapEnd = p.deposits[0].Index - 1
 	}
 	if err := rep.store.RemoveHistory(p.after, gapEnd); err != nil {
 		return err
 	}
-	return rep.store.SaveHistory(p.blocks, p.through)
+	return rep.store.SaveHistory(p.deposits, p.through)
 }
 
-// historyHeld returns the index through which no block is missing.
+// historyHeld returns the index through which no deposit is missing.
 func (rep *Replica) historyHeld() (uint64, error) {
 	applied := rep.lastApplied().Index
 	synced, err := rep.store.HistorySynced()
@@ -134,7 +134,7 @@ func (rep *Replica) historyHeld() (uint64, error) {
 }
 
 // scrubHistories reads every shelf through, slowly and again and again. A comparison reads only the
-// hashes that were stored with the blocks, and a follower's blocks may not be needed for years. So
+// hashes that were stored with the deposits, and a follower's deposits may not be needed for years. So
 // without this a replica would count as a copy of reports that had rotted. Damage stops the node.
 func (h *Host) scrubHistories() {
 	for pause := firstScrubDelay; clock.Sleep(h.ctx, pause); pause = scrubInterval {

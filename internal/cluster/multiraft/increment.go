@@ -10,18 +10,18 @@ import (
 	"prearm/internal/cluster/archive"
 )
 
-// A Mark names the last block in a group's backup. The zero Mark names none.
+// A Mark names the last deposit in a group's backup. The zero Mark names none.
 type Mark struct{ Index, Hash uint64 }
 
 func (p historyChunk) mark() Mark {
-	if len(p.blocks) == 0 {
+	if len(p.deposits) == 0 {
 		return Mark{}
 	}
-	last := p.blocks[len(p.blocks)-1]
+	last := p.deposits[len(p.deposits)-1]
 	return Mark{last.Index, xxhash.Sum64(last.Data)}
 }
 
-// sharedHistory returns the index before a mark's, if the group has that very block. Otherwise its log may
+// sharedHistory returns the index before a mark's, if the group has that very deposit. Otherwise its log may
 // have gone back since the mark was made, so it returns zero.
 func (h *Host) sharedHistory(ctx context.Context, id GroupID, since Mark, through uint64) (uint64, error) {
 	if since.Index == 0 || since.Index > through {
@@ -59,7 +59,7 @@ func JoinBackups(w io.Writer, newest io.Reader, earlier []Earlier) error {
 				return err
 			}
 			after = min(p.through, e.Through)
-			p.through, p.blocks = after, slices.DeleteFunc(p.blocks, func(b archive.Block) bool { return b.Index > after })
+			p.through, p.deposits = after, slices.DeleteFunc(p.deposits, func(b archive.Deposit) bool { return b.Index > after })
 			if err := writeFrame(w, p.append(nil)); err != nil {
 				return err
 			}

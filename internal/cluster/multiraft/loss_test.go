@@ -129,7 +129,7 @@ func TestADiskThatMissedTwoLossesIsEmptied(t *testing.T) {
 // holdsOnly fails the test if a node's history has any entry but the given ones.
 func (c *cluster) holdsOnly(id NodeID, want map[uint64]string) {
 	c.t.Helper()
-	c.must(c.node(id).archive.Shelf(group).Blocks(0, math.MaxUint64, func(b archive.Block) error {
+	c.must(c.node(id).archive.Shelf(group).Deposits(0, math.MaxUint64, func(b archive.Deposit) error {
 		if want[b.Index] != string(b.Data) {
 			return fmt.Errorf("node %d holds %q as entry %d", id, b.Data, b.Index)
 		}

@@ -28,13 +28,13 @@ func (h *Host) Salvage(id GroupID, shelf *archive.Shelf, w io.Writer) error {
 }
 
 // ReplaySalvage reads what [Host.Salvage] wrote, into a new machine. It returns that machine's snapshot, and all of the history.
-func ReplaySalvage(file []byte, newMachine func(GroupID) Machine, s Succession) (state []byte, history []archive.Block, err error) {
+func ReplaySalvage(file []byte, newMachine func(GroupID) Machine, s Succession) (state []byte, history []archive.Deposit, err error) {
 	r, err := readSalvage(bytes.NewReader(file))
 	if err != nil {
 		return nil, nil, errors.New("it is damaged, or is not a seat that a node has set aside: use another node's copy")
 	}
 	state, err = r.Replay(newMachine(r.id), s)
-	return state, r.blocks, err
+	return state, r.deposits, err
 }
 
 func readSalvage(file *bytes.Reader) (r Remains, err error) {
@@ -50,7 +50,7 @@ func readSalvage(file *bytes.Reader) (r Remains, err error) {
 		if err != nil {
 			return r, err
 		}
-		r.blocks = append(r.blocks, p.blocks...)
+		r.deposits = append(r.deposits, p.deposits...)
 	}
 	for file.Len() > 0 {
 		frame, err := readFrame(file)

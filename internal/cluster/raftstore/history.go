@@ -14,13 +14,13 @@ func (s *Store) HistorySynced() (uint64, error) {
 	return s.Shelf.Synced()
 }
 
-// SaveHistory stores and syncs blocks that came from a leader or a backup. They
+// SaveHistory stores and syncs deposits that came from a leader or a backup. They
 // must be all that is missing up to the given index.
-func (s *Store) SaveHistory(blocks []archive.Block, through uint64) error {
+func (s *Store) SaveHistory(deposits []archive.Deposit, through uint64) error {
 	s.saving <- struct{}{}
 	defer func() { <-s.saving }()
 	return s.guard.Background("saving history", func() error {
-		for _, b := range blocks {
+		for _, b := range deposits {
 			if err := s.Shelf.Put(b.Index, b.Data, b.Minutes); err != nil {
 				return err
 			}
@@ -29,7 +29,7 @@ func (s *Store) SaveHistory(blocks []archive.Block, through uint64) error {
 	})
 }
 
-// RemoveHistory removes any blocks with an index over after and up to through, which skipped entries have made.
+// RemoveHistory removes any deposits with an index over after and up to through, which skipped entries have made.
 func (s *Store) RemoveHistory(after, through uint64) error {
 	if s.Shelf == nil {
 		return nil

@@ -57,19 +57,19 @@ type Shelving struct {
 	Gzip  []byte
 }
 
-// Key returns what the slip's block is filed under. That is far above any audit entry's number.
+// Key returns what the slip's deposit is filed under. That is far above any audit entry's number.
 func (s Slip) Key() int64 { return int64(1<<62 | binary.BigEndian.Uint64(s.Sum)>>2) }
 
-// Open returns the revisions in a block, or nil if they are not the slip's.
-func (s Slip) Open(block []byte) (revisions []settlement.Revision) {
-	if text := s.unzip(block); text == nil || DecodeStrictly(bytes.NewReader(text), &revisions) != nil {
+// Open returns the revisions in a deposit, or nil if they are not the slip's.
+func (s Slip) Open(deposit []byte) (revisions []settlement.Revision) {
+	if text := s.unzip(deposit); text == nil || DecodeStrictly(bytes.NewReader(text), &revisions) != nil {
 		return nil
 	}
 	return revisions
 }
 
-func (s Slip) unzip(block []byte) []byte {
-	zip, err := gzip.NewReader(bytes.NewReader(block))
+func (s Slip) unzip(deposit []byte) []byte {
+	zip, err := gzip.NewReader(bytes.NewReader(deposit))
 	if err != nil {
 		return nil
 	}
@@ -96,11 +96,11 @@ func (b *Books) NextShelving() (_ *Shelving, weight int) {
 		return nil, 0
 	}
 	id := slices.Min(slices.Collect(maps.Keys(b.Statements)))
-	var block bytes.Buffer
-	zip := gzip.NewWriter(&block)
+	var deposit bytes.Buffer
+	zip := gzip.NewWriter(&deposit)
 	_, _ = zip.Write(textOf(b.Statements[id])) // a bytes.Buffer takes everything
 	_ = zip.Close()
-	return &Shelving{id, block.Bytes()}, weightOf(b.Statements[id])
+	return &Shelving{id, deposit.Bytes()}, weightOf(b.Statements[id])
 }
 
 func (s *State) shelve(x *Shelving) *Refusal {
@@ -136,10 +136,10 @@ func (s *State) shelve(x *Shelving) *Refusal {
 
 func (b *Books) reachOf(s Slip) Reach { return b.Reaches[s.Number/slipsPerReach] }
 
-// A Filing is a block for the group's history.
+// A Filing is a deposit for the group's history.
 type Filing struct {
-	Key   int64
-	Block []byte
+	Key     int64
+	Deposit []byte
 }
 
 // TakeFiling returns what the last entry has shelved, if anything. The caller must store it.

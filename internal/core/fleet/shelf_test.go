@@ -36,7 +36,7 @@ func (s *shelver) do(c Command) {
 	for next, _ := s.NextShelving(); next != nil; next, _ = s.NextShelving() {
 		s.must(Command{Shelve: next})
 		filing := s.TakeFiling()
-		s.history[filing.Key] = filing.Block
+		s.history[filing.Key] = filing.Deposit
 	}
 }
 

@@ -46,8 +46,8 @@ func BenchmarkTenYears(b *testing.B) {
 		g.do(Command{})
 	}
 	shelved := 0
-	for _, block := range g.history {
-		shelved += len(block)
+	for _, deposit := range g.history {
+		shelved += len(deposit)
 	}
 	b.Logf("%d samples are kept, and %d MB are shelved", len(g.Meter.Trace), shelved/1e6)
 	snapshot := func(b *testing.B) {

@@ -20,9 +20,9 @@ func NewReportsCSV(w io.Writer) ReportsCSV {
 	return t
 }
 
-// Write adds the reports of one block.
-func (t ReportsCSV) Write(index uint64, block []byte) error {
-	err := shard.ReadBlock(block, func(id checkin.DeviceID, r *checkin.Report) {
+// Write adds the reports of one deposit.
+func (t ReportsCSV) Write(index uint64, deposit []byte) error {
+	err := shard.ReadDeposit(deposit, func(id checkin.DeviceID, r *checkin.Report) {
 		crossing := ""
 		if r.Crossing != 0 {
 			crossing = r.Crossing.String()

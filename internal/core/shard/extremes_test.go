@@ -60,18 +60,18 @@ func extremeRequest(dice *rand.Rand, number checkin.Number) checkin.Request {
 }
 
 // Promise 8.
-func TestNoRequestSpoilsASnapshotOrABlock(t *testing.T) {
-	w, dice, blocks := newWorld(t, 1, static, 3), rand.New(rand.NewPCG(1, 2)), 0
+func TestNoRequestSpoilsASnapshotOrADeposit(t *testing.T) {
+	w, dice, deposits := newWorld(t, 1, static, 3), rand.New(rand.NewPCG(1, 2)), 0
 	for number := range checkin.Number(2000) {
 		q := extremeRequest(dice, number+1)
 		verdict, _, out := w.ask(q)
 		_, unrestored := shard.Restore(w.regions[0].Snapshot())
-		unread := shard.ReadBlock(out.Saved.Data, func(checkin.DeviceID, *checkin.Report) { blocks++ })
+		unread := shard.ReadDeposit(out.Saved.Data, func(checkin.DeviceID, *checkin.Report) { deposits++ })
 		if verdict != shard.Accepted || unrestored != nil || unread != nil {
-			t.Fatalf("after %+v, the verdict is %v, the snapshot %v, and the block %v", q, verdict, unrestored, unread)
+			t.Fatalf("after %+v, the verdict is %v, the snapshot %v, and the deposit %v", q, verdict, unrestored, unread)
 		}
 	}
-	if blocks < 100 {
-		t.Errorf("only %d reports and parts were stored", blocks)
+	if deposits < 100 {
+		t.Errorf("only %d reports and parts were stored", deposits)
 	}
 }

@@ -327,7 +327,7 @@ func TestALieToldAfterARestoreEndsWithTheLearning(t *testing.T) {
 }
 
 func storedIn(t *testing.T, out shard.Outcome) (reports []checkin.Report) {
-	err := shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
+	err := shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
 		reports = append(reports, *r)
 		r.Power = nil // so that it is not reused
 	})

@@ -10,11 +10,11 @@ import (
 	"prearm/protocol/wire"
 )
 
-// A plain block is each device's id and then its report, which is a nonce and a run of varints. The reports of one moment are much
-// alike, so a packed block has each varint's difference from its like in an earlier report, in about as many bits as that needs.
-// It takes half the space. Replicas compare blocks, so the bytes may depend on no compressor: journal/packed-reports.md.
+// A plain deposit is each device's id and then its report, which is a nonce and a run of varints. The reports of one moment are much
+// alike, so a packed deposit has each varint's difference from its like in an earlier report, in about as many bits as that needs.
+// It takes half the space. Replicas compare deposits, so the bytes may depend on no compressor: journal/packed-reports.md.
 
-// packedMark begins a packed block, and is followed by its plain size. Format 1's are plain, and no id begins with it.
+// packedMark begins a packed deposit, and is followed by its plain size. Format 1's are plain, and no id begins with it.
 const packedMark = "\xff\xff"
 
 const (
@@ -39,7 +39,7 @@ func (f *field) note(v uint64, length uint) {
 	f.last, f.width = v, (3*f.width+8*min(length, f.order()+8))/4
 }
 
-// fields are what a packer and its reader both know of a block so far.
+// fields are what a packer and its reader both know of a deposit so far.
 type fields struct {
 	// A report has some varints before its points of power, and some after.
 	shard, before, points, after field
@@ -62,7 +62,7 @@ func (f *fields) figuresFor(before, points uint64) *[figureFields]field {
 	return &f.figures[i].each
 }
 
-// A packer makes one block.
+// A packer makes one deposit.
 type packer struct {
 	fields
 	plainBytes int
@@ -159,32 +159,32 @@ func (p *packer) write(v uint64, n uint) {
 	p.at, p.pending = p.at+n, all>>((held+n)&56)
 }
 
-// block returns the packed block, or nil if it has no report.
-func (p *packer) block() []byte {
+// deposit returns the packed deposit, or nil if it has no report.
+func (p *packer) deposit() []byte {
 	if p.plainBytes == 0 {
 		return nil
 	}
 	return slices.Concat([]byte(packedMark), wire.Uint(nil, p.plainBytes), p.out[:(p.at+7)/8])
 }
 
-// plainSize returns how many bytes a block has once it is unpacked, and its bits if it is packed.
-func plainSize(block []byte) (_ int, packed []byte) {
-	rest, isPacked := bytes.CutPrefix(block, []byte(packedMark))
+// plainSize returns how many bytes a deposit has once it is unpacked, and its bits if it is packed.
+func plainSize(deposit []byte) (_ int, packed []byte) {
+	rest, isPacked := bytes.CutPrefix(deposit, []byte(packedMark))
 	size, n := binary.Uvarint(rest)
 	if !isPacked || n <= 0 || size > uint64(8*binary.MaxVarintLen64*len(rest)) {
-		return len(block), nil
+		return len(deposit), nil
 	}
 	return int(size), rest[n:]
 }
 
-// unpackBlock returns a block in its plain form.
-func unpackBlock(block []byte) ([]byte, error) {
-	size, packed := plainSize(block)
+// unpackDeposit returns a deposit in its plain form.
+func unpackDeposit(deposit []byte) ([]byte, error) {
+	size, packed := plainSize(deposit)
 	if packed == nil {
-		return block, nil
+		return deposit, nil
 	}
 	u := unpacker{in: append(packed[:len(packed):len(packed)], make([]byte, 16)...), end: 8 * uint(len(packed))}
-	plain := make([]byte, 0, min(size, 4*len(block)))
+	plain := make([]byte, 0, min(size, 4*len(deposit)))
 	for len(plain) < size && u.at <= u.end {
 		plain = u.appendReport(plain)
 	}

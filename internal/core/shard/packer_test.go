@@ -30,21 +30,21 @@ func TestAnyRunOfVarintsUnpacksToTheSameBytes(t *testing.T) {
 			p.add(id, report, points)
 			plain = append(wire.Fixed(plain, id), report...)
 		}
-		block := p.block()
-		if got, err := unpackBlock(block); err != nil || !bytes.Equal(got, plain) {
+		deposit := p.deposit()
+		if got, err := unpackDeposit(deposit); err != nil || !bytes.Equal(got, plain) {
 			t.Fatalf("got %x, %v, want %x", got, err, plain)
 		}
-		for _, wrong := range [][]byte{block[:len(block)-1], append(block, 0)} {
-			if ReadBlock(wrong, func(checkin.DeviceID, *checkin.Report) {}) == nil {
-				t.Fatalf("a block of %d bytes was read with %d", len(block), len(wrong))
+		for _, wrong := range [][]byte{deposit[:len(deposit)-1], append(deposit, 0)} {
+			if ReadDeposit(wrong, func(checkin.DeviceID, *checkin.Report) {}) == nil {
+				t.Fatalf("a deposit of %d bytes was read with %d", len(deposit), len(wrong))
 			}
 		}
-		_, _ = unpackBlock(append(block[:4], rapid.SliceOf(rapid.Byte()).Draw(t, "damage")...)) // must end, and not panic
+		_, _ = unpackDeposit(append(deposit[:4], rapid.SliceOf(rapid.Byte()).Draw(t, "damage")...)) // must end, and not panic
 	})
 }
 
-// stormBlock returns the reports of homes that have no share, in both forms.
-func stormBlock() (packed, plain []byte) {
+// stormDeposit returns the reports of homes that have no share, in both forms.
+func stormDeposit() (packed, plain []byte) {
 	var p packer
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
@@ -58,16 +58,16 @@ func stormBlock() (packed, plain []byte) {
 		p.add(id, r.Append(nil), 0)
 		plain = r.Append(wire.Fixed(plain, id))
 	}
-	return p.block(), plain
+	return p.deposit(), plain
 }
 
-func TestAPackedBlockIsReadAsAPlainOneIsAndIsSmaller(t *testing.T) {
-	packed, plain := stormBlock()
-	for _, block := range [][]byte{packed, plain} {
+func TestAPackedDepositIsReadAsAPlainOneIsAndIsSmaller(t *testing.T) {
+	packed, plain := stormDeposit()
+	for _, deposit := range [][]byte{packed, plain} {
 		var read []byte
-		err := ReadBlock(block, func(id checkin.DeviceID, r *checkin.Report) { read = r.Append(wire.Fixed(read, id)) })
+		err := ReadDeposit(deposit, func(id checkin.DeviceID, r *checkin.Report) { read = r.Append(wire.Fixed(read, id)) })
 		if err != nil || !bytes.Equal(read, plain) {
-			t.Errorf("a block of %d bytes gave other reports: %v", len(block), err)
+			t.Errorf("a deposit of %d bytes gave other reports: %v", len(deposit), err)
 		}
 	}
 	if len(packed) > len(plain)*6/10 {

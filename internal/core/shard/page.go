@@ -8,20 +8,20 @@ const pageBytes = 8 << 20
 // ErrPageFull ends the reading of a page.
 var ErrPageFull = errors.New("the page is full")
 
-// A Page counts the blocks that one call has read.
+// A Page counts the deposits that one call has read.
 type Page struct {
-	// More is zero until a block does not fit. It is then the log index after which the next page starts.
+	// More is zero until a deposit does not fit. It is then the log index after which the next page starts.
 	More  uint64
 	bytes int
 }
 
-// Add counts a block, or returns ErrPageFull.
-func (p *Page) Add(index uint64, block []byte) error {
+// Add counts a deposit, or returns ErrPageFull.
+func (p *Page) Add(index uint64, deposit []byte) error {
 	if p.bytes >= pageBytes {
 		p.More = index - 1
 		return ErrPageFull
 	}
-	size, _ := plainSize(block)
+	size, _ := plainSize(deposit)
 	p.bytes += size
 	return nil
 }

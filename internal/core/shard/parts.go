@@ -9,7 +9,7 @@ import (
 
 // filePart stores a part of a report's power, and reports whether it is now stored. A part counts
 // against the device's quota as a report does (promise 8).
-func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Block) bool {
+func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Deposit) bool {
 	c := &s.contacts[from.position]
 	s.encoded = part.Append(s.encoded[:0])
 	checksum := crc32.ChecksumIEEE(s.encoded)

@@ -151,7 +151,7 @@ func (f *filing) renewAllowances() { f.quotaFull, f.activeUntil = 0, 0 }
 // fileReports stores those of a request's reports that are new, in order, until
 // one awaits a new date or is beyond the device's bounds. It returns the number of the last that is
 // now stored, which is all that the reply may call saved (promise 4).
-func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (saved checkin.ReportNumber) {
+func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Deposit) (saved checkin.ReportNumber) {
 	for i := range q.Reports {
 		report := &q.Reports[i]
 		c := &s.contacts[from.position]
@@ -167,7 +167,7 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (sav
 }
 
 // fileReport stores one report, and reports whether there was room for it.
-func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) bool {
+func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Deposit) bool {
 	if s.justMoved[devicesStub{from.id, stubOf(report)}] {
 		return false // a withdrawal covers the whole of its entry, so the report can move back only in the next
 	}
@@ -187,8 +187,8 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 	return true
 }
 
-// store adds a report or a part to a block, and reports whether the device's quota allowed that.
-func (s *Shard) store(from *arrival, report *checkin.Report, into *Block) bool {
+// store adds a report or a part to a deposit, and reports whether the device's quota allowed that.
+func (s *Shard) store(from *arrival, report *checkin.Report, into *Deposit) bool {
 	f := &s.contacts[from.position].filing
 	s.bound(report, from.position)
 	s.encoded = report.Append(s.encoded[:0])
@@ -201,7 +201,7 @@ func (s *Shard) store(from *arrival, report *checkin.Report, into *Block) bool {
 	f.quotaFull = quotaFull
 	into.add(from.id, report, s.encoded, &s.timeline)
 	if len(s.gaps) > 0 {
-		// An export may have counted a forgotten entry with this number. Its [Expiry] must not reach a block that it never held.
+		// An export may have counted a forgotten entry with this number. Its [Expiry] must not reach a deposit that it never held.
 		into.index(Minute(s.timeline.Now))
 	}
 	return true

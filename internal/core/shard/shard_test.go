@@ -49,7 +49,7 @@ func TestARequestIsServedOnce(t *testing.T) {
 	// The reply was lost, so the next request carries the first report again.
 	_, _, out = w.ask(checkin.Request{Number: 6, Reports: []checkin.Report{{Number: 1}, {Number: 2}}})
 	var filed []checkin.ReportNumber
-	err := shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) { filed = append(filed, r.Number) })
+	err := shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) { filed = append(filed, r.Number) })
 	if err != nil || !cmp.Equal(filed, []checkin.ReportNumber{2}) {
 		t.Errorf("filed %v, %v", filed, err)
 	}
@@ -220,7 +220,7 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		_, _ = shard.DecodeExtract(data)
-		_ = shard.ReadBlock(data, func(checkin.DeviceID, *checkin.Report) {})
+		_ = shard.ReadDeposit(data, func(checkin.DeviceID, *checkin.Report) {})
 		if n, err := shard.Batch(data).Count(); err == nil {
 			shard.Answers(data).Cut(n)
 		}

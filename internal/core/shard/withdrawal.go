@@ -14,7 +14,7 @@ func isWithdrawal(r *checkin.Report) bool { return r.Partial && len(r.Power) == 
 
 // withdrawMisdated withdraws the saved reports that r dates again. One that was only a little out stays,
 // since a reader sees both, and the first may have more of the power's shape.
-func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Block) {
+func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Deposit) {
 	for _, saved := range s.contacts[from.position].filing.namesakes(&s.stubs, r) {
 		if saved.redatedBy(r) && r.Crossing.Sub(saved.date.Time).Abs() > MaxUncertainty {
 			s.store(from, &checkin.Report{

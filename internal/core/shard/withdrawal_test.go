@@ -28,7 +28,7 @@ func TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate(t *testing.T) {
 			batch = batch.Append(r.homes[0].ID, q.Append(nil))
 		}
 		out := w.commit(r, shard.Entry{CheckIns: batch})
-		err := shard.ReadBlock(out.Saved.Data, func(id checkin.DeviceID, stored *checkin.Report) {
+		err := shard.ReadDeposit(out.Saved.Data, func(id checkin.DeviceID, stored *checkin.Report) {
 			into := &x.Reports
 			if stored.Partial {
 				into = &x.Parts

@@ -11,8 +11,8 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// The audit log is kept in the fleet group's archive, one block for each entry. So it is copied to new
-// seats and into backups just as a shard's reports are. A shard indexes its blocks by minute, but
+// The audit log is kept in the fleet group's archive, one deposit for each entry. So it is copied to new
+// seats and into backups just as a shard's reports are. A shard indexes its deposits by minute, but
 // these are indexed by the entry's number, and by [keyOf] its command.
 
 var auditCall = newCall[AuditQuery, []fleet.AuditEntry]("fleet.audit")
@@ -48,7 +48,7 @@ func (s *Server) readAudit(ctx context.Context, _ topology.GroupID, q AuditQuery
 	size := 0
 	// A copy goes on by asking for its last entry again, so a page of one would get it nowhere.
 	full := func() bool { return size >= api.AuditPageBytes && len(entries) >= 2 }
-	err := s.cfg.Shelf.Scan(int64(after+1), int64(min(last, after+api.AuditPage)), math.MaxUint64, func(_ uint64, block []byte) error {
+	err := s.cfg.Shelf.Scan(int64(after+1), int64(min(last, after+api.AuditPage)), math.MaxUint64, func(_ uint64, deposit []byte) error {
 		for full() {
 			if q.Newest == 0 {
 				return errPageFull
@@ -56,7 +56,7 @@ func (s *Server) readAudit(ctx context.Context, _ topology.GroupID, q AuditQuery
 			size, entries = size-len(entries[0].Action), entries[1:] // it is the latest that are wanted
 		}
 		var entry fleet.AuditEntry
-		err := json.Unmarshal(block, &entry)
+		err := json.Unmarshal(deposit, &entry)
 		size, entries = size+len(entry.Action), append(entries, entry)
 		return err
 	})

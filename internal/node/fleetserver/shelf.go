@@ -58,16 +58,16 @@ func (s *Server) proposeWithShelved(c fleet.Command) (out outcome, err error) {
 	return out, err
 }
 
-// fetch returns a slip's block from this seat's history, and the revisions in it.
-func (s *Server) fetch(slip fleet.Slip) (block []byte, revisions []settlement.Revision, _ error) {
+// fetch returns a slip's deposit from this seat's history, and the revisions in it.
+func (s *Server) fetch(slip fleet.Slip) (deposit []byte, revisions []settlement.Revision, _ error) {
 	err := s.cfg.Shelf.Scan(slip.Key(), slip.Key(), math.MaxUint64, func(_ uint64, filed []byte) error {
 		if revisions == nil {
-			block, revisions = bytes.Clone(filed), slip.Open(filed)
+			deposit, revisions = bytes.Clone(filed), slip.Open(filed)
 		}
 		return nil
 	})
 	if err == nil && revisions == nil {
 		err = fmt.Errorf("the fleet group's history lacks the statement that is filed under %x", slip.Key())
 	}
-	return block, revisions, err
+	return deposit, revisions, err
 }

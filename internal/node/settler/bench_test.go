@@ -14,17 +14,17 @@ import (
 
 // BenchmarkABusyShard settles and exports the fourth of seven dips that came 20 s apart.
 func BenchmarkABusyShard(b *testing.B) {
-	const homes, dips, perBlock, apart = 50_000, 7, 500, 20 * time.Second
-	f := &madeUpFleet{homes: homes, name: "home", blocks: dips * homes / perBlock}
-	f.block = func(n int, add func(int, *checkin.Report)) {
-		dip := n * perBlock / homes
+	const homes, dips, perDeposit, apart = 50_000, 7, 500, 20 * time.Second
+	f := &madeUpFleet{homes: homes, name: "home", deposits: dips * homes / perDeposit}
+	f.deposit = func(n int, add func(int, *checkin.Report)) {
+		dip := n * perDeposit / homes
 		r := checkin.Report{
 			Nonce: 1, Number: checkin.ReportNumber(dip + 1), Version: 1, Curve: plan.Curve{Watts: 1000}, Energy: 5_000_000,
 			Crossing: crossing.Add(time.Duration(dip) * apart), Duration: 6 * time.Second,
 			Power: []checkin.Breakpoint{{After: time.Second / 5}, {After: time.Second, Watts: 1000}},
 		}
-		for i := range perBlock {
-			add((n*perBlock+i)*7919%homes, &r)
+		for i := range perDeposit {
+			add((n*perDeposit+i)*7919%homes, &r)
 		}
 	}
 	var trace settlement.Trace

@@ -13,12 +13,12 @@ import (
 	"prearm/protocol/wire"
 )
 
-// A floodedShard holds blocks that each have a thousand of one liar's reports,
+// A floodedShard holds deposits that each have a thousand of one liar's reports,
 // and then one of an honest home's.
 type floodedShard struct {
 	Shards
-	blocks  uint64
-	largest int // of its answers, in bytes
+	deposits uint64
+	largest  int // of its answers, in bytes
 }
 
 const (
@@ -35,8 +35,8 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]
 	for range 1000 {
 		flood = report.Append(wire.Fixed(flood, floodingHome))
 	}
-	w := shard.NewExtractWriter(q, shard.Extract{Through: f.blocks})
-	for index := q.After + 1; index <= f.blocks; index++ {
+	w := shard.NewExtractWriter(q, shard.Extract{Through: f.deposits})
+	for index := q.After + 1; index <= f.deposits; index++ {
 		if err := w.Add(index, report.Append(wire.Fixed(flood, index))); errors.Is(err, shard.ErrPageFull) {
 			break
 		}
@@ -46,7 +46,7 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]
 }
 
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
-	flooded := &floodedShard{blocks: 100}
+	flooded := &floodedShard{deposits: 100}
 	s := &Settler{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}
 	var x shard.Extract
 	if err := s.Bundles(t.Context(), 1, &shard.Query{From: floodTime, To: floodTime}, x.Gather); err != nil {

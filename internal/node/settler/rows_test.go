@@ -12,8 +12,8 @@ import (
 )
 
 func TestRowsThatWereMadeWhileSettlingAreTheSameAndKeepNoErasedName(t *testing.T) {
-	f, reads := &madeUpFleet{homes: leastReadyRows, blocks: 1, name: "high-street"}, 0
-	f.block = func(_ int, add func(int, *checkin.Report)) {
+	f, reads := &madeUpFleet{homes: leastReadyRows, deposits: 1, name: "high-street"}, 0
+	f.deposit = func(_ int, add func(int, *checkin.Report)) {
 		reads++
 		for home := range f.homes {
 			add(home, &checkin.Report{Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: crossing, Duration: 6 * time.Second, Energy: unit.Millijoules(home)})
@@ -38,7 +38,7 @@ func TestRowsThatWereMadeWhileSettlingAreTheSameAndKeepNoErasedName(t *testing.T
 	settle()
 	ready := fetch()
 	if reads != 0 || fetch() != ready || reads == 0 || strings.Count(ready, f.name) != f.homes {
-		t.Errorf("two fetches read %d blocks, or gave different files", reads)
+		t.Errorf("two fetches read %d deposits, or gave different files", reads)
 	}
 	settle()
 	if f.name = ""; fetch() != strings.ReplaceAll(ready, "high-street", "") {

@@ -40,7 +40,7 @@ type Config struct {
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build
-	// Expiry, unless nil, says which of a shard's blocks may be deleted.
+	// Expiry, unless nil, says which of a shard's deposits may be deleted.
 	Expiry func(shard.ID) shard.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
 	Barred func() []checkin.DeviceID

@@ -99,7 +99,7 @@ func (c *cluster) serve(id checkin.DeviceID, body []byte) []byte {
 
 	out := c.apply(shard.Entry{CheckIns: shard.Batch(nil).Append(id, body)})
 	if len(out.Saved.Data) > 0 {
-		must(shard.ReadBlock(out.Saved.Data, func(id checkin.DeviceID, _ *checkin.Report) { c.reports[id]++ }))
+		must(shard.ReadDeposit(out.Saved.Data, func(id checkin.DeviceID, _ *checkin.Report) { c.reports[id]++ }))
 	}
 	verdict, reply, _ := out.Answers.Next()
 	if verdict == shard.Stale {

@@ -26,11 +26,11 @@ const (
 // Vague reports whether a report's date is too poor to look it up by.
 func Vague(r *checkin.Report) bool { return r.Crossing == 0 || r.Dating.Uncertainty > MaxUncertainty }
 
-// A Block is the reports that one log entry saved. They are archived together,
+// A Deposit is the reports that one log entry saved. They are archived together,
 // which makes a storm a few hundred writes instead of one for each device.
-type Block struct {
+type Deposit struct {
 	Data []byte
-	// Minutes are the block's keys in the archive's index: the minute of each report's crossing, as
+	// Minutes are the deposit's keys in the archive's index: the minute of each report's crossing, as
 	// its device dated it. A report that is vague, or dated in an era that a restore has lost, has the
 	// minute of saving plus VagueMinutes instead. Once a shard has had a restore or a loss, the minute of saving is a key too.
 	Minutes []int64
@@ -40,7 +40,7 @@ type Block struct {
 // Minute returns the number of the minute that t lies in.
 func Minute(t unit.UTC) int64 { return int64(t) / 60_000 }
 
-func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, t *timeline.Timeline) {
+func (b *Deposit) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, t *timeline.Timeline) {
 	b.packer.add(id, encoded, len(r.Power))
 	minute := Minute(r.Crossing)
 	if Vague(r) || !t.Has(r.Dating.Era) {
@@ -49,7 +49,7 @@ func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, t *t
 	b.index(minute)
 }
 
-func (b *Block) index(minute int64) {
+func (b *Deposit) index(minute int64) {
 	if i, found := slices.BinarySearch(b.Minutes, minute); !found {
 		b.Minutes = slices.Insert(b.Minutes, i, minute)
 	}
@@ -69,15 +69,15 @@ func (s *Shard) bound(r *checkin.Report, position int) {
 	}
 }
 
-// ReadBlock calls visit for each report in a block's data. The report is
+// ReadDeposit calls visit for each report in a deposit's data. The report is
 // reused from one call to the next.
-func ReadBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report)) error {
-	return readBlock(data, func(id checkin.DeviceID, r *checkin.Report, _ []byte) { visit(id, r) })
+func ReadDeposit(data []byte, visit func(checkin.DeviceID, *checkin.Report)) error {
+	return readDeposit(data, func(id checkin.DeviceID, r *checkin.Report, _ []byte) { visit(id, r) })
 }
 
-// readBlock also gives the bytes of each report.
-func readBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report, []byte)) error {
-	data, err := unpackBlock(data)
+// readDeposit also gives the bytes of each report.
+func readDeposit(data []byte, visit func(checkin.DeviceID, *checkin.Report, []byte)) error {
+	data, err := unpackDeposit(data)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func readBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report, []byte
 	return r.End()
 }
 
-// An ExtractWriter encodes an Extract as its blocks are read.
+// An ExtractWriter encodes an Extract as its deposits are read.
 type ExtractWriter struct {
 	query  Query
 	times  *timeline.Map
@@ -130,7 +130,7 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	return w
 }
 
-// Minutes returns the ranges of the archive's index, both ends included, that hold the blocks to pass to Add.
+// Minutes returns the ranges of the archive's index, both ends included, that hold the deposits to pass to Add.
 func (w *ExtractWriter) Minutes() [][2]int64 {
 	q := &w.query
 	ranges := [][2]int64{{VagueMinutes + Minute(w.times.FirstTold(q.From, 0)), math.MaxInt64}}
@@ -145,12 +145,12 @@ func (x *Extract) FirstMinute(q Query) int64 {
 	return Minute(x.Timeline.Map(q.Clocks).FirstTold(q.From, maxCarry))
 }
 
-// Add adds those of a block's reports that the query asks for, or returns [ErrPageFull].
-func (w *ExtractWriter) Add(index uint64, block []byte) error {
-	if err := w.page.Add(index, block); err != nil {
+// Add adds those of a deposit's reports that the query asks for, or returns [ErrPageFull].
+func (w *ExtractWriter) Add(index uint64, deposit []byte) error {
+	if err := w.page.Add(index, deposit); err != nil {
 		return err
 	}
-	return readBlock(block, func(id checkin.DeviceID, r *checkin.Report, encoded []byte) {
+	return readDeposit(deposit, func(id checkin.DeviceID, r *checkin.Report, encoded []byte) {
 		wanted, undated := w.wants(id, r)
 		if !wanted {
 			return
@@ -171,7 +171,7 @@ func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) (wanted, u
 	if q.Device != 0 && q.Device != id || r.Test != q.Tests || q.NoParts && r.Partial && !isWithdrawal(r) || q.Movers && !w.movers[id] {
 		return false, false
 	}
-	// A withdrawal is in the block of the report's new date, whose reader may need the old one. A mover's may be dated by another shard.
+	// A withdrawal is in the deposit of the report's new date, whose reader may need the old one. A mover's may be dated by another shard.
 	if isWithdrawal(r) || Vague(r) || q.Movers && !w.times.Has(r.Dating.Era) {
 		return true, false
 	}
