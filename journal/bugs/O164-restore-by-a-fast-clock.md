@@ -15,3 +15,7 @@
 - **Way round.** Check the clock first, as the guide says. Otherwise restore again with the file that the fast restore wrote, or with the clock set as far ahead.
 - **Attacked.** By reading, which found nothing. Then on five real nodes with 300 homes, once each, with the fast clock imitated by a `founded` a day ahead. The homes followed the fast restore, and then a second one from its file.
   With a theft declared between the two they did not: that is [O200](O200-theft-after-a-fast-restore.md). The open part was not played.
+- **Two attempts at the open part.** Neither is in the product.
+  - *The machine remembers:* [`highest-serial`](../../experiments/variants/highest-serial.patch). Each founding, restore or theft goes above the highest serial in a file among the user's settings. The open test passes unchanged, but only because it makes both restores on one machine.
+    With two machines the serials are 946,771,200,000 and then 946,688,400,000, as without it. A restore often follows the loss of machines, so that is the case that matters. And one fast clock would put every later fleet of that user ahead, through a file that nobody named.
+  - *The home disregards the order:* [`unseen-cluster`](../../experiments/variants/unseen-cluster.patch). A home's client that holds serial 9 then follows a restore with serial 5. It cannot pass the open test, which compares serials. It is not safe: see [O5](O5-superseded-restore.md).

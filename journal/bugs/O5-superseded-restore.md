@@ -20,3 +20,7 @@
 - **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes.
 - **The proof, checked** by a further reader, by reading only. It holds: with no new signature, and no last word from B, a home cannot tell the operator's A from a stranger's. To let A's directory lapse unless it is used would not help, since A may be wanted at any time.
   It shows that the operator needs a step, not that the step must be a restore. No cure was seen.
+- **A second attempt:** [`unseen-cluster`](../../experiments/variants/unseen-cluster.patch), which builds what was only reasoned above. After 20 unanswered sends a home takes any directory that shares no node's key with one that it has held.
+  The open test passes unchanged, with all 60 homes back, and so does `TestNoSilenceMakesAHomeBelieveARetiredCluster`, which ended the first attempt.
+  But a home believed the folders of an unused restore at the 22nd try, **even after it had been told of a later theft**. That breaks promise 9, so it is not in the product.
+  To refuse what is older than the last theft would mend that case, but not the proof's, where nobody knows of the copy. The keys are only in memory; on disk they would grow with every node that the home has known.

@@ -23,6 +23,21 @@
 - **What that does not cover.** A report whose shape fits only one dip, or a boot that also heard a true node. Two ways were worked through, and neither was built.
   Sending earlier boots' receipts with no date leaves true ones unplaced whenever two dips are alike, and a shard that has the dated copy drops it, or else two events could pay it.
   Sending the date that a contradicted fix gave helps only if the true node was heard first: otherwise it files a false date beside a true one.
+- **An attempt:** [`two-witnesses`](../../experiments/variants/two-witnesses.patch). Since a reboot leaves no way to date a report again, this refuses the lie when it is told. An era's clock does not jump, so a home keeps its time until two gateways agree on another, and asks a third at once.
+  **The open test passes unchanged.** Whether the date is true depends on whom the home heard before the dip:
+
+  | heard, in turn | the product | the variant | if it also disputes a new era |
+  |---|---|---|---|
+  | a true node, the thief | wrong | true | true |
+  | the thief, a true node, then nobody | true | **wrong** | **wrong** |
+  | the thief, two true nodes | true | true | true |
+  | only the thief | wrong | wrong | wrong |
+  | a true node, the thief with a made-up era | wrong | wrong | true |
+  | the thief with a made-up era, a true node | true | true | **wrong** |
+
+  The first version also defended a poor or old fix, and a property test found a report that stayed unsaved. The last column fails 20 seeds of `FuzzNoReplyWedgesADevice`, and `TestAnUnsavedReportIsDatedAgainInANewEra`.
+  `TestAReportThatIsDatedAgainIsWithdrawnFromItsWrongDate` panics, since its lie is not believed, and was left out of these runs.
+- **Why that lost.** The thief picks the era, so it evades the rule at no cost, while a case that is right today turns wrong. To take the mark off would claim a cure that is none. The next thing to try is to send a disputed report with no date.
 
 ## Forged reports stayed in the books
 
@@ -74,3 +89,17 @@
 - **Why it cannot be prevented here.** A home takes its plan from one node's reply, and every node has the secrets to make one. A true cluster may grant any one home its whole rating, or nothing, so the home must accept either.
   What is wrong is only the sum, which no home sees. So no rule in the home can refuse the thief's plans and take the true ones, and no true node is on the path. It would take grants that a majority of the nodes sign.
 - **A second reader: it holds** while one node's reply is a grant. It does not show that no fix is possible, and grants that a majority sign were not tried.
+- **An attempt:** [`second-opinion`](../../experiments/variants/second-opinion.patch). A home that is granted a plan resends its request to another gateway, and takes the plan only once two have given the same. It needs no new message and no signature.
+  **Both cases of the open test pass unchanged.** The cost, with 1,000 homes in virtual time, which charges nothing for CPU, and three seeds:
+
+  | | the product | the variant |
+  |---|---|---|
+  | packets that a home sends in a storm | 2.0 | 3.0 |
+  | the wait's p50, ms | 151, 153, 150 | 196, 204, 191 |
+  | its p99, ms | 186, 186, 181 | 227, 219, 220 |
+  | `TestFaultSchedules/1`, `TestRebootSchedules/1` | pass | pass |
+  | `TestHarshSchedules/1`, three runs | pass | 1 to 9 breaches of `envelope`: silent for about 5 s, where 4 are allowed. Not traced |
+
+  By reading, each renewal also takes two exchanges. At least 15 tests of `device` fail, whose rig answers once.
+- **Why that lost.** A reply does not say which node made it, so the home goes by its source. The same reply, given twice as from two gateways, was taken (`TestAThiefCannotSecondItsOwnGrant`, in the patch). The open test's thief forges no address, but a real one may.
+- **What is left to try.** The same, with each reply tagged by the [pair key](../pair-keys.md) of its node. That changes the protocol, and keeps the cost above unless one reply carries both tags.
