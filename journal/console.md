@@ -51,7 +51,9 @@ The median is 6.9% higher, and the three pairs are +8.8%, −2.1% and +6.9%. Pla
 | searches by text, id, cause and time | 0.19 to 0.65 s |
 | an event's series, a home's reports, availability, history, the audit log | 0.17 to 0.34 s |
 
-That cluster was minutes old, so its history was short. The month and the telemetry came later, and were not timed.
+That cluster was minutes old, so its history was short. The month and the telemetry came later. A second try at a million homes, and at more pairs of storms with `experiments/consoles`, gave no figure: we had set its time limits too short.
+
+We looked at the pages with 240,000 homes while a region of 36,000 was cut off, and at the overview with three nodes dead. That found [telemetry which passed for valid](telemetry.md#a-region-that-is-cut-off).
 
 ## When its node dies
 The page calls another node from the same origin, so that it keeps its token and its plots. Nodes allow that only to each other's origins. Allowing any origin, as a draft did, is safe only as long as no browser holds a client certificate.

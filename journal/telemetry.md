@@ -23,7 +23,17 @@ The test's control station is built on Scapy's IEC 104 layer, so the encoding is
 ## The cost
 
 `BenchmarkStorm` applies a storm's check-ins to one shard. With telemetry in them, the median of seven alternate runs went from 1,558 to 1,634 ns a home for `static`, and from 1,583 to 1,672 for `droop`: about 5%.
-The machine was busy and the ranges overlap. That is the shard's part alone; a whole storm was not timed with and without.
+The machine was busy and the ranges overlap. That is the shard's part alone.
+
+The target was that `storm-kill` is no more than 5% slower. We compared d5dbe187 with its variant `no-products`, in turn. **That neither shows the target nor rules it out.**
+
+| | without | with |
+|---|---|---|
+| 19,200 homes, all on three busy cores: p99, s | 0.79, 0.84, 0.83, 0.96, 0.91, 0.87 | 0.88, 0.79, 1.28, 1.04, 1.04, 0.96 |
+| the nodes' µs for a home | 93, 107, 102, 106, 114, 108 | 115, 114, 124, 107, 111, 96 |
+| 240,000 homes on 32 cores: p99, s | 1.68, 1.39, 1.25 | 1.08; our time limit cut off the other two |
+
+The small runs' medians are 17% and 6% higher with products. The one large run is faster than all three without.
 
 ## A region that is cut off
 
