@@ -15,7 +15,7 @@
 ## Options that lost
 
 - *More refined guesses.* Clearing a meter of blame if it showed hand-backs quickly withdrew 71 of 400 sound homes. H56's and H181's tests demanded opposite acts for the same registers, so no rule could pass both.
-- *Exercising every battery and heater on a timer.* Not built. Equipment that slows just after an exercise reads as sound until the next, so no period ends H57's last case. Its test slows a battery two leases before a dip. Passing it would take a step of full power from every home every few minutes.
+- *Exercising every battery and heater on a timer.* [Built later, and measured](bugs/H57-slowed-link-went-on-offering.md#an-attempt-at-the-first-late-response-exercise-on-a-timer). Equipment that slows just after an exercise reads as sound until the next, so no period ends H57's last case. Its test slows a battery two leases before a dip. Passing it would take a step of full power from every home every few minutes.
 
 ## The tests that were rewritten, as a second reader found them
 

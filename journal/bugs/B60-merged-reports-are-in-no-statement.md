@@ -9,3 +9,25 @@
   An event is over 2% short only if such homes gave over 2% of it. No energy goes unreported, and `prearm strays` lists it.
 - **Test.** `device.TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff` is expected to fail.
 - **Attacked,** by reading. The proof holds for any fixed disk. The 1,024 is a choice, as the page says.
+
+## An attempt: keep as many reports as the disk holds
+
+[`long-backlog.patch`](../../experiments/variants/long-backlog.patch) bounds the backlog by 240 KiB of the agent's flash, and not by a count. Every report gives up its points of power before any is merged.
+**The marked test passes** with its assertions unchanged, but only because it stops at 1,025 dips. Merging begins at about 4,250.
+
+`device.TestWhatALongBacklogCosts`, in the patch, lets a sensor flap while its home is cut off. The home then comes back to a real shard, and answers a real dip two minutes later.
+
+| false trips | reports kept | bytes in each write | unsaved after the real dip | 12 hours later | the real dip's report waits, at that rate |
+|---|---|---|---|---|---|
+| as shipped, 1,025 to 5,000 | 1,024 | 48,000 to 51,000 | 0 | 0 | under 5 s |
+| 1,500 | 1,500 | 72,000 | 0 | 0 | under 5 s |
+| 2,000 | 2,000 | 97,000 | 361 | 311 | 4 days |
+| 3,000 | 3,000 | 142,000 | 1,301 | 1,251 | 13 days |
+| 5,000 | 4,249 | 169,000 | 2,422 | 2,365 | 21 days |
+
+We had guessed that the disk sets the bound. The cluster's quota does (promise 8): it takes about 1,650 such reports at once, and then about 100 a day. Reports are saved in order, so real dips wait behind the false trips.
+Spilling to more files was not built, since it could only lengthen that wait.
+
+**It was not kept.** It helps a home that is cut off for over three years, and delays by weeks the pay of one whose sensor flapped for a few hours.
+A bound of 1,500 would delay nothing for reports as brief as these, but only moves the bug. The patch also writes a state that earlier agents refuse, and fails `TestAFullBacklogLosesNoActivationAndNoEnergy`, which expects the merge at 1,024.
+The product gives no figure that it does not know: the records of merged reports say `unplaced`.

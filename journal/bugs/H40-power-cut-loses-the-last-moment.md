@@ -1,6 +1,6 @@
 # Homes that lost power in a dip were settled over 2% short
 
-- **Status.** Mended once a response has lasted about 3 s. Before that it cannot be.
+- **Status.** Mended once a dip has lasted about 6 s, with a disk that writes in 30 ms. Two [attempts at the time before that](#two-attempts-at-the-first-seconds) failed.
 - **Found by** the review of 4872d94, as a claim that the documents took back.
 - **Symptom.** 92.5% was settled if homes lost power in a dip's first seconds (promise 10). Even after 20 s a cut could leave 97.8%.
 - **Cause.** Checkpoints were 0.2 s apart, or a fiftieth of the activation, which loses 1% on average. But homes cross together and may lose power together, so the worst case counts. The example device wrote one every 2 s.
@@ -13,3 +13,37 @@
   `device.TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds` is expected to fail.
 - **Attacked.** A real agent was killed 4 s into a dip and started again, and was settled 1.7% short. No power was cut.
   The proof holds. An estimate that may overpay by as much as it may underpay would halve the 49, but not remove it.
+
+## Two attempts at the first seconds
+
+[`count-ahead.patch`](../../experiments/variants/count-ahead.patch) has both.
+
+- **Count ahead.** A checkpoint adds, as assumed energy, what the present power gives in the mean time from a checkpoint to a cut that leaves it on the disk. The agent times its own writes for that.
+- **Write back to back.** For a response's first 10 s, each write begins as the last ends, and waits for no reading.
+
+`agent.TestWhatACutLeaves`, in the patch, runs the agent in virtual time. At each millisecond of a dip of 12 s it compares the disk with what a model battery has really given, for five lags from 60 to 100 ms.
+
+| a write takes | | kept by a cut at 1.0 to 1.2 s | over 2% out until | writes |
+|---|---|---|---|---|
+| 2 ms | as shipped | 88.5 to 99.8% | 4.8 s | 219 |
+| | ahead | 91.9 to 103.1% | 3.4 s | 219 |
+| | back to back | 94.6 to 99.8% | 2.4 s | 4,995 |
+| | both | 94.9 to 100.1% | 2.2 s | 4,995 |
+| 30 ms | as shipped | 85.5 to 96.9% | 6.1 s | 219 |
+| | ahead | 92.6 to 103.0% | 3.3 s | 219 |
+| | back to back | 88.6 to 96.7% | 5.1 s | 352 |
+| | both | 93.8 to 101.9% | 2.9 s | 352 |
+| 100 ms | as shipped | 70.7 to 88.9% | the end | 118 |
+| | ahead | 84.4 to 106.2% | 6.5 s | 119 |
+| | back to back | 71.5 to 88.9% | the end | 119 |
+| | both | 89.4 to 106.2% | 4.6 s | 118 |
+
+That is the last of three runs. The others were within 0.1 s of it, but for "ahead" at 100 ms, which reached 7.1 s. The least kept in any was 65.6%, as shipped at 100 ms.
+
+**The marked test still fails,** with 93.9% against 93.8%. It takes what was delivered from a checkpoint too, so counting ahead moves both of its figures, and it writes only at readings. The table is the fairer judge, and no row of it is within 2% after a second.
+
+**Neither was kept.** Together they halve the time, and do not end it. Counting ahead pays some homes for energy that they never gave, and `TestAHandBackThatIsCalledOffCostsNoEnergy` fails for that.
+Writing back to back gains much only on a fast disk, where it takes 23 times the writes.
+
+**Our "about 3 s" was too low.** It holds for equipment that is read the moment it obeys, and a write that takes no time. The agent also sees the rise up to a reading late. A whole response makes that up when it sees the fall as late, but one that is cut never does.
+The known issues now give the measured times. Each such record says `cut_short`.

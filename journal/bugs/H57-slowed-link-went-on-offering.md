@@ -15,7 +15,7 @@
   - *Cost.* One late response takes a battery or a heater off offer until someone probes it.
   - *Attacked.* With real agents on heaters. One whose link was away for 1.2 s as it responded, and one whose agent was stopped for as long, stayed on offer. Sound ones with a slow or stalled power meter were withdrawn: see [H90](H90-slow-meter-took-a-sound-home-off-offer.md). A change of the home's own load was judged only by reading, and showed nothing.
 - **Open.** Equipment that is not commanded shows nothing of how fast it would obey, so only repeated probes could foresee the first late response. `agent.TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered` is expected to fail.
-  Such probes were not built, and cannot end the bug: equipment that slows after the last of them gives the same readings as sound equipment until the dip, so both are offered or neither is.
+  Such probes were [built later](#an-attempt-at-the-first-late-response-exercise-on-a-timer), and cannot end the bug: equipment that slows after the last of them gives the same readings as sound equipment until the dip, so both are offered or neither is.
   Power that rises over 1.5 s after the command is read only once a second, so up to a second of it is not paid: 8% of a dip of 14 s, with a real agent.
   The same car is offered again in its next session. A response is not judged if it never reaches 90%, asks for under a quarter of the rating, or changes its command before it is obeyed, as under droop.
   Nor is it judged if the reading stays just the same until the equipment obeys, and that is within 3 s. Judging that withdrew sound homes (H90). `agent.TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` is expected to fail.
@@ -27,3 +27,24 @@
     71 of 400 sound homes with such meters were withdrawn within three dips, against none, and H90's test failed. It was not kept.
   - *Attacked.* With real agents. A battery and a heater with steady meters that came to take 4 s were withdrawn, and said why. Sound ones that lost every request for 1.8 s, just after the command, stayed on offer. A changing command and a stalled agent were judged only by reading. Nothing was found.
 - **Last fix: [offer only what was seen to work](../seen-to-work.md).** Each car is tried before it is offered. Every response is judged, under droop too, and the offer is then held to what was metered within the second. The probe refuses a slow power meter, so none is an excuse. `TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered` passes unchanged. Of what is called open above, only the first test is still expected to fail.
+
+## An attempt at the first late response: exercise on a timer
+
+[`exercise.patch`](../../experiments/variants/exercise.patch) commands equipment to its whole offer every 120 to 220 s, at random, while frequency is calm. The command ends as soon as it has been judged, by the rule that judges a response.
+The home stays on offer and keeps its baseline meanwhile. The marked test allows no period over 240 s. All figures are from the agent in virtual time, on a model of a 5 kW battery (`go test ./internal/agent -v -run TestExercise`).
+
+| | without it | a quarter of the rating | the whole offer |
+|---|---|---|---|
+| the marked test, with its assertions unchanged | fails | passes | passes |
+| a battery that has slowed stays on offer, at 20 phases | until its next response | 10 to 194 s | 10 to 194 s |
+| one whose power rises by only 2 kW a second | the same | **stays on offer**, and gives 1,700 W of 3,000 W | is found |
+| exercises an hour | 0 | 21 | 21 |
+| unpaid discharge a day, with a lag of 80 ms and of 600 ms | 0 | 18 and 105 Wh | 70 and 420 Wh |
+| a dip in or just after an exercise, at 20 phases | | gets its share | gets its share |
+
+The first guess was that a small step would do. It shows a delay, but not a slow ramp.
+
+**It was not kept.** It passes the test, but a dip in the minutes after the slowing is still answered late. For that, every sound home takes 500 steps of full power a day, where events ask for about one.
+A heater's relay would open under load as often, for as long as it heats. Two of the agent's tests fail, both because equipment is commanded with no dip.
+A period that owners could bear, such as a day, gains little: at 300 events a year, a home that holds a large share is judged about as often already.
+What is left is one late response by each home that slows, and its record's `to_full_ms` shows that.
