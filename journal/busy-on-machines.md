@@ -68,3 +68,7 @@ A killed process closes its connections, but a site that loses power just falls 
 
 With the three nodes frozen, the storms took 6.1, 7.6, **11.6, 14.2, 14.2**, 7.5 and 7.7 s. Every promise was kept. Their 47 groups had new leaders within 2 s, and no storm caused another election.
 The bulk of each storm was as quick as before: the medians were 5.4 to 5.5 s. But in the third, one survivor lost a quarter of its processor to other tenants, and in the next two another lost 40 to 60%. So silence itself costs at most 1.3 s.
+
+## The last set
+
+Memory, settling and the simulator have all changed since the first table. **Which of `busy`'s targets does one commit meet, against its ideal on the same machines?**
