@@ -5,6 +5,8 @@
 - **Cause.** A home was cut off in a dip, and reported it to a shard that had been founded since. The report had a poor date by that shard's clock, and a good one by its old shard's.
   A statement reads both shards' timelines. `prearm strays` fetched the old one only if a report's *first* date needed it.
 - **Fix.** It fetches the timelines of every shard that a reporting home has been in.
+- **That was only half of it.** Under another course the same schedule left two such reports `unplaced`. A shard held every date to be no earlier than its own first entry, so the poor date was moved 6 s on,
+  and then contradicted the good one. A date that the meter proves to be earlier is now kept. (`timeline.TestADateFromBeforeTheLogBeganIsKeptIfTheMeterProvesIt`)
 
 ## Two more seeds were the schedule's fault
 
