@@ -30,6 +30,9 @@ At a real crossing a home releases the test's activation and begins another. Tha
 | `nordic-fcr-d-up-static`, 0.4 MW, load back over 45 s | starts in 0.6 s; 0 to 2.7% from the line; **falls 27.9% in 10 s** | fails 7 |
 | the same, over 75 s | starts in 0.6 s; −0.7 to 6.4% from the line; falls 17.1% in 10 s | passes 1 to 3, 5 to 7, 11 and 12 |
 
+The command then played both programmes in real time, to five node processes and 1,000 simulated homes, once each. Both passed every rule.
+The dynamic one found 100.3%, 5.3 s, 1.6 s and 0.76. The static one started in 0.9 s, lay −1.6 to 6.7% from the line, and fell 19.0% in 10 s.
+
 Rule 7 allows 25% in 10 s, and a perfect ramp of 102% over 45 s gives 22.7%, so [chance](restoring.md) decides it. An earlier attempt needed 5,000 homes, and passed at 24.3%.
 To slow only the easing would have passed the test, which ends under the release, and changed nothing after a real one. So the product brings the envelope's [slow ramp](slower-return.md), for every release. Fresh power then takes 75 s in that fleet.
 
