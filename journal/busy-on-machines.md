@@ -1,5 +1,7 @@
 # A million homes through seven dips, on separate machines
 
+**Today** a storm takes 5 to 6 s, or up to 9.4 if a machine is starved. With a site lost it takes 8 to 10 s. [The last set](#the-last-set) has those runs.
+
 ## The question
 
 One machine of 32 cores cannot play `busy`: its seven nodes alone take 28, and the homes as many again. Loopback also hides what a packet costs, and the 30 ms between sites.
@@ -30,7 +32,7 @@ Told to resend later, it takes 6.0 s. We had expected 3.3 s from counting packet
 **Between the two commits,** the [pacing](storm-pacing.md) was fitted to the new costs, so that homes resend half as often. That took about 1.7 s off a storm.
 
 **What limits d2704111.** In a storm a node's four cores are about 90% busy for three seconds, and nearly half of that is in the kernel. A node sends up to 45 MB a second, and the tunnel drops up to 1,100 of its packets a second, which TCP between the nodes must send again.
-In calm a node still sends 20,000 TCP segments a second. Its memory peaked at 2.3 to 2.7 GB, and the seven statements took 50 s.
+In calm a machine still sends 20,000 TCP segments a second, [mostly the tunnel's](calm.md#a-million-homes). Its memory peaked at 2.3 to 2.7 GB, and the seven statements took 50 s.
 
 ## After followers put off applying
 
@@ -72,3 +74,20 @@ The bulk of each storm was as quick as before: the medians were 5.4 to 5.5 s. Bu
 ## The last set
 
 Memory, settling and the simulator have all changed since the first table. **Which of `busy`'s targets does one commit meet, against its ideal on the same machines?**
+
+These are the three runs of 2b98474d, in order. Both runs of the product kept every promise, with no lease lapsed and no record missing.
+
+| run | p99 wait of the seven storms, in seconds | medians | most packets that a home sent | hosts' lag; their queue | settling | nodes' memory |
+|---|---|---|---|---|---|---|
+| `busy` | 5.9, 5.3, 5.7, 7.4, 6.8, 5.6, 9.4 | 3.1 to 3.6 | 2.9 | 0.38 s; 1.1 s | 27 s | 1.7 to 1.9 GB |
+| the ideal, resending after 3 s | 5.0, 5.1, 5.1, 5.2, 5.3, 5.3, 5.4 | 1.7 to 2.2 | 2.6 | 0.41 s; 1.9 s | | |
+| a site lost in the third storm, and back 40 s later | 6.1, 5.6, 8.7, 7.7, 9.8, 9.0, 5.8 | 3.4 to 5.6 | 3.3 | 0.47 s; 1.7 s | 28 s | 1.6 to 2.3 GB |
+
+**The worst storm misses:** it is 1.7 times the ideal's. The median storm is 1.1 times. One node lost 24, 4, 21, 48, 31, 28 and 45% of its processor in the seven storms, and the two slowest are those in which it lost most.
+That machine was as starved under the ideal, which hardly noticed. So the product needs cores to spare, and the ideal does not. The medians show no backlog, and no storm caused an election.
+
+**The lost site meets its target, narrowly.** The starved machine was one of those that were killed, which flatters that run.
+
+Calm took 0.38 to 0.46 cores a node before `busy`'s first dip, and 0.42 to 0.52 after its last.
+
+**What to try next.** A node that is slow in one storm should give up its largest shards, and some homes, before the next. Only calm moves them, and these dips leave little of it.
