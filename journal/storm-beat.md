@@ -95,3 +95,18 @@ Growing new goroutines' stacks was about 3% of a small run of `busy`, and about 
 
 No cluster in virtual time was large enough to be crowded, so no fault schedule met [late applying](storm-costs.md#followers-apply-later). A crowd now goes by the node's *spare* cores, which is also right for a starved node.
 `TestCrowdedSchedules` gives each a twentieth of a core. In 17 of its first 20 seeds the followers were seen to lag, and all 20 passed.
+
+## The sum
+
+Three runs each, with no profiler, in two sittings. The later commit also has quicker hosts, and other changes. [The benchmarks](../docs/benchmarks.md) have the rest.
+
+| | target | 3e374d90 | 4d05244e |
+|---|---|---|---|
+| `storm-kill` | 0.8 | 1.33, 1.17, 1.20 | 0.96, 0.87, 0.87 |
+| `storm-field` | 3.1 | 3.61, 3.58, 3.59 | 3.47, 3.17, 3.17 |
+| a quarter of `busy`, its worst storm | 3 | 3.05, 6.94, 3.27 | 3.24, 3.24, 5.64 |
+| µs a report: `storm-field` | 40 | 63, 77, 69 | 72, 62, 56 |
+| µs a report: a quarter of `busy` | 40 | 55, 121, 82 | 65, 67, 80 |
+
+Every target is still missed, and `busy` and the CPU gained no more than runs differ. **Single runs misled us:** we chose the beat of 160 ms and the sooner resend on one that gave 2.85 s and 48 µs.
+The sooner resend costs about half a packet more for each home, which may have used up what the longer beat spared. Other tenants of the host spoilt the 6.94 and the 5.64.
