@@ -61,7 +61,7 @@ func (u *upkeep) chooseAddresses() error {
 	for node := range nodes {
 		text += fmt.Sprintf("  - name: node-%d\n", node)
 		for _, use := range []string{"mesh", "gateway", "api"} {
-			held, err := net.Listen("tcp", "127.0.0.2:0") // on 127.0.0.1, any outgoing connection could take it meanwhile
+			held, err := freePort()
 			if err != nil {
 				return err
 			}
@@ -70,6 +70,20 @@ func (u *upkeep) chooseAddresses() error {
 		}
 	}
 	return os.WriteFile(u.path("work", "nodes.yaml"), []byte(text), 0o644)
+}
+
+// freePort holds a TCP port whose number is free for UDP too.
+func freePort() (net.Listener, error) {
+	for {
+		held, err := net.Listen("tcp", "127.0.0.2:0") // on 127.0.0.1, any outgoing connection could take it meanwhile
+		if err != nil {
+			return nil, err
+		}
+		if twin, err := net.ListenPacket("udp", held.Addr().String()); err == nil {
+			return held, twin.Close()
+		}
+		_ = held.Close()
+	}
 }
 
 func (u *upkeep) unpack(ctx context.Context, name, file, out string, more ...string) bool {
@@ -127,9 +141,7 @@ func (u *upkeep) readRestored(ctx context.Context) error {
 			read(node, get("contract"))
 			read(node, get("tokens"))
 			read(node, get("contract").by(olderToken))
-			for after := 0; len(decode[[]auditEntry](read(node, get("audit?after=%d", after)))) == 1000; {
-				after += 1000
-			}
+			readAudit(func(r request) []byte { return read(node, r) })
 			for _, e := range decode[[]event](read(node, get("events?limit=0"))) {
 				read(node, get("events/%d/exclusions", e.ID))
 				for _, r := range decode[[]statement](read(node, get("events/%d/statements", e.ID))) {
