@@ -42,6 +42,21 @@ Each console used to have its node ask every shard and every node, each second. 
 
 The median is 6.9% higher, and the three pairs are +8.8%, −2.1% and +6.9%. Plain runs differ by 30%, so three pairs cannot prove a bound of 10%. Sharing the readings was not timed by itself.
 
+**Six quieter pairs all kept within 10%.** `experiments/consoles` plays `storm-home`, cut to 16 s, twice at once with one seed: plain on 16 cores, and watched on the other 16. The machine ran nothing else.
+Even runs are of 97fa2940, and odd ones of [its variant without products](telemetry.md#the-cost). Each cell gives the plain storm, then the watched one.
+
+| run | the watched storm's cores | p99, s | change | p50, s | nodes' µs a home | requests answered |
+|---|---|---|---|---|---|---|
+| 1 | 16-31 | 2.85, 2.82 | −1.1% | 1.55, 1.74 | 50, 57 | 3,875 |
+| 2 | 0-15 | 2.73, 2.75 | +0.7% | 1.61, 1.60 | 50, 54 | 3,930 |
+| 3 | 16-31 | 2.82, 2.71 | −3.9% | 1.49, 1.60 | 48, 52 | 3,588 |
+| 4 | 0-15 | 2.85, 3.01 | +5.6% | 1.69, 1.83 | 54, 58 | 3,818 |
+| 5 | 16-31 | 2.70, 2.81 | +4.1% | 1.52, 1.65 | 50, 54 | 3,635 |
+| 6 | 0-15 | 2.70, 2.77 | +2.6% | 1.54, 1.54 | 50, 51 | 3,753 |
+
+The p99 moved by +1.3% on average, with a 95% t-interval of −2% to +5%. The three runs with products average +3.0%. The cores were swapped whenever the build was, so the effects of the two cannot be told apart.
+Consoles are not free: the nodes' CPU rose in every pair, by 2 to 14%, and the median wait by up to 12%. The requests came from a script, not from browsers, and only those that succeeded were counted.
+
 `experiments/pages` at a million live homes, on the same machine, just after an event, while all of the homes and nodes ran on it:
 
 | | the slowest of five |
@@ -52,6 +67,22 @@ The median is 6.9% higher, and the three pairs are +8.8%, −2.1% and +6.9%. Pla
 | an event's series, a home's reports, availability, history, the audit log | 0.17 to 0.34 s |
 
 That cluster was minutes old, so its history was short. The month and the telemetry came later. A second try at a million homes, and at more pairs of storms with `experiments/consoles`, gave no figure: we had set its time limits too short.
+
+A third try, at 97fa2940, asked for 24 paths five times each at a million homes. **All were answered, the slowest in 0.19 s.** We kept the figures of the slowest eight, and the month's:
+
+| | the first, ms | the slowest of five, ms |
+|---|---|---|
+| telemetry | 166 | 190 |
+| a home's reports | 55 | 64 |
+| a search by part of an id | 35 | 51 |
+| the reserve | 50 | 50 |
+| a search for `0001` | 28 | 47 |
+| a search for `nobody` | 25 | 45 |
+| the forecast | 12 | 43 |
+| the first page of devices | 16 | 42 |
+| the month | 11 | 15 |
+
+That is one run, and it times the API's answers one at a time, not a browser's drawing. This cluster was minutes old too, so its month was nearly empty: with [450 events and 240,000 homes](months-end.md) that page took 0.06 to 0.11 s. We did not trace why the searches were so much faster than in the first try.
 
 We looked at the pages with 240,000 homes while a region of 36,000 was cut off, and at the overview with three nodes dead. That found [telemetry which passed for valid](telemetry.md#a-region-that-is-cut-off).
 
