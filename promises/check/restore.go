@@ -111,6 +111,9 @@ func (u *upkeep) tryDamaged(ctx context.Context, taken []command) error {
 	return nil
 }
 
+// readers is how many homes' reports are asked for at once. In calm each answer takes a tenth of a second.
+const readers = 4 * nodes
+
 func (u *upkeep) readRestored(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
@@ -133,10 +136,15 @@ func (u *upkeep) readRestored(ctx context.Context) error {
 		all.Add(1)
 		go func() {
 			defer all.Done()
-			for i, d := range decode[devicePage](read(node, get("devices?limit=10000"))).Devices {
-				if i%nodes == node {
-					read(node, s.reportsOf(d.ID))
-				}
+			devices := decode[devicePage](read(node, get("devices?limit=10000"))).Devices
+			for first := node; first < readers; first += nodes {
+				all.Add(1)
+				go func() {
+					defer all.Done()
+					for i := first; i < len(devices); i += readers {
+						read(node, s.reportsOf(devices[i].ID))
+					}
+				}()
 			}
 			read(node, get("contract"))
 			read(node, get("tokens"))
