@@ -165,6 +165,25 @@ var changesInADip = []doctoring{
 	}},
 	{"a loan under the old cover is kept until a lease after the restoring", "", "", func(s *story, _ *home) { borrowedUntil(s, 70) }},
 	{"or longer", "overshoot", "at 71.000 s north was published as covering", func(s *story, _ *home) { borrowedUntil(s, 71) }},
+	{"unless the node cannot hear the north", "", "", func(s *story, _ *home) {
+		borrowedUntil(s, 71)
+		s.calls[71].Regions[0].Partial = true
+	}},
+	{"which does not let it raise the figure", "overshoot", "at 71.000 s north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 71)
+		s.calls[71].Regions[0].Partial = true
+		s.calls[71].Regions[0].Borrowed++
+	}},
+	{"and a repeated figure excuses no plan beyond the new cover", "overshoot", "the plans in force in north came to 200000 W", func(s *story, _ *home) {
+		overOnLoan(s, 100*unit.Kilowatt, 100*unit.Kilowatt)
+		raise(s, 100, plan.Curve{Watts: 2000})
+		s.run.Regions[0].Cover, s.run.Regions[1].Share = new(100), 200_000
+		s.run.Lease = 5 * time.Second
+		s.run.Changes = []history.Change{{At: after(70), Shares: []unit.Watts{92_000, 200_000}}}
+		for _, call := range s.calls[70:] {
+			call.Regions[0].Partial = true
+		}
+	}},
 	{"or it is raised after the change's lease", "overshoot", "at 30.000 s north was published as covering", func(s *story, _ *home) {
 		borrowedUntil(s, 70)
 		s.calls[30].Regions[0].Borrowed++
