@@ -20,8 +20,8 @@ func covers(config *fleet.Config, readings []Reading) map[shard.ID]unit.Watts {
 		r := &readings[i]
 		cover[r.Shard] = ledger.Unbounded
 		has, ordered := &r.Assignment, config.Assignment(r.Shard)
-		if config.Rollout.Shrinking && has.Epoch == ordered.Epoch && has.Revision == ordered.Revision {
-			// Within one revision the share follows the schedule, and the shard may be on either side of an edge.
+		if config.Rollout.Shrinking && has.Epoch == ordered.Epoch {
+			// Since its summary, the shard may have taken the ordered assignment, or passed an edge of the schedule.
 			cover[r.Shard] = max(has.Share.Percent(has.Cover), ordered.Share.Percent(ordered.Cover))
 		}
 	}
@@ -31,7 +31,7 @@ func covers(config *fleet.Config, readings []Reading) map[shard.ID]unit.Watts {
 // loans lists the loans between regions. The two sides may have different figures for a loan. Since a
 // loan raises a ceiling, the larger is reported, even if it comes from an old summary. But lenders may
 // offer more than a region may borrow, and it never uses the excess, so their figures count only up to
-// its limit, and to the cover of a shard that has its present assignment.
+// its limit, and to the borrowing shard's cover.
 func loans(config *fleet.Config, readings []Reading) []api.Loan {
 	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
 	cover := covers(config, readings)

@@ -87,7 +87,7 @@ func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHear
 		held, want unit.Watts
 	}{
 		"it has heard":                 {config.Assignment(2), 20, 100},
-		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800}, 20, 150},
+		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
 		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
 	} {
 		south := capacityOf(config, []Reading{
