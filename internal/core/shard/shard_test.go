@@ -84,6 +84,20 @@ func TestFrozenTermsAreOnlyRenewed(t *testing.T) {
 	}
 }
 
+// A heater's draw rises between its request and a dip, so it holds more off than its response's curve says.
+func TestAResponseThatALoadHasOutgrownIsNotRenewed(t *testing.T) {
+	for draw, want := range map[unit.Watts]unit.Watts{2000: 2000, 2100: 2000, 2200: 0} {
+		w := newWorld(t, 1, static, 10)
+		homes := w.regions[0].homes
+		homes[0], homes[2] = homes[2], homes[0]
+		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
+		_, b, _ := w.ask(checkin.Request{Number: 2, Frozen: true, Offer: draw, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Minute, Holding: a.Plan.Curve})
+		if a.Plan.Curve.Watts != 2000 || b.Plan.Curve.Watts != want || b.Plan.Version <= a.Plan.Version {
+			t.Errorf("with a draw of %d W it held %+v, and got %+v; want %d W", draw, a.Plan, b.Plan, want)
+		}
+	}
+}
+
 // The first home falls silent with a share, and others vouch for calm.
 func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
 	for word, c := range map[string]struct {
