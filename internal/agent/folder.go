@@ -35,7 +35,7 @@ func (f folder) path(name string) string { return filepath.Join(string(f), name)
 
 // isOwn refuses another device's folder, since the probe's result, the keys and the opt-out would be shared.
 func (f folder) isOwn(id checkin.DeviceID) error {
-	const meterFile = "reference.state" // a reference meter keeps nothing else here, and so may share it
+	const meterFile = "reference.state" // a reference meter uses none of a device's files, and so may share the folder
 	files, _ := os.ReadDir(string(f))   // a folder that is not there is nobody's
 	for _, file := range files {
 		if name := file.Name(); filepath.Ext(name) == ".state" && name != id.String()+".state" && name != meterFile {

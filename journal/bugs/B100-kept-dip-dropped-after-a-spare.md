@@ -17,4 +17,4 @@
 - **The alarm.** The only sign was a line in the meter's log, and a dip was forgotten if 100 recordings were there already, or its file could not be written. There is now no such limit, and a dip that cannot be written stays in the backlog.
   The meter says in every post whether it holds one, so `prearm status` warns and `PrearmDipRefused` fires until the operator deletes it. The flag is in the query, since an older cluster refuses a body with a field that it does not know.
   Tests: `refmeter.TestARefusedDipIsNeverDroppedAndRaisesTheAlarmUntilItIsDeleted` and `apiserver.TestARefusedDipRaisesAnAlarmUntilTheMeterIsRidOfIt`. The alarm follows the last live post, so a spare that takes over ends it until the first meter is back.
-- **A second attempt:** [`machine-clock`](../../experiments/variants/machine-clock.patch). The open test passes if only the program restarted, and still fails if the machine did. It is ready: [B8](B8-dip-with-a-refused-date.md) has the numbers, and why it waits.
+- **A second attempt:** the kernel's clock, which is in the product. The open test passes if only the program restarted, and still fails if the machine did. [B8](B8-dip-with-a-refused-date.md) has the numbers.

@@ -39,7 +39,7 @@
   The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before), and keeps the samples: see [B100](B100-kept-dip-dropped-after-a-spare.md).
 - **Attacked a fourth time.** The end of the minute's limit was only read, and no harm was seen. Mixes of two meters in virtual time found [B122](B122-lost-answer-stopped-the-meter.md) and [B124](B124-slow-spare-leaves-no-room.md).
 - **The alarm.** A dip that nothing dates raises `meter_dip_refused`: see [B100](B100-kept-dip-dropped-after-a-spare.md).
-- **An attempt at the open part:** [`machine-clock`](../../experiments/variants/machine-clock.patch). **It mends a restart of the program, and is ready. It does not mend a restart of the machine.**
+- **The kernel's clock** ([`machine.go`](../../internal/agent/refmeter/machine.go)) **mends a restart of the program. It does not mend a restart of the machine.**
   The proof overlooks that a "boot" is one run of the program, and the kernel's clock outlives that. So each boot writes down once when that clock read zero, with the kernel's boot id.
   A later boot lends its trips to a refused run that has none, dated as that run would have dated them. The rules above then place the dip. It is about 70 lines, and changes nothing in the cluster.
 
@@ -48,6 +48,6 @@
   | this page's open test, and B100's | both pass: 25 ms out, and 10.006 s for a dip of 10 s | both fail |
   | five clocks, from a day slow to a day fast | 15 of 15 give one event at its true time: alone, beside a spare, and with another boot between | 5 of 5 are set aside, with no event |
 
-  The assertions are unchanged, but for the first column the tests' meter is given a kernel's clock. With none, the package's tests run as before. It was not tried on real processes, nor with a suspend, and has had no second reader.
-  It is not in the product because it adds a stored file, `machine-clock.json`, and came after this release's formats were fixed.
+  The assertions are unchanged, but for the first column the tests' meter is given a kernel's clock. The open tests now restart the machine. It was not tried on real processes, nor with a suspend, and has had no second reader.
+  It adds a stored file, `machine-clock.json`, which means nothing after the machine restarts.
   *Not built:* to bound the date by the boots on either side. That leaves as much doubt as the machine was down, which is too much to place a report.
