@@ -149,7 +149,7 @@ func (n *Node) moveHomes(basis balance.Basis) {
 	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
 	defer cancel()
 	n.log.Info("moving homes to suit the machines", "costs", basis.Costs)
-	if err := n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Balance: &basis}); err != nil && n.ctx.Err() == nil {
+	if err := n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Change: &fleet.Rebalance{Basis: basis}}); err != nil && n.ctx.Err() == nil {
 		n.log.Warn("could not move homes, and will try again", "why", err)
 	}
 }

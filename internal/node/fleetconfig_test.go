@@ -233,13 +233,13 @@ func TestOneStolenNodeCannotGiveAnEmptyNodeAnOldConfig(t *testing.T) {
 			})
 		})
 		leader := b.leader(nodes)
-		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("leaked", fleet.Administer, "leaked", 0))}))
+		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Change: &fleet.Grant{Token: fleet.NewToken("leaked", fleet.Administer, "leaked", 0)}}))
 		time.Sleep(5 * time.Second)
 		kept := *heard.Load()
 		if len(kept.Proof) < 3 || !strings.Contains(string(kept.Config), "leaked") {
 			t.Fatalf("the thief has heard only %s, with %d signatures", kept.Config, len(kept.Proof))
 		}
-		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Withdraw: "leaked"}))
+		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Change: &fleet.Withdraw{Name: "leaked"}}))
 		for _, n := range nodes {
 			n.Close()
 		}
@@ -276,7 +276,7 @@ func TestANodeThatHangsHoldsUpNoOtherNodesFleetConfig(t *testing.T) {
 		})
 		for i := range 5 {
 			name := fmt.Sprint("token-", i)
-			b.must(b.leader(nodes).FleetServer().Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken(name, fleet.Read, name, 0))}))
+			b.must(b.leader(nodes).FleetServer().Do(b.Context(), "authority", fleet.Command{Change: &fleet.Grant{Token: fleet.NewToken(name, fleet.Read, name, 0)}}))
 			for _, n := range nodes {
 				if !slices.ContainsFunc(n.FleetConfig().Tokens, func(k fleet.Token) bool { return k.Name == name }) {
 					t.Errorf("%s is confirmed, and node %s lacks it", name, n.Self().Name)

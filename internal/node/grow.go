@@ -53,7 +53,7 @@ func (n *Node) split(c *fleet.Config) error {
 		return nil
 	}
 	n.log.Info("adding shards", "steps", step.Why)
-	return n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Reshape: step})
+	return n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Change: step})
 }
 
 // seedSpare gives a seat its first entry, if its group is a spare of which this node has nothing.

@@ -22,7 +22,7 @@ func TestAProposalThatARestoreHoldsStopsNoSeat(t *testing.T) {
 		leader := old[id-1]
 		less := leader.FleetConfig().Schedule
 		less.Standing.Shares = map[string]unit.Watts{"north": less.Standing.Shares["north"] / 2}
-		b.must(leader.FleetServer().Do(b.Context(), fleetserver.Itself, fleet.Command{Propose: &less}))
+		b.must(leader.FleetServer().Do(b.Context(), fleetserver.Itself, fleet.Command{Change: &fleet.Propose{Schedule: less}}))
 		var file bytes.Buffer
 		_, err := leader.Backup(b.Context(), api.EarlierBackup{}, &file)
 		b.must(err)

@@ -34,8 +34,8 @@ func TestAnExportGoesPastARevisionWhoseReportsWereLost(t *testing.T) {
 		token, err := operator.CreateToken(ctx, "clerk", "operate")
 		b.must(err)
 		event.Revisions[0].Cuts[0].Totals.Activations++
-		b.must(books.Do(ctx, token.Name, fleet.Command{Secret: token.Secret, Revise: &event.Revisions[0]}))
-		b.must(books.Do(ctx, token.Name, fleet.Command{Secret: token.Secret, Close: &fleet.Close{Event: 1, Revision: 2}}))
+		b.must(books.Do(ctx, token.Name, fleet.Command{Secret: token.Secret, Change: &fleet.Revise{Revision: event.Revisions[0]}}))
+		b.must(books.Do(ctx, token.Name, fleet.Command{Secret: token.Secret, Change: &fleet.Close{Event: 1, Revision: 2}}))
 
 		_, err = authority.SetRetention(ctx, time.Minute)
 		b.must(err)
@@ -45,7 +45,7 @@ func TestAnExportGoesPastARevisionWhoseReportsWereLost(t *testing.T) {
 		if authority.DownloadExport(ctx, *next.Plan, io.Discard) == nil {
 			b.Error("with no loss to explain the difference, the export gave the revision up")
 		}
-		loss := fleet.Command{Loss: &fleet.Loss{Group: 1, Number: 1}}
+		loss := fleet.Command{Change: &fleet.Loss{Group: 1, Number: 1}}
 		b.must(nodes[books.Leader()-1].FleetServer().Do(ctx, "test", loss))
 		time.Sleep(5 * time.Second)
 		var file bytes.Buffer

@@ -205,7 +205,7 @@ func (n *Node) step(c *fleet.Config) error {
 	}
 	why := describe(c.Topology, steps)
 	n.log.Info("moving seats", "steps", why)
-	return n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Reshape: fleet.NewReshape(c.Topology, next, why)})
+	return n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Change: fleet.NewReshape(c.Topology, next, why)})
 }
 
 func describe(t topology.Topology, steps []topology.Step) string {

@@ -204,7 +204,7 @@ func (k *secretStore) lead(c *fleet.Config) error {
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, rotationTimeout)
 	defer cancel()
-	if err := k.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Rotate: &step}); err != nil {
+	if err := k.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Change: &step}); err != nil {
 		k.log.Debug("could not rotate the secrets, and will try again", "why", err)
 	}
 	return k.keep(k.FleetConfig(), nil)

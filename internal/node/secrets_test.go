@@ -73,11 +73,11 @@ func TestASecretIsInOneFileOfEachNodeUntilItIsDestroyed(t *testing.T) {
 		if len(files) != len(nodes) || slices.ContainsFunc(files, func(path string) bool { return !strings.HasSuffix(path, nodedir.SecretsFile) }) {
 			b.Errorf("the secret is in %v", files)
 		}
-		b.command(nodes, fleet.Command{Rekey: &fleet.Rekey{}})
+		b.command(nodes, fleet.Command{Change: &fleet.Rekey{}})
 		if held := b.secrets(nodes...); len(held) != 2 || held[0] != first || held[1].Value == first.Value {
 			b.Errorf("after a rotation the nodes hold %d secrets", len(held))
 		}
-		b.command(nodes, fleet.Command{Rekey: &fleet.Rekey{Discard: true}})
+		b.command(nodes, fleet.Command{Change: &fleet.Rekey{Discard: true}})
 		if held, files := b.secrets(nodes...), b.filesWith(first, "/first"); len(held) != 1 || len(files) > 0 {
 			b.Errorf("after a discard the nodes hold %d secrets, and the first is in %v", len(held), files)
 		}
@@ -101,7 +101,7 @@ func TestSecretsOutlastARestartOfAllAndTheLossOfADisk(t *testing.T) {
 func TestASecretThatNobodyHoldsIsReplaced(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
-		b.command(nodes, fleet.Command{Rotate: &fleet.Rotate{Revision: nodes[0].FleetConfig().Keys.Revision, Fingerprint: []byte("lost")}})
+		b.command(nodes, fleet.Command{Change: &fleet.Rotate{Revision: nodes[0].FleetConfig().Keys.Revision, Fingerprint: []byte("lost")}})
 		time.Sleep(3 * time.Second)
 		if held := b.secrets(nodes...); len(held) != 2 || held[0].Epoch != 1 || held[1].Epoch != 3 {
 			b.Errorf("the nodes hold %d secrets, the last of epoch %d", len(held), held[len(held)-1].Epoch)
@@ -145,7 +145,7 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		listed, err := nodes[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		shorter := directory.Directory{Serial: listed.Serial + 1, Nodes: listed.Nodes[:5]}
-		b.command(nodes, fleet.Command{Publish: shorter.Sign(authority.SigningKey.Private()).Signed})
+		b.command(nodes, fleet.Command{Change: &fleet.Publish{Directory: shorter.Sign(authority.SigningKey.Private()).Signed}})
 		if given() {
 			b.Error("it was given the secrets")
 		}

@@ -9,7 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
-	"prearm/internal/core/fleet"
+	"prearm/internal/node/fleetserver"
 	"prearm/internal/sys/clock"
 )
 
@@ -18,7 +18,7 @@ const skipPollInterval = 200 * time.Millisecond
 // Skip returns once a halted group has left out an entry. The authority calls it on every node, as it
 // does Decide. The node that has the group's halted leader does the skipping. Every node keeps the
 // note until the audit log can take it, since the halted group may be the fleet group itself.
-func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error {
+func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, note fleetserver.Note) error {
 	for !n.hasSkipped(ctx, group, index) {
 		if err := n.host.Skip(group, index); err != nil && !errors.Is(err, multiraft.ErrNotLeader) {
 			return err

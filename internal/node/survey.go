@@ -10,6 +10,7 @@ import (
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/apiserver"
+	"prearm/internal/node/fleetserver"
 	"prearm/internal/sys/version"
 )
 
@@ -83,7 +84,7 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 //
 // Writing the note to the audit log needs the quorum that the decision is meant to bring back, so the
 // note waits until then.
-func (n *Node) Decide(d multiraft.Decision, note fleet.Command) {
+func (n *Node) Decide(d multiraft.Decision, note fleetserver.Note) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
 	n.fleetServer.NoteOnceQuorate(note)
 	n.host.Decide(d)

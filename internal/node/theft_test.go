@@ -125,7 +125,7 @@ func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 		b.demandFleetConfig(before, nodes...)
 
 		leader := b.leader(nodes)
-		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
+		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Change: &fleet.Grant{Token: fleet.NewToken("wall", fleet.Read, "wall", 0)}}))
 		time.Sleep(time.Second)
 		b.demandFleetConfig(leader.FleetConfig(), nodes...)
 		if len(leader.FleetConfig().Tokens) != 2 {
@@ -255,11 +255,11 @@ func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 		drained, err := before.Topology.Drain("a")
 		b.must(err)
 		for _, c := range []fleet.Command{
-			{Found: forgery(before)},
-			{Grant: &forgery(before).Tokens[1]},
-			{ResetTokens: &forgery(before).Tokens[1]},
-			{Reshape: &fleet.Reshape{From: before.Topology, To: drained}},
-			{Note: "did nothing"},
+			{Change: &fleet.Founding{Config: *forgery(before)}},
+			{Change: &fleet.Grant{Token: forgery(before).Tokens[1]}},
+			{Change: &fleet.ResetTokens{Token: forgery(before).Tokens[1]}},
+			{Change: &fleet.Reshape{From: before.Topology, To: drained}},
+			{Change: &fleet.Ordering{Note: "did nothing"}},
 		} {
 			c.Actor = "authority"
 			request := wire.Bytes(wire.Uint(nil, topology.Fleet), b.marshal(map[string]any{"Command": c}))
@@ -314,7 +314,7 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 			leader := b.leader(nodes)
 			to, err := change(leader.Topology())
 			b.must(err)
-			b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.Topology(), To: to, Why: "test"}}))
+			b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Change: &fleet.Reshape{From: leader.Topology(), To: to, Why: "test"}}))
 			return to
 		}
 		reshape(func(t topology.Topology) (topology.Topology, error) { return t.Drain("f") })

@@ -1,16 +1,13 @@
 package fleet
 
-import (
-	"reflect"
-	"testing"
-)
+import "testing"
 
 func TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot(t *testing.T) {
 	g := founded(t)
 	small := len(g.Snapshot())
 	for range 60_000 {
 		last := g.LastAudit
-		g.must(Command{Actor: "thief", Note: "enrolled 1 devices"})
+		g.must(Command{Actor: "thief", Change: &Ordering{Note: "enrolled 1 devices"}})
 		if !g.LastAudit.Follows(last) {
 			t.Fatalf("%+v does not follow %+v", g.LastAudit, last)
 		}
@@ -46,40 +43,26 @@ func TestAnAuditEntrysHashCoversAllOfItAndAllBefore(t *testing.T) {
 
 func TestACommandIsAuditedUnderItsTokensNameAndNeedsItsRole(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Grant: new(NewToken("ops", Operate, "ops", zero))})
-	g.must(Command{Actor: "authority", Bearer: HashSecret("ops"), Note: "did something"})
+	g.must(Command{Change: &Grant{Token: NewToken("ops", Operate, "ops", zero)}})
+	g.must(Command{Actor: "authority", Bearer: HashSecret("ops"), Change: &Ordering{Note: "did something"}})
 	if g.LastAudit.Actor != "ops" {
 		t.Errorf("the audit log has %+v", g.LastAudit)
 	}
-	g.refuses(Command{Bearer: HashSecret("ops"), Note: "did nothing", Withdraw: FirstToken}, "has the role operate")
-	g.refuses(Command{Bearer: HashSecret("secret"), Found: g.Config.Restored(g.Config.Topology)}, "no token may")
-	g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("root", Authority, "root", zero))}, "no token can have")
-	g.refuses(Command{Bearer: HashSecret(""), Note: "did nothing"}, "unknown or revoked")
+	g.refuses(Command{Bearer: HashSecret("ops"), Change: &Withdraw{Name: FirstToken}}, "has the role operate")
+	g.refuses(Command{Bearer: HashSecret("secret"), Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}}, "no token may")
+	g.refuses(Command{Bearer: HashSecret("secret"), Change: &Grant{Token: NewToken("root", Authority, "root", zero)}}, "no token can have")
+	g.refuses(Command{Bearer: HashSecret(""), Change: &Ordering{Note: "did nothing"}}, "unknown or revoked")
 	g.now = zero.Add(TokenLife)
-	g.refuses(Command{Bearer: HashSecret("ops"), Note: "did nothing"}, "expired")
+	g.refuses(Command{Bearer: HashSecret("ops"), Change: &Ordering{Note: "did nothing"}}, "expired")
 }
 
 func TestAMetersTokenCanSlipNothingInBesideItsReadings(t *testing.T) {
-	for field := range reflect.TypeFor[Command]().Fields() {
-		var c Command
-		switch value := reflect.ValueOf(&c).Elem().FieldByIndex(field.Index); {
-		case field.Name == "ID", field.Name == "Time", field.Name == "Clocks", field.Name == "Actor", field.Name == "Bearer", field.Name == "After", field.Name == "Measure", field.Name == "Run", field.Name == "Trips":
+	for name, x := range everyField() {
+		if name == "Measure" || name == "Measure.Samples" || name == "Measure.Trips" {
 			continue
-		case value.Kind() == reflect.Pointer:
-			value.Set(reflect.New(field.Type.Elem()))
-		case value.Kind() == reflect.Slice:
-			value.Set(reflect.MakeSlice(field.Type, 0, 0))
-		case value.Kind() == reflect.Map:
-			value.Set(reflect.MakeMap(field.Type))
-		case value.Kind() == reflect.String:
-			value.SetString("x")
-		case value.Kind() == reflect.Bool:
-			value.SetBool(true)
-		default:
-			value.Set(reflect.ValueOf(1).Convert(field.Type))
 		}
-		if Meter.Allows(c.Needs()) || Read.Allows(c.Needs()) {
-			t.Errorf("%s needs only the role %v", field.Name, c.Needs())
+		if c := (Command{Change: x}); Meter.Allows(c.Needs()) || Read.Allows(c.Needs()) {
+			t.Errorf("%s needs only the role %v", name, c.Needs())
 		}
 	}
 }
@@ -88,10 +71,10 @@ func TestAMetersTokenCanSlipNothingInBesideItsReadings(t *testing.T) {
 func TestAGrantThatBypassesTheAPIIsStillBounded(t *testing.T) {
 	g := founded(t)
 	for _, name := range []string{"authority", "prearm", "admin\nmade nothing", ""} {
-		g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken(name, Read, "mine", zero))}, "token name")
+		g.refuses(Command{Bearer: HashSecret("secret"), Change: &Grant{Token: NewToken(name, Read, "mine", zero)}}, "token name")
 	}
-	g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("open", Read, "", zero))}, "needs a secret")
-	g.must(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("eternal", Operate, "eternal", zero.Add(100*MaxTokenLife)))})
+	g.refuses(Command{Bearer: HashSecret("secret"), Change: &Grant{Token: NewToken("open", Read, "", zero)}}, "needs a secret")
+	g.must(Command{Bearer: HashSecret("secret"), Change: &Grant{Token: NewToken("eternal", Operate, "eternal", zero.Add(100*MaxTokenLife))}})
 	g.now = g.now.Add(MaxTokenLife)
-	g.refuses(Command{Bearer: HashSecret("eternal"), Note: "did nothing"}, "expired")
+	g.refuses(Command{Bearer: HashSecret("eternal"), Change: &Ordering{Note: "did nothing"}}, "expired")
 }

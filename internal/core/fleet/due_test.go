@@ -28,12 +28,12 @@ func TestNoShareGoesBackUpWhileAnotherMustShrink(t *testing.T) {
 		second.From, second.To = first.To.Add(c.gap), zero.Add(3*time.Hour)
 		standing := sold(contract.Static, 1000, 1000)
 		for back, command := range map[string]Command{
-			"advances":              {Advance: &Advance{}},
-			"drops the ended block": {Amend: &contract.Schedule{Standing: standing, Blocks: []contract.Block{second}}},
+			"advances":              {Change: &Advance{}},
+			"drops the ended block": {Change: &Amend{Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{second}}}},
 		} {
 			g := founded(t)
-			g.must(Command{Amend: &contract.Schedule{Standing: standing, Blocks: []contract.Block{first, second}}})
-			g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+			g.must(Command{Change: &Amend{Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{first, second}}}})
+			g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
 			g.now = second.From.Add(time.Second)
 			if got := g.Config.At(Now{Cluster: g.now}).Rollout.Ordered; !got.Equal(c.want) {
 				t.Errorf("%s: a node by itself orders %+v", name, got)

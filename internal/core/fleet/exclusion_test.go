@@ -31,20 +31,20 @@ func (g *group) replaceAround(r *Replace, events ...settlement.EventID) {
 	g.t.Helper()
 	for _, id := range events {
 		before := slices.Clone(g.Meter.Events)
-		g.refuses(Command{Replace: r}, fmt.Sprintf("event %d leaves out 1 devices", id))
+		g.refuses(Command{Change: r}, fmt.Sprintf("event %d leaves out 1 devices", id))
 		if !slices.Equal(g.Meter.Events, before) || len(g.Exclusions[id]) != 1 {
 			g.t.Fatalf("the refusal left the events %+v, with the exclusions %+v", g.Meter.Events, g.Exclusions)
 		}
-		g.must(Command{Exclude: &Exclude{Event: id, Device: 7}})
+		g.must(Command{Change: &Exclude{Event: id, Device: 7}})
 	}
-	g.must(Command{Replace: r})
+	g.must(Command{Change: r})
 }
 
 func TestADipIsNotMovedFromUnderItsExclusions(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-	g.must(Command{Replace: replacing(dipAt(8 * time.Minute)[300:])}) // far from it
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	g.must(Command{Change: replacing(dipAt(8 * time.Minute)[300:])}) // far from it
 	g.replaceAround(replacing(dipAt(100*time.Second)), 1)
 }
 
@@ -53,7 +53,7 @@ func TestAnExclusionOutlastsAMergeAndIsNotDroppedByASplit(t *testing.T) {
 	long := lowBetween(time.Minute, 4*time.Minute)
 	g.post(long.record(0, 2*time.Minute, time.Second))
 	g.post(long.record(3*time.Minute, 10*time.Minute, time.Second))
-	g.must(Command{Exclude: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
+	g.must(Command{Change: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
 	g.post(long.record(2*time.Minute, 3*time.Minute, time.Second))
 	g.wantExcludedEverywhere(1)
 	g.replaceAround(replacing(lowBetween(0, 0).record(2*time.Minute, 3*time.Minute, time.Second)), g.Meter.Events[0].ID)
@@ -62,11 +62,11 @@ func TestAnExclusionOutlastsAMergeAndIsNotDroppedByASplit(t *testing.T) {
 func TestAnEventIsNotErasedFromUnderItsExclusions(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-	erase := Command{Replace: &Replace{Span: settlement.Span{From: zero, To: zero.Add(time.Hour)}, Reason: "it was slow"}}
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	erase := Command{Change: &Replace{Span: settlement.Span{From: zero, To: zero.Add(time.Hour)}, Reason: "it was slow"}}
 	g.refuses(erase, "leaves out 1 devices")
 	g.wantExcludedEverywhere(1)
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7}})
 	g.must(erase)
 }
 
@@ -79,16 +79,16 @@ func TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace(t *testing.T) {
 	for _, excluded := range []settlement.EventID{1, 2} {
 		g := founded(t)
 		g.post(dips(time.Minute, 40*time.Second))
-		g.must(Command{Exclude: &Exclude{Event: excluded, Device: 7, Reason: "its meter was bypassed"}})
-		replace := Command{Replace: replacing(dips(100*time.Second, 40*time.Second))}
+		g.must(Command{Change: &Exclude{Event: excluded, Device: 7, Reason: "its meter was bypassed"}})
+		replace := Command{Change: replacing(dips(100*time.Second, 40*time.Second))}
 		g.refuses(replace, "which is which")
-		g.must(Command{Exclude: &Exclude{Event: excluded, Device: 7}})
+		g.must(Command{Change: &Exclude{Event: excluded, Device: 7}})
 		g.must(replace)
 	}
 
 	g := founded(t)
 	g.post(dips(time.Minute, 100*time.Second))
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
 	g.replaceAround(replacing(dips(100*time.Second, 100*time.Second)), 1)
 }
 
@@ -101,8 +101,8 @@ func slowMeter(t *testing.T, from, to time.Duration) (*group, Command) {
 	}
 	g := founded(t)
 	g.post(dips(time.Minute).record(0, 10*time.Minute, time.Second))
-	g.must(Command{Exclude: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
-	return g, Command{Replace: replacing(dips(100*time.Second).record(from, to, time.Second))}
+	g.must(Command{Change: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
+	return g, Command{Change: replacing(dips(100*time.Second).record(from, to, time.Second))}
 }
 
 func TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime(t *testing.T) {
@@ -115,7 +115,7 @@ func TestAnExclusionIsNotGivenToAnotherDipByReplacingAPartOfTheWrongTime(t *test
 // The recording is the same as the trace that it replaces, sample for sample.
 func TestAnExclusionIsNotGivenToALikeDipThatIsReplacedAlone(t *testing.T) {
 	g, replace := slowMeter(t, 90*time.Second, 2*time.Minute)
-	g.replaceAround(replace.Replace, 2)
+	g.replaceAround(replace.Change.(*Replace), 2)
 }
 
 // The meter was away until just before the dip, or until it had begun.
@@ -124,8 +124,8 @@ func TestAGapBesideAnEventThatLeavesOutADeviceCanBeFilled(t *testing.T) {
 		g, whole := founded(t), dipAt(100*time.Second)
 		g.post(whole[:60])
 		g.post(whole[back:])
-		g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
-		g.must(Command{Replace: replacing(whole[60 : back+1])})
+		g.must(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+		g.must(Command{Change: replacing(whole[60 : back+1])})
 		g.wantExcludedEverywhere(1)
 	}
 }
@@ -133,13 +133,13 @@ func TestAGapBesideAnEventThatLeavesOutADeviceCanBeFilled(t *testing.T) {
 func TestTheFirstPartOfARecordingIsRefusedForWhatLiesInALaterOne(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(8 * time.Minute))
-	part := Command{Replace: replacing(dipAt(time.Minute)[:200])}
-	part.Replace.Whole = settlement.Span{From: zero, To: zero.Add(10 * time.Minute)}
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	part := Command{Change: replacing(dipAt(time.Minute)[:200])}
+	part.Change.(*Replace).Whole = settlement.Span{From: zero, To: zero.Add(10 * time.Minute)}
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
 	g.refuses(part, "event 1 leaves out")
-	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
+	g.must(Command{Change: &Exclude{Event: 1, Device: 7}})
 	g.closeWithAnyGap(1)
 	g.refuses(part, "is closed")
-	part.Replace.Reopen = true
+	part.Change.(*Replace).Reopen = true
 	g.must(part)
 }

@@ -35,23 +35,23 @@ type Mark struct {
 // Turn returns the turn that a change may name if it is sent now.
 func (s *State) Turn() Turn { return Turn{s.Config.Edition().Epoch, s.Fence.Last} }
 
-func (c *Command) extensionSubject() string {
-	if c.Extend.Regions == nil {
+func (x *Extension) subject() string {
+	if x.Regions == nil {
 		return ""
 	}
 	return "regions/"
 }
 
-func (c *Command) ordersSubject() string {
+func (x *Ordering) subject() string {
 	switch {
-	case len(c.Orders) > 0 && c.Orders[0].Edit != nil:
+	case len(x.Orders) > 0 && x.Orders[0].Edit != nil:
 		return "edits/"
-	case len(c.Orders) == 0 || c.Orders[0].Suspension.Action == 0:
+	case len(x.Orders) == 0 || x.Orders[0].Suspension.Action == 0:
 		return ""
-	case c.Orders[0].Suspension.Action == shard.ResumeAll:
+	case x.Orders[0].Suspension.Action == shard.ResumeAll:
 		return "suspensions/"
 	default:
-		return fmt.Sprintf("suspensions/%v/", c.Orders[0].Suspension.Device)
+		return fmt.Sprintf("suspensions/%v/", x.Orders[0].Suspension.Device)
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *State) passFence(c *Command) *Refusal {
 	if c.After.Epoch != s.Turn().Epoch || s.Fence.touched(subject, c.Actor, c.After.Number) {
 		return refuse(Overtaken, "a later change has overtaken this one, which would undo it: if it is still wanted, send it again")
 	}
-	if !c.PostsMeter() && c.Propose == nil { // posts may come in any order, and a proposal's Amend comes at the same turn
+	if _, proposes := c.Change.(*Propose); !c.PostsMeter() && !proposes { // posts may come in any order, and a proposal's Amend comes at the same turn
 		s.Fence.mark(subject, c.Actor)
 	}
 	return nil

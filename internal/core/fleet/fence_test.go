@@ -19,22 +19,22 @@ func (g *group) overtaken(actor string, sent Turn, c Command) bool {
 
 // The log itself judges, so it does not matter where the command was held up.
 func TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority(t *testing.T) {
-	grant := Command{Grant: new(NewToken("meter", Meter, "a", zero))}
-	post := Command{Measure: []settlement.Sample{{At: zero, Frequency: 50_000}}}
+	grant := Command{Change: &Grant{Token: NewToken("meter", Meter, "a", zero)}}
+	post := Command{Change: &Measure{Samples: []settlement.Sample{{At: zero, Frequency: 50_000}}}}
 	for name, c := range map[string]struct {
 		late, next Command
 		by         string
 		refused    bool
 	}{
-		"the same token":        {Command{Withdraw: "meter"}, grant, "ann", true},
-		"another token":         {Command{Withdraw: "other"}, grant, "ann", false},
-		"a thief's change":      {Command{Withdraw: "meter"}, grant, "thief", false},
-		"a refused revocation":  {grant, Command{Withdraw: "meter"}, "ann", true},
-		"a reset":               {grant, Command{ResetTokens: new(NewToken("admin", Administer, "b", zero))}, AuthorityActor, true},
+		"the same token":        {Command{Change: &Withdraw{Name: "meter"}}, grant, "ann", true},
+		"another token":         {Command{Change: &Withdraw{Name: "other"}}, grant, "ann", false},
+		"a thief's change":      {Command{Change: &Withdraw{Name: "meter"}}, grant, "thief", false},
+		"a refused revocation":  {grant, Command{Change: &Withdraw{Name: "meter"}}, "ann", true},
+		"a reset":               {grant, Command{Change: &ResetTokens{Token: NewToken("admin", Administer, "b", zero)}}, AuthorityActor, true},
 		"one of all":            {suspend(0), suspend(7), "ann", true},
 		"another device":        {suspend(8), suspend(7), "ann", false},
-		"a reopening":           {Command{Close: &Close{Event: 1}}, Command{Reopen: 1}, AuthorityActor, true},
-		"another event":         {Command{Close: &Close{Event: 1}}, Command{Reopen: 11}, AuthorityActor, false},
+		"a reopening":           {Command{Change: &Close{Event: 1}}, Command{Change: &Reopen{Event: 1}}, AuthorityActor, true},
+		"another event":         {Command{Change: &Close{Event: 1}}, Command{Change: &Reopen{Event: 11}}, AuthorityActor, false},
 		"the meter's next post": {post, post, "ann", false},
 	} {
 		g := founded(t)
@@ -52,11 +52,11 @@ func TestATurnThatTheFenceCannotJudgeIsRefused(t *testing.T) {
 	g := founded(t)
 	first := g.Turn()
 	for i := range maxMarks + 1 {
-		g.overtaken("bob", g.Turn(), Command{Withdraw: fmt.Sprint("t", i)})
+		g.overtaken("bob", g.Turn(), Command{Change: &Withdraw{Name: fmt.Sprint("t", i)}})
 	}
 	now := g.Turn()
 	for _, turn := range []Turn{first, {now.Epoch + 1, now.Number}, {now.Epoch, now.Number + 1}} {
-		if !g.overtaken("ann", turn, Command{Withdraw: "meter"}) {
+		if !g.overtaken("ann", turn, Command{Change: &Withdraw{Name: "meter"}}) {
 			t.Errorf("at %v, %v is taken", now, turn)
 		}
 	}
@@ -67,12 +67,12 @@ func TestATurnThatTheFenceCannotJudgeIsRefused(t *testing.T) {
 
 func TestAnAmendmentOfAnOldConfigMayComeAgainUnderItsID(t *testing.T) {
 	g := founded(t)
-	c := Command{ID: 1, Amend: new(g.Config.Schedule), IfVersion: g.Config.Version + 1}
+	c := Command{ID: 1, Change: &Amend{Schedule: g.Config.Schedule, IfVersion: g.Config.Version + 1}}
 	g.refuses(c, "try again")
-	c.IfVersion = g.Config.Version
+	c.Change.(*Amend).IfVersion = g.Config.Version
 	g.must(c)
-	if g.must(c); g.Config.Version != c.IfVersion+1 {
-		t.Errorf("version %d has become %d", c.IfVersion, g.Config.Version)
+	if g.must(c); g.Config.Version != c.Change.(*Amend).IfVersion+1 {
+		t.Errorf("version %d has become %d", c.Change.(*Amend).IfVersion, g.Config.Version)
 	}
 }
 
@@ -92,16 +92,16 @@ func repeatUndoes(t *testing.T, more func(g *group, id uint64)) bool {
 }
 
 func (g *group) amendTo(id uint64, north unit.Watts) {
-	g.must(Command{ID: id, Amend: &contract.Schedule{Standing: sold(contract.Static, north, 100)}, IfVersion: g.Config.Version})
+	g.must(Command{ID: id, Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, north, 100)}, IfVersion: g.Config.Version}})
 }
 
 func TestBulkWorkDoesNotLetARepeatedContractUndoALaterOne(t *testing.T) {
 	for name, more := range map[string]func(*group, uint64){
 		"suspensions": func(g *group, id uint64) {
-			g.must(Command{ID: id, Orders: suspend(checkin.DeviceID(id)).Orders, Note: "suspended"})
+			g.must(Command{ID: id, Change: &Ordering{Orders: suspend(checkin.DeviceID(id)).Change.(*Ordering).Orders, Note: "suspended"}})
 			g.deliver(1)
 		},
-		"revocations": func(g *group, id uint64) { g.must(Command{ID: id, Note: "revoked"}) },
+		"revocations": func(g *group, id uint64) { g.must(Command{ID: id, Change: &Ordering{Note: "revoked"}}) },
 	} {
 		if repeatUndoes(t, more) {
 			t.Errorf("after many %s, the repeat undid a later contract", name)

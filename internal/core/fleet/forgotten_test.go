@@ -18,9 +18,9 @@ func (g *group) goBack(snapshot []byte, lost bool) {
 	g.now = g.now.Add(time.Minute)
 	if lost {
 		g.NoteLoss(1)
-		g.must(Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
+		g.must(Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
 	} else {
-		g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+		g.must(Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
 	}
 }
 
@@ -31,7 +31,7 @@ func TestNoEventGetsTheNumberOfOneThatWasForgotten(t *testing.T) {
 	for i, lost := range []bool{false, false, true, false} {
 		g.post(dipAt(time.Duration(i+1) * time.Minute))
 		for _, id := range forgotten {
-			g.refuses(Command{Exclude: &Exclude{Event: id, Device: 7, Reason: "as in the old audit log"}}, "has forgotten it")
+			g.refuses(Command{Change: &Exclude{Event: id, Device: 7, Reason: "as in the old audit log"}}, "has forgotten it")
 		}
 		forgotten = append(forgotten, g.Meter.Events[0].ID)
 		g.goBack(backup, lost)
@@ -47,7 +47,7 @@ func TestNoRevisionGetsTheNameOfOneThatWasForgotten(t *testing.T) {
 	for _, lost := range []bool{false, false, true, false} {
 		r := g.cut(1, 5)
 		r.Made, r.Epoch = g.now, g.Config.Epoch
-		g.must(Command{Revise: r})
+		g.must(Command{Change: &Revise{Revision: *r}})
 		made := g.Statements[1][0]
 		if names[made.Name()] || made.Number != 1 {
 			t.Errorf("revision %d is named %s, after %v", made.Number, made.Name(), names)
@@ -61,7 +61,7 @@ func TestTwoBackupsThatAreRestoredAtTheSameAgeShareNoEventNumber(t *testing.T) {
 	g := founded(t)
 	older := g.Snapshot()
 	g.now = g.now.Add(time.Minute)
-	g.must(Command{TrustWall: new(true)})
+	g.must(Command{Change: &TrustWall{Trust: true}})
 	newer := g.Snapshot()
 	g.goBack(older, false)
 	g.post(dipAt(time.Minute))
@@ -75,19 +75,19 @@ func TestTwoBackupsThatAreRestoredAtTheSameAgeShareNoEventNumber(t *testing.T) {
 
 func TestACommandThatIsRefusedAfterALossHidesNoForgottenTime(t *testing.T) {
 	g := founded(t)
-	g.doAt(time.Minute, Command{TrustWall: new(true)})
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
 	g.NoteLoss(1)
 	g.now = zero.Add(40 * time.Minute)
-	if g.Apply(g.entry(Command{Measure: dipAt(time.Minute), Clocks: Clocks{Clock: 1, At: unit.Instant(40 * time.Minute)}})) == nil {
+	if g.Apply(g.entry(Command{Clocks: Clocks{Clock: 1, At: unit.Instant(40 * time.Minute)}, Change: &Measure{Samples: dipAt(time.Minute)}})) == nil {
 		t.Fatal("a post was taken before the new epoch")
 	}
 	if err := g.Restore(g.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	g.doAt(40*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
-	g.doAt(70*time.Minute, Command{TrustWall: new(false)})
-	g.doAt(70*time.Minute, Command{TrustWall: new(true)})
-	g.doAt(80*time.Minute, Command{Found: g.Config.Restored(g.Config.Topology)})
+	g.doAt(40*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
+	g.doAt(70*time.Minute, Command{Change: &TrustWall{Trust: false}})
+	g.doAt(70*time.Minute, Command{Change: &TrustWall{Trust: true}})
+	g.doAt(80*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
 	got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
 	if got[0].Source != settlement.Assumed || got[1].Source != "" {
 		t.Errorf("the half hours are %+v", got)
@@ -97,10 +97,10 @@ func TestACommandThatIsRefusedAfterALossHidesNoForgottenTime(t *testing.T) {
 func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testing.T) {
 	for first, want := range map[unit.Watts]settlement.Source{700: settlement.Assumed, 1000: ""} {
 		g := founded(t)
-		g.doAt(time.Minute, Command{TrustWall: new(true)})
+		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
 		g.doAt(2*time.Minute, selling(1000))
 		g.NoteLoss(1)
-		g.doAt(20*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
+		g.doAt(20*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
 		g.doAt(40*time.Minute, selling(first))
 		got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
 		if got[0].Source != want || got[1].Source != "" {
@@ -111,13 +111,13 @@ func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testin
 
 func TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet(t *testing.T) {
 	g := founded(t)
-	g.doAt(time.Minute, Command{TrustWall: new(true)})
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
 	g.doAt(2*time.Minute, selling(1000))
 	g.NoteLoss(1)
-	g.doAt(20*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 1}})
-	g.doAt(70*time.Minute, Command{Note: "the log goes on"})
+	g.doAt(20*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
+	g.doAt(70*time.Minute, Command{Change: &Ordering{Note: "the log goes on"}})
 	g.NoteLoss(2)
-	g.doAt(80*time.Minute, Command{Loss: &Loss{Group: topology.Fleet, Number: 2}})
+	g.doAt(80*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 2}})
 	g.doAt(100*time.Minute, selling(700))
 	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)}); got[0].Source != settlement.Assumed {
 		t.Errorf("the half hours are %+v", got)

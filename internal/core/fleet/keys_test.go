@@ -38,14 +38,14 @@ func TestWhenSecretsRotateAndRetire(t *testing.T) {
 func TestASecretMadeBeforeADiscardIsRefused(t *testing.T) {
 	g := founded(t)
 	for range maxSecrets + 1 {
-		g.must(Command{Rotate: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
+		g.must(Command{Change: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
 	}
 	if secrets := g.Config.Keys.Secrets; len(secrets) != maxSecrets || secrets[0].Epoch != 2 {
 		t.Errorf("the secrets are %v", secrets)
 	}
 	early := &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}
-	g.must(Command{Rekey: &Rekey{Discard: true}})
-	g.refuses(Command{Rotate: early}, "changed meanwhile")
+	g.must(Command{Change: &Rekey{Discard: true}})
+	g.refuses(Command{Change: early}, "changed meanwhile")
 	if keys := g.Config.Keys; len(keys.Secrets) != 0 || !keys.Wanted {
 		t.Errorf("the keys are %+v", keys)
 	}
@@ -55,7 +55,7 @@ func TestADirectoryNeverGoesBack(t *testing.T) {
 	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
 	publish := func(serial uint64) Command {
-		return Command{Publish: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}
+		return Command{Change: &Publish{Directory: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}}
 	}
 	g.must(publish(2))
 	g.must(publish(2))
@@ -74,8 +74,8 @@ func TestOnlyADirectoryThatDropsANodeCallsForANewSecret(t *testing.T) {
 		{[]directory.Node{{ID: 2}, {ID: 3}, {ID: 4}}, true},
 		{[]directory.Node{{ID: 2, UDP: "elsewhere"}, {ID: 3}, {ID: 4}, {ID: 5}}, true},
 	} {
-		g.must(Command{Rotate: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
-		g.must(Command{Publish: directory.Directory{Serial: uint64(1 + i), Nodes: step.nodes}.Sign(authority).Signed})
+		g.must(Command{Change: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
+		g.must(Command{Change: &Publish{Directory: directory.Directory{Serial: uint64(1 + i), Nodes: step.nodes}.Sign(authority).Signed}})
 		if g.Config.Keys.Wanted != step.wanted {
 			t.Errorf("after %v, a new secret is wanted: %v", step.nodes, !step.wanted)
 		}
@@ -86,14 +86,14 @@ func TestAnAcceptedLossBarsTheSerialsThatItMayHaveTakenBack(t *testing.T) {
 	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
 	publish := func(serial uint64) Command {
-		return Command{Publish: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}
+		return Command{Change: &Publish{Directory: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}}
 	}
 	g.must(publish(1))
-	g.must(Command{Loss: &Loss{Group: 1, Number: 1}}) // a shard holds no directory
+	g.must(Command{Change: &Loss{Group: 1, Number: 1}}) // a shard holds no directory
 	g.must(publish(2))
-	g.must(Command{Loss: &Loss{Number: 1}})
+	g.must(Command{Change: &Loss{Number: 1}})
 	g.refuses(publish(3), "before the accepted loss")
-	g.must(Command{Loss: &Loss{Number: 2}})
+	g.must(Command{Change: &Loss{Number: 2}})
 	g.refuses(publish(202), "before the accepted loss")
 	g.must(publish(203))
 	g.must(publish(204))
@@ -107,7 +107,7 @@ func TestAContractOutsideTheEnvelopeIsRefused(t *testing.T) {
 	g.Config.Envelope.Lease = 5 * time.Minute
 	long := g.Config.Schedule.Standing
 	long.Lease = 6 * time.Minute
-	g.refuses(Command{Amend: &contract.Schedule{Standing: long}}, "outside their envelope")
+	g.refuses(Command{Change: &Amend{Schedule: contract.Schedule{Standing: long}}}, "outside their envelope")
 }
 
 func TestWordOfATheftDestroysTheSecretsAndReachesTheShards(t *testing.T) {
@@ -115,7 +115,7 @@ func TestWordOfATheftDestroysTheSecretsAndReachesTheShards(t *testing.T) {
 	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
 	g.Config.Keys.Secrets = []SecretName{{Epoch: 1}}
 	before := g.Config.Assignment(1)
-	g.must(Command{Publish: directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed})
+	g.must(Command{Change: &Publish{Directory: directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}})
 	if after := g.Config.Assignment(1); len(g.Config.Keys.Secrets) > 0 || !after.Supersedes(before) || after.LastTheft != 2 {
 		t.Errorf("the keys are %+v, and a shard is told %+v", g.Config.Keys, after)
 	}

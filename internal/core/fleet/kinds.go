@@ -1,222 +1,182 @@
 package fleet
 
-import (
-	"cmp"
-	"fmt"
-	"reflect"
-	"slices"
-	"strings"
+import "fmt"
 
-	"prearm/internal/core/shard"
-)
+// A Change is what a [Command] asks for. It is a pointer, never nil, to one of the types in kinds.
+type Change interface{ isChange() }
 
-// A kind is all that the log knows of one kind of [Command].
-type kind struct {
-	// when names the fields of which any makes a command one of this kind, and with the others that it may have.
-	when, with string
-	// needs is the least role that may set those fields. Zero is the authority, so tokens cannot use a new kind by default.
-	needs Role
-	// config says that it asks for a change of the fleet config, and not only of the books.
-	config bool
-	// subject returns what it touches, as a path that covers all those below it. Without one it can undo no other command.
-	subject func(*Command) string
-	// do returns its line for the audit log, if it has one.
-	do func(*State, *Command) (string, *Refusal)
-}
-
-// A command is of the first of these kinds that it fits.
-var kinds = []kind{
+// kinds has a row for each [Change]. Its names are part of the format.
+var kinds = []anyKind{
 	// The cluster
-	{when: "Found", do: func(s *State, c *Command) (string, *Refusal) { return s.found(c.Found), nil }},
-	{when: "Loss", do: func(s *State, c *Command) (string, *Refusal) { return s.answerLoss(c.Loss), nil }},
-	{when: "Reshape", config: true, subject: about("nodes/"), do: func(s *State, c *Command) (string, *Refusal) { return s.reshape(c.Reshape) }},
-	{when: "Extend", config: true, subject: (*Command).extensionSubject, do: func(s *State, c *Command) (string, *Refusal) { return s.extend(c.Extend) }},
-	{when: "Retire", config: true, subject: about("regions/"), do: func(s *State, c *Command) (string, *Refusal) { return s.retire(c.Retire) }},
-	{when: "Move", config: true, subject: about("moves/"), do: func(s *State, c *Command) (string, *Refusal) { return s.move(c.Move) }},
-	{when: "Reroute", do: func(s *State, c *Command) (string, *Refusal) { return "", s.reroute(c) }},
-	{when: "Divide", do: quietly(func(s *State, c *Command) { s.divide(c.Divide, s.now(c)) })},
-	{when: "Balance", config: true, do: (*State).rebalance},
-	{when: "Upgrade", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.upgrade(c.Upgrade) }},
+	kind[Founding]{begins: "Found", do: surely(func(s *State, x *Founding) string { return s.found(&x.Config) })},
+	kind[Loss]{under: "Loss", do: surely((*State).answerLoss)},
+	kind[Reshape]{under: "Reshape", config: true, about: "nodes/", do: plainly((*State).reshape)},
+	kind[Extension]{under: "Extend", config: true, aboutFor: (*Extension).subject, do: plainly((*State).extend)},
+	kind[Retirement]{under: "Retire", config: true, about: "regions/", do: plainly((*State).retire)},
+	kind[Move]{under: "Move", config: true, about: "moves/", do: plainly((*State).move)},
+	kind[Rerouting]{under: "Reroute", do: func(s *State, x *Rerouting, c *Command) (string, *Refusal) { return "", s.reroute(x, c) }},
+	kind[Division]{under: "Divide", do: func(s *State, x *Division, c *Command) (string, *Refusal) {
+		s.divide(x, s.now(c))
+		return "", nil
+	}},
+	kind[Rebalance]{begins: "Balance", config: true, do: quietly((*State).rebalance)},
+	kind[Upgrade]{begins: "Upgrade", config: true, do: plainly(func(s *State, x *Upgrade) (string, *Refusal) { return s.upgrade(x.To) })},
 
 	// The contract
-	{
-		when: "Propose", with: "IfVersion", needs: Operate, config: true, subject: about("contract/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return "", s.propose(c) },
+	kind[Propose]{
+		begins: "Propose", role: Operate, config: true, about: "contract/",
+		do: func(s *State, x *Propose, c *Command) (string, *Refusal) { return "", s.propose(x, c) },
 	},
-	{when: "Retract", needs: Operate, config: true, do: (*State).retractIfProposed},
-	{
-		when: "Amend", with: "IfVersion", needs: Operate, config: true, subject: about("contract/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return s.amend(*c.Amend, c.IfVersion, s.now(c)) },
-	},
-	{
-		when: "Arm", needs: Operate, config: true, subject: about("contract/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return s.arm(c.Arm, s.now(c)) },
-	},
-	{when: "NoBlock", with: "IfVersion", needs: Operate, config: true, subject: about("contract/"), do: (*State).findNoBlock},
-	{when: "Advance", do: func(s *State, c *Command) (string, *Refusal) { return s.advance(c.Advance, s.now(c)), nil }},
-	{when: "Widen", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.widen(c.Widen) }},
-	{when: "Test", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.orderTest(c.Test.Signed, c.Test.Region) }},
-	{when: "StopTest", needs: Operate, config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.stopTest(), nil }},
-
-	// Access, and keys
-	{
-		when: "Grant", needs: Administer, config: true,
-		subject: func(c *Command) string { return tokenSubject(c.Grant.Name) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.grant(*c.Grant) },
-	},
-	{
-		when: "Withdraw", needs: Administer, config: true,
-		subject: func(c *Command) string { return tokenSubject(c.Withdraw) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.withdraw(c.Withdraw) },
-	},
-	{
-		when: "ResetTokens", config: true, subject: about("tokens/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return s.resetTokens(*c.ResetTokens), nil },
-	},
-	{when: "Provider", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.setProvider(c.Provider) }},
-	{when: "SignIn", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.signIn(c.SignIn) }},
-	{when: "Confirm", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.confirm(c.Confirm) }},
-	{when: "Rekey", needs: Administer, config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.rekey(*c.Rekey), nil }},
-	{when: "Rotate", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.rotate(*c.Rotate) }},
-	{when: "Publish", with: "Follows", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.publish(c.Publish, c.Follows) }},
-
-	// What operators are shown
-	{
-		when: "TimeZone", with: "Months", needs: Operate, config: true,
-		do: func(s *State, c *Command) (string, *Refusal) {
-			return s.setTimeZone(c.TimeZone, *cmp.Or(c.Months, new(shard.MonthOffsets)))
+	kind[Retract]{begins: "Retract", role: Operate, config: true, do: (*State).retractIfProposed},
+	kind[Amend]{
+		begins: "Amend", role: Operate, config: true, about: "contract/",
+		do: func(s *State, x *Amend, c *Command) (string, *Refusal) {
+			return s.amend(x.Schedule, x.IfVersion, s.now(c))
 		},
 	},
-	{when: "Seen", do: quietly(func(s *State, c *Command) { s.recordSeen(c.Seen) })},
-	{when: "Acknowledge", needs: Operate, do: func(s *State, c *Command) (string, *Refusal) { return s.acknowledge(c.Acknowledge, c.Actor) }},
+	kind[Arming]{
+		under: "Arm", role: Operate, config: true, about: "contract/",
+		do: func(s *State, x *Arming, c *Command) (string, *Refusal) { return s.arm(x, s.now(c)) },
+	},
+	kind[NoBlock]{under: "NoBlock", role: Operate, config: true, about: "contract/", do: plainly((*State).findNoBlock)},
+	kind[Advance]{under: "Advance", do: func(s *State, x *Advance, c *Command) (string, *Refusal) { return s.advance(x, s.now(c)), nil }},
+	kind[Widen]{begins: "Widen", config: true, do: plainly(func(s *State, x *Widen) (string, *Refusal) { return s.widen(x.Signed) })},
+	kind[Test]{under: "Test", config: true, do: plainly(func(s *State, x *Test) (string, *Refusal) { return s.orderTest(x.Signed, x.Region) })},
+	kind[StopTest]{under: "StopTest", role: Operate, config: true, do: surely(func(s *State, _ *StopTest) string { return s.stopTest() })},
+
+	// Access, and keys
+	kind[Grant]{
+		begins: "Grant", role: Administer, config: true,
+		aboutFor: func(x *Grant) string { return tokenSubject(x.Token.Name) },
+		do:       plainly(func(s *State, x *Grant) (string, *Refusal) { return s.grant(x.Token) }),
+	},
+	kind[Withdraw]{
+		begins: "Withdraw", role: Administer, config: true,
+		aboutFor: func(x *Withdraw) string { return tokenSubject(x.Name) },
+		do:       plainly(func(s *State, x *Withdraw) (string, *Refusal) { return s.withdraw(x.Name) }),
+	},
+	kind[ResetTokens]{
+		begins: "ResetTokens", config: true, about: "tokens/",
+		do: surely(func(s *State, x *ResetTokens) string { return s.resetTokens(x.Token) }),
+	},
+	kind[Provider]{under: "Provider", config: true, do: plainly((*State).setProvider)},
+	kind[SignIn]{under: "SignIn", config: true, do: plainly((*State).signIn)},
+	kind[Confirmation]{under: "Confirm", config: true, do: plainly((*State).confirm)},
+	kind[Rekey]{under: "Rekey", role: Administer, config: true, do: surely(func(s *State, x *Rekey) string { return s.rekey(*x) })},
+	kind[Rotate]{under: "Rotate", config: true, do: plainly(func(s *State, x *Rotate) (string, *Refusal) { return s.rotate(*x) })},
+	kind[Publish]{
+		begins: "Publish", config: true,
+		do: plainly(func(s *State, x *Publish) (string, *Refusal) { return s.publish(x.Directory, x.Follows) }),
+	},
+
+	// What operators are shown
+	kind[TimeZone]{
+		begins: "TimeZone", role: Operate, config: true,
+		do: plainly(func(s *State, x *TimeZone) (string, *Refusal) { return s.setTimeZone(x.Name, x.Months) }),
+	},
+	kind[Seen]{under: "Seen", do: quietly((*State).recordSeen)},
+	kind[Acknowledge]{
+		begins: "Acknowledge", role: Operate,
+		do: func(s *State, x *Acknowledge, c *Command) (string, *Refusal) { return s.acknowledge(x.Alarm, c.Actor) },
+	},
 
 	// The books
-	{
-		when: "Measure Trips", with: "Run HoldsRefused MustAgree", needs: Meter, subject: about("meter/"),
-		do: func(s *State, c *Command) (string, *Refusal) { return s.measure(c, s.Time, s.Config.Envelope.Side) },
+	kind[Measure]{
+		begins: "Measure Run Trips HoldsRefused MustAgree", roleFor: (*Measure).needs, about: "meter/",
+		do: plainly(func(s *State, x *Measure) (string, *Refusal) { return s.measure(x, s.Time, s.Config.Envelope.Side) }),
 	},
-	{when: "Replace", subject: about("meter/"), do: (*State).replaceTrace},
-	{when: "Link", subject: about("clock/"), do: func(s *State, c *Command) (string, *Refusal) { return s.link(c.Link) }},
-	{when: "TrustWall", subject: about("clock/"), do: func(s *State, c *Command) (string, *Refusal) { return s.trustWall(*c.TrustWall), nil }},
-	{when: "Declare", subject: about("declarations/"), do: func(s *State, c *Command) (string, *Refusal) { return s.declare(c.Declare, s.moment()) }},
-	{when: "Armed", do: func(s *State, c *Command) (string, *Refusal) { return "", s.recordArmed(c.Armed) }},
-	{when: "Shelve", do: func(s *State, c *Command) (string, *Refusal) { return "", s.shelve(c.Shelve) }},
-	{when: "Revise", with: "Shelved", needs: Operate, do: (*State).reviseIfKept},
-	{
-		when: "Exclude", needs: Operate,
-		subject: func(c *Command) string { return fmt.Sprintf("exclusions/%d/%v/", c.Exclude.Event, c.Exclude.Device) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.exclude(c.Exclude, c.Bearer != nil) },
+	kind[Replace]{under: "Replace", about: "meter/", do: plainly((*State).replaceTrace)},
+	kind[Link]{under: "Link", about: "clock/", do: plainly((*State).link)},
+	kind[TrustWall]{begins: "TrustWall", about: "clock/", do: surely(func(s *State, x *TrustWall) string { return s.trustWall(x.Trust) })},
+	kind[Declare]{
+		under: "Declare", about: "declarations/",
+		do: plainly(func(s *State, x *Declare) (string, *Refusal) { return s.declare(x, s.moment()) }),
 	},
-	{
-		when: "Close", with: "Shelved", needs: Operate,
-		subject: func(c *Command) string { return fmt.Sprintf("closings/%d/", c.Close.Event) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.close(*c.Close, s.Config.Epoch) },
+	kind[Armed]{under: "Armed", do: plainly(func(s *State, x *Armed) (string, *Refusal) { return "", s.recordArmed(x) })},
+	kind[Shelving]{under: "Shelve", do: plainly(func(s *State, x *Shelving) (string, *Refusal) { return "", s.shelve(x) })},
+	kind[Revise]{begins: "Revise", role: Operate, do: (*State).reviseIfKept},
+	kind[Exclude]{
+		under: "Exclude", role: Operate,
+		aboutFor: func(x *Exclude) string { return fmt.Sprintf("exclusions/%d/%v/", x.Event, x.Device) },
+		do:       func(s *State, x *Exclude, c *Command) (string, *Refusal) { return s.exclude(x, c.Bearer != nil) },
 	},
-	{
-		when:    "Reopen",
-		subject: func(c *Command) string { return fmt.Sprintf("closings/%d/", c.Reopen) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.reopen(c.Reopen) },
+	kind[Close]{
+		under: "Close", role: Operate,
+		aboutFor: func(x *Close) string { return fmt.Sprintf("closings/%d/", x.Event) },
+		do:       plainly(func(s *State, x *Close) (string, *Refusal) { return s.close(*x, s.Config.Epoch) }),
 	},
-	{when: "Retain", config: true, subject: about("retention/"), do: func(s *State, c *Command) (string, *Refusal) { return s.retain(*c.Retain) }},
-	{when: "Expire", config: true, do: func(s *State, c *Command) (string, *Refusal) { return s.expire(c.Expire) }},
+	kind[Reopen]{
+		begins:   "Reopen",
+		aboutFor: func(x *Reopen) string { return fmt.Sprintf("closings/%d/", x.Event) },
+		do:       plainly(func(s *State, x *Reopen) (string, *Refusal) { return s.reopen(x.Event) }),
+	},
+	kind[Retain]{
+		begins: "Retain", config: true, about: "retention/",
+		do: plainly(func(s *State, x *Retain) (string, *Refusal) { return s.retain(x.Period) }),
+	},
+	kind[Expire]{under: "Expire", config: true, do: plainly((*State).expire)},
 
 	// Devices
-	{
-		when: "Bar", config: true,
-		subject: func(c *Command) string { return fmt.Sprintf("bars/%v/", c.Bar.Device) },
-		do:      func(s *State, c *Command) (string, *Refusal) { return s.bar(*c.Bar) },
+	kind[Bar]{
+		under: "Bar", config: true,
+		aboutFor: func(x *Bar) string { return fmt.Sprintf("bars/%v/", x.Device) },
+		do:       plainly(func(s *State, x *Bar) (string, *Refusal) { return s.bar(*x) }),
 	},
-	{when: "Reclaim", with: "KeyOwners", do: quietly(func(s *State, c *Command) { s.register.add(c.Reclaim, c.KeyOwners) })},
-	{when: "Reclaimed", do: quietly(func(s *State, c *Command) { s.NamesInDoubt = s.NamesInDoubt && c.Reclaimed != s.Config.Epoch })},
-	{when: "Receipt", do: quietly(func(s *State, c *Command) { s.takeReceipt(c.Receipt) })},
-	{when: "Orders Claim Note", with: "KeyOwners Sought AlreadySo", needs: Operate, subject: (*Command).ordersSubject, do: (*State).orderAndNote},
+	kind[Reclaim]{begins: "Reclaim", do: quietly(func(s *State, x *Reclaim) { s.register.add(x.Names, x.KeyOwners) })},
+	kind[Reclaimed]{begins: "Reclaimed", do: quietly(func(s *State, x *Reclaimed) { s.NamesInDoubt = s.NamesInDoubt && x.Epoch != s.Config.Epoch })},
+	kind[Receipt]{under: "Receipt", do: quietly((*State).takeReceipt)},
+	kind[Ordering]{
+		begins: "Claim Sought KeyOwners Note Orders AlreadySo", roleFor: (*Ordering).needs, aboutFor: (*Ordering).subject,
+		do: (*State).orderAndNote,
+	},
 }
 
-// commonFields may be set in any command.
-const commonFields = "ID Time Clocks Actor Bearer After"
-
-func about(subject string) func(*Command) string {
-	return func(*Command) string { return subject }
-}
-
-// quietly is for a kind that is neither refused nor audited.
-func quietly(do func(*State, *Command)) func(*State, *Command) (string, *Refusal) {
-	return func(s *State, c *Command) (string, *Refusal) {
-		do(s, c)
-		return "", nil
-	}
-}
-
-func lists(names, name string) bool { return strings.Contains(" "+names+" ", " "+name+" ") }
-
-// given returns the names of the command's own fields that are set.
-func (c *Command) given() (names []string) {
-	value := reflect.ValueOf(c).Elem()
-	for i := range value.NumField() {
-		if value.Field(i).IsZero() {
-			continue
-		}
-		if name := value.Type().Field(i).Name; !lists(commonFields, name) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// kind returns the zero kind for a command that does nothing.
-func (c *Command) kind() kind {
-	given := c.given()
-	for _, k := range kinds {
-		if slices.ContainsFunc(given, func(name string) bool { return lists(k.when, name) }) {
-			return k
-		}
-	}
-	return kind{}
-}
-
-// ChangesConfig reports whether the command asks for a change of the fleet config, and not only of the books.
-func (c *Command) ChangesConfig() bool { return c.kind().config }
-
-func (c *Command) subject() string {
-	if subject := c.kind().subject; subject != nil {
-		return subject(c)
-	}
-	return ""
-}
-
-// Needs returns the least role that may give the command, which is the greatest that any of its fields needs.
-func (c *Command) Needs() Role {
-	if c.HoldsRefused && c.Measure == nil || slices.ContainsFunc(c.Orders, Order.needsAuthority) {
-		return Authority
-	}
-	needs := Meter
-	if c.MustAgree { // it is an import
-		needs = Operate
-	}
-	for _, name := range c.given() {
-		least := Authority
-		for _, k := range kinds {
-			if lists(k.when, name) || lists(k.with, name) {
-				least = min(least, cmp.Or(k.needs, Authority))
-			}
-		}
-		needs = max(needs, least)
-	}
-	return needs
-}
-
-// do carries out a command, and returns its line for the audit log, if it has one.
-func (s *State) do(c *Command) (string, *Refusal) {
-	switch k := c.kind(); {
-	case c.Found == nil && s.Config == nil:
-		return "", refuse(Conflict, "the cluster is still being founded: try again")
-	case c.Found == nil && c.Loss == nil && s.UnansweredLoss() != 0:
-		return "", refuse(Conflict, "the cluster is beginning a new epoch: try again")
-	case k.do == nil:
-		return "", nil
-	default:
-		return k.do(s, c)
-	}
-}
-
-func (s *State) now(c *Command) Now { return Now{s.Time, c.Clocks.Meter} }
+func (*Acknowledge) isChange()  {}
+func (*Advance) isChange()      {}
+func (*Amend) isChange()        {}
+func (*Armed) isChange()        {}
+func (*Arming) isChange()       {}
+func (*Bar) isChange()          {}
+func (*Close) isChange()        {}
+func (*Confirmation) isChange() {}
+func (*Declare) isChange()      {}
+func (*Division) isChange()     {}
+func (*Exclude) isChange()      {}
+func (*Expire) isChange()       {}
+func (*Extension) isChange()    {}
+func (*Founding) isChange()     {}
+func (*Grant) isChange()        {}
+func (*Link) isChange()         {}
+func (*Loss) isChange()         {}
+func (*Measure) isChange()      {}
+func (*Move) isChange()         {}
+func (*NoBlock) isChange()      {}
+func (*Ordering) isChange()     {}
+func (*Propose) isChange()      {}
+func (*Provider) isChange()     {}
+func (*Publish) isChange()      {}
+func (*Rebalance) isChange()    {}
+func (*Receipt) isChange()      {}
+func (*Reclaim) isChange()      {}
+func (*Reclaimed) isChange()    {}
+func (*Rekey) isChange()        {}
+func (*Reopen) isChange()       {}
+func (*Replace) isChange()      {}
+func (*Rerouting) isChange()    {}
+func (*ResetTokens) isChange()  {}
+func (*Reshape) isChange()      {}
+func (*Retain) isChange()       {}
+func (*Retirement) isChange()   {}
+func (*Retract) isChange()      {}
+func (*Revise) isChange()       {}
+func (*Rotate) isChange()       {}
+func (*Seen) isChange()         {}
+func (*Shelving) isChange()     {}
+func (*SignIn) isChange()       {}
+func (*StopTest) isChange()     {}
+func (*Test) isChange()         {}
+func (*TimeZone) isChange()     {}
+func (*TrustWall) isChange()    {}
+func (*Upgrade) isChange()      {}
+func (*Widen) isChange()        {}
+func (*Withdraw) isChange()     {}

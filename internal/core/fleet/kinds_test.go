@@ -1,26 +1,95 @@
 package fleet
 
 import (
+	"encoding/json"
+	"os"
 	"reflect"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
 )
 
-func TestTheKindsNameEveryFieldOfACommandAndNoOther(t *testing.T) {
-	named := strings.Fields(commonFields + " Secret")
-	for _, k := range kinds {
-		named = append(named, strings.Fields(k.when+" "+k.with)...)
+func nameOf(x Change) string { return reflect.TypeOf(x).Elem().Name() }
+
+func TestEveryChangeHasOneKind(t *testing.T) {
+	source, err := os.ReadFile("kinds.go")
+	if err != nil {
+		t.Fatal(err)
 	}
-	command := reflect.TypeFor[Command]()
-	for field := range command.Fields() {
-		if !slices.Contains(named, field.Name) {
-			t.Errorf("no kind has the field %s", field.Name)
+	var changes, rows []string
+	for _, match := range regexp.MustCompile(`func \(\*(\w+)\) isChange`).FindAllSubmatch(source, -1) {
+		changes = append(changes, string(match[1]))
+	}
+	for _, k := range kinds {
+		rows = append(rows, nameOf(k.empty()))
+	}
+	if slices.Sort(rows); !slices.Equal(changes, rows) {
+		t.Errorf("the changes are\n%v, and the kinds\n%v", changes, rows)
+	}
+}
+
+// everyField returns each change with no field set, under its name, and with each one set, as "Name.Field".
+// It leaves out the fields that are structs or arrays.
+func everyField() map[string]Change {
+	changes := make(map[string]Change)
+	for _, k := range kinds {
+		changes[nameOf(k.empty())] = k.empty()
+		for field := range reflect.TypeOf(k.empty()).Elem().Fields() {
+			x := k.empty()
+			switch value := reflect.ValueOf(x).Elem().FieldByIndex(field.Index); value.Kind() {
+			case reflect.Struct, reflect.Array:
+				continue
+			case reflect.Pointer:
+				value.Set(reflect.New(field.Type.Elem()))
+			case reflect.Slice:
+				value.Set(reflect.MakeSlice(field.Type, 1, 1))
+				if trace, ok := value.Interface().(settlement.Trace); ok {
+					copy(trace, dipAt(time.Minute)) // a zero sample is not valid
+				}
+			case reflect.Map:
+				value.Set(reflect.MakeMap(field.Type))
+				value.SetMapIndex(reflect.Zero(field.Type.Key()), reflect.Zero(field.Type.Elem()))
+			case reflect.String:
+				value.SetString("x")
+			case reflect.Bool:
+				value.SetBool(true)
+			default:
+				value.Set(reflect.ValueOf(1).Convert(field.Type))
+			}
+			changes[nameOf(x)+"."+field.Name] = x
 		}
 	}
-	for _, name := range named {
-		if _, exists := command.FieldByName(name); !exists {
-			t.Errorf("no command has the field %s", name)
+	return changes
+}
+
+func TestACommandIsReadBackWhicheverFieldComesFirst(t *testing.T) {
+	for name, x := range everyField() {
+		for _, c := range []Command{{Change: x}, {ID: 1, Actor: `","Note":"`, After: &Turn{1, 2}, Change: x}} {
+			entry, err := json.Marshal(c)
+			read, refusal := ReadCommand(entry)
+			if err != nil || refusal != nil {
+				t.Errorf("%s: %v, %v", name, err, refusal)
+				continue
+			}
+			asksNothing := name == "Measure" || name == "Ordering"
+			if again, _ := json.Marshal(read); string(again) != string(entry) || !asksNothing && !c.kind().has(read.Change) {
+				t.Errorf("%s: %s is read as the %T %s", name, entry, read.Change, again)
+			}
+		}
+	}
+}
+
+func TestAnEntryWithTwoChangesOrAnUnknownFieldIsUnreadable(t *testing.T) {
+	for _, entry := range []string{
+		`{"Note":"did nothing","Withdraw":"admin"}`, `{"Withdraw":"admin","Note":"did nothing"}`, `{"Measure":[],"Note":"x"}`, `{"Trips":[],"grant":{}}`,
+		`{"Rekey":{},"Rotate":{}}`, `{"Rekey":{},"Actor":"authority"}`, `{"note":"x","Rekey":{}}`, `{"Secret":"x"}`, `{"Change":{}}`,
+		`{"Novelty":1}`, `{"Rekey":{"Novelty":1}}`, `{"Rekey":{}`, `{"ID":1 "Rekey":{}}`, `{"Provider":null}`, `[]`, ``,
+	} {
+		if c, refusal := ReadCommand([]byte(entry)); refusal == nil || refusal.Ground != Unreadable {
+			t.Errorf("%s is read as %+v", entry, c)
 		}
 	}
 }

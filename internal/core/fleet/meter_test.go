@@ -38,7 +38,7 @@ func (hz grid) record(from, to, step time.Duration) (trace settlement.Trace) {
 func (g *group) post(trace settlement.Trace) {
 	g.t.Helper()
 	for chunk := range slices.Chunk(trace, MaxSamples) {
-		g.must(Command{Measure: chunk})
+		g.must(Command{Change: &Measure{Samples: chunk}})
 	}
 }
 
@@ -95,7 +95,7 @@ func TestAPostThatComesNearTooMuchIsRefusedAndItsHalvesAreNot(t *testing.T) {
 	g := founded(t)
 	g.post(grid(hovering).record(0, 16*time.Hour, settlement.Tick))
 	everywhere := grid(stuck).record(time.Millisecond, 16*time.Hour, time.Minute)
-	if refusal := g.Apply(g.entry(Command{Measure: everywhere})); refusal == nil || refusal.Ground != TooLarge {
+	if refusal := g.Apply(g.entry(Command{Change: &Measure{Samples: everywhere}})); refusal == nil || refusal.Ground != TooLarge {
 		t.Errorf("a post all over %d kept samples got %v", len(g.Meter.Trace), refusal)
 	}
 	g.post(everywhere[:len(everywhere)/2])
@@ -106,21 +106,21 @@ func TestOnlyTheAuthorityCanReviseWithoutEnd(t *testing.T) {
 	g := founded(t)
 	g.post(noisyDip(zero, time.Minute))
 	for n := range maxRevisions {
-		g.must(Command{Revise: g.cut(1, n, 0, 0), Bearer: HashSecret("secret")})
+		g.must(Command{Bearer: HashSecret("secret"), Change: &Revise{Revision: *g.cut(1, n, 0, 0)}})
 	}
-	g.refuses(Command{Revise: g.cut(1, maxRevisions, 0, 0), Bearer: HashSecret("secret")}, "--authority")
-	g.must(Command{Revise: g.cut(1, maxRevisions, 0, 0)})
-	g.must(Command{Close: g.closing(1, maxRevisions+1)})
+	g.refuses(Command{Bearer: HashSecret("secret"), Change: &Revise{Revision: *g.cut(1, maxRevisions, 0, 0)}}, "--authority")
+	g.must(Command{Change: &Revise{Revision: *g.cut(1, maxRevisions, 0, 0)}})
+	g.must(Command{Change: g.closing(1, maxRevisions+1)})
 }
 
 func TestFullBooksRefuseTheMeterUntilTheyAreMended(t *testing.T) {
 	g := founded(t)
 	g.post(grid(stuck).record(0, maxEvents*time.Minute, time.Minute))
 	next := grid(calm).record(maxEvents*time.Minute, (maxEvents+1)*time.Minute, time.Second)
-	if refusal := g.Apply(g.entry(Command{Measure: next})); refusal == nil || !strings.Contains(refusal.Reason, "meter erase") {
+	if refusal := g.Apply(g.entry(Command{Change: &Measure{Samples: next}})); refusal == nil || !strings.Contains(refusal.Reason, "meter erase") {
 		t.Fatalf("with %d events, a post got %v", len(g.Meter.Events), refusal)
 	}
-	g.must(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: next[0].At}}})
+	g.must(Command{Change: &Replace{Span: settlement.Span{From: zero, To: next[0].At}}})
 	g.post(next)
 	if len(g.Meter.Events) != 0 || len(g.Meter.Trace) != len(next) {
 		t.Errorf("%d events and %d samples are left", len(g.Meter.Events), len(g.Meter.Trace))
@@ -141,8 +141,8 @@ func TestAWrongRecordingCanBeReplaced(t *testing.T) {
 	} {
 		g, wrong := founded(t), lie.record(0, time.Hour-time.Second, settlement.Tick)
 		g.post(wrong)
-		g.refuses(Command{Measure: recording, MustAgree: true}, "--replace")
-		g.must(Command{Actor: "ann", Replace: replacing(recording)})
+		g.refuses(Command{Change: &Measure{Samples: recording, MustAgree: true}}, "--replace")
+		g.must(Command{Actor: "ann", Change: replacing(recording)})
 		g.post(wrong) // a copy that was on its way
 		same := func(a, b settlement.Event) bool {
 			a.ID = b.ID
@@ -152,7 +152,7 @@ func TestAWrongRecordingCanBeReplaced(t *testing.T) {
 			t.Errorf("%s: three dips became %d events, from %+v", name, len(got), got[:min(len(got), 3)])
 		}
 	}
-	want.must(Command{Measure: truth.record(0, time.Hour, settlement.Tick), MustAgree: true}) // another sound meter's
+	want.must(Command{Change: &Measure{Samples: truth.record(0, time.Hour, settlement.Tick), MustAgree: true}}) // another sound meter's
 }
 
 func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
@@ -160,8 +160,8 @@ func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
 	g.post(dipping(10*time.Minute, 20*time.Second).record(0, 20*time.Minute, time.Second))
 	var before []Case
 	for id := settlement.EventID(1); id <= 2; id++ {
-		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
-		g.must(Command{Close: g.closing(id, 1)})
+		g.must(Command{Change: &Revise{Revision: *g.cut(id, 1, 1, 1)}})
+		g.must(Command{Change: g.closing(id, 1)})
 		c, _ := g.Case(id)
 		c.Trace = slices.Clone(c.Trace)
 		before = append(before, c)
@@ -170,13 +170,13 @@ func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
 	// The first dip was shorter, and the second never happened.
 	truth := replacing(slices.Concat(dipping(10*time.Minute, 8*time.Second).record(0, 10*time.Minute, time.Second),
 		grid(calm).record(10*time.Minute, 20*time.Minute, time.Second)))
-	g.refuses(Command{Replace: truth}, "event 1 is closed")
+	g.refuses(Command{Change: truth}, "event 1 is closed")
 	truth.Reopen = true
-	g.must(Command{Replace: truth})
-	g.refuses(Command{Close: g.closing(1, 1)}, "was reopened")
-	g.must(Command{Revise: g.cut(1, 1, 1, 1)})
-	g.must(Command{Close: g.closing(1, 2)})
-	g.refuses(Command{Revise: g.cut(2, 2, 2, 2)}, "was withdrawn")
+	g.must(Command{Change: truth})
+	g.refuses(Command{Change: g.closing(1, 1)}, "was reopened")
+	g.must(Command{Change: &Revise{Revision: *g.cut(1, 1, 1, 1)}})
+	g.must(Command{Change: g.closing(1, 2)})
+	g.refuses(Command{Change: &Revise{Revision: *g.cut(2, 2, 2, 2)}}, "was withdrawn")
 
 	snapshot := g.Snapshot()
 	if err := g.Restore(snapshot); err != nil || !bytes.Equal(snapshot, g.Snapshot()) {
@@ -207,7 +207,7 @@ func BenchmarkApply(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			g := founded(b)
 			g.post(c.stored)
-			snapshot, entry := g.Snapshot(), g.entry(Command{Measure: c.entry})
+			snapshot, entry := g.Snapshot(), g.entry(Command{Change: &Measure{Samples: c.entry}})
 			b.ResetTimer()
 			for range b.N {
 				b.StopTimer()
@@ -228,9 +228,9 @@ func BenchmarkApply(b *testing.B) {
 func TestARecordingWithManyGapsDoesNotUndoAnEarlierReplacement(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
-	g.must(Command{Replace: replacing(lowBetween(0, 0).record(0, 10*time.Minute, time.Second))})
+	g.must(Command{Change: replacing(lowBetween(0, 0).record(0, 10*time.Minute, time.Second))})
 	sparse := lowBetween(0, 0).record(time.Hour, time.Hour+4200*time.Minute, time.Minute)
-	g.refuses(Command{Replace: replacing(sparse)}, "separate stretches")
+	g.refuses(Command{Change: replacing(sparse)}, "separate stretches")
 	g.post(lowBetween(time.Minute, 2*time.Minute).record(time.Second/20, 3*time.Minute, time.Second/10))
 	if len(g.Meter.Events) > 0 {
 		t.Errorf("the false dip is back: %+v", g.Meter.Events)

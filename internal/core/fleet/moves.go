@@ -32,6 +32,8 @@ type Move struct {
 type Rerouting struct {
 	Since  uint64
 	Routes topology.Routes `json:",omitempty"`
+	// Orders hand the devices over.
+	Orders []Order `json:",omitempty"`
 }
 
 func (s *State) move(m *Move) (string, *Refusal) {
@@ -81,15 +83,15 @@ func (c *Config) doubtRoutes() {
 	}
 }
 
-func (s *State) reroute(c *Command) *Refusal {
-	if c.Reroute.Since != s.Config.Rerouted {
+func (s *State) reroute(x *Rerouting, c *Command) *Refusal {
+	if x.Since != s.Config.Rerouted {
 		return refuse(Stale, "devices have been moved meanwhile")
 	}
-	if refusal := s.order(c); refusal != nil || c.Reroute.Routes == nil {
+	if refusal := s.order(&Ordering{Orders: x.Orders}, c); refusal != nil || x.Routes == nil {
 		return refusal
 	}
 	s.Config = s.Config.next()
-	s.Config.setRoutes(s.Config.Topology.Routes.With(c.Reroute.Routes...))
+	s.Config.setRoutes(s.Config.Topology.Routes.With(x.Routes...))
 	return nil
 }
 
@@ -133,21 +135,21 @@ type Sightings map[shard.ID]map[checkin.DeviceID]shard.Whereabouts
 // NextTransfer returns the command that takes each open move one step on, if all of its shards have answered. It reports false if there is no step to take.
 func (c *Config) NextTransfer(open []topology.Route, seen Sightings) (_ Command, due bool) {
 	p := transferPlan{seen: seen, transfers: make(map[shard.ID]*shard.Transfer)}
-	command := Command{Reroute: &Rerouting{Since: c.Rerouted}}
+	x := &Rerouting{Since: c.Rerouted}
 	for _, packed := range []bool{true, false} { // those that no shard serves go first
 		for _, r := range open {
 			if r.Packed != packed || slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return seen[id] == nil }) {
 				continue
 			}
 			if next := p.step(r); next.At != r.At || next.To != r.To || next.Packed != r.Packed {
-				command.Reroute.Routes = append(command.Reroute.Routes, next)
+				x.Routes = append(x.Routes, next)
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.transfers)) {
-		command.Orders = append(command.Orders, Order{Shard: id, Order: shard.Order{Transfer: p.transfers[id]}})
+		x.Orders = append(x.Orders, Order{Shard: id, Order: shard.Order{Transfer: p.transfers[id]}})
 	}
-	return command, command.Orders != nil || command.Reroute.Routes != nil
+	return Command{Change: x}, x.Orders != nil || x.Routes != nil
 }
 
 type transferPlan struct {

@@ -12,7 +12,7 @@ func moving(t *testing.T, devices int) *group {
 	for i := range devices {
 		m.Devices = append(m.Devices, 1<<48|checkin.DeviceID(i+1))
 	}
-	g.must(Command{Move: m})
+	g.must(Command{Change: m})
 	return g
 }
 
@@ -20,8 +20,8 @@ func TestAMoveDoesNotHoldUpAChangeOfNodesOrShards(t *testing.T) {
 	g := moving(t, 1)
 	grown, _ := g.Config.Topology.AddRegion("hill")
 	change := NewReshape(g.Config.Topology, grown, "test")
-	g.must(Command{Move: &Move{Devices: []checkin.DeviceID{1<<48 | 2}, Region: "coast"}})
-	g.must(Command{Reshape: change})
+	g.must(Command{Change: &Move{Devices: []checkin.DeviceID{1<<48 | 2}, Region: "coast"}})
+	g.must(Command{Change: change})
 	if _, added := g.Config.Topology.Region("hill"); !added || len(g.Config.Topology.Routes) != 2 {
 		t.Errorf("the topology is %+v", g.Config.Topology)
 	}

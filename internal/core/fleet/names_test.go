@@ -17,7 +17,7 @@ func TestANameBelongsToTheRegionThatFirstClaimedIt(t *testing.T) {
 			for _, n := range rapid.SliceOfNDistinct(rapid.IntRange(0, 99), 1, 8, rapid.ID).Draw(t, "names") {
 				keys = append(keys, KeyOf(fmt.Sprint(n)))
 			}
-			claim := Command{Claim: NewNames(map[string]NameKeys{region: keys})}
+			claim := Command{Change: &Ordering{Claim: NewNames(map[string]NameKeys{region: keys})}}
 			if slices.ContainsFunc(keys, func(k NameKey) bool { return owners[k] != "" && owners[k] != region }) {
 				g.refuses(claim, "another region")
 				continue

@@ -16,7 +16,7 @@ func suspend(id checkin.DeviceID) Command {
 	if id == 0 {
 		asked.Action = shard.ResumeAll
 	}
-	return Command{Orders: []Order{{Shard: 1, Order: shard.Order{Suspension: asked}}}}
+	return Command{Change: &Ordering{Orders: []Order{{Shard: 1, Order: shard.Order{Suspension: asked}}}}}
 }
 
 // enrol orders the enrolment of some homes of 1 kW, from the given number on.
@@ -26,28 +26,30 @@ func enrol(first, homes int) Command {
 		name := fmt.Sprint("home-", first+i)
 		o.Enroll, keys = append(o.Enroll, shard.Applicant{Name: name, Rating: 1000}), append(keys, KeyOf(name))
 	}
-	return Command{Orders: []Order{o}, Claim: NewNames(map[string]NameKeys{"north": keys})}
+	return Command{Change: &Ordering{Orders: []Order{o}, Claim: NewNames(map[string]NameKeys{"north": keys})}}
 }
 
 // deliver takes the head of a shard's queue.
 func (g *group) deliver(id shard.ID) shard.Order {
 	next := g.NextOrders(id)[0]
-	g.must(Command{Receipt: &Receipt{id, next.Place}})
+	g.must(Command{Change: &Receipt{id, next.Place}})
 	return next
 }
 
 func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 	g := founded(t)
-	order := func(id uint64, device checkin.DeviceID) { g.must(Command{ID: id, Orders: suspend(device).Orders}) }
+	order := func(id uint64, device checkin.DeviceID) {
+		g.must(Command{ID: id, Change: &Ordering{Orders: suspend(device).Change.(*Ordering).Orders}})
+	}
 	order(1, 7)
 	order(3, 8)
 	order(1, 7)
 	order(5, 0)
 	first := g.deliver(1)
-	g.must(Command{Receipt: &Receipt{1, first.Place}})
+	g.must(Command{Change: &Receipt{1, first.Place}})
 	unsure := g.NextOrders(1)[0]
-	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
-	g.must(Command{Receipt: &Receipt{1, unsure.Place}}) // the shard may have lost it since
+	g.must(Command{Change: &Loss{Group: 1, Number: 1}})
+	g.must(Command{Change: &Receipt{1, unsure.Place}}) // the shard may have lost it since
 	order(1, 7)
 	for i, got := range []shard.Order{first, g.deliver(1), g.deliver(1)} {
 		if got.Suspension.Device != []checkin.DeviceID{7, 8, 0}[i] || got.Place.Number != uint64(i+1) {
@@ -66,13 +68,13 @@ func TestOnlyEnrolmentsShareAReceipt(t *testing.T) {
 	}
 	beyond := g.NextOrders(1)[0].Place
 	beyond.Number = 4
-	g.must(Command{Receipt: &Receipt{1, beyond}})
+	g.must(Command{Change: &Receipt{1, beyond}})
 	for _, want := range []int{3, 1, 1, 1} {
 		run := g.NextOrders(1)
 		if len(run) != want {
 			t.Fatalf("%d orders are to go together, want %d", len(run), want)
 		}
-		g.must(Command{Receipt: &Receipt{1, run[want-1].Place}})
+		g.must(Command{Change: &Receipt{1, run[want-1].Place}})
 	}
 	if q := g.Queues[1]; q.Obeyed.Orders != 6 || len(q.Waiting) > 0 {
 		t.Errorf("the queue ends as %+v", q)
@@ -115,13 +117,13 @@ func TestTheSecondOfTwoEnrolmentsOfANameIsVettedAgain(t *testing.T) {
 		t.Errorf("%d names are claimed", g.register.count())
 	}
 	g.deliver(1)
-	second.Orders[0].Seen = g.deliver(1).Place.Number
+	second.orders()[0].Seen = g.deliver(1).Place.Number
 	g.must(second)
 }
 
 func TestEnrolmentsAndASmallerContractMeetInOneLog(t *testing.T) {
 	g := founded(t)
-	smaller := Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 10, 100)}}
+	smaller := Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, 10, 100)}}}
 	before := g.Config.LeastShare(1, g.Config.Schedule)
 	g.must(enrol(0, 1))
 	g.deliver(1)
@@ -137,8 +139,8 @@ func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
 	for c, want := range map[*Command]Role{
 		new(enrol(0, 1)): Operate,
 		new(suspend(7)):  Operate,
-		{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: []shard.Revoked{{Device: 7}}}}}}: Authority,
-		{Receipt: &Receipt{Shard: 1}}: Authority,
+		{Change: &Ordering{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: []shard.Revoked{{Device: 7}}}}}}}: Authority,
+		{Change: &Receipt{Shard: 1}}: Authority,
 	} {
 		if got := c.Needs(); got != want {
 			t.Errorf("%+v needs the role %v", c, got)

@@ -21,7 +21,7 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 		signal := warrant.Signal{Points: []warrant.Point{{Frequency: 49_500}, {At: time.Minute, Frequency: 49_500}}}
 		test := warrant.Test{Start: g.Time.Add(notice), Shards: shards, MostWatts: 5000, Signal: signal}
 		region, _ := g.Config.Topology.RegionOf(shards[0])
-		_, refusal := g.do(&Command{Test: &Test{Signed: test.Sign(key), Region: region.Name}})
+		_, refusal := g.do(&Command{Change: &Test{Signed: test.Sign(key), Region: region.Name}})
 		return refusal
 	}
 	refused := func(refusal *Refusal, reason string) {
@@ -44,7 +44,7 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 	refused(order(key, 2*time.Minute, north.Shards...), "is being tested")
 
 	planned := g.Config.Test.End
-	g.must(Command{StopTest: true})
+	g.must(Command{Change: &StopTest{}})
 	if told := g.Config.Assignment(coast.Shards[0]).Test; told.Signed != "" || told.Start == 0 || told.End != planned {
 		t.Errorf("after the stop the coast is told %+v, want no warrant and an end at %v", told, planned)
 	}
@@ -53,12 +53,12 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 		t.Errorf("the same region cannot be tested again at once: %v", refusal)
 	}
 	planned = g.Config.Test.End
-	g.must(Command{StopTest: true})
+	g.must(Command{Change: &StopTest{}})
 	if refusal := order(key, time.Minute, coast.Shards...); refusal != nil || g.Config.Assignment(coast.Shards[0]).Test.End != planned {
 		t.Errorf("an earlier test is refused with %v, or hides the stopped one's end: %+v", refusal, g.Config.Test)
 	}
-	g.must(Command{StopTest: true})
-	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, MaxTestShare+1, 100)}})
-	g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	g.must(Command{Change: &StopTest{}})
+	g.must(Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, MaxTestShare+1, 100)}}})
+	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
 	refused(order(key, time.Minute, north.Shards...), "would disturb the grid")
 }

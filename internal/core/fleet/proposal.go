@@ -77,8 +77,8 @@ func (c *Config) revisionOnceRecorded(ordered contract.Contract, now Now) uint64
 	return c.Rollout.Revision + 1
 }
 
-func (s *State) propose(c *Command) *Refusal {
-	if refusal := s.refuseSchedule(*c.Propose, c.IfVersion); refusal != nil {
+func (s *State) propose(x *Propose, c *Command) *Refusal {
+	if refusal := s.refuseSchedule(x.Schedule, x.IfVersion); refusal != nil {
 		return refusal
 	}
 	epoch := s.Config.Epoch
@@ -90,7 +90,7 @@ func (s *State) propose(c *Command) *Refusal {
 		return refuse(Conflict, "another change of the contract waits for its shards: try again")
 	}
 	s.Config = s.Config.next()
-	s.Config.Proposal = &Proposal{*c.Propose, c.Actor, s.Time, epoch}
+	s.Config.Proposal = &Proposal{x.Schedule, c.Actor, s.Time, epoch}
 	s.Config.Rollout.Revision++
 	return nil
 }
@@ -157,15 +157,15 @@ func (c *Config) cutsPlans(next contract.Schedule, t unit.UTC) bool {
 	return false
 }
 
-func (s *State) retractIfProposed(c *Command) (string, *Refusal) {
-	if !s.Config.Proposes(*c.Retract) || s.Config.ProposalInDoubt() {
+func (s *State) retractIfProposed(x *Retract, c *Command) (string, *Refusal) {
+	if !s.Config.Proposes(x.Schedule) || s.Config.ProposalInDoubt() {
 		return "", nil
 	}
 	return s.retract(s.now(c)), nil
 }
 
-func (s *State) findNoBlock(c *Command) (string, *Refusal) {
-	if c.IfVersion != s.Config.Version {
+func (s *State) findNoBlock(x *NoBlock) (string, *Refusal) {
+	if x.IfVersion != s.Config.Version {
 		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
 	return "", nil

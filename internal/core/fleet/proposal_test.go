@@ -21,7 +21,7 @@ func TestAProposalLowersSharesButRaisesAndSellsNothing(t *testing.T) {
 		{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Product: contract.Droop, Shares: map[string]unit.Watts{"north": 200}},
 	}}
 	next.Standing.Covers = map[string]int{"north": 5, "coast": 100}
-	g.must(Command{Propose: &next})
+	g.must(Command{Change: &Propose{Schedule: next}})
 	if a := g.asked(1, 0); !a.Later(before) || a.Share != 300 || a.Cover != 5 || a.Terms.Product != contract.Droop {
 		t.Errorf("the north is asked for %+v", a)
 	}
@@ -37,10 +37,10 @@ func TestAProposalLowersSharesButRaisesAndSellsNothing(t *testing.T) {
 	if len(g.Sales.Made) != 1 || g.Config.Schedule.Standing.Total() != 1101 {
 		t.Errorf("the proposal is recorded: %+v", g.Sales.Made)
 	}
-	g.refuses(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 700, 100)}}, "another change")
+	g.refuses(Command{Change: &Propose{Schedule: contract.Schedule{Standing: sold(contract.Static, 700, 100)}}}, "another change")
 
-	g.must(Command{Amend: &next, IfVersion: g.Config.Version})
-	g.must(Command{Retract: &next}) // too late
+	g.must(Command{Change: &Amend{Schedule: next, IfVersion: g.Config.Version}})
+	g.must(Command{Change: &Retract{Schedule: next}}) // too late
 	if g.Config.Proposal != nil || len(g.Sales.Made) != 2 || g.asked(1, 0).Share != 300 {
 		t.Errorf("once it is recorded, the sales are %+v, and the north is asked for %+v", g.Sales.Made, g.asked(1, 0))
 	}
@@ -53,14 +53,14 @@ func TestSharesComeBackWhenAProposalIsGivenUp(t *testing.T) {
 			after time.Duration
 			Command
 		}{
-			"retracted":                   {0, Command{Retract: &next}},
-			"lapsed":                      {maxProposalAge, Command{Advance: &Advance{}}},
-			"made by a clock set forward": {-time.Hour, Command{Advance: &Advance{}}},
-			"overtaken":                   {0, Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 1001, 100)}}},
+			"retracted":                   {0, Command{Change: &Retract{Schedule: next}}},
+			"lapsed":                      {maxProposalAge, Command{Change: &Advance{}}},
+			"made by a clock set forward": {-time.Hour, Command{Change: &Advance{}}},
+			"overtaken":                   {0, Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, 1001, 100)}}}},
 		} {
 			g := founded(t)
-			g.must(Command{Propose: &next})
-			g.must(Command{Advance: &Advance{}})
+			g.must(Command{Change: &Propose{Schedule: next}})
+			g.must(Command{Change: &Advance{}})
 			held, version := g.asked(1, 0), g.Config.Version
 			g.now = g.now.Add(end.after)
 			g.must(end.Command)
@@ -70,21 +70,21 @@ func TestSharesComeBackWhenAProposalIsGivenUp(t *testing.T) {
 			if changing := g.Config.Rollout.Shrinking; changing != (product == contract.Droop) || !strings.Contains(g.LastAudit.Action, "gave up") {
 				t.Errorf("%v, %s: changing is %v, and the audit log ends with %q", product, name, changing, g.LastAudit.Action)
 			}
-			g.refuses(Command{Amend: &next, IfVersion: version}, "changed meanwhile")
+			g.refuses(Command{Change: &Amend{Schedule: next, IfVersion: version}}, "changed meanwhile")
 		}
 	}
 }
 
 func TestAProposalInABackupIsHeldUntilTheContractIsSetAgain(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 600, 100)}})
-	g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+	g.must(Command{Change: &Propose{Schedule: contract.Schedule{Standing: sold(contract.Static, 600, 100)}}})
+	g.must(Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
 	next := &contract.Schedule{Standing: sold(contract.Static, 800, 100)}
 	for i, step := range []struct {
 		Command
 		want unit.Watts
 	}{
-		{Command{Advance: &Advance{}}, 300}, {Command{Propose: next}, 400}, {Command{Retract: next}, 400}, {Command{Amend: next}, 400},
+		{Command{Change: &Advance{}}, 300}, {Command{Change: &Propose{Schedule: *next}}, 400}, {Command{Change: &Retract{Schedule: *next}}, 400}, {Command{Change: &Amend{Schedule: *next}}, 400},
 	} {
 		g.now = g.now.Add(time.Hour)
 		if g.must(step.Command); g.asked(1, 0).Share != step.want {
@@ -99,8 +99,8 @@ func TestAProposalInABackupIsHeldUntilTheContractIsSetAgain(t *testing.T) {
 // A shard that has turned for a proposal says nothing of the recorded product's shape.
 func TestNoShareGrowsOnTheWordOfShardsThatHaveTurnedForAProposal(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 600, 500)}})
-	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Droop, 600, 500)}})
+	g.must(Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, 600, 500)}}})
+	g.must(Command{Change: &Propose{Schedule: contract.Schedule{Standing: sold(contract.Droop, 600, 500)}}})
 	var summaries []shard.Summary
 	for _, id := range g.Config.Topology.Shards() {
 		summaries = append(summaries, shard.Summary{Shard: id, Assignment: g.asked(id, 0), Shrunk: true})
@@ -128,7 +128,7 @@ func TestOnlyABlockThatCutsIntoLongPlansIsRefused(t *testing.T) {
 			{From: zero.Add(x.after), To: zero.Add(time.Hour), Product: x.product, Shares: map[string]unit.Watts{"north": x.north}},
 		}}
 		next.Standing.Terms = contract.NewTerms(contract.Static, lease, next.Standing.Sustain)
-		for _, c := range []Command{{Propose: &next}, {Amend: &next}} {
+		for _, c := range []Command{{Change: &Propose{Schedule: next}}, {Change: &Amend{Schedule: next}}} {
 			g := founded(t)
 			if refusal := g.Apply(g.entry(c)); (refusal != nil) != x.refused {
 				t.Errorf("%s: the answer is %v", name, refusal)
@@ -139,11 +139,11 @@ func TestOnlyABlockThatCutsIntoLongPlansIsRefused(t *testing.T) {
 
 func TestAStandDownConfirmsNoRestoredContract(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Propose: &contract.Schedule{Standing: sold(contract.Static, 600, 100)}})
-	g.must(Command{Found: g.Config.Restored(g.Config.Topology)})
+	g.must(Command{Change: &Propose{Schedule: contract.Schedule{Standing: sold(contract.Static, 600, 100)}}})
+	g.must(Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
 	for _, want := range []unit.Watts{0, 300} {
-		g.must(Command{Arm: &Arming{[]string{"north"}, want > 0}})
-		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		g.must(Command{Change: &Arming{[]string{"north"}, want > 0}})
+		g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
 		if got := g.asked(1, 0).Share; got != want || !g.Sales.Unconfirmed {
 			t.Errorf("a shard of the north has %d W, want %d W; the contract is unconfirmed: %v", got, want, g.Sales.Unconfirmed)
 		}

@@ -24,10 +24,10 @@ func (g *group) closeWithAnyGap(id settlement.EventID) {
 	g.t.Helper()
 	r := g.cut(id, 1, 1, 1)
 	r.Unmeasured = g.Meter.Trace.Unmeasured(r.Event)
-	g.must(Command{Revise: r})
+	g.must(Command{Change: &Revise{Revision: *r}})
 	c := g.closing(id, len(g.Statements[id]))
 	c.AcceptGap = "there is no other recording"
-	g.must(Command{Close: c})
+	g.must(Command{Change: c})
 }
 
 // The meter is silent for a minute in a dip, which makes two events. Both are closed, and then the missing
@@ -40,10 +40,10 @@ func TestReopeningAStatementDoesNotWithdrawItsEvent(t *testing.T) {
 	g.closeWithAnyGap(2)
 	g.post(hz.record(11*time.Minute, 12*time.Minute, time.Second))
 
-	g.must(Command{Reopen: 1})
+	g.must(Command{Change: &Reopen{Event: 1}})
 	if at := zero.Add(10*time.Minute + 30*time.Second); len(g.Meter.EventsMeeting(settlement.Span{From: at, To: at})) == 0 {
 		t.Errorf("no event holds the start of the dip. The events are %+v, and settling event 1 gives: %v",
-			g.Meter.Events, g.Apply(g.entry(Command{Revise: g.cut(1, 1, 1, 1)})))
+			g.Meter.Events, g.Apply(g.entry(Command{Change: &Revise{Revision: *g.cut(1, 1, 1, 1)}})))
 	}
 }
 
@@ -57,10 +57,10 @@ func TestAReopenedEventHasBothEndsThatWerePostedWhileItWasClosed(t *testing.T) {
 				hz.record(20*time.Minute, time.Hour, time.Second)))
 			g.closeWithAnyGap(1)
 			if reopenFirst {
-				g.must(Command{Reopen: 1})
+				g.must(Command{Change: &Reopen{Event: 1}})
 			}
 			g.post(hz.record(9*time.Minute, 20*time.Minute, time.Second))
-			g.must(Command{Reopen: 1})
+			g.must(Command{Change: &Reopen{Event: 1}})
 			if e := g.Meter.Event(1); e == nil || e.End.Sub(e.Start) < 6*time.Minute || !e.Over {
 				t.Errorf("the whole dip of six minutes was posted, and event 1 lasts %v: %+v", e.End.Sub(e.Start), g.Meter.Events)
 			}
@@ -97,7 +97,7 @@ func TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed(t *test
 		t.Error("the closed revision's trace has changed")
 	}
 
-	g.must(Command{Reopen: 1})
+	g.must(Command{Change: &Reopen{Event: 1}})
 	if c, _ := g.Case(1); c.Unmeasured != (settlement.Unmeasured{}) || c.Event.End.Sub(c.Event.Start) < to-from-time.Second {
 		t.Errorf("the whole dip of two minutes was posted, and the event lasts %v, with %+v unmeasured", c.Event.End.Sub(c.Event.Start), c.Unmeasured)
 	}
@@ -107,13 +107,13 @@ func TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed(t *test
 func TestAnEventIsSettledAgainFromALogThatALossHasShortened(t *testing.T) {
 	g := founded(t)
 	g.post(dipAt(time.Minute))
-	g.must(Command{Revise: g.shortened(1000, g.cut(1, 1, 1, 1))})
-	g.refuses(Command{Revise: g.shortened(10, g.cut(1, 2, 1, 1))}, "holds reports that this one would not")
+	g.must(Command{Change: &Revise{Revision: *g.shortened(1000, g.cut(1, 1, 1, 1))}})
+	g.refuses(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 2, 1, 1))}}, "holds reports that this one would not")
 
-	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
-	g.refuses(Command{Revise: g.shortened(10, g.cut(1, 1, 1))}, "every shard can be heard")
-	g.must(Command{Revise: g.shortened(10, g.cut(1, 1, 1, 1))})
-	g.must(Command{Close: g.closing(1, 2)})
+	g.must(Command{Change: &Loss{Group: 1, Number: 1}})
+	g.refuses(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1))}}, "every shard can be heard")
+	g.must(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1, 1))}})
+	g.must(Command{Change: g.closing(1, 2)})
 }
 
 // shortened makes a revision one of the present epoch, whose first cut is at the given index.
@@ -131,9 +131,9 @@ func TestNoRevisionOfAnEarlierEpochOvertakesANewOne(t *testing.T) {
 	for i := range first.Cuts {
 		first.Cuts[i].Through += 1000
 	}
-	g.must(Command{Revise: first})
+	g.must(Command{Change: &Revise{Revision: *first}})
 
-	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
-	g.must(Command{Revise: g.shortened(10, g.cut(1, 1, 1, 1))})
-	g.must(Command{Close: g.closing(1, 2)})
+	g.must(Command{Change: &Loss{Group: 1, Number: 1}})
+	g.must(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1, 1))}})
+	g.must(Command{Change: g.closing(1, 2)})
 }

@@ -13,7 +13,7 @@ import (
 func (g *group) expiry() Command {
 	due := g.Expiring(g.now.Add(-g.Config.Retention.Period))
 	cut := shard.Expiry{Through: uint64(g.now)}
-	return Command{Expire: &Expire{
+	return Command{Change: &Expire{
 		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions,
 		Shards: map[shard.ID]shard.Expiry{1: cut, 2: cut, 3: cut},
 	}}
@@ -25,25 +25,25 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	g.post(dipping(time.Hour, 8*time.Second).record(0, events*time.Hour, time.Second))
 	g.now = zero.Add(2 * day)
 	settle := func(id settlement.EventID, revision int) {
-		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
-		g.must(Command{Close: g.closing(id, revision)})
+		g.must(Command{Change: &Revise{Revision: *g.cut(id, 1, 1, 1)}})
+		g.must(Command{Change: g.closing(id, revision)})
 	}
 	for id := settlement.EventID(1); id < events; id++ {
 		settle(id, 1)
 	}
 	g.refuses(g.expiry(), "not past a retention period")
-	g.refuses(Command{Retain: new(time.Second)}, "at least")
-	g.must(Command{Retain: new(10 * time.Minute)}) // and so is the room that is left before the last event, which is open
+	g.refuses(Command{Change: &Retain{Period: time.Second}}, "at least")
+	g.must(Command{Change: &Retain{Period: 10 * time.Minute}}) // and so is the room that is left before the last event, which is open
 
 	stale := g.expiry()
-	g.must(Command{Reopen: 3})
+	g.must(Command{Change: &Reopen{Event: 3}})
 	g.refuses(stale, "export again")
 	settle(3, 2)
 	g.refuses(stale, "export again") // it lacks the second closed revision
 
 	first := g.expiry()
-	if first.Expire.Revisions != eventsPerExport+1 || !g.Expiring(g.now).Full {
-		t.Fatalf("the first export has %d revisions", first.Expire.Revisions)
+	if first.Change.(*Expire).Revisions != eventsPerExport+1 || !g.Expiring(g.now).Full {
+		t.Fatalf("the first export has %d revisions", first.Change.(*Expire).Revisions)
 	}
 	g.must(first)
 	g.must(first)
@@ -51,8 +51,8 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	if due := g.Expiring(g.now); due.Open != events || due.Before != due.Since || len(g.Exports) != 2 {
 		t.Errorf("after the exports %v, what is due is %+v", g.Exports, due)
 	}
-	g.refuses(Command{Reopen: 3}, "can no longer change")
-	g.refuses(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: g.now}, Reopen: true}}, "can no longer change")
+	g.refuses(Command{Change: &Reopen{Event: 3}}, "can no longer change")
+	g.refuses(Command{Change: &Replace{Span: settlement.Span{From: zero, To: g.now}, Reopen: true}}, "can no longer change")
 	settle(events, 1)
 }
 
@@ -60,19 +60,19 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 // too, the fleet config can be newer than the books.
 func TestAnExportThatOnlyTheConfigKnowsOfStillHolds(t *testing.T) {
 	for name, adopt := range map[string]func(*Config) Command{
-		"a restore": func(c *Config) Command { return Command{Found: c.Restored(c.Topology)} },
-		"a loss":    func(c *Config) Command { return Command{Loss: &Loss{Number: 1, Config: c}} },
+		"a restore": func(c *Config) Command { return Command{Change: &Founding{Config: *c.Restored(c.Topology)}} },
+		"a loss":    func(c *Config) Command { return Command{Change: &Loss{Number: 1, Config: c}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := founded(t)
 			g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
-			g.must(Command{Revise: g.cut(1, 1, 1, 1)})
-			g.must(Command{Close: g.closing(1, 1)})
-			g.must(Command{Retain: new(day)})
+			g.must(Command{Change: &Revise{Revision: *g.cut(1, 1, 1, 1)}})
+			g.must(Command{Change: g.closing(1, 1)})
+			g.must(Command{Change: &Retain{Period: day}})
 			books := g.Snapshot()
 			g.now = zero.Add(2 * day)
 			export := g.expiry()
-			export.Expire.SHA256 = "first"
+			export.Change.(*Expire).SHA256 = "first"
 			g.must(export)
 
 			config := g.Config
@@ -80,10 +80,10 @@ func TestAnExportThatOnlyTheConfigKnowsOfStillHolds(t *testing.T) {
 				t.Fatal(err)
 			}
 			g.must(adopt(config))
-			g.refuses(Command{Reopen: 1}, "can no longer change")
+			g.refuses(Command{Change: &Reopen{Event: 1}}, "can no longer change")
 			g.now = zero.Add(3 * day)
 			g.must(g.expiry())
-			if len(g.Exports) != 2 || g.Exports[0] != export.Expire.Export {
+			if len(g.Exports) != 2 || g.Exports[0] != export.Change.(*Expire).Export {
 				t.Errorf("the exports are %+v", g.Exports)
 			}
 		})
@@ -96,7 +96,7 @@ func TestAnExportKeepsWhatAnOpenStatementRead(t *testing.T) {
 	g.post(lowBetween(50*time.Minute, 51*time.Minute).record(0, time.Hour, time.Second))
 	r := g.cut(1, 1, 1, 1)
 	r.Cuts[0].FirstMinute = 7
-	g.must(Command{Revise: r})
+	g.must(Command{Change: &Revise{Revision: *r}})
 	if needed := g.Expiring(zero.Add(10 * time.Minute)).Needed; needed[r.Cuts[0].Shard] != 7 {
 		t.Errorf("the minutes that are needed are %v", needed)
 	}
@@ -105,10 +105,10 @@ func TestAnExportKeepsWhatAnOpenStatementRead(t *testing.T) {
 // An open event was imported with its clock an hour ahead. An export stops at it, and then the true recording comes.
 func TestAnExportLeavesRoomForAnOpenEventToBeAnHourSooner(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Retain: new(30 * day)})
+	g.must(Command{Change: &Retain{Period: 30 * day}})
 	g.post(lowBetween(3*day+time.Hour, 3*day+time.Hour+time.Minute).record(3*day+50*time.Minute, 3*day+2*time.Hour, time.Second))
 	due := g.Expiring(zero.Add(10 * day))
-	g.must(Command{Replace: replacing(lowBetween(3*day, 3*day+time.Minute).record(3*day-time.Minute, 3*day+2*time.Hour, time.Second))})
+	g.must(Command{Change: replacing(lowBetween(3*day, 3*day+time.Minute).record(3*day-time.Minute, 3*day+2*time.Hour, time.Second))})
 	if e := g.Meter.Events[0]; due.Open != 1 || (Retention{Before: due.Before}).Expired(e) {
 		t.Errorf("the export stopped at event %d, at %v, and the event began at %v", due.Open, due.Before, e.Start)
 	}
@@ -116,19 +116,19 @@ func TestAnExportLeavesRoomForAnOpenEventToBeAnHourSooner(t *testing.T) {
 
 func TestEachExportThatOnlyTheConfigKnowsOfIsAdopted(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Retain: new(day)})
+	g.must(Command{Change: &Retain{Period: day}})
 	books := g.Snapshot()
 	for i, sum := range []string{"first", "second"} {
 		g.now = zero.Add(time.Duration(i+2) * day)
 		export := g.expiry()
-		export.Expire.SHA256 = sum
+		export.Change.(*Expire).SHA256 = sum
 		g.must(export)
 	}
 	made, config := g.Exports, g.Config
 	if err := g.Restore(books); err != nil {
 		t.Fatal(err)
 	}
-	g.must(Command{Found: config.Restored(config.Topology)})
+	g.must(Command{Change: &Founding{Config: *config.Restored(config.Topology)}})
 	if len(made) != 2 || !slices.Equal(g.Exports, made) {
 		t.Errorf("the exports were %+v, and after the restore they are %+v", made, g.Exports)
 	}
@@ -137,7 +137,7 @@ func TestEachExportThatOnlyTheConfigKnowsOfIsAdopted(t *testing.T) {
 // The export would end before the open event anyway, and a closed one lies between.
 func TestAnExportLeavesThatRoomThoughAClosedEventComesFirst(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Retain: new(30 * day)})
+	g.must(Command{Change: &Retain{Period: 30 * day}})
 	for _, at := range []time.Duration{3 * day, 3*day + 20*time.Minute} {
 		g.post(lowBetween(at, at+time.Minute).record(at-time.Minute, at+2*time.Minute, time.Second))
 	}
@@ -150,18 +150,18 @@ func TestAnExportLeavesThatRoomThoughAClosedEventComesFirst(t *testing.T) {
 
 func TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Retain: new(10 * time.Minute)})
+	g.must(Command{Change: &Retain{Period: 10 * time.Minute}})
 	g.post(lowBetween(50*time.Minute, 51*time.Minute).record(0, time.Hour, time.Second))
 	g.now = zero.Add(time.Hour)
 	export := g.expiry()
-	export.Expire.Shards[1] = shard.Expiry{Through: uint64(g.now), Dated: 8}
+	export.Change.(*Expire).Shards[1] = shard.Expiry{Through: uint64(g.now), Dated: 8}
 	r := g.cut(1, 1, 1, 1)
 	r.Cuts[0].FirstMinute = 7
-	g.must(Command{Revise: r})
+	g.must(Command{Change: &Revise{Revision: *r}})
 	g.refuses(export, "export again")
 
 	begun := g.cut(1, 2, 2, 2)
 	g.must(g.expiry())
-	g.refuses(Command{Revise: begun}, "settle again")
-	g.must(Command{Revise: g.cut(1, 2, 2, 2)})
+	g.refuses(Command{Change: &Revise{Revision: *begun}}, "settle again")
+	g.must(Command{Change: &Revise{Revision: *g.cut(1, 2, 2, 2)}})
 }

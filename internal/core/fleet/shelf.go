@@ -148,25 +148,25 @@ func (s *State) TakeFiling() (f Filing) {
 	return f
 }
 
-// SlipFor returns the slip of the revisions that a command needs, if they are shelved.
-func (b *Books) SlipFor(c *Command) (_ settlement.EventID, _ Slip, shelved bool) {
-	var id settlement.EventID
-	if c.Revise != nil {
-		id = c.Revise.Event.ID
-	} else if c.Close != nil {
-		id = c.Close.Event
+// Shelved returns the event whose revisions a command needs, and where it carries their deposit. That is nil if it needs none.
+func (c *Command) Shelved() (_ settlement.EventID, deposit *[]byte) {
+	switch x := c.Change.(type) {
+	case *Revise:
+		return x.Revision.Event.ID, &x.Shelved
+	case *Close:
+		return x.Event, &x.Shelved
 	}
-	slip, shelved := b.Slips[id]
-	return id, slip, shelved
+	return 0, nil
 }
 
 // unshelve brings back the revisions that a command needs. They stay at hand, whatever becomes of it.
 func (b *Books) unshelve(c *Command) *Refusal {
-	id, slip, shelved := b.SlipFor(c)
-	if !shelved {
+	id, deposit := c.Shelved()
+	slip, shelved := b.Slips[id]
+	if deposit == nil || !shelved {
 		return nil
 	}
-	revisions := slip.Open(c.Shelved)
+	revisions := slip.Open(*deposit)
 	if revisions == nil {
 		return refuse(Stale, "the statement of event %d was being moved to the disk: try again", id)
 	}

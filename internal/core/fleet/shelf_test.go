@@ -29,12 +29,13 @@ func (s *shelver) view() *Books {
 
 func (s *shelver) do(c Command) {
 	s.t.Helper()
-	if _, slip, shelved := s.SlipFor(&c); shelved {
-		c.Shelved = s.history[slip.Key()]
+	event, deposit := c.Shelved()
+	if slip, shelved := s.Slips[event]; shelved {
+		*deposit = s.history[slip.Key()]
 	}
 	s.must(c)
 	for next, _ := s.NextShelving(); next != nil; next, _ = s.NextShelving() {
-		s.must(Command{Shelve: next})
+		s.must(Command{Change: next})
 		filing := s.TakeFiling()
 		s.history[filing.Key] = filing.Deposit
 	}
@@ -71,29 +72,31 @@ func TestBooksAnswerAlikeWhetherOrNotTheirStatementsAreShelved(t *testing.T) {
 		}
 	}
 	for trace := range slices.Chunk(dipping(20*time.Minute, 8*time.Second).record(0, events*20*time.Minute, time.Second), MaxSamples) {
-		both(Command{Measure: trace})
+		both(Command{Change: &Measure{Samples: trace}})
 	}
 	plain.now = zero.Add(10 * day)
 	for id := settlement.EventID(1); id <= events; id++ {
-		both(Command{Revise: plain.cut(id, 1, 1, 1)})
+		both(Command{Change: &Revise{Revision: *plain.cut(id, 1, 1, 1)}})
 	}
 	alike("when all are settled")
 
-	s.refuses(Command{Revise: plain.cut(2, 2, 1, 1)}, "try again")
-	s.refuses(Command{Close: plain.closing(2, 1), Shelved: s.history[s.Slips[3].Key()]}, "try again")
-	s.refuses(Command{Shelve: &Shelving{Event: events, Gzip: s.history[s.Slips[3].Key()]}}, "have changed")
-	both(Command{Revise: plain.cut(2, 2, 1, 1)})
-	both(Command{Replace: &Replace{Span: plain.Meter.Event(5).Shown(), Reason: "it never happened"}})
-	both(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "a test"}})
+	s.refuses(Command{Change: &Revise{Revision: *plain.cut(2, 2, 1, 1)}}, "try again")
+	wrong := plain.closing(2, 1)
+	wrong.Shelved = s.history[s.Slips[3].Key()]
+	s.refuses(Command{Change: wrong}, "try again")
+	s.refuses(Command{Change: &Shelving{Event: events, Gzip: s.history[s.Slips[3].Key()]}}, "have changed")
+	both(Command{Change: &Revise{Revision: *plain.cut(2, 2, 1, 1)}})
+	both(Command{Change: &Replace{Span: plain.Meter.Event(5).Shown(), Reason: "it never happened"}})
+	both(Command{Change: &Exclude{Event: 1, Device: 7, Reason: "a test"}})
 	for _, e := range slices.Clone(plain.Meter.Events[:events-2]) {
 		r := plain.cut(e.ID, 3, 1, 1)
 		r.Excluded, r.Unmeasured = plain.Exclusions[e.ID], plain.Meter.Trace.Unmeasured(e)
-		both(Command{Revise: r})
-		both(Command{Close: plain.closing(e.ID, len(plain.Statements[e.ID]))})
+		both(Command{Change: &Revise{Revision: *r}})
+		both(Command{Change: plain.closing(e.ID, len(plain.Statements[e.ID]))})
 	}
-	both(Command{Reopen: 3})
-	both(Command{Revise: plain.cut(3, 4, 1, 1)})
-	both(Command{Close: plain.closing(3, 3)})
+	both(Command{Change: &Reopen{Event: 3}})
+	both(Command{Change: &Revise{Revision: *plain.cut(3, 4, 1, 1)}})
+	both(Command{Change: plain.closing(3, 3)})
 	alike("when most are closed")
 
 	latest := plain.Statements[3][2].Cuts[0].Through
@@ -105,7 +108,7 @@ func TestBooksAnswerAlikeWhetherOrNotTheirStatementsAreShelved(t *testing.T) {
 
 	first, _ := plain.Case(1)
 	shown, kept := first.Trace.Sum(), len(plain.Meter.Trace)
-	both(Command{Retain: new(time.Hour)})
+	both(Command{Change: &Retain{Period: time.Hour}})
 	for range 8 {
 		both(plain.expiry())
 	}

@@ -20,24 +20,24 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 	}
 	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Operate}}
 	signIn := func(person, secret string) Command {
-		return Command{SignIn: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(secret)}}
+		return Command{Change: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(secret)}}
 	}
 	works := func(secret string) bool {
 		_, refusal := s.Config.Authorize(HashSecret(secret), Operate, s.Time)
 		return refusal == nil
 	}
 
-	for _, byToken := range []Command{{Provider: provider}, signIn("thief", "x")} {
+	for _, byToken := range []Command{{Change: provider}, signIn("thief", "x")} {
 		byToken.Bearer = HashSecret("admin")
 		if refusal := apply(byToken); refusal == nil || refusal.Ground != Forbidden {
 			t.Errorf("a token's %+v got %v", byToken, refusal)
 		}
 	}
-	if apply(Command{Provider: &Provider{Issuer: "http://id.example.com", ClientID: "a", GroupsClaim: "b", Roles: provider.Roles}}) == nil {
+	if apply(Command{Change: &Provider{Issuer: "http://id.example.com", ClientID: "a", GroupsClaim: "b", Roles: provider.Roles}}) == nil {
 		t.Error("a provider with no TLS was taken")
 	}
-	for _, end := range []Command{{Provider: provider}, {ResetTokens: &s.Config.Tokens[0]}} {
-		do(Command{Provider: provider})
+	for _, end := range []Command{{Change: provider}, {Change: &ResetTokens{Token: s.Config.Tokens[0]}}} {
+		do(Command{Change: provider})
 		do(signIn("bob", "bob"))
 		for i := range 2 * maxSessions {
 			do(signIn("ann", fmt.Sprint(i)))
@@ -55,9 +55,9 @@ func TestOnePersonCannotKeepTheFleetConfigChanging(t *testing.T) {
 	g := founded(t)
 	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Read}}
 	signIn := func(person string) Command {
-		return Command{SignIn: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(person)}}
+		return Command{Change: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(person)}}
 	}
-	g.must(Command{Provider: provider})
+	g.must(Command{Change: provider})
 	for range maxSessionsEach {
 		g.must(signIn("jörg@example.com"))
 	}

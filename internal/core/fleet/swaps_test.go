@@ -59,18 +59,18 @@ func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
 				t.Errorf("%s: %s they are ordered %v, want %v", name, stage, got, want)
 			}
 		}
-		g.must(Command{Amend: c.old})
-		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
-		g.must(Command{Propose: c.next})
+		g.must(Command{Change: &Amend{Schedule: *c.old}})
+		g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		g.must(Command{Change: &Propose{Schedule: *c.next}})
 		check("once it is proposed", c.proposed)
-		g.must(Command{Amend: c.next})
+		g.must(Command{Change: &Amend{Schedule: *c.next}})
 		check("once it is sold", c.begun)
 		for i := range c.held {
 			c.held[i].Shard = shard.ID(i + 1)
 			c.held[i].Assignment = g.Config.Assignment(c.held[i].Shard)
 		}
 		if step := g.Config.NextStep(c.held[:]); step != nil {
-			g.must(Command{Advance: step})
+			g.must(Command{Change: step})
 		}
 		check("after one step", c.then)
 	}

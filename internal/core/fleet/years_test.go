@@ -75,5 +75,5 @@ func largestClaim(first int) Command {
 		keys[i] = KeyOf(fmt.Sprint(first + i))
 		owners[i] = KeyOwner{PublicKey: KeyOf(fmt.Sprint("key", first+i)), Name: keys[i]}
 	}
-	return Command{Claim: NewNames(map[string]NameKeys{"north": keys}), KeyOwners: NewKeyOwners(owners)}
+	return Command{Change: &Ordering{Claim: NewNames(map[string]NameKeys{"north": keys}), KeyOwners: NewKeyOwners(owners)}}
 }

@@ -51,14 +51,14 @@ func (s *Server) createToken(ctx context.Context, in *body[api.TokenRequest]) (*
 		return nil, invalid("a token cannot last %g s: give it from a minute to %d days", life, fleet.MaxTokenLife/day)
 	}
 	token, shown := s.newToken(name, role, api.NewSecret(), life.Duration())
-	return reply(shown, s.do(ctx, fleet.Command{Grant: &token}))
+	return reply(shown, s.do(ctx, fleet.Command{Change: &fleet.Grant{Token: token}}))
 }
 
 func (s *Server) resetTokens(ctx context.Context, in *body[api.TokenReset]) (*body[api.Token], error) {
 	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, in.Body.Secret, fleet.TokenLife)
 	undated := token // each try has a time of its own
 	undated.Created, undated.Expires = 0, 0
-	return reply(shown, s.endTokens(ctx, fleet.Command{ID: changeID(ctx, fleet.Command{ResetTokens: &undated}), ResetTokens: &token}))
+	return reply(shown, s.endTokens(ctx, fleet.Command{ID: changeID(ctx, fleet.Command{Change: &fleet.ResetTokens{Token: undated}}), Change: &fleet.ResetTokens{Token: token}}, fleet.OrderFilter{AnyToken: true}))
 }
 
 // newToken returns a token as the fleet config keeps it, and as its maker is shown it.
@@ -83,9 +83,9 @@ type tokenPath struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, in *tokenPath) (*struct{}, error) {
-	c := fleet.Command{Withdraw: in.Name}
+	c := fleet.Command{Change: &fleet.Withdraw{Name: in.Name}}
 	c.ID = changeID(ctx, c)
-	return nil, s.endTokens(ctx, c)
+	return nil, s.endTokens(ctx, c, fleet.OrderFilter{Token: in.Name})
 }
 
 type auditQuery struct {

@@ -31,7 +31,7 @@ func (s *Server) alarmRoutes() {
 		})
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/alarms/{id}/acknowledgement", id: "acknowledge-alarm", summary: "Record that the caller has seen an alarm"},
 		func(ctx context.Context, in *alarmPath) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Acknowledge: in.ID})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Acknowledge{Alarm: in.ID}})
 		})
 }
 

@@ -37,6 +37,6 @@ func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[
 
 // setArming changes no sale, so it waits for no shard. One that is away stands down when it hears.
 func (s *Server) setArming(ctx context.Context, in *body[api.Arming]) (*body[api.ContractStatus], error) {
-	err := s.doOnce(ctx, fleet.Command{Arm: &fleet.Arming{Regions: in.Body.Regions, Armed: in.Body.Armed}})
+	err := s.doOnce(ctx, fleet.Command{Change: &fleet.Arming{Regions: in.Body.Regions, Armed: in.Body.Armed}})
 	return reply(s.contractStatus(), err)
 }

@@ -10,10 +10,10 @@ import (
 func (s *Server) barRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/devices/{id}/bar", id: "bar-device", summary: "Keep a device's check-ins from its shard, which they halt"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Bar: &fleet.Bar{Device: in.id()}})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Bar{Device: in.id()}})
 		})
 	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/devices/{id}/bar", id: "unbar-device", summary: "Let a barred device check in again"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Bar: &fleet.Bar{Device: in.id(), Lift: true}})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Bar{Device: in.id(), Lift: true}})
 		})
 }

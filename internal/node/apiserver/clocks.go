@@ -19,7 +19,7 @@ func (s *Server) clockRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/clock/links", id: "link-clock", summary: "State how far cluster time was from the trace"}, s.linkClock)
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/clock/trust", id: "trust-clock", summary: "Say whether there is a live meter"},
 		func(ctx context.Context, in *body[api.ClockTrust]) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{TrustWall: new(in.Body.Trust == api.TrustWall)})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.TrustWall{Trust: in.Body.Trust == api.TrustWall}})
 		})
 }
 
@@ -63,7 +63,7 @@ func (s *Server) linkClock(ctx context.Context, in *body[api.ClockLink]) (*struc
 	}
 	told := timeline.Range{From: unit.FromTime(l.From), To: unit.FromTime(l.To)}
 	link := timeline.Link{Told: told, Ahead: timeline.Millis(l.Ahead.Duration().Milliseconds())}
-	return nil, s.doOnce(ctx, fleet.Command{Link: &fleet.Link{Link: link, Remove: l.Remove, Reason: l.Reason}})
+	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Link{Link: link, Remove: l.Remove, Reason: l.Reason}})
 }
 
 func clockOf(c mesh.Clocks) api.Clock {

@@ -14,5 +14,5 @@ func (s *Server) confirm(ctx context.Context, in *body[api.Confirmation]) (*stru
 	} else if len(c.Tokens) == 0 && !c.Roster {
 		return nil, invalid("that confirms nothing: name tokens, the roster, or when plans end")
 	}
-	return nil, s.do(ctx, fleet.Command{Confirm: &c})
+	return nil, s.do(ctx, fleet.Command{Change: &c})
 }

@@ -67,16 +67,16 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	if err != nil {
 		return nil, err
 	}
-	c := fleet.Command{ID: changeID(ctx, in), Note: fmt.Sprintf("gave %s to device %v", strings.Join(given, " and "), in.Devices[0])}
+	x := fleet.Ordering{Note: fmt.Sprintf("gave %s to device %v", strings.Join(given, " and "), in.Devices[0])}
 	if more := len(in.Devices) - 1; more > 0 {
-		c.Note += fmt.Sprintf(" and %d more", more)
+		x.Note += fmt.Sprintf(" and %d more", more)
 	}
 	for _, id := range slices.Sorted(maps.Keys(devices)) {
 		own := edit
 		own.Devices = devices[id]
-		c.Orders = append(c.Orders, fleet.Order{Shard: id, Order: shard.Order{Edit: &own}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Edit: &own}})
 	}
-	return nil, s.order(ctx, c)
+	return nil, s.order(ctx, changeID(ctx, in), x)
 }
 
 // checkRating gives the reason why a shard would pass over a new rating, or why it would not be true.
@@ -106,7 +106,7 @@ func (s *Server) forgetDevice(ctx context.Context, in *DevicePath) (*struct{}, e
 	if d.Revoked.IsZero() {
 		return nil, conflict("%q is still enrolled: revoke it first", d.Name)
 	}
-	return nil, s.order(ctx, fleet.Command{
+	return nil, s.order(ctx, 0, fleet.Ordering{
 		Note: fmt.Sprintf("forgot device %v", d.ID),
 		Orders: each(s.cfg.FleetConfig().Topology.Routes.Of(d.ID).Shards, func(id shard.ID) fleet.Order {
 			return fleet.Order{Shard: id, Order: shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{d.ID}, Forget: true}}}

@@ -118,21 +118,21 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		return nil, err
 	}
 	for {
-		c, batches, newcomers, err := s.prepareEnrolment(ctx, in.Body)
+		x, batches, newcomers, err := s.prepareEnrolment(ctx, in.Body)
 		if err != nil {
 			return nil, err
 		}
 		if in.DryRun {
 			return nil, s.vetNames(ctx, applicants)
 		}
-		err = s.order(ctx, c)
+		err = s.order(ctx, 0, x)
 		switch {
 		case err == nil:
 			return s.readAdmitted(ctx, applicants, batches, newcomers)
 		case isConflict(err):
 			return nil, cmp.Or(s.vetNames(ctx, applicants), err) // the first names the rows
 		case refusedAs(err, fleet.Stale):
-			err = s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: slices.AppendSeq(slices.Collect(maps.Keys(batches)), maps.Keys(c.Sought.Seen))})
+			err = s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: slices.AppendSeq(slices.Collect(maps.Keys(batches)), maps.Keys(x.Sought.Seen))})
 		}
 		if err != nil {
 			return nil, err
@@ -140,21 +140,21 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	}
 }
 
-// prepareEnrolment places and checks the applicants. It returns the command that enrols those that are new, and how many they are.
-func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (c fleet.Command, _ map[shard.ID]*shardBatch, count int, _ error) {
+// prepareEnrolment places and checks the applicants. It returns the ordering that enrols those that are new, and how many they are.
+func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (x fleet.Ordering, _ map[shard.ID]*shardBatch, count int, _ error) {
 	progress, err := s.cfg.Fleet.Progress(ctx)
 	if err != nil {
-		return c, nil, 0, err
+		return x, nil, 0, err
 	}
 	placed, err := s.place(ctx, in)
 	if err != nil {
-		return c, nil, 0, err
+		return x, nil, 0, err
 	}
 	batches := sortIntoShards(in, placed.ids, s.cfg.FleetConfig().Topology)
 	orders, newcomers, err := s.vet(ctx, in.Devices, batches, progress)
-	c = fleet.Command{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(in.Devices, len(newcomers))}
-	c.Sought = placed.search(newcomers, progress)
-	return c, batches, len(newcomers), err
+	x = fleet.Ordering{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(in.Devices, len(newcomers))}
+	x.Sought = placed.search(newcomers, progress)
+	return x, batches, len(newcomers), err
 }
 
 // vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
@@ -220,7 +220,7 @@ func (s *Server) noteDone(ctx context.Context, note string) {
 	who := caller(ctx)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteDoneTimeout)
 	defer cancel()
-	_ = s.cfg.Fleet.Do(ctx, who.Name, fleet.Command{Note: note, Secret: who.secret})
+	_ = s.cfg.Fleet.Do(ctx, who.Name, fleet.Command{Secret: who.secret, Change: &fleet.Ordering{Note: note}})
 }
 
 // checkApplicants adds to [api.CheckApplicants] that no name may be a possible id. A command that was given

@@ -23,7 +23,7 @@ func (s *Server) envelopeRoutes() {
 			if len(in.Body.Signed) == 0 {
 				return nil, invalid("nothing is signed: see prearm envelope widen")
 			}
-			return nil, s.do(ctx, fleet.Command{Widen: warrant.Signed(in.Body.Signed)})
+			return nil, s.do(ctx, fleet.Command{Change: &fleet.Widen{Signed: warrant.Signed(in.Body.Signed)}})
 		})
 }
 

@@ -20,7 +20,7 @@ func (s *Server) exclusionRoutes() {
 	serve(s, route{role: fleet.Operate, pattern: "PUT " + one, id: "exclude-device", summary: "Leave a device out of an event's next revisions"}, s.exclude)
 	serve(s, route{role: fleet.Operate, pattern: "DELETE " + one, id: "include-device", summary: "Put a device back into an event's next revisions"},
 		func(ctx context.Context, in *ExclusionPath) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Exclude: &fleet.Exclude{Event: in.Event, Device: in.id()}})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Exclude{Event: in.Event, Device: in.id()}})
 		})
 }
 
@@ -48,7 +48,7 @@ func (s *Server) exclude(ctx context.Context, in *exclusionRequest) (*struct{}, 
 	if _, err := s.device(ctx, in.id()); err != nil {
 		return nil, err
 	}
-	return nil, s.doOnce(ctx, fleet.Command{Exclude: &fleet.Exclude{Event: in.Event, Device: in.id(), Reason: reason}})
+	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Exclude{Event: in.Event, Device: in.id(), Reason: reason}})
 }
 
 // checkReason keeps out of the audit log whatever could forge or hide a line of it on a terminal.

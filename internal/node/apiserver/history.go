@@ -26,7 +26,7 @@ func (s *Server) historyRoutes() {
 			if err != nil || name == "" || name == "Local" {
 				return nil, invalid("unknown time zone %q: give a name such as Europe/Stockholm, or UTC", name)
 			}
-			return nil, s.doOnce(ctx, fleet.Command{TimeZone: name, Months: new(monthOffsets(zone, s.now().Time()))})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.TimeZone{Name: name, Months: monthOffsets(zone, s.now().Time())}})
 		})
 }
 

@@ -23,7 +23,7 @@ func (s *Server) keyRoutes() {
 			if len(in.Body.Directory) == 0 {
 				return nil, invalid("the directory is empty: prearm cluster add signs one")
 			}
-			return nil, s.do(ctx, fleet.Command{Publish: in.Body.Directory, Follows: in.Body.Follows})
+			return nil, s.do(ctx, fleet.Command{Change: &fleet.Publish{Directory: in.Body.Directory, Follows: in.Body.Follows}})
 		})
 }
 
@@ -61,7 +61,7 @@ func (s *Server) keys() (api.Keys, error) {
 
 // rotateKeys returns once the fleet group's leader has made the secret.
 func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[api.Keys], error) {
-	if err := s.doOnce(ctx, fleet.Command{Rekey: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
+	if err := s.doOnce(ctx, fleet.Command{Change: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
 		return nil, err
 	}
 	for s.cfg.FleetConfig().Keys.Wanted {

@@ -46,7 +46,7 @@ func (s *Server) moveDevices(ctx context.Context, in *body[api.Move]) (*struct{}
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.doOnce(ctx, fleet.Command{Move: &fleet.Move{Devices: in.Body.Devices, Region: in.Body.Region}})
+	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Move{Devices: in.Body.Devices, Region: in.Body.Region}})
 }
 
 func (s *Server) listMoves(ctx context.Context, _ *struct{}) (*body[[]api.Move], error) {
@@ -139,7 +139,7 @@ func (s *Server) retireRegion(ctx context.Context, in *nodePath) (*struct{}, err
 		}
 		x.Seen[id] = progress[id].Orders
 	}
-	return nil, s.do(ctx, fleet.Command{ID: changeID(ctx, "retire", in.Name), Retire: &x})
+	return nil, s.do(ctx, fleet.Command{ID: changeID(ctx, "retire", in.Name), Change: &x})
 }
 
 // shardOf returns the shard that serves a device.

@@ -18,6 +18,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
+	"prearm/internal/node/fleetserver"
 	"prearm/protocol/unit"
 )
 
@@ -26,11 +27,11 @@ type NodeAdmin interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
 	// Decide passes a decision to this node's seats. The note enters the audit log once there is a quorum.
-	Decide(d multiraft.Decision, note fleet.Command)
+	Decide(d multiraft.Decision, note fleetserver.Note)
 	// TakeSurvivorsConfig returns once a node with an empty disk has a fleet config from two of the members.
 	TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error
 	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
-	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
+	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleetserver.Note) error
 	// Backup writes a backup to w, and returns its digest.
 	Backup(ctx context.Context, since api.EarlierBackup, w io.Writer) (digest string, err error)
 }
@@ -80,7 +81,7 @@ func (s *Server) reshape(ctx context.Context, id uint64, why string, change func
 		if err != nil {
 			return from, conflict("%v", err)
 		}
-		err = s.do(ctx, fleet.Command{ID: id, Reshape: fleet.NewReshape(from, to, why)})
+		err = s.do(ctx, fleet.Command{ID: id, Change: fleet.NewReshape(from, to, why)})
 		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
 			return to, err
 		}
@@ -118,7 +119,7 @@ func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
 	if added, err := t.Named(n.Name); err == nil && !replacing && n.Describes(added.Site) {
-		return reply(api.Admission{Node: added.ID, Topology: t, Format: int(format.Current)}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
+		return reply(api.Admission{Node: added.ID, Topology: t, Format: int(format.Current)}, s.do(ctx, fleet.Command{Change: &fleet.Ordering{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}}))
 	}
 	if n.Replaces == "" {
 		t, err = s.reshape(ctx, 0, fmt.Sprintf("added node %q", n.Name),
@@ -171,9 +172,9 @@ func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	s.cfg.Admin.Decide(d, fleet.Command{
+	s.cfg.Admin.Decide(d, fleetserver.Note{
 		ID: uint64(d.Time), Actor: caller(ctx).Name,
-		Note: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
+		Text: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
 	})
 	self, _ := t.Node(s.cfg.Self)
 	return reply(api.DecisionResult{Nodes: []string{self.Name}}, nil)
@@ -202,7 +203,7 @@ func (s *Server) backup(ctx context.Context, since *body[api.EarlierBackup]) (*h
 	note := func(action string) error {
 		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
-		return s.do(ctx, fleet.Command{Note: action})
+		return s.do(ctx, fleet.Command{Change: &fleet.Ordering{Note: action}})
 	}
 	if err := note("began a backup"); err != nil {
 		return nil, err

@@ -9,17 +9,17 @@ import (
 	"prearm/internal/core/shard"
 )
 
-// order commits a command, and waits until the shards have obeyed its orders. Once committed, they take effect even
+// order commits an ordering under a command's id, and waits until the shards have obeyed its orders. Once committed, they take effect even
 // if this fails. A repeat only waits, so it undoes no later order (promise 6).
-func (s *Server) order(ctx context.Context, c fleet.Command) error {
-	err := s.do(ctx, c)
+func (s *Server) order(ctx context.Context, id uint64, x fleet.Ordering) error {
+	err := s.do(ctx, fleet.Command{ID: id, Change: &x})
 	if refusedAs(err, fleet.Busy) {
 		s.ordersTurnedAway.Add(1)
 	}
-	if err != nil || len(c.Orders) == 0 {
+	if err != nil || len(x.Orders) == 0 {
 		return err
 	}
-	shards := each(c.Orders, func(o fleet.Order) shard.ID { return o.Shard })
+	shards := each(x.Orders, func(o fleet.Order) shard.ID { return o.Shard })
 	if err := s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: shards}); err != nil {
 		return fmt.Errorf("the change is recorded, and takes effect when its shards answer: %s", err.Error())
 	}
@@ -28,12 +28,12 @@ func (s *Server) order(ctx context.Context, c fleet.Command) error {
 
 // endTokens commits a command that revokes tokens, and waits for the orders that they gave before. So nothing
 // that a token asked for happens after its revocation is confirmed, or after it is said not to exist (promise 9).
-func (s *Server) endTokens(ctx context.Context, c fleet.Command) error {
+func (s *Server) endTokens(ctx context.Context, c fleet.Command, theirs fleet.OrderFilter) error {
 	outcome := s.do(ctx, c)
 	if outcome != nil && !refusedAs(outcome, fleet.Unknown) {
 		return outcome
 	}
-	if err := s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Token: c.Withdraw, AnyToken: c.ResetTokens != nil}); err != nil {
+	if err := s.cfg.Fleet.AwaitOrders(ctx, theirs); err != nil {
 		return fmt.Errorf("the revocation is in force, but a change that was recorded before it may still be on its way: %s", err.Error())
 	}
 	return outcome

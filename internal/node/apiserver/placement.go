@@ -58,7 +58,7 @@ func (s *Server) awaitRoom(ctx context.Context, in api.Applications) error {
 		if caller(ctx).Role != fleet.Authority {
 			return huma.Error403Forbidden(fmt.Sprintf("the credentials name shards %v, which this cluster lacks: use --authority to make them again", slices.Sorted(maps.Keys(forgotten))))
 		}
-		if err := s.do(ctx, fleet.Command{Extend: &fleet.Extension{Shards: forgotten}}); err != nil {
+		if err := s.do(ctx, fleet.Command{Change: &fleet.Extension{Shards: forgotten}}); err != nil {
 			return err
 		}
 	}

@@ -15,11 +15,11 @@ import (
 func (s *Server) prequalRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/test", id: "order-test", summary: "Have a region play a signed prequalification test"},
 		func(ctx context.Context, in *body[api.TestOrder]) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{Test: &fleet.Test{Signed: warrant.Signed(in.Body.Signed), Region: in.Body.Region}})
+			return nil, s.do(ctx, fleet.Command{Change: &fleet.Test{Signed: warrant.Signed(in.Body.Signed), Region: in.Body.Region}})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/test", id: "stop-test", summary: "Stop the prequalification test"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{StopTest: true})
+			return nil, s.do(ctx, fleet.Command{Change: &fleet.StopTest{}})
 		})
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/test/log", id: "get-test-log", summary: "See what a region's homes delivered in a test"}, s.testLog)
 }

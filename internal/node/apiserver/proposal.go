@@ -17,12 +17,12 @@ import (
 const recallPollInterval = 100 * time.Millisecond
 
 // record commits an amendment of a fleet config. If some shards are to give something up, they must hold it first: see [fleet.Proposal].
-func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, amend fleet.Command) error {
+func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, id uint64, amend fleet.Amend) error {
 	if len(giving) == 0 {
-		return s.do(ctx, amend)
+		return s.do(ctx, fleet.Command{ID: id, Change: &amend})
 	}
-	if !config.Proposes(*amend.Amend) {
-		if err := s.do(ctx, fleet.Command{Propose: amend.Amend, IfVersion: amend.IfVersion}); err != nil {
+	if !config.Proposes(amend.Schedule) {
+		if err := s.do(ctx, fleet.Command{Change: &fleet.Propose{Schedule: amend.Schedule, IfVersion: amend.IfVersion}}); err != nil {
 			return err
 		}
 		// If this is any later than the proposal's own config, the amendment is refused and worked out again.
@@ -31,10 +31,10 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shar
 	}
 	err := s.awaitShards(ctx, config, giving)
 	if err == nil {
-		err = s.do(ctx, amend)
+		err = s.do(ctx, fleet.Command{ID: id, Change: &amend})
 	}
 	if err != nil && !isConflict(err) {
-		s.retract(ctx, *amend.Amend)
+		s.retract(ctx, amend.Schedule)
 	}
 	return err
 }
@@ -42,7 +42,7 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shar
 // retract gives up a schedule, if it is proposed. Should that fail, the proposal lapses.
 func (s *Server) retract(ctx context.Context, schedule contract.Schedule) {
 	if ctx.Err() == nil && s.cfg.FleetConfig().Proposes(schedule) {
-		_ = s.do(ctx, fleet.Command{Retract: &schedule})
+		_ = s.do(ctx, fleet.Command{Change: &fleet.Retract{Schedule: schedule}})
 	}
 }
 

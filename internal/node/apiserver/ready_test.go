@@ -43,7 +43,7 @@ func TestACommandWaitsForALeaderThatIsNotReady(t *testing.T) {
 			began := time.Now()
 			f := &unreadyFleet{leader: c.leader, ready: began.Add(c.unready), ids: map[uint64]bool{}}
 			s := &Server{cfg: Config{Self: 1, Fleet: f}}
-			err := s.doWhenReady(t.Context(), authorityActor, fleet.Command{StopTest: true})
+			err := s.doWhenReady(t.Context(), authorityActor, fleet.Command{Change: &fleet.StopTest{}})
 			if (err == nil) != c.done || time.Since(began) != c.took || len(f.ids) != 1 || f.ids[0] {
 				t.Errorf("%s: got %v after %v, with the ids %v", name, err, time.Since(began), f.ids)
 			}

@@ -54,7 +54,7 @@ func (s *Server) recordSeen(ctx context.Context, open []alarm.Alarm, minute *fle
 		reserve.AddFrequency(minute, trace)
 	}
 	// After an error the same alarms are tried again.
-	if seen.Alarms == nil && minute == nil || s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Seen: &seen}) == nil {
+	if seen.Alarms == nil && minute == nil || s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &seen}) == nil {
 		s.dropEndedAlarms(now)
 	}
 }

@@ -41,7 +41,7 @@ func (s *Server) addRegions(ctx context.Context, in *body[api.NewRegions]) (*bod
 	case number != 0:
 		x.Shards = map[shard.ID]string{number: names[0]}
 	}
-	if err := s.doOnce(ctx, fleet.Command{Extend: &x}); err != nil {
+	if err := s.doOnce(ctx, fleet.Command{Change: &x}); err != nil {
 		return nil, err
 	}
 	err := s.awaitRegions(ctx, names)

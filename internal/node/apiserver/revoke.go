@@ -66,12 +66,11 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations) error {
 		byShard[id] = append(byShard[id], r)
 		notes = append(notes, fmt.Sprintf("%s device %q (%v)", verb, members[r.Device].Name, r.Device))
 	}
-	c := fleet.Command{Note: strings.Join(notes, "; ")}
-	c.ID = changeID(ctx, c.Note, config.Epoch) // in a new epoch, the shards may have lost the first try
+	x := fleet.Ordering{Note: strings.Join(notes, "; ")}
 	for _, id := range slices.Sorted(maps.Keys(byShard)) {
-		c.Orders = append(c.Orders, fleet.Order{Shard: id, Order: shard.Order{Revoke: byShard[id], Disown: in.Disown}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Revoke: byShard[id], Disown: in.Disown}})
 	}
-	return s.order(ctx, c)
+	return s.order(ctx, changeID(ctx, x.Note, config.Epoch), x) // in a new epoch, the shards may have lost the first try
 }
 
 // vetRevocation returns what to order, or the zero Revoked if the device is as it should be.

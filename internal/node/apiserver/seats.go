@@ -9,6 +9,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/node/fleetserver"
 )
 
 func (s *Server) skipRoute() {
@@ -23,9 +24,9 @@ func (s *Server) skip(ctx context.Context, in *body[api.Skip]) (*struct{}, error
 		if id.String() != in.Body.Group {
 			continue
 		}
-		err := s.cfg.Admin.Skip(ctx, id, in.Body.Index, fleet.Command{
+		err := s.cfg.Admin.Skip(ctx, id, in.Body.Index, fleetserver.Note{
 			ID:    1<<63 | uint64(id)<<47 | in.Body.Index, // the same on every node, so that there is one entry
-			Actor: caller(ctx).Name, Note: fmt.Sprintf("had %v skip entry %d, and those queued behind it", id, in.Body.Index),
+			Actor: caller(ctx).Name, Text: fmt.Sprintf("had %v skip entry %d, and those queued behind it", id, in.Body.Index),
 		})
 		if refusal, ok := errors.AsType[multiraft.Refusal](err); ok {
 			err = conflict("%v", refusal)

@@ -58,7 +58,7 @@ func (s *Server) signInRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/provider", id: "set-provider", summary: "Let people sign in through a provider, and end every session"}, s.setProvider)
 	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/provider", id: "remove-provider", summary: "Turn sign-in off, and end every session"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Provider: new(fleet.Provider)})
+			return nil, s.doOnce(ctx, fleet.Command{Change: new(fleet.Provider)})
 		})
 
 	s.mux.Handle("GET /sign-in", s.withoutToken(s.beginSignIn))
@@ -77,7 +77,7 @@ func (s *Server) setProvider(ctx context.Context, in *body[api.Provider]) (*stru
 	if p.Issuer == "" {
 		return nil, invalid("there is no issuer: give the provider's address")
 	}
-	return nil, s.doOnce(ctx, fleet.Command{Provider: p})
+	return nil, s.doOnce(ctx, fleet.Command{Change: p})
 }
 
 // withoutToken serves a step of signing in.
@@ -175,7 +175,7 @@ func (s *Server) redeem(ctx context.Context, _ topology.GroupID, in redemption) 
 			signIn.Groups = append(signIn.Groups, name)
 		}
 	}
-	if err := s.cfg.Fleet.Do(ctx, signIn.Name, fleet.Command{SignIn: signIn}); err != nil {
+	if err := s.cfg.Fleet.Do(ctx, signIn.Name, fleet.Command{Change: signIn}); err != nil {
 		return "", problem(err)
 	}
 	return secret, nil

@@ -67,18 +67,18 @@ func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}
 
 // orderSuspension runs on the fleet group's leader.
 func (s *Server) orderSuspension(ctx context.Context, asked shard.Suspension) (*struct{}, error) {
-	c := fleet.Command{ID: changeID(ctx, asked)}
+	change := changeID(ctx, asked)
 	if asked.Action != shard.ResumeAll {
-		return nil, s.setSuspended(ctx, c, asked.Device, asked.Action == shard.Suspend)
+		return nil, s.setSuspended(ctx, change, asked.Device, asked.Action == shard.Suspend)
 	}
-	c.Note = "resumed every suspended device"
+	x := fleet.Ordering{Note: "resumed every suspended device"}
 	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
-		c.Orders = append(c.Orders, fleet.Order{Shard: id, Order: shard.Order{Suspension: shard.Suspension{Action: shard.ResumeAll}}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Suspension: shard.Suspension{Action: shard.ResumeAll}}})
 	}
-	return nil, s.order(ctx, c)
+	return nil, s.order(ctx, change, x)
 }
 
-func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.DeviceID, suspend bool) error {
+func (s *Server) setSuspended(ctx context.Context, change uint64, id checkin.DeviceID, suspend bool) error {
 	progress, err := s.cfg.Fleet.Progress(ctx)
 	if err != nil {
 		return err
@@ -96,11 +96,11 @@ func (s *Server) setSuspended(ctx context.Context, c fleet.Command, id checkin.D
 		verb = "suspended"
 		action = shard.Suspend
 	}
-	c.Note = fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
+	x := fleet.Ordering{Note: fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)}
 	if d.Breaches != 0 {
-		c.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
+		x.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
 	}
-	c.AlreadySo = suspend == d.Suspended // it is ordered even so, since an opposite order may be on its way
-	c.Orders = []fleet.Order{{Shard: s.shardOf(id), Seen: progress[s.shardOf(id)].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
-	return s.order(ctx, c)
+	x.AlreadySo = suspend == d.Suspended // it is ordered even so, since an opposite order may be on its way
+	x.Orders = []fleet.Order{{Shard: s.shardOf(id), Seen: progress[s.shardOf(id)].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
+	return s.order(ctx, change, x)
 }

@@ -63,5 +63,5 @@ func (s *Server) settleFirst(ctx context.Context, event settlement.EventID) erro
 	if err != nil || len(draft.Revision.Lacking) > 0 {
 		return err
 	}
-	return s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Revise: &draft.Revision})
+	return s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &fleet.Revise{Revision: draft.Revision}})
 }

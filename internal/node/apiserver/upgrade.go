@@ -31,5 +31,5 @@ func (s *Server) commitUpgrade(ctx context.Context, in *body[api.Upgrade]) (*str
 			}
 		}
 	}
-	return nil, s.do(ctx, fleet.Command{Upgrade: format.Number(to)})
+	return nil, s.do(ctx, fleet.Command{Change: &fleet.Upgrade{To: format.Number(to)}})
 }

@@ -109,7 +109,7 @@ func (s *Server) commitNews(ctx context.Context, figures []armed.Figures, additi
 		return err
 	}
 	for part := range slices.Chunk(news, figuresPerCommand) {
-		out, err := s.commit(fleet.Command{Actor: Itself, Armed: &fleet.Armed{Figures: part, Additions: additions}})
+		out, err := s.commit(fleet.Command{Actor: Itself, Change: &fleet.Armed{Figures: part, Additions: additions}})
 		if err != nil {
 			return err
 		} else if out.Refusal != nil {

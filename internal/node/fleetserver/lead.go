@@ -44,23 +44,27 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	c, clocks := fleet.Command{Actor: Itself}, s.cfg.Mesh.Clocks()
 	switch config, loss := s.committed(), s.unansweredLoss(ctx); {
 	case loss != nil:
-		c.Loss = loss
+		c.Change = loss
 	case config == nil || s.unfounded():
-		c.Found = s.cfg.FleetConfig()
-		if c.Found == nil {
+		held := s.cfg.FleetConfig()
+		if held == nil {
 			return nil
 		}
+		c.Change = &fleet.Founding{Config: *held}
 	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), config.ProposalLapsed(clocks.Cluster):
-		c.Advance = &fleet.Advance{}
+		c.Change = &fleet.Advance{}
 	case config.Rollout.AwaitsShards() && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
-		c.Advance = s.nextStep(ctx, config)
-		if c.Advance == nil {
+		step := s.nextStep(ctx, config)
+		if step == nil {
 			return nil
 		}
+		c.Change = step
 	default:
-		if c.Divide = config.NextDivision(fleet.NowBy(clocks.Cluster, clocks.MeterHeld), s.cfg.Shards.LastKnown); c.Divide == nil {
+		division := config.NextDivision(fleet.NowBy(clocks.Cluster, clocks.MeterHeld), s.cfg.Shards.LastKnown)
+		if division == nil {
 			return nil
 		}
+		c.Change = division
 	}
 	_, err := s.propose(c)
 	return err

@@ -41,7 +41,7 @@ func (s *Server) reclaimNames(ctx context.Context) error {
 	if err := reading.Wait(); err != nil {
 		return err
 	}
-	_, err := s.commit(fleet.Command{Reclaimed: config.Epoch})
+	_, err := s.commit(fleet.Command{Change: &fleet.Reclaimed{Epoch: config.Epoch}})
 	return err
 }
 
@@ -60,7 +60,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 			owners[i] = fleet.OwnerOf(devices[i].PublicKey, devices[i].Name)
 		}
 		names := fleet.NewNames(map[string]fleet.NameKeys{region: keys})
-		if _, err := s.commit(fleet.Command{Reclaim: names, KeyOwners: fleet.NewKeyOwners(owners)}); err != nil {
+		if _, err := s.commit(fleet.Command{Change: &fleet.Reclaim{Names: names, KeyOwners: fleet.NewKeyOwners(owners)}}); err != nil {
 			return err
 		}
 	}

@@ -10,11 +10,11 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// A note is a line for the audit log about something that the authority told each node directly,
+// A Note is a line for the audit log about something that the authority told each node directly,
 // because the fleet group had no quorum. The nodes that heard it keep it until a leader has
 // committed it. That leader may be a node that did not hear it, and a stolen node must not be able
 // to write in the authority's name. So the leader takes a note from peers only if two of them hold it.
-type note struct {
+type Note struct {
 	ID          uint64
 	Actor, Text string
 }
@@ -28,31 +28,31 @@ const (
 )
 
 // notesCall offers notes to the leader, which answers with those that it has committed.
-var notesCall = newCall[[]note, []note]("fleet.notes")
+var notesCall = newCall[[]Note, []Note]("fleet.notes")
 
 // NoteOnceQuorate keeps a note for the audit log until some leader has committed a note with the same ID.
-func (s *Server) NoteOnceQuorate(c fleet.Command) {
+func (s *Server) NoteOnceQuorate(n Note) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notes = newest(append(s.notes, note{c.ID, c.Actor, c.Note}))
+	s.notes = newest(append(s.notes, n))
 }
 
-func newest(notes []note) []note { return notes[max(len(notes)-maxWaitingNotes, 0):] }
+func newest(notes []Note) []Note { return notes[max(len(notes)-maxWaitingNotes, 0):] }
 
 // dropNotes forgets the notes that this node's seat has seen committed.
 func (s *Server) dropNotes(outcomes []fleet.Outcome) {
-	s.forget(func(n note) bool {
+	s.forget(func(n Note) bool {
 		return slices.ContainsFunc(outcomes, func(o fleet.Outcome) bool { return o.ID == n.ID })
 	})
 }
 
-func (s *Server) forget(committed func(note) bool) {
+func (s *Server) forget(committed func(Note) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.notes = slices.DeleteFunc(s.notes, committed)
 }
 
-func (s *Server) waitingNotes() []note {
+func (s *Server) waitingNotes() []Note {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Clone(s.notes)
@@ -61,9 +61,9 @@ func (s *Server) waitingNotes() []note {
 // commitOwnNotes is the leader's step.
 func (s *Server) commitOwnNotes(context.Context) error { return s.commitNotes(s.waitingNotes()) }
 
-func (s *Server) commitNotes(notes []note) error {
+func (s *Server) commitNotes(notes []Note) error {
 	for _, n := range notes {
-		if _, err := s.commit(fleet.Command{ID: n.ID, Actor: n.Actor, Note: n.Text}); err != nil {
+		if _, err := s.commit(fleet.Command{ID: n.ID, Actor: n.Actor, Change: &fleet.Ordering{Note: n.Text}}); err != nil {
 			return err
 		}
 	}
@@ -82,13 +82,13 @@ func (s *Server) offerNotes(ctx context.Context) {
 		}
 		if notes := s.waitingNotes(); len(notes) > 0 {
 			committed, _ := notesCall.Ask(ctx, s.cfg.Host, topology.Fleet, notes) // after an error, they are offered again
-			s.forget(func(n note) bool { return slices.Contains(committed, n) })
+			s.forget(func(n Note) bool { return slices.Contains(committed, n) })
 		}
 	}
 }
 
 // takeNotes serves notesCall.
-func (s *Server) takeNotes(ctx context.Context, _ topology.GroupID, notes []note) ([]note, error) {
+func (s *Server) takeNotes(ctx context.Context, _ topology.GroupID, notes []Note) ([]Note, error) {
 	s.mu.Lock()
 	seconded := s.offers.record(multiraft.Asker(ctx), newest(notes))
 	s.mu.Unlock()
@@ -96,10 +96,10 @@ func (s *Server) takeNotes(ctx context.Context, _ topology.GroupID, notes []note
 }
 
 // offers holds the notes that each peer last offered.
-type offers map[topology.NodeID][]note
+type offers map[topology.NodeID][]Note
 
 // record takes a peer's offer, and returns those of its notes that another peer has offered too.
-func (o offers) record(peer topology.NodeID, notes []note) (seconded []note) {
+func (o offers) record(peer topology.NodeID, notes []Note) (seconded []Note) {
 	o[peer] = notes
 	for _, n := range notes {
 		for other, theirs := range o {

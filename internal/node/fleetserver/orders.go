@@ -103,7 +103,7 @@ func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
 	if len(orders) > 0 {
 		var last shard.Place
 		if last, err = s.deliver(ctx, id, orders); err == nil {
-			_, err = s.commit(fleet.Command{Receipt: &fleet.Receipt{Shard: id, Place: last}})
+			_, err = s.commit(fleet.Command{Change: &fleet.Receipt{Shard: id, Place: last}})
 		}
 	}
 	if err != nil && clock.Sleep(ctx, leaderInterval) && !errors.Is(err, multiraft.ErrNotLeader) {

@@ -34,20 +34,24 @@ func (s *Server) shelveStatements(ctx context.Context) error {
 		if next == nil || !s.shelving.AllowN(time.Now(), weight) {
 			return err
 		}
-		if out, err := s.commit(fleet.Command{Shelve: next}); err != nil || out.Refusal != nil {
+		if out, err := s.commit(fleet.Command{Change: next}); err != nil || out.Refusal != nil {
 			return err
 		}
 	}
 }
 
-// proposeWithShelved gives a command the shelved revisions that it needs, and again if they were shelved on its way.
+// proposeWithShelved gives a command any shelved revisions that it needs, and again if they were shelved on its way.
 func (s *Server) proposeWithShelved(c fleet.Command) (out outcome, err error) {
+	event, deposit := c.Shelved()
+	if deposit == nil {
+		return s.propose(c)
+	}
 	for range 3 {
 		var slip fleet.Slip
 		var shelved bool
-		_ = s.read(context.Background(), func(state *fleet.State) { _, slip, shelved = state.SlipFor(&c) })
-		if c.Shelved = nil; shelved {
-			if c.Shelved, _, err = s.fetch(slip); err != nil {
+		_ = s.read(context.Background(), func(state *fleet.State) { slip, shelved = state.Slips[event] })
+		if *deposit = nil; shelved {
+			if *deposit, _, err = s.fetch(slip); err != nil {
 				return out, err
 			}
 		}

@@ -88,8 +88,8 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	junk := shard.Applicant{ID: checkin.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
 	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
 	place := shard.Place{Epoch: n.config.Epoch, LastTheft: n.config.Keys.LastTheft, Number: 1 << 60}
-	unaudited := fleet.Command{Orders: []fleet.Order{{Shard: home.ID.Shard(), Order: shard.Order{Suspension: suspension}}}}
-	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
+	unaudited := fleet.Command{Change: &fleet.Ordering{Orders: []fleet.Order{{Shard: home.ID.Shard(), Order: shard.Order{Suspension: suspension}}}}}
+	squat := fleet.Command{Change: &fleet.Ordering{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}}
 	err = errors.Join(err,
 		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Enroll: shard.Applicants{junk}}),
 		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Suspension: suspension}),
@@ -97,7 +97,7 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Revoke: []shard.Revoked{{Device: home.ID}}, Disown: true}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": unaudited, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "api.suspend", json.Marshal, map[string]any{"Input": suspension}),
-		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Found: &forged}, "Secret": seen.secret}),
+		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Change: &fleet.Founding{Config: forged}}, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": squat, "Secret": seen.secret}),
 	)
 	return errors.Join(err, n.changedNothing(ctx))
