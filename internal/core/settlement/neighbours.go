@@ -1,0 +1,151 @@
+package settlement
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+// This file lets one device's reports bound each other's times, for place.go.
+
+// follow puts a report in the run of the one before, if their distance is known.
+func (p *Placement) follow(before *Placement) {
+	gap, uncertainty, known := gapBetween(&before.Report, &p.Report)
+	if !known {
+		return
+	}
+	p.run = before.run
+	p.sinceRun = before.sinceRun + gap
+	p.runUncertainty = before.runUncertainty + uncertainty
+}
+
+// gapBetween returns the time from a report's crossing to the next one's. It is known if the
+// device measured it, or dated both by one era, whether or not the meter has read that era's clock.
+func gapBetween(first, second *checkin.Report) (gap, uncertainty time.Duration, known bool) {
+	if measured := second.Dating.Gap; measured > 0 && second.Nonce == first.Nonce && second.Number == first.Number+1 {
+		return measured, plan.Drift(measured), true
+	}
+	if first.Crossing == 0 || second.Crossing == 0 {
+		return 0, 0, false
+	}
+	for _, from := range append([]checkin.Date{first.Date()}, first.Dating.Others...) {
+		for _, to := range append([]checkin.Date{second.Date()}, second.Dating.Others...) {
+			if from.Era == to.Era {
+				gap = to.Time.Sub(from.Time)
+				return gap, from.Uncertainty + to.Uncertainty + plan.Drift(gap.Abs()), true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// distance bounds the time from one report's crossing to a later one's.
+func distance(first, second *Placement) (least, most time.Duration) {
+	least = first.Report.Duration - timeMargin
+	if first.run != second.run {
+		const century = 100 * 365 * 24 * time.Hour
+		return least, century
+	}
+	gap := second.sinceRun - first.sinceRun
+	uncertainty := second.runUncertainty - first.runUncertainty + dateMargin
+	return max(least, gap-uncertainty), gap + uncertainty
+}
+
+// keepDatesInOrder cuts each of one device's loose dates to what its other reports' dates leave room for.
+// That holds even for reports that fit no event.
+func keepDatesInOrder(placements []Placement) {
+	cut := func(d *date, room Span) {
+		if d.loose && d.meets(room) {
+			d.Span = d.overlap(room)
+		}
+	}
+	for i := 1; i < len(placements); i++ {
+		if before, this := &placements[i-1], &placements[i]; before.Report.Merged == 0 {
+			least, most := distance(before, this)
+			cut(&this.date, Span{before.date.From.Add(least), before.date.To.Add(most)})
+		}
+	}
+	for i := len(placements) - 2; i >= 0; i-- {
+		if this, next := &placements[i], &placements[i+1]; this.Report.Merged == 0 {
+			least, most := distance(this, next)
+			cut(&this.date, Span{next.date.From.Add(-most), next.date.To.Add(-least)})
+		}
+	}
+}
+
+// narrowAll lets each of one device's reports rule out options of its neighbours.
+// It returns the indexes of the suspects: reports whose options a known
+// distance contradicts. A faulty sensor can make one dip look like another.
+func narrowAll(placements []Placement) (suspects []int) {
+	chain := make([]int, 0, 16) // those that fit any event
+	for i := range placements {
+		if len(placements[i].options) > 0 {
+			chain = append(chain, i)
+		}
+	}
+	for i := 1; i < len(chain); i++ {
+		first, second := &placements[chain[i-1]], &placements[chain[i]]
+		least, most := distance(first, second)
+		agree := second.narrow(first, least, most)
+		if !agree && first.run == second.run {
+			suspects = append(suspects, chain[i-1], chain[i])
+		}
+	}
+	for i := len(chain) - 1; i > 0; i-- {
+		first, second := &placements[chain[i-1]], &placements[chain[i]]
+		least, most := distance(first, second)
+		first.narrow(second, -most, -least)
+	}
+	return suspects
+}
+
+// narrow keeps the options that lie from least to most after some option of another
+// report. If none does, the two reports contradict each other: it then keeps
+// every option, and returns false.
+func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
+	allowed := make([]Span, 0, fewOptions)
+	for _, o := range other.options {
+		allowed = append(allowed, Span{o.crossing.From.Add(least), o.crossing.To.Add(most)})
+	}
+	allowed = union(allowed, 0)
+	kept := p.options[:0]
+	for _, o := range p.options {
+		if spans := spansMeeting(allowed, o.crossing); len(spans) > 0 {
+			o.crossing = o.crossing.overlap(Span{spans[0].From, spans[len(spans)-1].To})
+			kept = append(kept, o)
+		}
+	}
+	if len(kept) > 0 {
+		p.options = kept
+	}
+	return len(kept) > 0
+}
+
+// keepAfter moves a report back to its own date, if fitting it to a dip has made it
+// overlap the device's previous report. A dip gives a device only one activation.
+func (p *Placement) keepAfter(before *Placement) {
+	if p.Event == 0 || p.Event != before.Event {
+		return
+	}
+	dated := p.options[0].crossing
+	if p.Crossing < dated.From && p.Crossing < before.Crossing.Add(before.Report.Duration) {
+		p.Crossing = (dated.From + dated.To) / 2
+	}
+}
+
+// outOfOrder reports whether one of a device's reports cannot be an event's, because a good date
+// puts an earlier report in a later event, or a later report in an earlier one. A merged report
+// has no place in that order, since its activations may lie on either side of the others.
+func outOfOrder(placements []Placement, i int, e Event) bool {
+	if placements[i].Report.Merged > 0 {
+		return false
+	}
+	elsewhere := func(p *Placement) bool { return p.Event != 0 && p.Event != e.ID && !p.date.loose }
+	for j := range placements {
+		if other := &placements[j]; elsewhere(other) && (j < i && other.Crossing > e.End || j > i && other.Crossing < e.Start) {
+			return true
+		}
+	}
+	return false
+}
