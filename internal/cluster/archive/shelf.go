@@ -145,7 +145,7 @@ func (s *Shelf) verify(db *pebble.DB) error {
 	s.through.Store(m.through)
 	held, err := s.count(db, 0, m.through)
 	if err == nil && held != m.deposits {
-		err = fmt.Errorf("%v has %d of the %d blocks that were synced", s.group, held, m.deposits)
+		err = fmt.Errorf("%v has %d of the %d deposits that were synced", s.group, held, m.deposits)
 	}
 	return err
 }
@@ -223,7 +223,7 @@ func (s *Shelf) Deposits(after, through uint64, visit func(Deposit) error) error
 			size += len(wire.Int(nil, b.Minutes[i]))
 		}
 		if r.Failed() {
-			return s.archive.fail(fmt.Errorf("block %d of %v is corrupt", index, s.group))
+			return s.archive.fail(fmt.Errorf("deposit %d of %v is corrupt", index, s.group))
 		}
 		b.Data = value[size:]
 		return visit(b)
