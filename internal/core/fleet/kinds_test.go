@@ -6,9 +6,12 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"prearm/internal/core/format"
+	"prearm/internal/core/format/formattest"
 	"prearm/internal/core/settlement"
 )
 
@@ -92,4 +95,18 @@ func TestAnEntryWithTwoChangesOrAnUnknownFieldIsUnreadable(t *testing.T) {
 			t.Errorf("%s is read as %+v", entry, c)
 		}
 	}
+}
+
+// The survey of types in package format pins each change's fields. This pins what each is called in an entry.
+func TestFormatOfCommands(t *testing.T) {
+	var lines []string
+	for _, k := range kinds {
+		entry, err := json.Marshal(Command{Change: k.empty()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		key, _, _ := strings.Cut(string(entry), ":")
+		lines = append(lines, key+" # "+nameOf(k.empty()))
+	}
+	formattest.Pin(t, format.Current, "commands.txt", lines)
 }
