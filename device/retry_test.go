@@ -157,3 +157,21 @@ func TestASlowLineKeepsAShortLease(t *testing.T) {
 		}
 	}
 }
+
+// The thief answers only once the device has come round to it again, as if all the others were silent.
+func TestNoGatewayKeepsADeviceByAnsweringLateAndCallingTheOthersDown(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	d, tried := r.Device, map[int]bool{}
+	for now := unit.Instant(0); now < unit.Instant(time.Hour); now = now.Add(20 * time.Second) {
+		d.noteReply(now, 0, time.Second)
+		d.Avoid([5]bool{1: true, 3: true})
+		for range 6 {
+			gateway, _ := d.route(now, true)
+			tried[gateway] = true
+		}
+	}
+	if !tried[1] || !tried[3] {
+		t.Errorf("in an hour it tried only %v", tried)
+	}
+}
