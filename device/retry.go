@@ -55,7 +55,7 @@ type retry struct {
 	leaving    bool                          // the last send went to another gateway, because of mustChangeGateway
 	unanswered int                           // sends since the last reply, counted across requests
 	detour     int                           // where among the other gateways the resends begin
-	avoided    [len(checkin.Gateways{})]bool // as the last reply said
+	avoided    [len(checkin.Gateways{})]bool // as the last reply said, less those that resends have tried since
 	// misled says that a try to leave the last gateway has failed. The next does not go by avoided, which may be a thief's word.
 	misled bool
 	// first is the wait before a request's first resend.
@@ -68,7 +68,7 @@ type retry struct {
 func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) {
 	r := &d.retry
 	gateway %= d.config.Gateways
-	othersSilent := r.unanswered > d.config.Gateways
+	othersSilent := r.unanswered > d.config.Gateways && !slices.Contains(r.avoided[:], true)
 	if gateway != r.last || othersSilent {
 		r.last = gateway
 		r.since = now
@@ -158,6 +158,9 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	gateway = r.home
 	if turn := d.turnOf(try) % gateways; turn > 0 {
 		gateway = d.other(r.home, turn, try < gateways)
+	}
+	if gateway < len(r.avoided) {
+		r.avoided[gateway] = false
 	}
 	limit := d.resendLimit(try)
 	jitter := limit / 4
