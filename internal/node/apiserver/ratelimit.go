@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/time/rate"
@@ -46,13 +47,30 @@ func (a rateLimits) wait(ctx context.Context, role fleet.Role, changes int) erro
 	return nil
 }
 
-// waitToList blocks until the caller may add a schedule's blocks to the audit log. Each that it sent counts as a change.
-func (s *Server) waitToList(ctx context.Context, schedule contract.Schedule, sent int) error {
+// refund gives back the allowance for changes that were not made.
+func (a rateLimits) refund(role fleet.Role, changes int) {
+	if limiter := a[role]; limiter != nil {
+		limiter.ReserveN(time.Now(), -changes)
+	}
+}
+
+// listing calls record once the caller may add a schedule's blocks to the audit log. Each that it sent counts as a change,
+// unless another change gets in first: the try is then refused, and adds nothing.
+func (s *Server) listing(ctx context.Context, schedule contract.Schedule, sent int, record func() error) error {
 	role, sent := caller(ctx).Role, min(sent, len(schedule.Blocks))
+	relisted := len(schedule.Blocks) - sent
 	if err := s.rateLimits.wait(ctx, role, sent); err != nil {
 		return err
 	}
-	return s.relistLimits.wait(ctx, role, len(schedule.Blocks)-sent)
+	if err := s.relistLimits.wait(ctx, role, relisted); err != nil {
+		return err
+	}
+	err := record()
+	if isConflict(err) || refusedAs(err, fleet.Overtaken) {
+		s.rateLimits.refund(role, sent)
+		s.relistLimits.refund(role, relisted)
+	}
+	return err
 }
 
 // checkRegionRoom refuses a token that would take a region past [fleet.TokenRosterLimit] for each shard that it had a day ago.
