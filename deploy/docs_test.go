@@ -32,6 +32,7 @@ func commands(t *testing.T, page string) string {
 }
 
 func TestTheOperatingGuideWorks(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	need(t, "jq", "apt-get install jq")
 	// Each guide goes on with the cluster that the one before it left.
@@ -44,6 +45,7 @@ func TestTheOperatingGuideWorks(t *testing.T) {
 }
 
 func TestTheTutorialsWork(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	for _, page := range []string{"tutorial.md", "tutorial-fleet.md"} {
 		t.Run(page, func(t *testing.T) {

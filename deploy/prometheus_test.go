@@ -17,9 +17,11 @@ import (
 	"prearm/api/client"
 	"prearm/internal/cli/clitest"
 	"prearm/internal/sim/proc"
+	"prearm/internal/sys/depth"
 )
 
 func TestARealPrometheusWatchesARealCluster(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	need(t, "prometheus", "apt-get install prometheus")
 	need(t, "promtool", "apt-get install prometheus")

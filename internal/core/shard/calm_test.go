@@ -7,6 +7,7 @@ import (
 
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -15,6 +16,7 @@ import (
 
 // A dip begins as the north is cut off, and its homes respond for 14 minutes. The cut misses a few of them.
 func TestALiarInARegionThatIsCutOffCannotVoteADipAway(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, c := range map[string]struct{ liars, honest int }{
 		"control: two honest homes": {0, 2}, "a liar and an honest home": {1, 1}, "two liars": {2, 0},
 	} {
@@ -49,6 +51,7 @@ func TestALiarInARegionThatIsCutOffCannotVoteADipAway(t *testing.T) {
 
 // A dip begins as the north is cut off, and its homes respond for ten minutes. The cut misses a few of them.
 func TestAFewVotersCannotVoteADipAway(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for _, c := range []struct{ north, liars, honest int }{
 		{1000, 0, 2},
 		{1000, 1, 1},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -58,6 +59,7 @@ func TestAHomeThatPlaysDeafKeepsNoLiePastTheLearning(t *testing.T) {
 
 // The north loses power, but for one charger with a step of 6 kW at level 1.
 func TestAHomeKeepsNoShallowStepInARegionThatLends(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for name, offer := range map[string]unit.Watts{"control: it offers what it holds": 6000, "it offers more": 7000, "it offers nothing": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

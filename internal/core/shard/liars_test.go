@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -412,6 +413,7 @@ func TestWrongClocksRefillNoQuota(t *testing.T) {
 // A replica that is restored from a snapshot before every entry must stay the
 // same as one that never is.
 func TestLiesDoNotPartTheReplicas(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	for seed := range uint64(20) {
 		w := newWorld(t, seed, droop(), 6)
 		r := w.regions[0]

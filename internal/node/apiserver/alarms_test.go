@@ -10,6 +10,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 )
 
 func findAlarm(alarms []api.Alarm, code string) (found api.Alarm) {
@@ -24,6 +25,7 @@ func (w *world) alarm(c *client.Client, code string) api.Alarm {
 }
 
 func TestAnAlarmKeepsItsStartAndItsAcknowledgementThroughAnElection(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 6, func(w *world) {
 		homes := w.armedFleet()
 		reader, seatless := w.token("wall", "read"), w.At(5)
@@ -86,6 +88,7 @@ func TestTheLossOfTheQuorumIsAnAlarmAndIsRecordedAfterwards(t *testing.T) {
 }
 
 func TestANoticeThatLastsBecomesAWarningAndMustBeAcknowledgedAgain(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.Bar(w.ctx, w.homes("coast", 1)[0].ID))
 		time.Sleep(15 * time.Second)

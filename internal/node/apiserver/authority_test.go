@@ -16,6 +16,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/directory"
 )
 
@@ -226,6 +227,7 @@ func TestAReplacedThiefIsSignedForByNoSlowerCommand(t *testing.T) {
 // A cluster has moved to five new machines, and the old ones were switched off once they were drained.
 // Every group has five seats that have caught up.
 func TestNodesCanBeChangedWhileEveryGroupHasAQuorum(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 10, func(w *world) {
 		old := []topology.NodeID{6, 7, 8, 9, 10}
 		for _, id := range old {

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
 
@@ -56,6 +57,7 @@ func TestAvailabilityFallsOnlyInARevisionThatSaysWhy(t *testing.T) {
 }
 
 func TestAHalfHourIsRecordedThoughNobodyAsks(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		from, homes := time.Now(), w.armedFleet()
 		w.live(homes, lease)

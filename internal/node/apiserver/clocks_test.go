@@ -357,6 +357,7 @@ func TestAReportIsNotMissingForARecordingThatIsAMonthOut(t *testing.T) {
 
 // The recording is slow by just the time between two unlike dips, so the first one's reports lie in the second.
 func TestARecordingThatIsOutByTheTimeBetweenUnlikeDipsPaysNeither(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.meterLive()
@@ -375,6 +376,7 @@ func TestARecordingThatIsOutByTheTimeBetweenUnlikeDipsPaysNeither(t *testing.T) 
 
 // The nodes' clocks are a minute fast, and no meter has ever read them.
 func TestOnlyTheOperatorsWordMakesAWallClockCount(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.restartWithClocksMoved(time.Minute)
 		homes := w.armedFleet()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
 
@@ -29,6 +30,7 @@ func addEnergy(sums map[string]float64, file io.ReadCloser) map[string]float64 {
 }
 
 func TestAMonthsEnergyIsThatOfItsLatestRevisionsRecords(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes, want := w.armedFleet(), map[string]float64{}
 		for event := uint64(1); event <= 2; event++ {

@@ -108,6 +108,7 @@ func TestAConnectionHoldsOneSmallRequestAtATime(t *testing.T) {
 
 // With no quorum each of these calls waits for ten seconds.
 func TestAFloodOfOneRouteHoldsUpNoOtherRouteOrRole(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		device := w.homes("coast", 1)[0].ID
 		viewer := w.with(must(w.CreateToken(w.ctx, "wall", "read")).Secret).At(0)

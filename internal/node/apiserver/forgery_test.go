@@ -98,6 +98,7 @@ func (w *world) forgeUntilReplaced(victim *runningHome, reports ...checkin.Repor
 
 // The home's sensor saw no dip. A thief reports in its name that it delivered.
 func TestAForgedReportIsInNoStatementOnceTheTheftIsKnown(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		victim := w.boot(w.homes("coast", 1)[0])

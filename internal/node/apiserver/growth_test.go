@@ -10,6 +10,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -29,6 +30,7 @@ func (w *world) awaitSplit(shards int) {
 }
 
 func TestARegionSplitsAndItsShareFollowsItsHomes(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		first := w.homes("north", 12)
 		w.awaitSplit(2)

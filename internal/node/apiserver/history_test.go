@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
 func TestTheHistoryHasWhatWasArmedAndTheDip(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.live(homes, 30*time.Second)

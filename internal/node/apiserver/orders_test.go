@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
 
@@ -48,6 +49,7 @@ func TestAnOrderOutlastsItsRequestAndItsLeaderAndHoldsUpOnlyItsOwnToken(t *testi
 
 // Homes are enrolled one by one, with no pause, while smaller contracts are refused and then set.
 func TestEnrolmentsAndSmallerContractsDoNotShutEachOtherOut(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.bench.Net.SetDelay(time.Millisecond)
 		homes := applicants("coast", 150)

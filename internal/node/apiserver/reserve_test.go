@@ -16,6 +16,7 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -144,6 +145,7 @@ func TestABlockStartsAndEndsByItself(t *testing.T) {
 }
 
 func TestAvailabilityIsNeverMoreThanTheFloorWas(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		began := time.Now()
 		homes := w.armedFleet()

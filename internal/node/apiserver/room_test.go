@@ -11,6 +11,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 )
 
 // A smallDisk says that it has so many bytes left.
@@ -67,6 +68,7 @@ func TestEnrolmentStopsBeforeTheDisksFill(t *testing.T) {
 }
 
 func TestTheExpectedStormFollowsTheDevicesEnrolled(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 7, func(w *world) {
 		for _, devices := range []int{0, 700, 7000} { // the fleet was founded for 60,010
 			if devices > 0 {

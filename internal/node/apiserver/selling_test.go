@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/pay"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestAStoodDownRegionHoldsNothingOfWhatItSold(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.SetTimeZone(w.ctx, "Europe/Stockholm"))
 		homes := w.armedFleet()

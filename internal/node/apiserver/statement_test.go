@@ -160,6 +160,7 @@ func TestAStatementThatLacksAShardSaysSo(t *testing.T) {
 }
 
 func TestAnExportGivesWayToAStorm(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		h := w.armedFleet()[0]
 		w.dip()
@@ -242,6 +243,7 @@ func TestOneHomesPartsAddNoMoreThanItsRatingToTheFleetsPower(t *testing.T) {
 }
 
 func TestANodeDoesNotServeTheSeriesOfARevisionThatWasLost(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 7, func(w *world) {
 		homes := w.armedFleet()
 		crossing := w.dip()

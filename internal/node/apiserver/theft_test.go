@@ -241,6 +241,7 @@ func TestATokenCannotFillAShard(t *testing.T) {
 }
 
 func TestAStrangersStalledRequestIsHungUpOn(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM([]byte(w.profile.CA))

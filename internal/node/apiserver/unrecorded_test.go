@@ -10,6 +10,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 )
 
 func TestAClusterThatWouldRecordNoEventIsNotHealthy(t *testing.T) {
@@ -49,6 +50,7 @@ func TestARefusedDipRaisesAnAlarmUntilTheMeterIsRidOfIt(t *testing.T) {
 }
 
 func TestAStatementWithMostRecordsMissingIsClosedOnlyForAReason(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		crossing := w.dip()

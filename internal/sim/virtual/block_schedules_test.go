@@ -5,11 +5,14 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/depth"
 )
 
 // TestBlockSchedules changes the contract where the other families do not: beside a wrong clock, while the fleet
 // group is away, and back again within a lease. Each has a dip near the change, and half of them a cut.
 func TestBlockSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, blockSchedule(seed))), powerLoss)
 		o.demandRecovery(t)

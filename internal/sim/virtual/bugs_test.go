@@ -221,6 +221,7 @@ func TestAFleetGroupThatHaltsAsItRecordsASmallerShareLetsNoLeaseLapse(t *testing
 
 // The north's shard halts in its storm. Its reports are sent again, and none is lost.
 func TestAHaltedShardStopsNoOther(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	garbleInTheStorm := func(o *operator) error {
 		fits := func(data []byte) bool {

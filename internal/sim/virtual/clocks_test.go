@@ -173,6 +173,7 @@ func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
 // seldom: many dips of few shapes, clocks that are wrong by just the time between
 // two of them, and restarts that leave no node knowing better.
 func TestClockSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, clockSchedule(seed))), crash)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
@@ -183,6 +184,7 @@ func TestClockSchedules(t *testing.T) {
 // TestRebootSchedules are clock schedules that take away every monotonic clock in turn. The nodes lose power
 // where they would have crashed, and the meter reboots. A tenth of the sensors fail, too.
 func TestRebootSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		s := parsed(t, clockSchedule(seed))
 		s.Name = fmt.Sprint("reboots-", seed)

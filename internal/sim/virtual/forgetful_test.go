@@ -14,6 +14,7 @@ import (
 // against the system's. One region is cut off through several dips, alike and
 // unlike, while its homes lose power again and again and the nodes' clocks jump.
 func TestForgetfulSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, forgetful(seed))), powerLoss)
 		o.demandRecovery(t)

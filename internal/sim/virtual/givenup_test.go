@@ -10,12 +10,14 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 )
 
 // TestGivenUpSchedules has two machines fall behind. Of the other three, two lose their disks and one
 // is given up, so a loss is accepted. A dip follows, and at some time the machine that was given
 // up returns with its disk. It is then made to lead, and every other disk is refilled in turn.
 func TestGivenUpSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 22))
 		between := func(from, to int) time.Duration {

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/depth"
 )
 
 // TestHandOverSchedules moves budget between three regions again and again. They are cut off and healed
 // in and between dips, while homes lose power, nodes fail and the contract changes. The clocks are right.
 func TestHandOverSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, handOverSchedule(seed))), powerLoss)
 		o.demandRecovery(t)

@@ -8,12 +8,14 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
 
 // A dip comes between the backup and the restore. The cluster cannot know whether a device that it enrols afterwards
 // had been enrolled by then. It does know that of a dip before the backup, and of one after the enrolment.
 func TestMembershipIsUnknownOnlyInTheForgottenTime(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	enrol := func(o *operator) error {
 		_, err := o.client.Enroll(o.ctx, []api.Applicant{{Name: "late", Region: "north", Rating: 3000, PublicKey: checkin.PublicKey{9}}}, nil)

@@ -62,6 +62,7 @@ func scoredWithin(t *testing.T, mostError float64) chore {
 }
 
 func TestProductSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		play(t, keptOr(t, chaos.WithProducts(drawFaults(seed))), drawDeath(seed)).demandRecovery(t)
 	})

@@ -11,6 +11,7 @@ import (
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // drawFaults draws as prearm sim run --chaos does, for a smaller fleet.
@@ -44,6 +45,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		s := keptOr(t, drawFaults(1<<32+seed))

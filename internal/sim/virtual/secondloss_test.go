@@ -8,10 +8,12 @@ import (
 
 	"prearm/api"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/depth"
 )
 
 // The cluster goes on from two disks, and adds a node. It then goes on from older copies of those, which know nothing of that.
 func TestASecondLossRepeatsNothingThatWasSignedAfterAFirstThatItNeverHeardOf(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	var older [2]*vfs.MemFS
 	copyDisks := func(o *operator) error {

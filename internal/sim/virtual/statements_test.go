@@ -179,6 +179,7 @@ func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
 
 // Some of the faulty sensors read 49.7 Hz.
 func TestAFalseTripWithNoDateAndTheDipsOwnDepthIsInNoRecord(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	undatedFalseTrips(t, 49.7)
 }

@@ -118,6 +118,7 @@ func ratesInStorm(s *scenario.Scenario) []int {
 }
 
 func TestUnevenSchedules(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		s := keptOr(t, drawUneven(seed))
 		must(t, s.Validate())

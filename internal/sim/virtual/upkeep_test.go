@@ -294,6 +294,7 @@ func waitsFor(i int) chore {
 }
 
 func TestAfterABlackoutTheOperatorGivesUpADeadMachine(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	decide := func(o *operator) error {
 		if _, err := o.client.Decide(o.ctx, api.Decision{Stopped: []string{site(1).Name}}); err == nil {
@@ -310,6 +311,7 @@ func TestAfterABlackoutTheOperatorGivesUpADeadMachine(t *testing.T) {
 
 // The two disks that are left happen to hold everything, which no node can know.
 func TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	accept := func(o *operator) error {
 		if cluster, err := o.client.Cluster(o.ctx); err != nil || slices.ContainsFunc(cluster.Groups, func(g api.Group) bool { return g.Leader != nil }) {

@@ -106,6 +106,7 @@ func TestAClusterThatHasGrownBearsTheLossOfAZone(t *testing.T) {
 
 // The alarm must come first, and what it foretells must be so.
 func TestARestartThatWouldWaitIsForetold(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
 	t.Parallel()
 	stopped := func(c api.Cluster) error {
 		if everyGroupIsLed(c) == nil {

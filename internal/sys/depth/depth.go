@@ -38,7 +38,7 @@ func SkipUnlessLong(t *testing.T) {
 	}
 }
 
-// SkipUnlessLongOrRace leaves a test of over five seconds out of the quick run, unless that has the race detector.
+// SkipUnlessLongOrRace leaves a test of several seconds out of the quick run, unless that has the race detector.
 // The long run is too slow to have that.
 func SkipUnlessLongOrRace(t *testing.T) {
 	t.Helper()
