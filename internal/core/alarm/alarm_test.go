@@ -3,6 +3,7 @@ package alarm
 import (
 	"testing"
 
+	"prearm/api"
 	"prearm/protocol/unit"
 )
 
@@ -63,5 +64,23 @@ func TestAFullLogKeepsItsOpenAlarms(t *testing.T) {
 	}
 	if len(l.Alarms) != maxLog || l.Find(1) == nil || l.Find(7) != nil {
 		t.Errorf("the log has %d alarms, from %+v", len(l.Alarms), l.Alarms[:2])
+	}
+}
+
+func TestAnAlarmEndsAtTheFirstLookThatMissesItsWarning(t *testing.T) {
+	// There is a look every four seconds, except at a space.
+	for looks, ended := range map[string]unit.UTC{"111.....": 16_000, "11.1.....": 20_000, "111     .": 12_000} {
+		var w Watcher
+		var l Log
+		for i, look := range looks {
+			if now := unit.UTC(4000 * (i + 1)); look != ' ' {
+				w.Standing(now, map[rune][]api.Warning{'1': {{Code: "trouble"}}}[look], l.Open())
+				l.Record(w.Changes(now, l.Open()))
+				w.DropEnded(now)
+			}
+		}
+		if len(l.Alarms) != 1 || l.Alarms[0].Began != 4000 || l.Alarms[0].Ended != ended {
+			t.Errorf("after %q the log is %+v, and should end at %d", looks, l, ended)
+		}
 	}
 }

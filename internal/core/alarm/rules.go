@@ -79,6 +79,7 @@ func (a Alarm) Shown() api.Alarm {
 
 // Standing sees the warnings that stand now. It returns them worst first, each with what a log's open alarms say of it.
 func (w *Watcher) Standing(now unit.UTC, warnings []api.Warning, open []Alarm) []api.Alarm {
+	w.beginLook(now)
 	alarms := make([]api.Alarm, len(warnings))
 	for n, warning := range warnings {
 		a := Alarm{Key: Key{Code: warning.Code, Region: warning.Region, Subject: warning.Subject}}

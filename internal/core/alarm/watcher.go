@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,8 @@ type Watcher struct {
 
 type sighting struct {
 	Alarm
-	last unit.UTC
+	// last is when the warning was last seen, and missed, unless zero, is the first look after that.
+	last, missed unit.UTC
 }
 
 // See notes that a warning stands now, and returns when the watcher first saw it.
@@ -36,12 +38,22 @@ func (w *Watcher) See(now unit.UTC, key Key, severity Severity, message string) 
 		i = len(w.sightings) - 1
 	}
 	s := &w.sightings[i]
-	s.last = now
+	s.last, s.missed = now, 0
 	if severity > s.Severity {
 		s.Severity = severity
 		s.Message = message
 	}
 	return s.Began
+}
+
+// beginLook takes every warning for gone, until it is seen again. An alarm begins at the first look that has
+// its warning and ends at the first that lacks it, so the time between looks does not shorten it.
+func (w *Watcher) beginLook(now unit.UTC) {
+	for i := range w.sightings {
+		if s := &w.sightings[i]; s.missed == 0 && now > s.last && !s.over(now) {
+			s.missed = now
+		}
+	}
 }
 
 // over reports whether the warning has gone. It has if the clock has leapt, either way.
@@ -60,7 +72,7 @@ func (w *Watcher) Changes(now unit.UTC, open []Alarm) (changes []Alarm) {
 		switch {
 		case i < 0 && s.last.Sub(s.Began) < recordAfter:
 		case s.over(now):
-			s.Ended = s.last
+			s.Ended = cmp.Or(s.missed, s.last)
 			changes = append(changes, s.Alarm)
 		case i < 0 || s.Severity > open[i].Severity:
 			changes = append(changes, s.Alarm)
