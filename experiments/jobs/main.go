@@ -161,12 +161,20 @@ func (c *cluster) restart() {
 	time.Sleep(2 * time.Second)
 	c.start(last)
 	c.timed("restart", c.whole)
+	c.printPeak(last)
 
 	c.nodes[last].Kill()
 	check(os.RemoveAll(fmt.Sprintf("c/n%d/data", last)))
 	time.Sleep(2 * time.Second)
 	c.start(last)
 	c.timed("refill", c.whole)
+	c.printPeak(last)
+}
+
+// printPeak waits for a node that has just started to file its stubs, and prints the most memory that it has had.
+func (c *cluster) printPeak(i int) {
+	time.Sleep(6 * time.Second)
+	fmt.Printf("it took at most %d MB\n", c.nodes[i].Usage().PeakRSS>>20)
 }
 
 func (c *cluster) restore() {

@@ -78,16 +78,15 @@ func (rep *Replica) restoreOwnSnapshot() error {
 		return err
 	}
 	defer func() { <-rep.applying }()
-	at, state, err := rep.store.LoadSnapshot()
-	if err != nil {
-		return err
-	}
-	return rep.restore(at, state)
+	return rep.restore()
 }
 
-// restore goes on from a snapshot. The caller holds rep.applying.
-func (rep *Replica) restore(at position, state []byte) error {
-	rep.delivered = at.Index
-	rep.growth.reset()
-	return rep.replaceMachine(at, state)
+// restore goes on from the saved snapshot. The caller holds rep.applying.
+func (rep *Replica) restore() error {
+	at, err := rep.replaceMachine()
+	if err == nil {
+		rep.delivered = at.Index
+		rep.growth.reset()
+	}
+	return err
 }

@@ -91,7 +91,7 @@ func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, ame
 		if err := restoreHistory(st, backup, at.Index); err != nil {
 			return err
 		}
-		return st.SaveSnapshot(at, state)
+		return st.SaveState(at, state)
 	})
 }
 

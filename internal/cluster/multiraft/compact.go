@@ -1,9 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
+	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 )
 
@@ -45,7 +49,7 @@ func (h *Host) runSnapshots() {
 		taken := false
 		for _, rep := range h.openReplicas() {
 			if rep.growth.due(h.limits, rep.seat, h.Crowded()) && !taken && rep.halted.Load() == nil && rep.enter() {
-				_, _, _ = rep.takeSnapshot() // a failure of the disk has stopped the node, and any other can wait
+				_ = rep.takeSnapshot() // a failure of the disk has stopped the node, and any other can wait
 				taken = true
 				rep.work.Done()
 			}
@@ -53,23 +57,59 @@ func (h *Host) runSnapshots() {
 	}
 }
 
-// takeSnapshot saves the machine's state, cuts the log, and returns that state.
-func (rep *Replica) takeSnapshot() (at position, state []byte, err error) {
-	err = Read(rep.ctx, rep, func(m Machine) { at, state = rep.lastApplied(), m.Snapshot() })
-	// A silenced replica skips entries, so its state is not what the index says.
-	if rep.ctx.Err() != nil {
-		err = context.Cause(rep.ctx)
-	}
+// takeSnapshot saves the machine's state, and cuts the log.
+func (rep *Replica) takeSnapshot() error {
+	draft, err := rep.store.NewDraft()
 	if err != nil {
-		return at, nil, err
+		return err
 	}
-	rep.growth.reset()
-	if err := rep.store.SaveSnapshot(at, state); err != nil {
-		return at, nil, err
+	defer draft.Discard()
+	at, err := rep.writeState(draft)
+	// A silenced replica skips entries and writes, so its draft is not what the index says.
+	if err := cmp.Or(context.Cause(rep.ctx), err); err != nil {
+		return err
+	}
+	if err := rep.store.SaveSnapshot(at, draft); err != nil {
+		return err
 	}
 	rep.drive(func(raftNode) { // so that the log does not change under the library
 		last := rep.store.Log.Last().Index
 		rep.store.Log.Cut(min(at.Index, last-min(last, rep.host.limits.trailing)))
 	})
-	return at, state, nil
+	return nil
+}
+
+// snapshotPatience is how long, in all, a machine is held for a disk that is slow to take its snapshot.
+// The rest then waits in memory, so that entries do not.
+const snapshotPatience = 100 * time.Millisecond
+
+// writeState streams the machine's state to a draft. A write that fails silences the replica.
+func (rep *Replica) writeState(draft *raftstore.Draft) (at position, err error) {
+	var waited time.Duration
+	var late [][]byte
+	take := func(piece []byte) {
+		if waited >= snapshotPatience {
+			late = append(late, slices.Clone(piece))
+			return
+		}
+		began := time.Now()
+		_ = rep.watch("saving a snapshot", true, func() error {
+			_, err := draft.Write(piece)
+			return err
+		})
+		waited += time.Since(began)
+	}
+	err = Read(rep.ctx, rep, func(m Machine) {
+		if streamed, ok := m.(Streamed); ok {
+			streamed.Stream(take)
+		} else {
+			late = append(late, m.Snapshot())
+		}
+		at = rep.lastApplied()
+		rep.growth.reset()
+	})
+	for i := 0; i < len(late) && err == nil; i++ {
+		_, err = draft.Write(late[i])
+	}
+	return at, err
 }

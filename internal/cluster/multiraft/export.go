@@ -61,9 +61,13 @@ func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte
 	if _, err := rep.Propose(nil).Wait(); err != nil {
 		return nil, err
 	}
-	at, state, err := rep.takeSnapshot()
-	if err != nil {
+	if rep.takeSnapshot() != nil {
 		return nil, ErrNotLeader // it has halted, or is stopping
+	}
+	at, state, err := rep.store.ReadSnapshot()
+	if err != nil {
+		rep.fail(err)
+		return nil, ErrNotLeader
 	}
 	ticket, first := rand.Uint64(), h.limits.partOf(state, 0)
 	if first.at = at; !first.last {

@@ -125,7 +125,7 @@ func (rep *Replica) adopt(e estate) error {
 			return err
 		}
 	}
-	if err := rep.store.SaveSnapshot(e.log.after, e.snapshot); err != nil {
+	if err := rep.store.SaveState(e.log.after, e.snapshot); err != nil {
 		return err
 	}
 	rep.store.Log.Reset(e.log.after)

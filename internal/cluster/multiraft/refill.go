@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
@@ -38,20 +40,25 @@ func (rep *Replica) beginRefill(seat int) {
 }
 
 func (rep *Replica) refill(lead *leadership, seat int) (answer appendReply, err error) {
-	at, state, err := rep.store.LoadSnapshot()
+	snapshot, err := rep.store.OpenSnapshot()
 	if err != nil {
 		return answer, err
 	}
+	defer snapshot.Close()
+	at := snapshot.At
 	if !rep.awaitCheck(lead, at.Index) {
 		return answer, ErrNotLeader
 	}
 	if err := rep.sendHistory(lead.ctx, seat, at.Index); err != nil {
 		return answer, err
 	}
-	for sent := 0; ; {
-		part := rep.host.limits.partOf(state, sent)
-		part.term, part.at = lead.term, at
-		sent += len(part.data)
+	room := make([]byte, min(snapshot.Size, max(rep.host.limits.part, 1)))
+	for sent := 0; ; sent += len(room) {
+		left := snapshot.Size - sent
+		part := snapshotPart{term: lead.term, at: at, offset: sent, data: room[:min(left, len(room))], last: left <= len(room)}
+		if _, err := io.ReadFull(snapshot, part.data); err != nil {
+			return answer, err
+		}
 		reply, err := rep.call(lead.ctx, seat, methodInstall, part.append)
 		if err != nil {
 			return answer, err
@@ -113,36 +120,56 @@ func (rep *Replica) serveInstall(ctx context.Context, from int, r *wire.Reader) 
 	if answer.outcome != accepted {
 		return nil, errNotReady
 	}
-	whole := &rep.arriving
-	if part.offset == 0 {
-		*whole = snapshotPart{term: part.term, at: part.at}
+	if err := rep.arriving.take(rep.store, part); err != nil || !part.last {
+		return nil, err
 	}
-	if part.term != whole.term || part.at != whole.at || part.offset != len(whole.data) {
-		return nil, errPartMissing
-	}
-	whole.data = append(whole.data, part.data...)
-	if !part.last {
-		return nil, nil
-	}
-	defer func() { *whole = snapshotPart{} }()
+	defer rep.arriving.end()
 	if held, err := rep.historyHeld(); err != nil {
 		return nil, err
 	} else if held < part.at.Index {
 		return nil, fmt.Errorf("history is held only to entry %d of %d", held, part.at.Index)
 	}
 	answer.match.Index = part.at.Index
-	return answer.append(nil), rep.install(from, part.at, whole.data)
+	return answer.append(nil), rep.install(from, part.at, rep.arriving.draft)
+}
+
+// An arrival is as much of a leader's snapshot as has come.
+type arrival struct {
+	term  uint64
+	at    position
+	draft *raftstore.Draft // nil if none is under way
+}
+
+func (a *arrival) take(store *raftstore.Store, part snapshotPart) error {
+	if part.offset == 0 {
+		a.end()
+		draft, err := store.NewDraft()
+		if err != nil {
+			return err
+		}
+		*a = arrival{part.term, part.at, draft}
+	}
+	if a.draft == nil || part.term != a.term || part.at != a.at || part.offset != a.draft.Len() {
+		return errPartMissing
+	}
+	_, err := a.draft.Write(part.data)
+	return err
+}
+
+func (a *arrival) end() {
+	a.draft.Discard()
+	*a = arrival{}
 }
 
 // install brings the replica up to a leader's snapshot, and returns once that is on disk. A log that reaches so far is kept.
-func (rep *Replica) install(from int, at position, state []byte) error {
+func (rep *Replica) install(from int, at position, draft *raftstore.Draft) error {
 	if err := rep.acquire(rep.ctx, rep.applying); err != nil {
 		return err
 	}
 	defer func() { <-rep.applying }()
 	needed := at.Index > rep.consensus.commit.Load() && !rep.store.Holds(at)
 	if needed {
-		if err := rep.store.SaveSnapshot(at, state); err != nil {
+		if err := rep.store.SaveSnapshot(at, draft); err != nil {
 			return err
 		}
 	}
@@ -153,7 +180,7 @@ func (rep *Replica) install(from int, at position, state []byte) error {
 		return errNotReady
 	}
 	if needed {
-		if err := rep.restore(at, state); err != nil {
+		if err := rep.restore(); err != nil {
 			return err
 		}
 	}

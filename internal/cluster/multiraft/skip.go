@@ -103,24 +103,20 @@ func (rep *Replica) carryOutSkip(skipped span) {
 		rep.stepAside(skipped.from, "its snapshot includes an entry that has been skipped")
 		return
 	}
-	at, snapshot, err := rep.rewind(skipped)
-	if err != nil || rep.replaceMachine(at, snapshot) != nil {
+	at, err := rep.rewind(skipped)
+	if err != nil {
 		return // the disk has failed, and the replica is silent
 	}
 	rep.replay(at.Index + 1)
 	rep.growth.overdue.Store(true) // so that a restart does not meet the entry again
 }
 
-// rewind removes the history of skipped entries, if this replica did apply any, and returns its snapshot.
-func (rep *Replica) rewind(skipped span) (at position, snapshot []byte, err error) {
+// rewind removes the history of skipped entries, if this replica did apply any, and goes back to its snapshot.
+func (rep *Replica) rewind(skipped span) (position, error) {
 	if err := rep.store.RemoveHistory(skipped.from-1, skipped.to); err != nil {
-		return at, nil, err
+		return position{}, err
 	}
-	err = rep.watch("going back to the snapshot", false, func() (err error) {
-		at, snapshot, err = rep.store.ReadSnapshot()
-		return err
-	})
-	return at, snapshot, err
+	return rep.replaceMachine()
 }
 
 func (rep *Replica) isSkipped(index uint64) bool {

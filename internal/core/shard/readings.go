@@ -70,7 +70,7 @@ func (s *Shard) appendSelling(b []byte) []byte {
 
 func (s *Shard) readSelling(r *wire.Reader) {
 	s.heldMonths.read(r, len(s.contacts))
-	s.readings.each = make([]reading, r.UpTo(uint64(len(s.contacts))))
+	s.readings = readings{each: make([]reading, r.UpTo(uint64(len(s.contacts))))}
 	for i := range s.readings.each {
 		s.readings.set(i, reading{int32(r.Within(int64(checkin.MaxWatts))), int32(r.UpTo(uint64(checkin.MaxWatts))), uint32(r.UpTo(1<<32 - 1))})
 	}

@@ -56,6 +56,24 @@ func (st *stubStore) addBase(encoded []byte) stubPlace {
 	return stubPlace{base: at, baseBytes: st.size() - at}
 }
 
+// A Scratch is an empty file for a shard's stubs.
+type Scratch interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// spill moves the tail to the end of the file, if it is long. There must be no chain yet, since those are read from memory.
+func (st *stubStore) spill(file Scratch) error {
+	if len(st.tail) < 128<<10 {
+		return nil
+	}
+	if _, err := file.WriteAt(st.tail, int64(st.filed)); err != nil {
+		return err
+	}
+	st.file, st.filed, st.tail, st.fault = file, st.filed+len(st.tail), st.tail[:0], new(error)
+	return nil
+}
+
 func (st *stubStore) add(at *stubPlace, s datedStub) {
 	before := at.newest
 	at.newest = st.size() + 1

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/piecewise"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -108,6 +110,39 @@ func TestASnapshotStreamsInSmallPieces(t *testing.T) {
 	})
 	if len(left) > 0 {
 		t.Errorf("the last %d bytes never came", len(left))
+	}
+}
+
+// A smallDisk is a scratch file that cannot grow.
+type smallDisk []byte
+
+func (d smallDisk) ReadAt(p []byte, at int64) (int, error) { return bytes.NewReader(d).ReadAt(p, at) }
+
+func (d smallDisk) WriteAt(p []byte, at int64) (int, error) {
+	if n := copy(d[at:], p); n < len(p) {
+		return n, errors.New("the disk is full")
+	}
+	return len(p), nil
+}
+
+func TestARestoreFilesItsStubsAsFarAsTheDiskHasRoom(t *testing.T) {
+	s := shardOf(t, 2000)
+	for event := range 20 {
+		everyHomeReports(s, event)
+	}
+	snapshot := s.Snapshot()
+	everyHomeReports(s, 20)
+	for _, room := range []int{0, len(snapshot) / 3, len(snapshot)} {
+		restored, err := RestoreFrom(piecewise.From(bytes.NewReader(snapshot), len(snapshot), 1000), make(smallDisk, room))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if held := restored.StubBytes(); held < 128<<10 != (room == len(snapshot)) {
+			t.Errorf("with room for %d bytes, %d are in memory", room, held)
+		}
+		if everyHomeReports(restored, 20); !bytes.Equal(restored.Snapshot(), s.Snapshot()) {
+			t.Errorf("with room for %d bytes, the shard differs", room)
+		}
 	}
 }
 

@@ -106,6 +106,9 @@ func (s *Server) Open(id shard.ID) error {
 	empty := func() multiraft.Machine {
 		m := newMachine(id, s.cfg.Keys.Authority(), s.cfg.Build, leads)
 		m.verify, m.noteRoster = s.notary.Verify, func(enrolled bool) { s.notary.NoteRoster(id, enrolled) }
+		if s.cfg.Disk != nil {
+			m.scratch = s.newScratch("restored", id)
+		}
 		return m
 	}
 	group, err := s.cfg.Host.Open(topology.GroupID(id), empty, shelf)

@@ -3,7 +3,6 @@ package shardserver
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,10 +50,10 @@ func (p *proposer) fileStubs() {
 		return
 	}
 	if p.stubFile != nil {
-		_ = p.stubFile.Close()
+		p.stubFile.close()
 	}
-	var err error
-	if p.stubFile, err = p.scratchFile(stubs); err != nil {
+	p.stubFile = p.server.newScratch("scratch", p.id)
+	if _, err := p.stubFile.WriteAt(stubs, 0); err != nil {
 		return
 	}
 	_ = p.read(p.server.ctx, func(state *shard.Shard) {
@@ -64,20 +63,36 @@ func (p *proposer) fileStubs() {
 	})
 }
 
-// scratchFile returns a file that has no name, so it lasts only while it is open. Snapshots have all that is in it.
-func (p *proposer) scratchFile(data []byte) (vfs.File, error) {
-	disk := p.server.cfg.Disk
-	path := disk.PathJoin(p.server.cfg.Dir, fmt.Sprint("scratch-", uint64(p.id)))
-	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	err = disk.Remove(path)
-	var own []byte // Write may change what it is given
-	for piece := range slices.Chunk(data, 256<<10) {
-		if own = append(own[:0], piece...); err == nil {
-			_, err = file.Write(own)
+// A scratch is a file that is made at its first write. It has no name, so it lasts only while it is open,
+// and the garbage collector closes it if nothing else has. Snapshots have all that is in it.
+type scratch struct {
+	disk vfs.FS
+	path string
+	file vfs.File
+}
+
+func (s *Server) newScratch(use string, id shard.ID) *scratch {
+	return &scratch{disk: s.cfg.Disk, path: s.cfg.Disk.PathJoin(s.cfg.Dir, fmt.Sprint(use, "-", uint64(id)))}
+}
+
+func (s *scratch) WriteAt(p []byte, offset int64) (int, error) {
+	if s.file == nil {
+		file, err := s.disk.Create(s.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return 0, err
+		}
+		s.file = file
+		if err := s.disk.Remove(s.path); err != nil {
+			return 0, err
 		}
 	}
-	return file, err
+	return s.file.WriteAt(p, offset)
+}
+
+func (s *scratch) ReadAt(p []byte, offset int64) (int, error) { return s.file.ReadAt(p, offset) }
+
+func (s *scratch) close() {
+	if s.file != nil {
+		_ = s.file.Close()
+	}
 }

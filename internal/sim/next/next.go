@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"prearm/internal/core/format"
+	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
@@ -25,7 +26,7 @@ var (
 var Build = append(slices.Clip(format.Shipped), format.Format{
 	Number:      number,
 	AppendEntry: appendEntry, DecodeEntry: decodeEntry,
-	Snapshot: snapshot, Restore: restore,
+	Stream: stream, Restore: restore,
 	Protocols: append(slices.Clip(shipped.Protocols), checkin.Translator{
 		Encode: func(body []byte) []byte { return swapNumber(body, protocol) },
 		Decode: func(body []byte) []byte { return swapNumber(body, checkin.FirstProtocol) },
@@ -60,12 +61,16 @@ type checkedState struct {
 	State    []byte
 }
 
-func snapshot(s *shard.Shard) []byte {
+func stream(s *shard.Shard, take func([]byte)) {
 	state := shipped.Snapshot(s)
-	return appendRecord(nil, checkedState{crc32.ChecksumIEEE(state), state})
+	take(appendRecord(nil, checkedState{crc32.ChecksumIEEE(state), state}))
 }
 
-func restore(b []byte) (*shard.Shard, error) {
+func restore(from *piecewise.Reader, scratch shard.Scratch) (*shard.Shard, error) {
+	b, err := from.Rest()
+	if err != nil {
+		return nil, err
+	}
 	var record checkedState
 	if err := cbor.Unmarshal(b[1:], &record); err != nil {
 		return nil, err
@@ -73,7 +78,7 @@ func restore(b []byte) (*shard.Shard, error) {
 	if crc32.ChecksumIEEE(record.State) != record.Checksum {
 		return nil, wire.ErrMalformed
 	}
-	return shipped.Restore(record.State)
+	return shipped.Restore(piecewise.Of(record.State), scratch)
 }
 
 func appendRecord(b []byte, record any) []byte {

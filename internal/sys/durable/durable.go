@@ -49,11 +49,16 @@ func Replace(disk Disk, path string, parts ...[]byte) error {
 	for _, p := range parts {
 		// Use WriteAt, because Write on one of Pebble's files may modify its argument.
 		if _, err = file.WriteAt(p, size); err != nil {
-			break
+			return errors.Join(err, file.Close())
 		}
 		size += int64(len(p))
 	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	return ReplaceWith(disk, path, draft, file)
+}
+
+// ReplaceWith is [Replace] for a draft that the caller has written, in the same folder. It closes the draft's file.
+func ReplaceWith(disk Disk, path, draft string, file File) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := disk.Rename(draft, path); err != nil {
