@@ -85,6 +85,11 @@ func (n *Node) earningsFiles() *settler.EarningsFiles {
 	return files
 }
 
+func (n *Node) leads(id shard.ID) bool {
+	leader, _ := n.host.Leader(topology.GroupID(id))
+	return leader == n.self.ID
+}
+
 func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n, Earnings: n.earningsFiles(),
@@ -94,6 +99,7 @@ func (n *Node) routes() http.Handler {
 	server.HandleRelayed()
 	n.tasks.Go(func() { server.Record(n.ctx) })
 	n.tasks.Go(func() { server.SettleUnasked(n.ctx) })
+	n.tasks.Go(func() { server.RegainEarnings(n.ctx, n.leads) })
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.gateway)
 	server.Handle("/", console.Handler(server.Origins))

@@ -33,7 +33,8 @@ func (o MonthOffsets) Start(m Month) unit.UTC {
 	return unit.FromTime(time.Date(int(m)/12, time.Month(m%12+1), 1, 0, -int(o[m%12]), 0, 0, time.UTC))
 }
 
-func (o MonthOffsets) monthAt(t unit.UTC) Month {
+// MonthAt returns the market's month at a time.
+func (o MonthOffsets) MonthAt(t unit.UTC) Month {
 	m := MonthOf(t.Time()) + 1
 	for t < o.Start(m) {
 		m--
@@ -108,7 +109,7 @@ func (s *Shard) lookAtHomes(elapsed time.Duration) {
 	if h.since += elapsed; h.since < HeldInterval {
 		return
 	}
-	if month := s.assignment.Months.monthAt(s.timeline.Now); month != h.running {
+	if month := s.assignment.Months.MonthAt(s.timeline.Now); month != h.running {
 		h.begin(month)
 	}
 	h.joules = append(h.joules, make([]int64, len(s.contacts)-len(h.joules))...)

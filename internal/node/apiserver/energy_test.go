@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"bytes"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -57,5 +58,33 @@ func TestAMonthsEnergyIsThatOfItsLatestRevisionsRecords(t *testing.T) {
 			w.ok(w.bench.Disk.RemoveAll(fmt.Sprintf("%s/n%d/data/%s", folder, n, nodedir.EarningsDir)))
 		}
 		check("without any node's earnings")
+	})
+}
+
+func TestARestoredClusterRegainsItsEarningsUnasked(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		must(w.Settle(w.ctx, 1))
+		files := func() (names []string) {
+			for n := 1; n <= 5; n++ {
+				own, _ := w.bench.Disk.List(fmt.Sprintf("%s/n%d/data/%s/%s", folder, n, nodedir.EarningsDir, crossing.UTC().Format(time.DateOnly)))
+				names = append(names, own...)
+			}
+			return slices.Sorted(slices.Values(names))
+		}
+		want := files()
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.restore(backup.Bytes())
+		if len(want) == 0 || len(files()) > 0 {
+			w.Fatalf("the nodes had %v, and have %v after the restore", want, files())
+		}
+		if time.Sleep(70 * time.Second); !slices.Equal(files(), want) {
+			w.Errorf("the nodes have %v, and had %v", files(), want)
+		}
 	})
 }
