@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -23,6 +25,19 @@ func (s session) bar(verb string, total int) func(done int) {
 			fmt.Fprint(s.err, drawBar(verb, done, total, time.Since(began)))
 		}
 	}
+}
+
+// A rowCounter tells a bar of the lines that are written.
+type rowCounter struct {
+	w    io.Writer
+	rows int
+	tell func(int)
+}
+
+func (c *rowCounter) Write(p []byte) (int, error) {
+	c.rows += bytes.Count(p, []byte("\n"))
+	c.tell(c.rows)
+	return c.w.Write(p)
 }
 
 func drawBar(verb string, done, total int, taken time.Duration) string {

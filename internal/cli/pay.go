@@ -136,8 +136,10 @@ func (s session) homesOf(m *api.Month, month string) (map[string]pay.Homes, erro
 		return nil, err
 	}
 	defer energy.Close()
-	delivered := map[string]int64{}
+	delivered, read, tell := map[string]int64{}, 0, s.progress("read the energy of %d homes")
 	err = readEnergy(energy, func(region string, h pay.Home) {
+		read++
+		tell(read)
 		if own := homes[region]; own != nil {
 			own.Add(h)
 			delivered[region] += h.Delivered

@@ -33,7 +33,7 @@ ticket that prearm restore --tickets wrote for the node. That opens the backup, 
 			if err != nil {
 				return err
 			}
-			if err := ticket.Redeem(vfs.Default, file, size, files.beside(args[0]), data); err != nil {
+			if err := ticket.Redeem(vfs.Default, file, size, files.beside(args[0]), data, restoreBar(cmd)); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored the data of node %s to %s. Start the node.\n", ticket.Node.Name, data)
@@ -43,6 +43,10 @@ ticket that prearm restore --tickets wrote for the node. That opens the backup, 
 	cmd.Flags().StringVar(&ticketPath, "ticket", "", "the node's ticket `FILE`")
 	cmd.Flags().StringVar(&data, "data", "", "the node's data `DIR`, which must be empty")
 	return command.MustGive(command.MustGive(cmd, "ticket"), "data")
+}
+
+func restoreBar(cmd *cobra.Command) bootstrap.Progress {
+	return func(seats int) func(int) { return session{err: cmd.ErrOrStderr()}.bar("restored seat", seats) }
 }
 
 // backupFiles are those that a command has open.
