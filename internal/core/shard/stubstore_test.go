@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -170,7 +171,22 @@ func BenchmarkStubs(b *testing.B) {
 	}
 	fileStubs(s)
 	snapshot := s.Snapshot()
+	inFile := func(use func(*os.File)) func() {
+		return func() {
+			file, err := os.CreateTemp("", "stubs")
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer os.Remove(file.Name())
+			defer file.Close()
+			use(file)
+		}
+	}
 	for name, work := range map[string]func(){
+		"a streamed restore": inFile(func(f *os.File) {
+			_, _ = RestoreFrom(piecewise.From(bytes.NewReader(snapshot), len(snapshot), 128<<10), f)
+		}),
+		"a snapshot to a file":   inFile(func(f *os.File) { s.StreamSnapshot(func(piece []byte) { _, _ = f.Write(piece) }) }),
 		"an event and a tidying": func() { everyHomeReports(s, 50); fileStubs(s) },
 		"a restore":              func() { _, _ = Restore(snapshot) },
 		"a whole snapshot":       func() { s.Snapshot() },
