@@ -84,6 +84,6 @@ Comparisons wait for calm, so the first after `busy`'s storms came just before s
 
 A shard now streams its state into the hash. For a full one that takes 16 ms and 0.3 MB, where it took 25 ms and 40 MB.
 
-**Still whole:** a snapshot that is saved, sent or restored. Saving takes 40 MB for a moment. To stream it would hold the shard for as long as a slow disk takes, so we left it.
+**Those that were saved, sent or restored stayed whole** [until later](streamed-snapshots.md). Saving took 40 MB for a moment. To stream it would hold the shard for as long as a slow disk takes, so we left it.
 A start reads all of a node's at once: with 240,000 homes and 450 events, nodes peaked at 0.9 to 1.1 GB as they started.
 Since then the stubs' room is made in one step. Restoring a full shard allocates 100 MB and takes 80 to 93 ms, where it was 172 MB and 114 to 125 ms.
