@@ -60,6 +60,9 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 
 // watch tells the books how to find events from a time on, by the envelope and the schedule.
 func (s *State) watch(since unit.UTC) {
+	if runs := s.Meter.Runs; len(runs) > 0 {
+		since = max(since, runs[len(runs)-1].To) // what a live meter has posted is past, whatever the nodes' clocks say
+	}
 	var watches settlement.Watches
 	for _, from := range append([]unit.UTC{since}, s.Config.Schedule.Edges(since, unit.LastUTC)...) {
 		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.AsSold().At(from), from))
