@@ -49,11 +49,12 @@ func (c *Config) ProposalIsFresh(now unit.UTC) bool {
 	return c.Proposal != nil && now.Sub(c.Proposal.Since).Abs() < maxProposalAge
 }
 
-// proposed returns the contract that is due, cut down to what the proposal asks for.
-func (c *Config) proposed(now Now) contract.Contract {
+// proposed returns the contract that is due, cut down to what the proposal asks for, and [Rollout.Kept] under both.
+func (c *Config) proposed(now Now) (least contract.Contract, kept map[string]unit.Watts) {
 	other := Config{Schedule: c.Proposal.Schedule}
 	now.Cluster = cmp.Or(now.Cluster, c.Proposal.Since)
-	return c.Rollout.withinBoth(other.due(now))
+	due := other.due(now)
+	return c.Rollout.withinBoth(due), c.Rollout.watts().Within(due).Shares
 }
 
 // HeldAt is [Config.At], with no more due or ordered than a proposal allows.
@@ -61,8 +62,11 @@ func (c *Config) HeldAt(now Now) *Config {
 	if c = c.At(now); c.Proposal == nil {
 		return c
 	}
-	held, least := *c, c.proposed(now)
-	held.Rollout.Ordered = c.Rollout.begin(least, now.Cluster).Ordered
+	least, kept := c.proposed(now)
+	held, begun := *c, c.Rollout.begin(least, c.Proposal.Since)
+	if held.Rollout.Ordered = begun.Ordered; begun.Turns.Mixed {
+		held.Rollout.Kept, held.Rollout.TurnedAt = kept, begun.TurnedAt
+	}
 	due := &held.Rollout.Due
 	due.Shares, due.Product, due.Products = least.Shares, least.Product, least.Products
 	return &held
@@ -105,10 +109,13 @@ func (s *State) retract(now Now) string {
 	if c.ChangeDue(now) {
 		c.Rollout = c.begin(now, s.Time)
 	}
-	if held := c.proposed(now); !held.SameProducts(c.Rollout.Due) { // shards have turned, so to turn back is a change
+	if held, kept := c.proposed(now); !held.SameProducts(c.Rollout.Due) { // shards have turned, so to turn back is a change
 		revision := c.Rollout.Revision
 		c.Rollout = c.beginAfter([]contract.Contract{held}, c.Rollout.Due, s.Time)
 		c.Rollout.Revision, c.Rollout.Lead = revision, now.lead()
+		if c.Rollout.Turns.Mixed {
+			c.Rollout.Kept = kept
+		}
 	}
 	c.Rollout.Revision++
 	c.Proposal, s.Config = nil, c

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -75,6 +76,15 @@ func (r Rollout) former(region string) (forms []form) {
 	return forms
 }
 
+// watts returns a contract whose shares bound what each region may plan for, in all products together.
+func (r Rollout) watts() contract.Contract {
+	shares := maps.Clone(r.Ordered.Shares)
+	for region, share := range shares {
+		shares[region] = max(share, r.Kept[region])
+	}
+	return contract.Contract{Shares: shares}
+}
+
 // turning cuts the shares of the regions that turn to a product, to what the due contract has room for
 // while every region may still hold all that it has had of it.
 func (r Rollout) turning(shares map[string]unit.Watts, due contract.Contract) map[string]unit.Watts {
@@ -118,17 +128,22 @@ func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
 	if !r.Turns.Mixed {
 		return nil
 	}
-	taken := make(map[form]unit.Watts)
+	taken, left := make(map[form]unit.Watts), make(map[form]unit.Watts)
 	for i, id := range c.Topology.Shards() {
 		if s := &summaries[i]; c.isCurrent(s) {
 			region, _ := c.Topology.RegionOf(id)
 			taken[formOf(r.Ordered.ProductOf(region.Name))] += s.OwnExcess
 			for _, f := range r.former(region.Name) {
-				taken[f] += s.Leftovers
+				left[f] += s.Leftovers
 			}
 		}
 	}
 	due, ordered, most := byForm(r.Due), byForm(r.Ordered), make(map[string]unit.Watts)
+	// While anything is left of the previous contract, a product may keep to the larger of its two curves (promise 5).
+	previous := byForm(*cmp.Or(r.Previous, &r.Due))
+	for f, watts := range left {
+		taken[f] += max(0, watts-max(0, previous[f]-due[f]))
+	}
 	for region, share := range r.Due.Shares {
 		f := formOf(r.Due.ProductOf(region))
 		wanted := due[f] - ordered[f]

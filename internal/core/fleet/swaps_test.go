@@ -75,3 +75,30 @@ func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
 		check("after one step", c.then)
 	}
 }
+
+// The north has 1,000 W of static and the coast 800 W of droop, and they swap. While any of the north's static is left,
+// the fleet may have 1,000 W of it.
+func TestASwapKeepsEachRegionsWattsAndEachProductWithinItsLargerCurve(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Amend: soldApart(contract.Static, 1000, contract.Droop, 800)})
+	g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	check := func(stage string, shares [3]unit.Watts) {
+		for i, watts := range []unit.Watts{500, 500, 800} {
+			if a := g.Config.AssignmentAt(shard.ID(i+1), Now{Cluster: g.Time}); a.Share != shares[i] || a.Share+a.Kept != watts {
+				t.Errorf("%s shard %d has %d W and keeps %d W more, want %d W of %d W", stage, i+1, a.Share, a.Kept, shares[i], watts)
+			}
+		}
+	}
+	next := soldApart(contract.Droop, 1000, contract.Static, 800)
+	g.must(Command{Propose: next})
+	check("once it is proposed", [3]unit.Watts{100, 100, 800})
+	g.must(Command{Amend: next})
+	check("once it is sold", [3]unit.Watts{100, 100, 0})
+	held := []shard.Summary{{Leftovers: 450, Excess: 400}, {Leftovers: 450, Excess: 400}, {Leftovers: 750, Excess: 800}}
+	for i := range held {
+		held[i].Shard = shard.ID(i + 1)
+		held[i].Assignment = g.Config.Assignment(held[i].Shard)
+	}
+	g.must(Command{Advance: g.Config.NextStep(held)})
+	check("after one step", [3]unit.Watts{125, 125, 100})
+}

@@ -3,16 +3,51 @@ package planner
 import (
 	"prearm/internal/core/ledger"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
-// Turn returns as much of a device's share as there is room for in the present product. Unlike [Decide] it cuts none
-// for being over the target, which is low only while another region holds the rest of that product.
-func Turn(a *ledger.Account, others *ledger.Totals, b Budget) plan.Curve {
-	b.headroom = others.Headroom + a.Headroom(a.Offer)
-	d := decision{a: a, others: others, Budget: b}
-	want := a.Gives(a.Held.Curve).Watts
-	if a.Switched && want > 0 {
-		want = a.Offer
+// swapAim is the percentage of its target that a shard plans for, while it waits for room in its new product.
+// The rest of the ceiling is the room by which regions pass their products to each other. See journal/swapping-products.md.
+const swapAim = 99
+
+// Turn is [Decide] for a device whose plan is of an earlier product, and may be renewed. The device keeps that
+// until it can be spared, or there is room for it in the present product.
+func Turn(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
+	d := newDecision(a, others, b, lot, now)
+	if a.Frozen || a.Holding.Watts > 0 || a.Deaf() { // to turn it would take room in one product, and free none in the other
+		if d.overfull() {
+			return plan.Curve{}, false
+		}
+		return a.Gives(a.Held.Curve), a.Deaf()
 	}
-	return d.fit(want)
+	earlier := others.Planned.Total - others.ByShape[b.Product.Shape].Total
+	needed := min(d.keep.Watts, d.swapGap(), b.MostEarlier-earlier)
+	if c, recall = Decide(a, others, b, lot, now); c.Watts >= needed {
+		return c, recall
+	}
+	if !a.Switched {
+		return d.keep.WithWatts(needed), false
+	}
+	return evened(d.keep, others.Beside(d.keep)), false
+}
+
+// evened moves a step down until the staircase that it joins is nowhere steeper than as a whole. Steps leave at
+// any level, and the steepest part decides how little of the line another region can have.
+func evened(c plan.Curve, others *ledger.Sum) plan.Curve {
+	if c.Level > 0 {
+		c.Level = max(c.Level, firstUnder(others, c.Watts, others.Total-others.Line+c.Watts))
+	}
+	return c
+}
+
+func (d *decision) swapGap() unit.Watts { return d.Target.Percent(swapAim) - d.others.Planned.Total }
+
+// swapping limits a raise to what a shard that is between products plans for.
+func (d *decision) swapping(want unit.Watts) unit.Watts {
+	switch most := max(d.keep.Watts, d.swapGap()); {
+	case d.Kept == 0, d.a.Switched && most > d.keep.Watts:
+		return want
+	default:
+		return min(want, most)
+	}
 }

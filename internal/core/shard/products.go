@@ -53,19 +53,6 @@ func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
 	}
 }
 
-// swapFloor is the percentage of its last share that a shard keeps planned, while it waits for room in its new product.
-// The rest of the ceiling is the room by which regions pass their products to each other. See journal/swapping-products.md.
-const swapFloor = 98
-
-// awaitsSwap reports whether a home holds a share while its shard is between products, and waits for other regions to let go of
-// the new one. It ends with half of the plan's lease left, so that the change is over in time, and does not apply in a dip or a storm.
-func (s *Shard) awaitsSwap(a *ledger.Account) bool {
-	o, q := &s.assignment, &s.request
-	return o.Mixed && o.Awaiting && o.Share < s.loans.earlierShare && !s.learning() &&
-		a.Held.Curve.Watts > 0 && (!o.Terms.Product.Has(a.Held.Curve) || s.leftovers() > 0) && q.Left > o.Terms.Lease/2 &&
-		!q.Frozen && len(q.Reports) == 0 && a.Holding.Watts == 0
-}
-
 // sharesBand reports whether a device that says that the grid is calm would have seen any dip that other homes did.
 func (s *Shard) sharesBand(q *checkin.Request) bool {
 	return !s.assignment.Widening.MovesBand || !s.lacksWidening(q)
