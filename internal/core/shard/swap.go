@@ -14,8 +14,12 @@ import (
 // A region gains a product only as others let go of it. Meanwhile its homes' plans of the earlier product are
 // renewed, which takes no room that they did not have. See journal/swapping-products.md.
 
-// swapMargin is how long before the end of a change's one lease the last such plan ends.
-const swapMargin = time.Second
+const (
+	// swapMargin is how long before the end of a change's one lease the last such plan ends.
+	swapMargin = time.Second
+	// leastKeptLease is the shortest lease of such a plan. It outlasts the loss of a leader.
+	leastKeptLease = 6 * time.Second
+)
 
 // A swap is the shard's last change of product.
 type swap struct {
@@ -68,7 +72,7 @@ func (s *Shard) keepsEarlier(c plan.Curve) bool {
 // renewableFor returns how much longer plans of the earlier product are renewed. That stops while their homes
 // still have time to ask for the next.
 func (s *Shard) renewableFor() time.Duration {
-	return s.swapLeft() - max(s.assignment.Terms.Lease/10, contract.MinLease/2)
+	return s.swapLeft() - max(s.assignment.Terms.Lease/10, leastKeptLease)
 }
 
 // mayKeep reports whether a home holds such a plan.
