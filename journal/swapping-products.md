@@ -1,6 +1,6 @@
 # Swapping products
 
-**Today,** where regions sell different products, a region gains a product only as fast as the others let go of it. [`swaps.go`](../internal/core/fleet/swaps.go) has the rule.
+**Today,** where regions sell different products, a region gains a product only as fast as the others let go of it. [`swaps.go`](../internal/core/fleet/swaps.go) has the rule. Meanwhile its homes' old plans [are renewed](#renewing-the-earlier-product).
 
 ## The problem
 
@@ -45,3 +45,42 @@ A second reader saw 54% as static and droop were swapped. These are the least th
 Waiting alone only put the dip off. The planner saw a shard far over its small target, so it turned homes at a fraction of their shares, and in the third row cut them again at their next check-in.
 It does nothing for [a swap in a dip](bugs/C291-a-swap-in-a-dip-loses-the-reserve.md), which we then learnt that the reader's was.
 The swap takes 23 s in place of 12. Homes stop waiting with half a lease left, so that the change ends in time, and the run that fell to 84% had reached that. The old plans are another product than the one sold, so that is a reserve for the grid, and not for the buyer.
+
+## Renewing the earlier product
+
+That design is gone. It did nothing in a storm, filled no gap while the swap lasted, and gave up after half a lease.
+
+Granting the old curve again with only the rest of its lease would not have been enough. Leases are cut to end 30 to 40 s after a block begins, and loads take 45 s to return. We did not build it.
+But promise 5 allows a true renewal: it takes no room that the home did not have, and other regions are given only what a summary shows to be free. Only time limits it.
+
+1. The rollout keeps two figures for a region: the watts that it would be ordered if only watts counted, and the part of them that may be of its new product. The difference is `Kept`. Loans and takeovers see only the second figure, as they did.
+2. The shard plans for 99% of the first. A home at rest turns when there is room, and is otherwise renewed. One whose load is off is always renewed, since turning it would free nothing.
+3. No such plan outlasts the change's one lease. The shard counts that by its own age, which no clock can put back.
+4. While anything is left of the previous contract, a product may fill the larger of its two curves, as promise 5 says. So unequal shares have their difference to pass products by.
+
+The least that a region could deliver, in virtual time with a lease of 60 s, one run for each start:
+
+| | `upkeep`'s scenario: 1 MW of droop and 0.8 MW of static | 300 kW each, in calm, 4 starts | the same around a dip, 4 starts |
+|---|---|---|---|
+| before | 37%, as processes | 86%, in one | |
+| rules 1 to 4 | 96.3% in one of 16 starts, and 97.9% or more in the rest | 65, 85, 90, 99% | 61, 61, 84, 98% |
+| **and the three below** | 98.0% or more in 4 starts, with that one | 98, 98, 99, 99% | 95, 98, 98, 98% |
+
+The three were measured only together, and each came from a trace.
+
+- **Renewed steps move down the staircase.** Batteries turned first, and loads left at any level. What remained was 212 kW, but as steep in one place as 244 kW. That took all the room, and the swap stood still for 40 s.
+- **The end is a ramp.** When renewals stopped, all homes that were left gave up their plans within 2 s, far more than the swap needed. So what may be renewed falls to nothing over 10 s.
+- **The last renewal is for 6 s,** not 10. In the start that fell to 96.3%, the other region's last loads were still off. The price is that an outage of over 5 s just then ends those homes' leases.
+
+Our first version left a region at 1% when the swap was a change of the standing contract. Its proposal turns one region early, to a share of zero, and we had taken `Kept` from that share.
+
+**The price.** Homes that wait check in three times as often. A shallow dip in a swap gets less from the old staircase.
+
+**What is left** is [C22](bugs/C22-growth-waits-for-responses.md). After one lease a region may hold neither its old product, nor what the other's responses hold of the new.
+With five dips 39 s apart, so that some load never comes back, `upkeep`'s south fell to between 75% and 83% in four starts. Turning homes whose load is off, where room is plentiful, should lessen that, and was not tried.
+We drew 24 harsher swaps, of small regions with cuts, up to three dips, timed products and mostly shorter leases. The checker found no shortfall that it does not allow for in 10 of them, and before in 2.
+
+A shard of a region that takes no part no longer holds a swap up. Without the fleet group the regions keep their old products for one lease.
+
+**A false alarm.** Two of those 24 break `overshoot`, before this change and after. A battery that still gives its static response meets a second dip, below 49.5 Hz, with a line of the same watts.
+The device ends the old response, and its setpoint does not change. The checker looks for that only at a change of setpoint, so it goes on counting the static one.

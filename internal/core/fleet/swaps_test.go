@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 
+	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -80,8 +82,8 @@ func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
 // the fleet may have 1,000 W of it.
 func TestASwapKeepsEachRegionsWattsAndEachProductWithinItsLargerCurve(t *testing.T) {
 	g := founded(t)
-	g.must(Command{Amend: soldApart(contract.Static, 1000, contract.Droop, 800)})
-	g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	g.must(Command{Change: &Amend{Schedule: *soldApart(contract.Static, 1000, contract.Droop, 800)}})
+	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
 	check := func(stage string, shares [3]unit.Watts) {
 		for i, watts := range []unit.Watts{500, 500, 800} {
 			if a := g.Config.AssignmentAt(shard.ID(i+1), Now{Cluster: g.Time}); a.Share != shares[i] || a.Share+a.Kept != watts {
@@ -90,15 +92,41 @@ func TestASwapKeepsEachRegionsWattsAndEachProductWithinItsLargerCurve(t *testing
 		}
 	}
 	next := soldApart(contract.Droop, 1000, contract.Static, 800)
-	g.must(Command{Propose: next})
+	g.must(Command{Change: &Propose{Schedule: *next}})
 	check("once it is proposed", [3]unit.Watts{100, 100, 800})
-	g.must(Command{Amend: next})
+	g.must(Command{Change: &Amend{Schedule: *next}})
 	check("once it is sold", [3]unit.Watts{100, 100, 0})
 	held := []shard.Summary{{Leftovers: 450, Excess: 400}, {Leftovers: 450, Excess: 400}, {Leftovers: 750, Excess: 800}}
 	for i := range held {
 		held[i].Shard = shard.ID(i + 1)
 		held[i].Assignment = g.Config.Assignment(held[i].Shard)
 	}
-	g.must(Command{Advance: g.Config.NextStep(held)})
+	g.must(Command{Change: g.Config.NextStep(held)})
 	check("after one step", [3]unit.Watts{125, 125, 100})
+}
+
+func TestASwapGoesOnButDoesNotFinishWithoutARegionThatTakesNoPart(t *testing.T) {
+	g := founded(t)
+	c := *g.Config
+	c.Topology.Regions = append(slices.Clone(c.Topology.Regions), topology.Region{Name: "hills", Shards: []shard.ID{4}})
+	withHills := func(north, coast contract.Product) contract.Contract {
+		sold := soldApart(north, 1000, coast, 1000).Standing
+		sold.Shares["hills"] = 1000
+		return sold.WithProducts(func(region string) contract.Product {
+			return map[string]contract.Product{"north": north, "coast": coast, "hills": contract.Static}[region]
+		})
+	}
+	old := withHills(contract.Static, contract.Droop)
+	c.Rollout = Rollout{Revision: 1, Due: old, Ordered: old, Limit: old.Shares}.begin(withHills(contract.Droop, contract.Static), g.Time)
+	summaries := make([]shard.Summary, 4)
+	for i := range 3 {
+		summaries[i] = shard.Summary{Shard: shard.ID(i + 1), Assignment: c.Assignment(shard.ID(i + 1)), Shrunk: true}
+	}
+	step := c.NextStep(summaries)
+	if step == nil || step.Shrunk != 0 {
+		t.Fatalf("the next step is %+v, want a growth", step)
+	}
+	if grown, _ := c.Rollout.grow(step); grown.Ordered.Total() != 3000 {
+		t.Errorf("it orders %v", grown.Ordered.Shares)
+	}
 }
