@@ -85,6 +85,8 @@ A third try, at 97fa2940, asked for 24 paths five times each at a million homes.
 That is one run, and it times the API's answers one at a time, not a browser's drawing. This cluster was minutes old too, so its month was nearly empty: with [450 events and 240,000 homes](months-end.md) that page took 0.06 to 0.11 s. We did not trace why the searches were so much faster than in the first try.
 
 We looked at the pages with 240,000 homes while a region of 36,000 was cut off, and at the overview with three nodes dead. That found [telemetry which passed for valid](telemetry.md#a-region-that-is-cut-off).
+At 4bc3887d both browser tests passed with 240,000 homes, and gave the manual's pictures. We then tripped a generator while a region was cut off, and looked at the pages that had been left out: the event, the list of events, the history, the regions and the books.
+The cut-off region's 2,000 records showed as missing, and its telemetry as unknown. Nothing needed mending.
 
 ## When its node dies
 The page calls another node from the same origin, so that it keeps its token and its plots. Nodes allow that only to each other's origins. Allowing any origin, as a draft did, is safe only as long as no browser holds a client certificate.
