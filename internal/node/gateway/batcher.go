@@ -99,7 +99,10 @@ func (w *worker) answerPage(p *page, answers shard.Answers, forwarded unit.Insta
 	var outcomes tally
 	now := w.gateway.cfg.Clock.Now()
 	answers = w.match(p, answers, now)
-	for _, a := range w.answers {
+	for i, a := range w.answers {
+		if ahead := i + keysAhead; ahead < len(w.answers) {
+			keyMemory.Fetch(&w.answers[ahead].to.key)
+		}
 		switch a.outcome {
 		case Answered:
 			a.took = now.Sub(forwarded)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/prefetch"
 	"prearm/protocol/checkin"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
@@ -15,6 +16,11 @@ import (
 // gone quiet. A device mostly returns to the same gateway, so a storm finds its keys ready.
 // In time it visits all five, so only the one that it should prefer keeps the key.
 const keyTimeout = 2 * time.Minute
+
+// A device's key is never in the processor's cache when it is needed. So it is asked for keysAhead requests before that.
+const keysAhead = 3
+
+var keyMemory = prefetch.ReferentsOf[seal.Key]()
 
 const blockSize = 256
 

@@ -125,6 +125,9 @@ func (w *worker) take(arrivals []arrival, now unit.Instant) {
 	w.lookUp(arrivals)
 	w.bodies = w.bodies[:0]
 	for i := range arrivals {
+		if ahead := i + keysAhead; ahead < len(arrivals) {
+			keyMemory.Fetch(&arrivals[ahead].key)
+		}
 		if a := &arrivals[i]; a.outcome == pending {
 			a.outcome = w.open(a)
 		}

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(from unsafe.Pointer, size uintptr)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func Memory(from unsafe.Pointer, size uintptr)
+TEXT ·Memory(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ size+8(FP), CX
 line:
