@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/plgd-dev/go-coap/v3/message"
@@ -18,7 +17,8 @@ const HomeProtocol = "prearm-home"
 
 const path = "c"
 
-var postOptions = message.Options{{ID: message.URIPath, Value: []byte(path)}}
+// postOptions is the one option of a request: Uri-Path, which is number 11, with a length of 1.
+const postOptions = "\xb1" + path
 
 var scratch = sync.Pool{New: func() any { return new([8]message.Option) }}
 
@@ -32,12 +32,12 @@ type Exchange struct {
 
 // AppendPost appends a confirmable POST of a sealed request.
 func AppendPost(b []byte, x Exchange, sealed []byte) []byte {
-	return appendCoAP(b, x, message.Message{Type: message.Confirmable, Code: codes.POST, Options: postOptions, Payload: sealed})
+	return appendCoAP(b, x, message.Confirmable, codes.POST, postOptions, sealed)
 }
 
 // AppendAck appends the acknowledgement that carries a sealed reply.
 func AppendAck(b []byte, x Exchange, sealed []byte) []byte {
-	return appendCoAP(b, x, message.Message{Type: message.Acknowledgement, Code: codes.Changed, Payload: sealed})
+	return appendCoAP(b, x, message.Acknowledgement, codes.Changed, "", sealed)
 }
 
 // ParsePost returns the sealed request in a packet. It points into the packet.
@@ -50,13 +50,15 @@ func ParseAck(packet []byte) (Exchange, []byte, error) {
 	return parseCoAP(packet, message.Acknowledgement, codes.Changed, "")
 }
 
-func appendCoAP(b []byte, x Exchange, m message.Message) []byte {
-	m.MessageID = int32(x.MessageID)
-	m.Token = x.Token[:x.TokenSize]
-	size := must(coder.DefaultCoder.Size(m))
-	b = slices.Grow(b, size)
-	written := must(coder.DefaultCoder.Encode(m, b[len(b):len(b)+size]))
-	return b[:len(b)+written]
+// appendCoAP writes the message itself, since the library's encoder takes as long as sealing does.
+func appendCoAP(b []byte, x Exchange, kind message.Type, code codes.Code, options string, payload []byte) []byte {
+	const version, payloadMarker = 1, 0xff
+	b = append(b, version<<6|byte(kind)<<4|x.TokenSize, byte(code), byte(x.MessageID>>8), byte(x.MessageID))
+	b = append(append(b, x.Token[:x.TokenSize]...), options...)
+	if len(payload) == 0 {
+		return b
+	}
+	return append(append(b, payloadMarker), payload...)
 }
 
 func parseCoAP(packet []byte, kind message.Type, code codes.Code, wantPath string) (Exchange, []byte, error) {
