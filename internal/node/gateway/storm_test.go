@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"prearm/internal/node/gateway"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
+	"prearm/protocol/seal"
 	"prearm/protocol/unit"
 )
 
@@ -82,6 +84,48 @@ func TestALateGatewayLeavesAResendToTheGatewayAskedFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The key here is wrong, so the resend would count as forged if it were opened.
+func TestALateGatewayDoesNotOpenAResentReport(t *testing.T) {
+	withGateway(t, func(p *bench) {
+		p.commit.Store(int64(time.Second))
+		p.send(sealed(home, report(1)), there)
+		time.Sleep(storm.MinResendDelay)
+		r := sealedFor(wellNode, home, report(2))
+		r.body, r.key = make([]byte, 200), seal.Expand([32]byte{1})
+		p.send(r.again(), there)
+		time.Sleep(3 * time.Second)
+		if got := p.Stats(); got[gateway.Deferred] != 1 || got[gateway.Forged] != 0 {
+			t.Errorf("%d requests were deferred and %d found forged", got[gateway.Deferred], got[gateway.Forged])
+		}
+	})
+}
+
+func TestTheLongestRenewalIsNotTakenForAReport(t *testing.T) {
+	rules, err := plan.NewRules(49_700, 49_300, 49_900, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const most = checkin.MaxWatts
+	curve := plan.Curve{Watts: most, Rules: rules}
+	longest := checkin.Request{
+		Number: checkin.NewNumber(1<<31, 1<<31), Nonce: 1, Offer: most, Version: checkin.MaxVersion - 1, Curve: curve, Holding: curve,
+		Left: 1000 * time.Hour, Calm: time.Hour, HeldFor: time.Hour, Horizon: checkin.MaxHorizon,
+		Fallback:  checkin.FallbackState{Limit: most, Held: most},
+		Status:    checkin.Status{Reason: checkin.Idle, Program: strings.Repeat("p", 64)},
+		Telemetry: checkin.Telemetry{Given: true, Widened: checkin.MaxTime, Test: checkin.MaxTime, Draw: most, Delivered: most, Side: plan.High},
+	}
+	withGateway(t, func(p *bench) {
+		p.commit.Store(int64(time.Second))
+		p.send(sealed(home, report(1)), there)
+		time.Sleep(storm.MinResendDelay)
+		p.send(sealedFor(wellNode, home, longest).again(), there)
+		time.Sleep(3 * time.Second)
+		if got := p.Stats(); got[gateway.Deferred] != 0 || got[gateway.Answered] != 2 {
+			t.Errorf("%d requests were deferred and %d answered", got[gateway.Deferred], got[gateway.Answered])
+		}
+	})
 }
 
 // One home's reports can keep a gateway late for good, if its shard is far away (N260).

@@ -7,12 +7,14 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
-	"prearm/internal/core/storm"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
 )
+
+// longestRenewal is more bytes than any sealed request has, unless it carries a report.
+const longestRenewal = 240
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -122,7 +124,8 @@ func (w *worker) take(arrivals []arrival, now unit.Instant) {
 		a.outcome = w.parse(a, now)
 		a.shard = routes.ShardOf(a.sender.Device)
 	}
-	w.lookUp(arrivals)
+	w.begin()
+	w.lookUp(arrivals, now)
 	w.bodies = w.bodies[:0]
 	for i := range arrivals {
 		if ahead := i + keysAhead; ahead < len(arrivals) {
@@ -164,27 +167,32 @@ func (w *worker) parse(a *arrival, now unit.Instant) Outcome {
 }
 
 // lookUp finds the arrivals' cached keys. No seal has been checked yet, so it changes no device's entry.
-func (w *worker) lookUp(arrivals []arrival) {
+// It also defers the resent reports that it can, since each would first need its key derived, and that when the node is busiest.
+func (w *worker) lookUp(arrivals []arrival, now unit.Instant) {
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
 	w.gateway.cache.locate(arrivals)
 	for i := range arrivals {
-		if a := &arrivals[i]; a.outcome == pending {
+		switch a := &arrivals[i]; {
+		case a.outcome != pending:
+		case a.size > longestRenewal && w.defers(a, true, now):
+			a.outcome = Deferred
+		default:
 			a.key = w.gateway.cache.key(&a.request)
 		}
 	}
 }
 
-// defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
+// defers reports whether a resend is left to the gateway that was asked first. The caller holds the gateway's lock.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
 // Nor is a renewal: few of its resends go back to the first gateway, and its lease runs down meanwhile.
-func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, now unit.Instant) bool {
-	l := g.batchers[a.shard]
-	if a.iv.Attempt() == 0 || l == nil || a.web != nil || a.renewing || !node.Defers(a.iv.Attempt(), l.longestWait(now, a.reporting)) {
+func (w *worker) defers(a *arrival, reporting bool, now unit.Instant) bool {
+	l := w.gateway.batchers[a.shard]
+	if a.iv.Attempt() == 0 || l == nil || a.web != nil || a.renewing || !w.node.Defers(a.iv.Attempt(), l.longestWait(now, reporting)) {
 		return false
 	}
-	return slices.ContainsFunc(peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
+	return slices.ContainsFunc(w.peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
 }
 
 // open checks a request's seal, and reads its body.
@@ -219,7 +227,6 @@ func (w *worker) open(a *arrival) Outcome {
 	a.reporting = len(q.Reports) > 0
 	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
 	if uncached || a.renewing {
-		w.begin()
 		a.visitor = w.elsewhere(a.sender.Device) != checkin.Gateways{}
 	}
 	return pending
@@ -227,7 +234,6 @@ func (w *worker) open(a *arrival) Outcome {
 
 // admit queues the requests that the shard has to see.
 func (w *worker) admit(arrivals []arrival, now unit.Instant) {
-	peers, node := w.gateway.cfg.Peers(), w.gateway.describe()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
@@ -236,7 +242,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 		if a.outcome != pending {
 			continue
 		}
-		if w.gateway.defers(a, node, peers, now) {
+		if w.defers(a, a.reporting, now) {
 			a.outcome = Deferred
 			continue
 		}
@@ -251,12 +257,12 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
 			a.reply = v.restart(&a.request)
-		case a.outcome == underway && !w.gateway.batcher(a.shard).add(&a.request, a.body, now, &node):
+		case a.outcome == underway && !w.gateway.batcher(a.shard).add(&a.request, a.body, now, &w.node):
 			v.land(&a.request)
 			a.outcome = Overflow
 		}
 	}
-	w.gateway.linkClear.Store(int64(node.LinkClear(unit.Instant(w.gateway.linkClear.Load()), len(arrivals), now)))
+	w.gateway.linkClear.Store(int64(w.node.LinkClear(unit.Instant(w.gateway.linkClear.Load()), len(arrivals), now)))
 }
 
 // answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.
