@@ -58,6 +58,9 @@ type worker struct {
 	replier
 	keys    *Keys
 	keyring *seal.Keyring // of those keys
+	// derived is the last key that came from the keyring, or zero.
+	derived    seal.Key
+	derivedFor seal.Sender
 
 	// Scratch.
 	arrivals []arrival
@@ -116,7 +119,7 @@ func (w *worker) takePackets(d *delivery) {
 func (w *worker) take(arrivals []arrival, now unit.Instant) {
 	if keys := w.gateway.cfg.Keys(); keys != w.keys {
 		w.keys = keys
-		w.keyring = seal.NewKeyring(keys.Secrets...)
+		w.keyring, w.derived = seal.NewKeyring(keys.Secrets...), seal.Key{}
 	}
 	routes := w.gateway.cfg.Topology().Routes
 	for i := range arrivals {
@@ -199,12 +202,10 @@ func (w *worker) defers(a *arrival, reporting bool, now unit.Instant) bool {
 func (w *worker) open(a *arrival) Outcome {
 	uncached := a.key == seal.Key{}
 	if uncached {
-		key, known := w.keyring.Key(a.sender)
-		if !known {
+		if a.key = w.derive(a.sender); a.key == (seal.Key{}) {
 			w.gateway.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
 			return Expired
 		}
-		a.key = seal.Expand(key)
 	}
 	bodies, err := a.parsed.Open(w.bodies, a.key)
 	if err != nil {
@@ -230,6 +231,18 @@ func (w *worker) open(a *arrival) Outcome {
 		a.visitor = w.elsewhere(a.sender.Device) != checkin.Gateways{}
 	}
 	return pending
+}
+
+// derive returns a sender's key, or zero if its epoch is unknown. Copies of a packet mostly come together, and share the work.
+func (w *worker) derive(sender seal.Sender) seal.Key {
+	if w.derivedFor != sender || w.derived == (seal.Key{}) {
+		key, known := w.keyring.Key(sender)
+		if !known {
+			return seal.Key{}
+		}
+		w.derived, w.derivedFor = seal.Expand(key), sender
+	}
+	return w.derived
 }
 
 // admit queues the requests that the shard has to see.
