@@ -18,7 +18,7 @@ import (
 // That is an X25519 key, so the signature is XEdDSA's: https://signal.org/docs/specifications/xeddsa/.
 
 func signedMessage(id checkin.DeviceID, body []byte) []byte {
-	return append(wire.Fixed([]byte("prearm reports"), id), body...)
+	return append(wire.Fixed(append(make([]byte, 0, 256), "prearm reports"...), id), body...)
 }
 
 // Sign adds the device's signature to an encoded request, whose memory it may reuse.
@@ -55,7 +55,7 @@ func (p *pen) fill(k DeviceKey, news ...[]byte) {
 	}
 	var random [64]byte
 	rand.Read(random[:])
-	p.nonce.Set(hashToScalar([]byte{0xfe}, bytes.Repeat([]byte{0xff}, 31), p.private.Bytes(), bytes.Join(news, nil), random[:]))
+	p.nonce = hashToScalar([]byte{0xfe}, bytes.Repeat([]byte{0xff}, 31), p.private.Bytes(), bytes.Join(news, nil), random[:])
 	p.commitment = [32]byte(new(edwards25519.Point).ScalarBaseMult(&p.nonce).Bytes())
 	p.filled = true
 }
@@ -63,14 +63,18 @@ func (p *pen) fill(k DeviceKey, news ...[]byte) {
 func (p *pen) sign(k DeviceKey, id checkin.DeviceID, body []byte) []byte {
 	message := signedMessage(id, body)
 	p.fill(k, message)
-	s := edwards25519.NewScalar().MultiplyAdd(hashToScalar(p.commitment[:], p.public[:], message), &p.private, &p.nonce)
+	s := hashToScalar(p.commitment[:], p.public[:], message)
+	s.MultiplyAdd(&s, &p.private, &p.nonce)
 	p.nonce, p.filled = edwards25519.Scalar{}, false
-	return checkin.WithSignature(body, append(p.commitment[:], s.Bytes()...))
+	return checkin.WithSignature(body, append(append(make([]byte, 0, ed25519.SignatureSize), p.commitment[:]...), s.Bytes()...))
 }
 
-func hashToScalar(parts ...[]byte) *edwards25519.Scalar {
-	sum := sha512.Sum512(bytes.Join(parts, nil))
-	s, _ := edwards25519.NewScalar().SetUniformBytes(sum[:]) // it has 64 bytes
+func hashToScalar(parts ...[]byte) (s edwards25519.Scalar) {
+	hash := sha512.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	_, _ = s.SetUniformBytes(hash.Sum(make([]byte, 0, sha512.Size))) // it has 64 bytes
 	return s
 }
 
