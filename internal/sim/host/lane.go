@@ -38,7 +38,7 @@ const (
 	laneJoining, hostJoining, lateJoining = 500, 4000, 32
 	joiningLag                            = 200 * time.Millisecond
 
-	usualDatagram = 144
+	usualDatagram = 320
 )
 
 // A lane is one goroutine's devices. It needs no timers: every device is

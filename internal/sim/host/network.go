@@ -15,13 +15,20 @@ type network struct {
 	sigma  float64 // the standard deviation of the logarithm of a round trip
 	random *rand.Rand
 
-	flights []flight // a heap, soonest first
-	limit   int
-	spare   [][]byte
+	// landings is a heap, soonest first. It is kept apart from the flights, so that it stays in the processor's cache.
+	landings []landing
+	flights  []flight
+	spare    []int32 // the flights that have landed
+	limit    int
 
 	// Under Config.PacketRate, the lane may send one datagram every gap, and the next at free.
 	gap  time.Duration
 	free history.Time
+}
+
+type landing struct {
+	at     history.Time
+	flight int32
 }
 
 // A flight is a datagram on its way, in either direction.
@@ -55,46 +62,54 @@ func (n *network) turn(now history.Time) history.Time {
 
 // launch copies a datagram into the network, unless that is full.
 func (n *network) launch(f flight) bool {
-	if len(n.flights) >= n.limit {
+	if len(n.landings) >= n.limit {
 		return false
 	}
-	var buffer []byte
+	added := landing{at: f.lands, flight: int32(len(n.flights))}
 	if last := len(n.spare) - 1; last >= 0 {
-		buffer = n.spare[last]
-		n.spare = n.spare[:last]
+		added.flight, n.spare = n.spare[last], n.spare[:last]
 	} else {
-		buffer = make([]byte, 0, usualDatagram)
+		n.flights = append(n.flights, flight{data: make([]byte, 0, usualDatagram)})
 	}
-	f.data = append(buffer, f.data...)
+	f.data = append(n.flights[added.flight].data[:0], f.data...)
+	n.flights[added.flight] = f
 
 	// container/heap would allocate for every datagram.
-	i := len(n.flights)
-	n.flights = append(n.flights, f)
-	for parent := (i - 1) / 2; i > 0 && f.lands < n.flights[parent].lands; i, parent = parent, (parent-1)/2 {
-		n.flights[i] = n.flights[parent]
+	i := len(n.landings)
+	n.landings = append(n.landings, added)
+	for parent := (i - 1) / 2; i > 0 && added.at < n.landings[parent].at; i, parent = parent, (parent-1)/2 {
+		n.landings[i] = n.landings[parent]
 	}
-	n.flights[i] = f
+	n.landings[i] = added
 	return true
 }
 
 // land removes and returns a flight that is due. Its data is valid until the next launch.
 func (n *network) land(now history.Time) (flight, bool) {
-	if len(n.flights) == 0 || n.flights[0].lands > now {
+	if n.next(now) == nil {
 		return flight{}, false
 	}
-	size := len(n.flights) - 1
-	first, last, i := n.flights[0], n.flights[size], 0
+	size := len(n.landings) - 1
+	first, last, i := n.landings[0], n.landings[size], 0
 	for child := 1; child < size; i, child = child, 2*child+1 {
-		if child+1 < size && n.flights[child+1].lands < n.flights[child].lands {
+		if child+1 < size && n.landings[child+1].at < n.landings[child].at {
 			child++
 		}
-		if last.lands <= n.flights[child].lands {
+		if last.at <= n.landings[child].at {
 			break
 		}
-		n.flights[i] = n.flights[child]
+		n.landings[i] = n.landings[child]
 	}
-	n.flights[i] = last
-	n.flights = n.flights[:size]
-	n.spare = append(n.spare, first.data[:0])
-	return first, true
+	n.landings[i] = last
+	n.landings = n.landings[:size]
+	n.spare = append(n.spare, first.flight)
+	return n.flights[first.flight], true
+}
+
+// next returns the flight that land would, or nil.
+func (n *network) next(now history.Time) *flight {
+	if len(n.landings) == 0 || n.landings[0].at > now {
+		return nil
+	}
+	return &n.flights[n.landings[0].flight]
 }

@@ -90,6 +90,8 @@ func (l *lane) arriveAll(packets []udp.Packet) {
 	for i, a := range l.arrivals {
 		if l.network.RTT == 0 {
 			warm(i, len(l.arrivals), func(i int) *site { return l.arrivals[i].site })
+		} else if i+4 < len(l.arrivals) {
+			l.arrivals[i+4].site.prefetchLine()
 		}
 		l.arrive(a)
 	}
@@ -123,8 +125,9 @@ func (l *lane) land() int {
 			return n
 		}
 		l.noteQueued(f.lands)
+		l.warmFlight(l.network.next(l.now))
 		if f.inbound {
-			warm(0, 1, func(int) *site { return &l.sites[f.site] })
+			siteReferents.Fetch(&l.sites[f.site])
 			l.deliver(f)
 		} else {
 			l.depart(f)

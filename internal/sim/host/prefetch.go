@@ -60,3 +60,24 @@ func (l *lane) warmReadings(sites []site) {
 
 // prefetchHome asks for all of a site that has nothing to do with packets.
 func (s *site) prefetchHome() { prefetch.Memory(unsafe.Pointer(s), unsafe.Offsetof(s.client)) }
+
+// warmFlight asks for what is needed to land a flight, if there is one.
+func (l *lane) warmFlight(f *flight) {
+	if f == nil {
+		return
+	}
+	prefetch.Memory(unsafe.Pointer(unsafe.SliceData(f.data)), uintptr(len(f.data)))
+	if f.inbound {
+		l.sites[f.site].prefetch()
+	} else {
+		l.sites[f.site].prefetchLine()
+	}
+}
+
+// prefetchLine asks for what the network needs of a site.
+func (s *site) prefetchLine() {
+	for _, field := range [...]unsafe.Pointer{unsafe.Pointer(&s.region), unsafe.Pointer(&s.config.Gateways), unsafe.Pointer(&s.line), unsafe.Pointer(&s.gateway)} {
+		prefetch.Memory(field, prefetch.Line)
+	}
+	prefetch.Memory(unsafe.Pointer(&s.client), 4*prefetch.Line)
+}
