@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"cmp"
 	"slices"
 	"unsafe"
 
@@ -18,6 +17,8 @@ func Trains(c Conn) Conn { return &trains{socket: c.(*socket)} }
 type trains struct {
 	*socket
 	refused bool
+	order   []uint64
+	sorted  []Packet
 	out     call
 	sizes   [maxCall]struct {
 		unix.Cmsghdr
@@ -26,27 +27,42 @@ type trains struct {
 }
 
 func (t *trains) Send(batch []Packet) {
-	if t.refused || len(batch) > maxCall || slices.ContainsFunc(batch, func(p Packet) bool { return !p.Addr.Addr().IsLoopback() }) {
+	if t.refused || slices.ContainsFunc(batch, func(p Packet) bool { return !p.Addr.Addr().IsLoopback() }) {
 		t.socket.Send(batch)
 		return
 	}
-	slices.SortStableFunc(batch, func(a, b Packet) int {
-		return cmp.Or(int(a.Addr.Port())-int(b.Addr.Port()), len(a.Data)-len(b.Data))
-	})
-	t.socket.Send(batch[t.sendSorted(batch):])
+	t.order, t.sorted = t.order[:0], t.sorted[:0]
+	for i, p := range batch { // by port, and then longest first; numbers sort far quicker than packets
+		t.order = append(t.order, uint64(p.Addr.Port())<<48|uint64(^uint16(len(p.Data)))<<32|uint64(i))
+	}
+	slices.Sort(t.order)
+	for _, place := range t.order {
+		t.sorted = append(t.sorted, batch[uint32(place)])
+	}
+	for packets := range slices.Chunk(t.sorted, maxCall) {
+		t.socket.Send(packets[t.sendSorted(packets):])
+	}
+}
+
+// trainLength returns how many datagrams from the front can go as one train. Only its last may be shorter.
+func trainLength(batch []Packet) int {
+	const maxBytes = 60_000
+	head, n := batch[0], 1
+	for n < min(len(batch), maxTrain) && (n+1)*len(head.Data) <= maxBytes && len(batch[n-1].Data) == len(head.Data) &&
+		batch[n].Addr == head.Addr && len(batch[n].Data) > 0 && len(batch[n].Data) <= len(head.Data) {
+		n++
+	}
+	return n
 }
 
 // sendSorted returns how many datagrams it has sent.
 func (t *trains) sendSorted(batch []Packet) (sent int) {
-	const maxBytes = 60_000
 	c, count := &t.out, 0
 	var lengths [maxCall]int
 	for first := 0; first < len(batch); count++ {
-		head, end := batch[first], first
-		for end < len(batch) && (end == first || end-first < maxTrain && (end-first)*len(head.Data) < maxBytes && len(head.Data) > 0 &&
-			batch[end].Addr == head.Addr && len(batch[end].Data) == len(head.Data)) {
-			c.set(end, batch[end].Data, 0)
-			end++
+		head, end := batch[first], first+trainLength(batch[first:])
+		for i := first; i < end; i++ {
+			c.set(i, batch[i].Data, 0)
 		}
 		header, size := &c.headers[count].Msghdr, &t.sizes[count]
 		*header = c.headers[first].Msghdr
