@@ -12,7 +12,7 @@ func TestTrainsArriveAsTheDatagramsThatWereSent(t *testing.T) {
 	sender := udp.Trains(listen(t, ":0"))
 	servers := []udp.Conn{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
 	awaited := []map[string]bool{{}, {}}
-	out := make([]udp.Packet, 128)
+	out := make([]udp.Packet, 200) // more than fit one call
 	for i := range out {
 		to, size := 0, 9 // more than fit one train
 		if i%3 == 0 {
