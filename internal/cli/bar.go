@@ -19,8 +19,12 @@ func (s session) bar(verb string, total int) func(done int) {
 		return func(done int) { tell(done, total) }
 	}
 	const wipe = "\r\x1b[K"
-	began := time.Now()
+	began, drawn := time.Now(), time.Time{}
 	return func(done int) {
+		if done < total && time.Since(drawn) < 100*time.Millisecond {
+			return
+		}
+		drawn = time.Now()
 		if fmt.Fprint(s.err, wipe); 0 < done && done < total {
 			fmt.Fprint(s.err, drawBar(verb, done, total, time.Since(began)))
 		}
