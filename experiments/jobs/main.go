@@ -28,7 +28,7 @@ var (
 	regions  = flag.Int("regions", 5, "how many regions they are in")
 	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
-	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,restore", "what to time after enrolling")
+	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,refill,restore", "what to time after enrolling")
 	kept     = flag.String("keep", "", "the `DIR` to keep the cluster in; if it has one already, the stages go on with that")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
@@ -69,7 +69,7 @@ func main() {
 		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
 		"list":   func() { c.job("list devices", "device list") },
 		"roster": c.roster, "statements": c.statements, "revoke": c.revoke,
-		"backup": c.backup, "increment": c.increment, "restart": c.restart, "restore": c.restore,
+		"backup": c.backup, "increment": c.increment, "restart": c.restart, "refill": c.refill, "restore": c.restore,
 		"month": c.month, "pay": c.pay, "forget-earnings": c.forgetEarnings,
 	}
 	for stage := range strings.SplitSeq(strings.TrimSuffix(*stages, ","), ",") {
@@ -126,7 +126,9 @@ func (c *cluster) statements() {
 		c.job(fmt.Sprint("settle and export ", event), fmt.Sprintf("settle %d --csv later.csv --series series-%[1]d.csv", event))
 		check(os.Remove("later.csv"))
 	}
-	c.job("exclude one home", "device exclude home-7 --event 1 --reason test")
+	for home := range 3 {
+		c.job("exclude one home", fmt.Sprintf("device exclude home-%d --event 1 --reason test", home))
+	}
 	c.job("close", "settle 1 --close --accept-gap test")
 	c.job("strays", "strays")
 }
@@ -155,14 +157,17 @@ func (c *cluster) increment() {
 	check(os.RemoveAll("tickets"))
 }
 
+const last = nodes - 1
+
 func (c *cluster) restart() {
-	const last = nodes - 1
 	c.nodes[last].Kill()
 	time.Sleep(2 * time.Second)
 	c.start(last)
 	c.timed("restart", c.whole)
 	c.printPeak(last)
+}
 
+func (c *cluster) refill() {
 	c.nodes[last].Kill()
 	check(os.RemoveAll(fmt.Sprintf("c/n%d/data", last)))
 	time.Sleep(2 * time.Second)
