@@ -1,0 +1,53 @@
+# A node that is slow only in storms
+
+**Today** each gateway times how fast it takes in a storm's reports. A node that lags gets fewer homes, and gives up leading, before the next storm. The code is `storm/pace.go` and `balance/slow.go`.
+
+**Problem.** On [separate machines](busy-on-machines.md#the-last-set), one node lost up to half of its processor to other tenants. Its two worst storms took 7.4 and 9.4 s, against 5.3 to 6.8. From the code, three things kept its load on it.
+
+- Homes were [divided by what was measured in calm](uneven-machines.md). A virtual machine loses time only when it asks for some, and idle time counted as spare.
+- A node's rate is the upper quartile of eight trains, and no train runs in a dip or a storm.
+- A node [gave up leading](leaders.md#a-starved-node) only if its ticker ran four times later than the others', for 5 s. That is a whole storm.
+
+## Seeing it small
+
+`closeDips` in `virtual/slownode_test.go` is `busy` with a hundredth of its homes and of its machines' rates: 9,800 homes, seven nodes, 2,000 packets a second each, and a dip every 20 s.
+One machine has half its rate for the 10 s after a release. Its even storms take 5.3 s, as the real ones did. Its slow ones take 6.6 s, so it is kinder than the machines were: it has no processor to lose.
+
+## What to measure
+
+| option | |
+|---|---|
+| The kernel's count of stolen time, weighted by demand | Not built. It sees one cause only, on Linux only, and no test of ours can produce it |
+| The time to answer from a tenth to half of the node's reports | Built first, and wrong. Equal nodes gave 0.5 to 1.5 ms a home, and the slow one 1.3. It blamed two sound nodes, and the storms took 6.0 to 6.8 s |
+| **The time to receive them** | Chosen. Equal nodes gave 0.40 to 0.41 ms, and the slow one 0.80 |
+
+**Wrong guess.** We took answers for the truer measure, since homes wait for them. But they come in a few large batches, and each waits for some other node's commit.
+
+Each node gives the median of its last three storms. The fleet group's leader divides that by the node's cost in calm, and compares it with the median node's.
+At 1.3 times, and half a second lost, the node is slow. It stays so down to 1.15. The factor goes in the fleet config, where it scales the node's cost, and so its homes and their resend delay.
+
+## What it gains, and costs
+
+The p99 wait of five storms, in seconds of virtual time. Each row is one run.
+
+| the slow machine | before | after | homes were moved |
+|---|---|---|---|
+| none | 5.2, 5.4, 5.3, 5.3, 5.3 | 5.3, 5.3, 5.3, 5.3, 5.2 | never |
+| the same in each storm | 6.2, 6.3, 6.6, 6.6, 6.7 | 6.2, **5.6, 5.7, 5.7, 5.6** | once |
+| that, if it sheds only homes | | 6.2, 5.9, 5.8, 5.5, 5.7 | once |
+| one, in the first storm only | 6.2, 5.2, 5.2, 5.3, 5.2 | 6.2, **5.6**, 5.3, 5.3, 5.2 | twice |
+| another in each storm | 7.0, 6.7, 6.7, 6.7, 6.5 | 7.0, 7.0, 6.4, 6.8, 6.6 | twice |
+| none, but a site is lost in the first storm and back in the third | | 8.3, 8.6, 8.5, 6.3, 5.2 | never |
+| the same in each, and another's site is lost throughout | 33.9, 16.5, 11.4, 20.2 | 33.9, 16.5, 11.5, **9.9** | once |
+
+So the homes are nearly all of the gain. The leading adds a tenth of a second, which is within the noise. A false alarm costs the next storm 8%. The first slow storm is never helped, nor the second if two sound ones came just before.
+The last row is still a collapse. Nothing is moved while a twentieth of some shard's homes are responding, and there one storm runs into the next dip.
+
+**A needless move.** At first the gain came a storm late. The leader compared a new division with the one in use, which leaves out absent nodes. So a node that was late for a moment made any division look better, and that move barred the next for 20 s.
+It compares with the division as the config has it.
+
+## Limits
+
+- A fleet of under 1,000 homes a node is not timed. Nor is a storm that a pause interrupts, or in which under three quarters of a node's homes come to it.
+- Where homes report more slowly than every node can read, all nodes take the same time, and the division stays as it is. Ten minutes with no storm undo it.
+- A node that reads quickly, but applies or syncs slowly, is not found this way.
