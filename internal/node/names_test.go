@@ -7,8 +7,24 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/node"
 	"prearm/protocol/checkin"
 )
+
+// restoredFrom backs up the cluster in /first through one of its nodes, stops it, and starts its restore in /third.
+func (b bench) restoredFrom(asked *node.Node, old []*node.Node) []*node.Node {
+	var file bytes.Buffer
+	_, err := asked.Backup(b.Context(), api.EarlierBackup{}, &file)
+	b.must(err)
+	for _, n := range old {
+		n.Close()
+	}
+
+	opened, err := openBytes(file.Bytes(), b.authority("/first"))
+	b.must(err)
+	b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
+	return b.start("/third", "a b c d e f")
+}
 
 // A backup copies the names before the shards, so it can hold a device whose name is not yet claimed.
 func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
@@ -16,17 +32,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 		old := b.start("/first", "a b c d e f")
 		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
 		b.must(old[0].ShardServer().Deliver(b.Context(), 1, shard.Order{Enroll: shard.Applicants{home}}))
-		var file bytes.Buffer
-		_, err := old[0].Backup(b.Context(), api.EarlierBackup{}, &file)
-		b.must(err)
-		for _, n := range old {
-			n.Close()
-		}
-
-		opened, err := openBytes(file.Bytes(), b.authority("/first"))
-		b.must(err)
-		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
-		nodes := b.start("/third", "a b c d e f")
+		nodes := b.restoredFrom(old[0], old)
 		key := fleet.KeyOf("home")
 		taken, err := nodes[0].FleetServer().Taken(b.Context(), fleet.Names{"elsewhere": {key}})
 		if err != nil || taken[key] != "north" {

@@ -1,11 +1,9 @@
 package node_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
-	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/fleetserver"
@@ -23,17 +21,7 @@ func TestAProposalThatARestoreHoldsStopsNoSeat(t *testing.T) {
 		less := leader.FleetConfig().Schedule
 		less.Standing.Shares = map[string]unit.Watts{"north": less.Standing.Shares["north"] / 2}
 		b.must(leader.FleetServer().Do(b.Context(), fleetserver.Itself, fleet.Command{Change: &fleet.Propose{Schedule: less}}))
-		var file bytes.Buffer
-		_, err := leader.Backup(b.Context(), api.EarlierBackup{}, &file)
-		b.must(err)
-		for _, n := range old {
-			n.Close()
-		}
-
-		opened, err := openBytes(file.Bytes(), b.authority("/first"))
-		b.must(err)
-		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
-		nodes := b.start("/third", "a b c d e f")
+		nodes := b.restoredFrom(leader, old)
 		_, authority := b.clientsOf("/third")
 		b.must(authority.DrainNode(b.Context(), "e"))
 		time.Sleep(45 * time.Second)

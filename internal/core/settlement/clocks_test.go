@@ -450,3 +450,5 @@ func TestADipJustAfterARecordingIsNotMovedUnderIt(t *testing.T) {
 		t.Errorf("got %v, and the events %+v", err, m.Events)
 	}
 }
+
+func (s Span) covers(other Span) bool { return s.From <= other.From && other.To <= s.To }

@@ -17,8 +17,6 @@ func (s Span) Holds(t unit.UTC) bool { return s.From <= t && t <= s.To }
 
 func (s Span) meets(other Span) bool { return s.From <= other.To && other.From <= s.To }
 
-func (s Span) covers(other Span) bool { return s.From <= other.From && other.To <= s.To }
-
 func (s Span) widened(d time.Duration) Span { return Span{s.From.Add(-d), s.To.Add(d)} }
 
 func (s Span) length() time.Duration { return s.To.Sub(s.From) }
