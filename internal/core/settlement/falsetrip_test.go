@@ -28,3 +28,17 @@ func TestAReportIsScoredWithinTheDateThatItsNeighbourLeavesIt(t *testing.T) {
 		t.Errorf("its options are %v, and its date %v", options, narrowed.date.Span)
 	}
 }
+
+// A sensor that reads low crosses before the meter does, and is never released. Its home then loses power.
+func TestAPartOfADipIsOfTheEventThatItsLooseDateAllButMeets(t *testing.T) {
+	dip := square{100, 6, 49.6}
+	around := surroundingsOf(dip)
+	cut := changed(dip.dated(dip.at, 0.02), func(r *checkin.Report) { r.Duration, r.EarlyEnd, r.PowerLost = seconds(21), true, true })
+	for early, want := range map[float64]int{0.05: 1, 0.45: 0} {
+		to := around.Dips[0].Stay.From.Add(-seconds(early))
+		this := Placement{Filed: &shard.Filed{Report: cut}, date: date{Span: Span{to.Add(-seconds(0.6)), to}, best: to, loose: true}}
+		if options := NewPlacer(around, new(shard.Extract)).options(&this); len(options) != want {
+			t.Errorf("with a date that ends %v s before the event, its options are %v", early, options)
+		}
+	}
+}
