@@ -23,7 +23,7 @@ We recorded the 73,435 entries of under 20 kB that the package's tests write, be
 The recorded cluster of format 2 replayed to the same states. Format 1's entries are the bridge's to read, and no snapshot or audit entry holds a command.
 
 - An entry with two changes is unreadable, where it used to need the greater of their roles.
-- A zero no longer makes a change vanish. To acknowledge alarm 0, or commit to format 0, used to be a command that did nothing and succeeded. It is now refused.
+- A zero no longer makes a change vanish. To reopen event 0 was a command that did nothing and succeeded, and the log now refuses it.
 
 **The cost.** The review guessed that a table would save 100 lines. This step added 308, mostly the declarations of 23 types.
 

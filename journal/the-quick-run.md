@@ -26,8 +26,8 @@ With an empty cache, compiling took 154 s of processor for our packages and 129 
 | package | moved | its time before | after |
 |---|---|---|---|
 | `deploy` | the operating guide, the tutorials and a real Prometheus. The README's commands stay | 163 s | 34 s |
-| `apiserver` | the 25 of over 3 s | 158 s | 91 s |
-| `sim/virtual` | nine families of schedules, and the six other tests of over 3 s | 149 s | 74 s |
+| `apiserver` | the 24 of over 3 s | 158 s | 91 s |
+| `sim/virtual` | nine families of schedules, and the seven other tests of over 3 s | 149 s | 74 s |
 | `core/shard` | four about liars | 77 s | 29 s |
 | `console` | the shift in a browser | 66 s | under 2 s |
 
