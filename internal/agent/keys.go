@@ -29,10 +29,18 @@ func MakeKey(path string) (handshake.DeviceKey, error) {
 	return key, errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(durable.OS, filepath.Dir(path)))
 }
 
+// withRemedy adds the remedy for a file that a command makes, and that cannot be read.
+func withRemedy(what, command string, err error) error {
+	if errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("%s: %w; let the agent's user read it", what, err)
+	}
+	return fmt.Errorf("%s: %w; %s makes one", what, err, command)
+}
+
 func loadKey(path string) (key handshake.DeviceKey, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return key, fmt.Errorf("key: %w; prearm-agent keygen makes one", err)
+		return key, withRemedy("key", "prearm-agent keygen", err)
 	}
 	if err := key.UnmarshalText(bytes.TrimSpace(text)); err != nil {
 		return key, fmt.Errorf("%s: %w", path, err)

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"prearm/internal/sys/textfile"
 )
 
 const (
@@ -65,6 +68,9 @@ type header struct {
 
 // readCSV passes each row to take, with its cells in the order of columns. The file's header may have them in any order.
 func readCSV(path string, columns []column, take func(cells []string) error) (*csvInput, error) {
+	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(path))) {
+		return nil, fmt.Errorf("%s is a workbook: save its sheet as CSV", path)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -75,7 +81,7 @@ func readCSV(path string, columns []column, take func(cells []string) error) (*c
 }
 
 func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string) error) error {
-	text := bufio.NewReader(&newlines{Reader: r})
+	text := bufio.NewReader(&newlines{Reader: textfile.NewReader(r)})
 	if err := s.findHeader(text, columns); err != nil {
 		return err
 	}
@@ -128,7 +134,7 @@ func (s *csvInput) findHeader(text *bufio.Reader, columns []column) error {
 		} else if written == "" && line == 1 {
 			return fmt.Errorf("%s is empty", s.name)
 		}
-		h := parseHeader(strings.TrimPrefix(written, "\ufeff"), columns) // spreadsheets start a file with a byte order mark
+		h := parseHeader(written, columns)
 		if h.line = line; line == 1 || len(h.missing) < len(s.missing) {
 			s.header = h
 		}

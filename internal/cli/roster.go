@@ -2,11 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"prearm/internal/sys/textfile"
 	"prearm/protocol/checkin"
 )
 
@@ -24,7 +25,7 @@ func deviceRevokeListCommand() *cobra.Command {
 		if err := s.RevokeAll(s.ctx, ids, disown, s.bar("revoked", len(ids))); err != nil {
 			return fmt.Errorf("%w; some may have been revoked, and repeating the command is harmless", err)
 		}
-		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %d devices", len(ids)) })
+		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %s", english.Plural(len(ids), "device", "")) })
 	})
 	// --disown frees a false device's share at once. It is off because a real home keeps its plan until its lease ends,
 	// which would break promise 5. Turn it on only for devices that a thief enrolled. See journal/drills.md.
@@ -34,7 +35,7 @@ func deviceRevokeListCommand() *cobra.Command {
 
 // readDeviceIDs returns the first word of each line that has one.
 func readDeviceIDs(path string) ([]checkin.DeviceID, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func readDeviceIDs(path string) ([]checkin.DeviceID, error) {
 		}
 		var id checkin.DeviceID
 		if id.UnmarshalText([]byte(words[0])) != nil {
-			return nil, fmt.Errorf("%s:%d: %q is not a device's id, so nothing was revoked: use lines from prearm device list", path, i+1, words[0])
+			return nil, fmt.Errorf("%s:%d: %q is not a device's id, so nothing was changed: use lines from prearm device list", path, i+1, words[0])
 		}
 		ids = append(ids, id)
 	}

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -101,7 +101,7 @@ const (
 
 // LoadSpec reads a cluster file.
 func LoadSpec(path string) (Spec, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Spec{}, fmt.Errorf("reading the cluster file: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
 
+	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
 )
 
@@ -25,7 +26,7 @@ var ErrNoRecording = errors.New("no such recording")
 
 // Load reads and checks a scenario file.
 func Load(path string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the scenario: %w", err)
 	}

@@ -9,10 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
+	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
 )
 
@@ -80,7 +80,7 @@ func (c *Config) Load() (err error) {
 	case !(c.CapacityKWh > 0 && c.CapacityKWh < 1e6):
 		return errors.New("give the battery's capacity_kwh, or no offer can be worked out")
 	case c.Name == "" && c.File != "":
-		text, err = os.ReadFile(c.File)
+		text, err = textfile.Read(c.File)
 	case c.File == "" && slices.Contains(Names(), c.Name):
 		text, err = shipped.ReadFile("maps/" + c.Name + ".yaml")
 	default:
