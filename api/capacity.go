@@ -33,6 +33,19 @@ type Region struct {
 	Reserve
 }
 
+// OfferFor returns what the region could deliver of a product. Basic devices' offers are not summed apart,
+// so each is taken to be the region's mean.
+func (r Region) OfferFor(p contract.Product) unit.Watts {
+	offered := r.Offered
+	if p.BatteriesOnly {
+		offered -= r.OfferedByLoads
+	}
+	if d := r.Devices; d.Basic > 0 && r.Product.Basic() && !p.Basic() {
+		offered = offered * unit.Watts(d.Leased-d.Basic) / unit.Watts(max(d.Leased, 1))
+	}
+	return offered
+}
+
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover
 // all of them. Its other figures cover only the shards that answered.
 type Reserve struct {
@@ -79,6 +92,7 @@ type Headcount struct {
 	Responding int `json:"responding" doc:"Last said that an activation is running."`
 	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
 	Suspended  int `json:"suspended"`
+	Basic      int `json:"basic,omitempty" doc:"Leased, and have sent no telemetry. They follow only the basic protocol, and so serve only static and droop."`
 }
 
 // LastKnown holds the last figures from shards that did not answer. They are not added to the current ones.

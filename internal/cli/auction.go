@@ -102,12 +102,12 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	var over []string
 	for _, region := range c.Regions {
 		for _, r := range results {
-			offered := region.Offered
-			if cmp.Or(r.Product, &region.Product).BatteriesOnly {
-				offered -= region.OfferedByLoads
-			}
-			if r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
+			product := *cmp.Or(r.Product, &region.Product)
+			if offered := region.OfferFor(product); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
+				if region.Devices.Basic > 0 && !product.Basic() {
+					over = append(over, fmt.Sprintf("%d of its homes cannot serve %v until their agents are upgraded", region.Devices.Basic, product))
+				}
 				break
 			}
 		}
@@ -118,28 +118,42 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	return fmt.Errorf("nothing was changed: %s. To sell that all the same, add --oversell", strings.Join(over, "; "))
 }
 
-// raises returns the shares in a contract that are over the most that their regions have in an earlier one.
-func raises(before, next api.Contract) (raised []api.Result) {
-	most := maps.Clone(before.Shares)
-	for _, b := range before.Blocks {
-		for region, share := range b.Shares {
-			most[region] = max(most[region], share)
-		}
-	}
+// raises returns the sales in a contract that are harder to fill than any of their region's in an earlier one:
+// they are larger, or fewer homes can serve their product.
+func raises(before, next api.Contract) []api.Result {
 	products := maps.Collect(maps.All(before.Products)) // a region that is left out keeps its own
 	maps.Copy(products, next.Products)
-	for _, b := range append([]api.Block{{To: unit.LastUTC.Time(), Shares: next.Shares, Product: &next.Product, Products: products}}, next.Blocks...) {
-		for region, share := range b.Shares {
-			if share > most[region] && share <= contract.MaxShare {
-				r := api.Result{To: b.To, Region: region, Share: share, Product: b.Product}
-				if own, named := b.Products[region]; named {
-					r.Product = &own
-				}
-				raised = append(raised, r)
-			}
-		}
+	next.Products = products
+	var raised []api.Result
+	for region := range next.Shares {
+		earlier := sales(before, region)
+		raised = append(raised, slices.DeleteFunc(sales(next, region), func(r api.Result) bool {
+			return r.Share == 0 || r.Share > contract.MaxShare || slices.ContainsFunc(earlier, func(e api.Result) bool {
+				return r.Share <= e.Share && (e.Product.BatteriesOnly || !r.Product.BatteriesOnly) && (r.Product.Basic() || !e.Product.Basic())
+			})
+		})...)
 	}
 	return raised
+}
+
+// sales returns what a region sells under the standing contract, and in each block.
+func sales(c api.Contract, region string) (all []api.Result) {
+	standing := api.Result{To: unit.LastUTC.Time(), Region: region, Share: c.Shares[region], Product: &c.Product}
+	if own, named := c.Products[region]; named {
+		standing.Product = &own
+	}
+	all = append(all, standing)
+	for _, b := range c.Blocks {
+		r := api.Result{To: b.To, Region: region, Share: standing.Share, Product: cmp.Or(b.Product, standing.Product)}
+		if share, named := b.Shares[region]; named {
+			r.Share = share
+		}
+		if own, named := b.Products[region]; named {
+			r.Product = &own
+		}
+		all = append(all, r)
+	}
+	return all
 }
 
 func printResults(t table, results []api.Result, status api.ContractStatus, zone *time.Location) {
@@ -174,7 +188,7 @@ func printStoodDown(t table, status api.ContractStatus) {
 }
 
 func disarmCommand() *cobra.Command {
-	cmd := armingCommand(false, "disarm", "Stand regions down, whatever has been sold")
+	cmd := armingCommand(false, "disarm", "Take regions out of service, whatever has been sold")
 	cmd.Long = cmd.Short + `. Each home gives up its share and its fallback at its next
 check-in. A response that is running goes on, and a home that cannot be reached keeps its fallback.
 What was sold stays sold, so statements and prearm pay show it as not held.`
@@ -182,7 +196,7 @@ What was sold stays sold, so statements and prearm pay show it as not held.`
 }
 
 func armCommand() *cobra.Command {
-	return armingCommand(true, "arm", "Arm regions that were stood down")
+	return armingCommand(true, "arm", "Put disarmed regions back in service")
 }
 
 func armingCommand(armed bool, name, short string) *cobra.Command {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/command"
+	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -25,7 +25,7 @@ func loadProduct(name string) (contract.Product, error) {
 	if filepath.Ext(name) == "" {
 		return contract.Preset(strings.ToLower(name))
 	}
-	text, err := os.ReadFile(name)
+	text, err := textfile.Read(name)
 	if err != nil {
 		return contract.Product{}, err
 	}
@@ -65,6 +65,7 @@ func productCommand() *cobra.Command {
 func envelopeCommand() *cobra.Command {
 	show := remote(&cobra.Command{Use: "show", Short: "Print what servers may ask of homes"}, func(s session, _ []string) error { return s.showEnvelope() })
 	var sustain time.Duration
+	var despiteOldAgents bool
 	widen := byAuthority(&cobra.Command{
 		Use:   "widen NAME|FILE.yaml...",
 		Short: "Let enrolled homes take more products",
@@ -72,14 +73,15 @@ func envelopeCommand() *cobra.Command {
 next check-in. Name those that an earlier widening allowed too: nothing that a node says is signed.
 
 It cannot be undone, and a stolen node could use the wider envelope too. A product that
-begins above 49.8 Hz makes every home report such dips from then on, whatever is sold.`,
+begins above 49.8 Hz makes every home report such dips from then on, whatever is sold.
+Upgrade the homes' agents before you allow such a product.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(s session, args []string) error {
 		present, err := s.Envelope(s.ctx)
 		if err != nil {
 			return err
 		}
-		wider := plan.Envelope{LeastSustain: contract.MaxSustain}
+		before, wider := present.Envelope.Plan(), plan.Envelope{LeastSustain: contract.MaxSustain}
 		for _, name := range args {
 			p, err := loadProduct(name)
 			if err != nil {
@@ -92,6 +94,11 @@ begins above 49.8 Hz makes every home report such dips from then on, whatever is
 			if terms.Sustain < contract.MinSustain || terms.Sustain > contract.MaxSustain {
 				return fmt.Errorf("%v lasts for the contract's sustain time: give the one to allow, from %v to %v, with --sustain", p, contract.MinSustain, contract.MaxSustain)
 			}
+			if after := terms.Widen(before); after.Band() != before.Band() && !despiteOldAgents {
+				if err := s.refuseOldAgents(p); err != nil {
+					return err
+				}
+			}
 			wider = terms.Widen(wider)
 		}
 		if err := s.Widen(s.ctx, warrant.WideningTo(wider, unit.FromTime(time.Now()))); err != nil {
@@ -100,7 +107,20 @@ begins above 49.8 Hz makes every home report such dips from then on, whatever is
 		return s.showEnvelope()
 	})
 	widen.Flags().DurationVar(&sustain, "sustain", 0, "the sustain time to allow, for products that have no endurance of their own")
+	// --despite-old-agents lets a few upgraded homes sell a shallower product. It is off because only they can then show that the
+	// grid is calm, and a silent home's share waits for that. Turn it on once hundreds are upgraded. See journal/the-manual.md.
+	widen.Flags().BoolVar(&despiteOldAgents, "despite-old-agents", false, "widen it even if most homes would not see the shallower dips")
 	return command.Group("envelope", "See and widen what servers may ask of homes", show, widen)
+}
+
+// refuseOldAgents returns an error if most homes cannot take a widening that makes shallower dips count.
+func (s session) refuseOldAgents(p contract.Product) error {
+	c, err := s.Capacity(s.ctx)
+	if d := c.Fleet.Devices; d.Basic*2 > d.Leased {
+		return fmt.Errorf("nothing was widened: %d of %d homes would not see the shallow dips of %v, and so could not show that there is none. "+
+			"A silent home's share could then be held for the whole sustain time. Upgrade their agents first, or add --despite-old-agents", d.Basic, d.Leased, p)
+	}
+	return err
 }
 
 func (s session) showEnvelope() error {

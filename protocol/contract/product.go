@@ -171,3 +171,6 @@ func (p *Product) UnmarshalBinary(b []byte) error {
 	*p = ReadProduct(&r)
 	return r.End()
 }
+
+// Basic reports whether a device that follows only the basic protocol can serve the product.
+func (p Product) Basic() bool { return p.Rules == plan.Rules{} && p.Side == plan.Low }

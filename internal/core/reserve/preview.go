@@ -33,11 +33,8 @@ func Preview(old, next contract.Schedule, c *api.Capacity, zone *time.Location) 
 func changedShares(before, after contract.Contract, c *api.Capacity) (changes []api.ShareChange) {
 	for _, r := range c.Regions {
 		change := api.ShareChange{Region: r.Name, Product: after.ProductOf(r.Name).String(), Before: before.Shares[r.Name], After: after.Shares[r.Name]}
-		if after.ProductOf(r.Name).BatteriesOnly {
-			r.Offered -= r.OfferedByLoads
-		}
 		if r.Unknown == 0 {
-			change.Offered = &r.Offered
+			change.Offered = new(r.OfferFor(after.ProductOf(r.Name)))
 		}
 		changes = append(changes, change)
 	}

@@ -141,4 +141,5 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 	h.Responding += s.Responding
 	h.Suspect += s.Suspects
 	h.Suspended += s.Suspended
+	h.Basic += max(s.Leased-s.Metered.Homes, 0)
 }

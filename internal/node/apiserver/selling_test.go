@@ -52,6 +52,9 @@ func TestAStoodDownRegionHoldsNothingOfWhatItSold(t *testing.T) {
 func TestAHomeThatKnowsOnlyTheFirstTwoProductsGetsNoShareOfAnother(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
+		if coast := must(w.Capacity(w.ctx)).Regions[1]; coast.OfferFor(contract.Droop) < share || coast.OfferFor(contract.NordicFFR) != 0 {
+			w.Errorf("before the sale, the coast is %+v", coast)
+		}
 		won := []api.Result{{From: time.Now(), To: time.Now().Add(time.Hour), Region: "coast", Product: &contract.NordicFFR, Share: share}}
 		_, err := w.Book(w.ctx, won)
 		w.refused(err, http.StatusUnprocessableEntity, "prearm envelope widen")
