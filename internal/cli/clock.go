@@ -12,7 +12,7 @@ import (
 
 // clockTrusted explains each value of a statement's Clock.
 var clockTrusted = map[string]string{
-	"measured":  "no clock was trusted: the live meter read the nodes' own",
+	"measured":  "reports were matched to it by the live meter, and no wall clock was trusted",
 	"recording": "the clock of an imported recording was trusted; with no live meter at all, see prearm clock trust",
 	"wall":      "the wall clocks of the nodes and of the recording were trusted",
 	"linked":    "the operator's link of cluster time to the trace was trusted",

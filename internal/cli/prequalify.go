@@ -25,7 +25,11 @@ type prequalifyFlags struct {
 
 func prequalifyCommand() *cobra.Command {
 	stop := remote(&cobra.Command{Use: "stop", Short: "Stop the test that is being played"}, func(s session, _ []string) error {
-		return s.StopTest(s.ctx)
+		if err := s.StopTest(s.ctx); err != nil {
+			return err
+		}
+		fmt.Fprintln(s.err, "any test that was playing is stopped, and each home ends it at its next check-in")
+		return nil
 	})
 	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme,
 		"nordic-fcr-d-up", "nordic-fcr-d-down")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/timetext"
@@ -48,7 +50,11 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 			return err
 		}
 		defer c.Close()
-		return run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
+		err = run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusNotFound && problem.Detail == "" {
+			return fmt.Errorf("%w: the cluster does not know this command. If it is being upgraded, that takes prearm cluster commit-upgrade", err)
+		}
+		return err
 	}
 	return cmd
 }
@@ -155,13 +161,16 @@ func when(t time.Time) string {
 }
 
 // progress returns a function that prints the progress of long work. It prints at most once a second,
-// and so not at all if the work is quick.
+// and so not at all if the work is quick. It repeats no line.
 func (s session) progress(format string) func(args ...any) {
-	last := time.Now()
+	last, said := time.Now(), ""
 	return func(args ...any) {
-		if time.Since(last) >= time.Second {
-			last = time.Now()
-			fmt.Fprintf(s.err, format+"\n", args...)
+		if time.Since(last) < time.Second {
+			return
+		}
+		if line := fmt.Sprintf(format, args...); line != said {
+			last, said = time.Now(), line
+			fmt.Fprintln(s.err, line)
 		}
 	}
 }

@@ -44,7 +44,7 @@ func TestAnOperatorShutsOutAThief(t *testing.T) {
 	})
 	o.types("audit", command.ExitOK, "thief enrolled 2", `thief revoked token "admin"`, "authority revoked all 1 tokens")
 	o.writes("junk.txt", o.types("device list --enrolled-since "+theft, command.ExitOK))
-	o.types("device revoke-list junk.csv --authority safe.json", command.ExitFailed, "junk.csv:1", "nothing was revoked")
+	o.types("device revoke-list junk.csv --authority safe.json", command.ExitFailed, "junk.csv:1", "nothing was changed")
 	o.types("device revoke-list junk.txt --authority safe.json", command.ExitOK, "revoked 2 devices")
 	o.types("device revoke-list junk.txt --disown --authority safe.json", command.ExitOK, "revoked 2 devices")
 	o.types("audit", command.ExitOK, `authority revoked and disowned device "junk-1"`)

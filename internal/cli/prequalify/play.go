@@ -122,7 +122,7 @@ func (p *Player) group(ctx context.Context) (shards []checkin.ShardID, _ error) 
 
 // awaitRest returns a reading in which the region is armed, and none of its homes is responding.
 func (p *Player) awaitRest(ctx context.Context) (api.Capacity, api.Region, error) {
-	for began := time.Now(); ; {
+	for began, told := time.Now(), false; ; {
 		capacity, err := p.Client.Capacity(ctx)
 		if err != nil {
 			return capacity, api.Region{}, err
@@ -140,6 +140,9 @@ func (p *Player) awaitRest(ctx context.Context) (api.Capacity, api.Region, error
 		case time.Since(began) > restTimeout:
 			return capacity, r, fmt.Errorf("%s has %g of its %g MW armed, covers %g MW for others, and has %d homes responding: wait, or lower its share",
 				r.Name, r.Armed.MW(), r.Share.MW(), r.Borrowed.MW(), r.Devices.Responding)
+		case !told:
+			told = true
+			fmt.Fprintf(p.Progress, "waiting up to %v for %s to be fully armed and at rest: it has %g of its %g MW\n", restTimeout, r.Name, r.Armed.MW(), r.Share.MW())
 		}
 		if !clock.Sleep(ctx, pollInterval) {
 			return capacity, api.Region{}, errors.New("interrupted: no test is playing")
