@@ -1,6 +1,6 @@
 # The manual
 
-## A trial by a new reader
+## The first trial by a new reader
 
 The question was whether the README and `docs/` are enough by themselves. The reader was a model that had read nothing else of the project, so these findings are model-labelled.
 It was one reader, on a busy machine, so no timing was judged.
@@ -51,3 +51,91 @@ The reader wrote these before opening the source, and then read the shard's chec
 | A settlement | The meter defines the event. Each shard's leader matches its reports to it, up to a fixed place in its log. The fleet group keeps the totals and those places, and the records are recomputed | Right. "The first node" read as node `a`, and nothing said what happens if a shard does not answer |
 
 The architecture page is mended in those four places.
+
+## The second trial
+
+Another model, which had read only the README and what that links, tried 24a32279 on two shared cores of a busy machine. Its findings are model-labelled too.
+It took each guide's commands from the page, with other loopback addresses. Processes and folders stood in for `ssh` and `systemctl`.
+
+### What it ran
+
+| | result |
+|---|---|
+| The demo | 1 min 56 s with its build, from a build cache that others had used |
+| Both tutorials, and selling both directions | All worked as written |
+| The other guides for a cluster, on five nodes with 1,200 simulated homes | Their main commands worked. That includes a split, a real Prometheus, an incremental backup, a restore, both thefts, `--accept-loss` and `recover`. A closed statement had the same bytes after the restore and the recovery |
+| An upgrade from 7561ec7a, with its own agent, meter and simulated homes | Worked, with one node rolled back on the way. The commit took 2.8 s, and the old statement kept its bytes |
+| Connecting a home | Worked on an emulated inverter, as a user with no privileges, in a scratch folder |
+| The console, in headless Chromium | Signing in with a token, eight pages, an event, a home, a block's preview, and the owner's page. No script failed |
+| Some dozens of slips: wrong files, units, names and times | None lost data. Nearly all were refused with the cause. The rest are below |
+
+Not run: packages, systemd, containers, Grafana, OpenID Connect, a browser that trusts `browser-ca.pem`, real equipment, zones, a shard's takeover, `restore --tickets` and `--stolen-since`, `salvage`, `plans-end`,
+`meter erase`, retiring a region, an export that deletes reports, a client of IEC 104, and a prequalification to its end. The thefts had no thief.
+
+### A fleet of old agents
+
+The worst finding came from doing two guides in a row, which no test does: upgrade the cluster, and then sell FCR-D. The upgrade guide said to upgrade homes "whenever it suits you".
+
+1. **`contract set` turned a region of 0.6 MW to FCR-D with no warning, and it armed nothing.** The check for overselling looked only at shares that rose. And the offer that it and the preview used counted old agents' batteries, which cannot serve that product.
+2. **One home that went offline stayed in the ceiling for 21 minutes after its lease,** and `contract set --wait` waited as long. A silent home leaves the ceiling on evidence of calm.
+   Once the envelope allows dips to 49.9 Hz, a home that sleeps through those rightly has no vote. So this fleet had no evidence, and waited out the sustain time. By the same rule a hand-over would wait too. A widening cannot be undone.
+
+| option | |
+|---|---|
+| Only say so in the guides | Leaves a wrong figure, and a step that cannot be undone |
+| Sum old agents' offers in the ledger | Exact, but it adds a flag to every account and two sums to every summary, for a state that a fleet passes through once |
+| Count homes that hold a lease and have sent no telemetry. Summaries already have both counts | **Chosen.** The offer is scaled by that count, so it is exact when all or none are old, and an estimate in between. If only the heaters have been upgraded, it is too high |
+
+`contract set` also checks a sale that fewer homes can serve, whatever its size. `envelope widen` refuses to move the band while most homes are old.
+`--despite-old-agents` overrides that, so that an upgraded minority can sell. How many it takes to keep polls quick was not measured. Both refusals were then seen on a cluster founded by 7561ec7a.
+
+### What else went wrong
+
+| found | done |
+|---|---|
+| A YAML file with a byte order mark was refused for `unknown field "name"`, with the mark invisible. So was a credential. A CSV file in UTF-16 got lines of `\x00` | All are read, by one decoder |
+| A workbook was said to lack the column `name` | It says to save the sheet as CSV |
+| `settle --reopen` ignored `PREARM_AUTHORITY`, against the guide | Mended. `restore` and `recover` still need the flag, and the guide says so |
+| Before an upgrade's commit, new commands said only "404 Not Found" | They name the cause |
+| `prequalify` said nothing for over a minute, while it waited for the region to be armed. `prequalify stop` said nothing | Both say what they do |
+| `--wait` printed one line 595 times | Progress repeats no line |
+| `device move --list` said "nothing was revoked". An unreadable credential was to be enrolled again | Reworded |
+| A cluster that gave 2 of 3 kW had a pay factor of 1. That looked like a wrong answer | It is right: FCR-D allows 7.5 s, and the event was shorter. No page gave that figure |
+| The sell guide's second sale is refused if typed at once. Hour 13 was booked at 12:00 | The guide gives the wait, and the hour |
+| The checker's page gave 46 s for every hand-back. The code allows 76 s after the sustain time, or with `slow_restore` | The page is mended |
+
+These were left:
+
+- The contents of `device.key` look like a public key, and were accepted as one. That uses up the name. The guide warns of it.
+- One missing `--zone` is reported for each of 20 rows. `device list` has no header, since other commands read it.
+- The probe passes with the wrong key. The agent calls a device by its credential's file, as in "device credential:".
+- `PrearmMeterSilent` is raised in a cluster that has said that it has no live meter. The alert's page says to delete the rule.
+- An old event's plot shows today's trigger. The console says "Stand down" where the command is `disarm`.
+
+A wrong guess: after a restore, a new node got the number of one that had been removed, and node keys are derived from numbers. But a restore also changes the cluster's id, which is part of the derivation.
+
+### Its three accounts
+
+The model wrote these from the architecture page, before it opened the source.
+
+**A check-in.** Every 20 s a home sends one encrypted packet to any node: what it can offer, which plan it holds, and its unsaved reports. The node batches such packets for the leader of the home's shard, which puts all the batches in one Raft entry. Once three disks have it, every replica makes the same decision about the home's next plan, and the leader replies. The new plan counts towards the ceiling at once, and towards the reported floor only when the home names its version in a later request.
+
+**A split.** Nothing is divided. When a region's newest shard is full, the region gets another, empty one, and later homes enrol there. The region's megawatts then shift over in small steps, each taken from the old shard before it is given to the new.
+
+**A settlement.** The reference meter's readings say when the event was. Each shard's leader reads its saved reports up to a fixed log position, matches them to the event, and returns totals. One node adds these up and scores them. The fleet group stores only the totals and the positions, from which the records can be made again.
+
+It then read `Shard.serve`, `NextSplit`, `NextDivision` and `Settler.Draft`, and found nothing false in them. They leave out that two nodes vouch for reports, that a new shard joins only once its replicas have caught up, and that a revision can lack a shard.
+
+### Rewriting the reference
+
+The guides read easily. The reference did not: one sentence often held a rule, its exception and its reason, in words that the page never defined.
+Rules 13 to 18 of the protocol, the checker's page and the API's were recast as lists and tables of cases, with their terms defined first. No rule was dropped, so they are easier to search but **no shorter**:
+
+| page | words before | after |
+|---|---|---|
+| `api.md` | 5,000 | 4,930 |
+| `checker.md` | 3,410 | 3,510 |
+| `protocol.md` | 8,720 | 8,820 |
+| `promises.md` | 1,150 | 1,240 |
+
+The ten promises keep their exact words.
