@@ -4,7 +4,6 @@ import (
 	"prearm/internal/core/ledger"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 	"prearm/protocol/wire"
@@ -44,7 +43,7 @@ func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
 	switch product := &s.assignment.Terms.Product; {
 	case product.BatteriesOnly && a.Switched:
 		return false
-	case product.Rules == plan.Rules{} && product.Side == plan.Low && !s.assignment.Widening.Needed:
+	case product.Basic() && !s.assignment.Widening.Needed:
 		return true
 	case q.AckOnly: // it has no telemetry, so the last request's verdict stands
 		return a.Offer > 0
