@@ -286,6 +286,8 @@ func doctor(dir string) (status int) {
 		forgeries = lossForgeries
 	} else if r.Upgrade != nil {
 		forgeries = upgradeForgeries
+	} else if r.Upkeep != nil {
+		forgeries = append([]forgery{forgeries[0]}, ownForgeries["upkeep"]...)
 	} else if own := ownForgeries[r.Name]; own != nil {
 		forgeries = append([]forgery{forgeries[0]}, own...)
 	}

@@ -164,7 +164,14 @@ var ownForgeries = map[string][]forgery{
 		}},
 		{23, "homes have records from before they were enrolled", func(f forger) { f.editHomes(func(h *home) { h.joined = never }) }},
 	},
+	"rescue": rescueForgeries,
 	"products": {
+		{133, "static plans are counted for another product", func(f forger) {
+			f.editAll("GET capacity", func(c *Call) { c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"static"`), []byte(`"nordic-ffr"`)) })
+		}},
+		{133, "plans are counted for the earlier product too", func(f forger) {
+			f.edit("GET capacity", replace(`"name":"north",`, `"name":"north","armed_earlier_w":100000,`))
+		}},
 		{114, "FCR-D covers for static", func(f forger) {
 			replace(`\}\s*$`, `,"loans":[{"lender":"east","borrower":"north","w":1}]}`)(f.copies[f.confirmed("GET capacity")[0]])
 		}},

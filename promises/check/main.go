@@ -71,8 +71,14 @@ func (t *trial) play(ctx context.Context, prearm, dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, "trial.json")); err == nil {
 		_ = os.RemoveAll(dir) // an earlier trial's
 	}
+	if err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, "trial.json"), t)); err != nil {
+		return err
+	}
+	if t.Rescue != nil {
+		return t.playRescue(ctx, prearm, dir)
+	}
 	scenario := filepath.Join(dir, "scenario.yaml")
-	if err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, "trial.json"), t), os.WriteFile(scenario, []byte(t.scenario(false)), 0o644)); err != nil {
+	if err := os.WriteFile(scenario, []byte(t.scenario(false)), 0o644); err != nil {
 		return err
 	}
 	afterwards := ctx

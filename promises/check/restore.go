@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -57,33 +56,11 @@ func (u *upkeep) restore(ctx context.Context) error {
 
 // chooseAddresses gives the new nodes free ports, since another trial may have taken the old ones.
 func (u *upkeep) chooseAddresses() error {
-	text := "nodes:\n"
-	for node := range nodes {
-		text += fmt.Sprintf("  - name: node-%d\n", node)
-		for _, use := range []string{"mesh", "gateway", "api"} {
-			held, err := freePort()
-			if err != nil {
-				return err
-			}
-			defer held.Close()
-			text += fmt.Sprintf("    %s: %q\n", use, held.Addr())
-		}
+	free, err := freeAddresses(3 * nodes)
+	if err != nil {
+		return err
 	}
-	return os.WriteFile(u.path("work", "nodes.yaml"), []byte(text), 0o644)
-}
-
-// freePort holds a TCP port whose number is free for UDP too.
-func freePort() (net.Listener, error) {
-	for {
-		held, err := net.Listen("tcp", "127.0.0.2:0") // on 127.0.0.1, any outgoing connection could take it meanwhile
-		if err != nil {
-			return nil, err
-		}
-		if twin, err := net.ListenPacket("udp", held.Addr().String()); err == nil {
-			return held, twin.Close()
-		}
-		_ = held.Close()
-	}
+	return os.WriteFile(u.path("work", "nodes.yaml"), []byte(nodeList(free)), 0o644)
 }
 
 func (u *upkeep) unpack(ctx context.Context, name, file, out string, more ...string) bool {
@@ -111,7 +88,7 @@ func (u *upkeep) tryDamaged(ctx context.Context, taken []command) error {
 	return nil
 }
 
-// readers is how many homes' reports are asked for at once. In calm each answer takes a tenth of a second.
+// readers is how many homes' reports are asked for at once. Each answer takes a tenth of a second or more.
 const readers = 4 * nodes
 
 func (u *upkeep) readRestored(ctx context.Context) error {

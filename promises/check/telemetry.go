@@ -9,7 +9,7 @@ import (
 )
 
 // granted returns the most that a region's homes can have held during a call: each one's largest plan that had not expired, nor been replaced.
-func (r *record) granted(region int, c *Call) (watts int64) {
+func (r *record) granted(region int, c *Call, counts func(reply) bool) (watts int64) {
 	for _, h := range r.homes {
 		if h.region != region {
 			continue
@@ -21,13 +21,36 @@ func (r *record) granted(region int, c *Call) (watts int64) {
 			}
 		}
 		for _, reply := range h.replies {
-			if reply.version >= recorded && reply.at < c.End && c.Start < reply.expires {
+			if reply.version >= recorded && reply.at < c.End && c.Start < reply.expires && counts(reply) {
 				most = max(most, reply.watts)
 			}
 		}
 		watts += most
 	}
 	return watts
+}
+
+func anyPlan(reply) bool { return true }
+
+// armedByProduct holds what is armed for each region's product to the plans of its kind, where regions sell different ones.
+func (j *judge) armedByProduct() {
+	if j.run.Products == nil {
+		return
+	}
+	for _, c := range j.confirmed("GET capacity") {
+		for _, r := range decode[struct {
+			Regions []struct {
+				Name, Product string
+				Armed         int64 `json:"armed_w"`
+				Earlier       int64 `json:"armed_earlier_w"`
+			}
+		}](c.Answer).Regions {
+			i := slices.IndexFunc(j.run.Regions, func(o runRegion) bool { return o.Name == r.Name })
+			ofItsKind := func(plan reply) bool { return plan.basic == (r.Product == "static" || r.Product == "droop") }
+			j.check(133, r.Armed <= j.granted(i, c, ofItsKind), "another product's plans are counted as armed", "%s has %d W of %s in %s", r.Name, r.Armed, r.Product, j.name(c))
+			j.check(133, r.Armed+r.Earlier <= j.granted(i, c, anyPlan), "plans are counted for two products", "%s has %d and %d W in %s", r.Name, r.Armed, r.Earlier, j.name(c))
+		}
+	}
 }
 
 func (j *judge) telemetry() {
@@ -43,7 +66,7 @@ func (j *judge) telemetry() {
 			i := slices.IndexFunc(j.run.Regions, func(o runRegion) bool { return o.Name == r.Region })
 			share := j.run.Regions[i].Share
 			j.check(125, r.Sold == share, "telemetry does not give what was sold", "%s has %d W in %s", r.Region, r.Sold, j.name(c))
-			j.check(125, r.Held <= j.granted(i, c), "telemetry gives more than the homes hold", "%s has %d W in %s", r.Region, r.Held, j.name(c))
+			j.check(125, r.Held <= j.granted(i, c, anyPlan), "telemetry gives more than the homes hold", "%s has %d W in %s", r.Region, r.Held, j.name(c))
 			if c.Tag == final && j.StandDowns == nil {
 				j.check(125, r.Whole && r.Held*100 >= share*97, "telemetry does not show an armed region", "%s has %d W in %s", r.Region, r.Held, j.name(c))
 			}

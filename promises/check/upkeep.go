@@ -3,80 +3,60 @@ package main
 // This file plays and judges the removal of nodes (docs/guides/nodes.md), and takes the backups that restore.go restores.
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 )
 
 type upkeep struct {
 	BackupAt, DrainAt []float64
-
-	prearm, dir string
-	mu          sync.Mutex
-	commands    []command
-}
-
-// A command is one run of the command line. Its name says what it was for.
-type command struct {
-	Name       string
-	Args       []string
-	Start, End int64
-	Exit       int // -1 if it had to be killed
-	Said       string
+	shell
 }
 
 const backsUp, removedNodeStarts = "backs up", "starts a removed node"
 
-// upkeep adds two nodes, and later drains each in a storm and removes it. A backup is taken at the peak of every storm, while a leader is struck.
-// For one block, two regions swap their products.
+// upkeep has all load back before the next dip. In hurried some load is always off.
 func (t *trial) upkeep() {
+	t.choresInDips(4, 52)
+	t.swap(t.between(30, 70), t.between(61, 75))
+}
+
+func (t *trial) hurried() {
+	t.choresInDips(5, 39)
+	t.swap(t.between(30, 60), t.between(50, 80))
+}
+
+// choresInDips adds two nodes, and later drains each in a storm and removes it. A backup is taken at the peak of every storm, while a leader is struck.
+func (t *trial) choresInDips(dips int, apart float64) {
 	t.Upkeep, t.growth = &upkeep{}, "growth:\n  - {at: 2s, nodes: 2}\n"
-	for i := range 4 {
-		at := 8 + 52*float64(i) // all load is back before the next, or the swap's old responses would outlast the trial
+	for i := range dips {
+		at := 8 + apart*float64(i)
 		storm := t.dip(at, t.between(2, 5), oneOf(t, 49.5, 49.6, 49.7))
 		t.Upkeep.BackupAt = append(t.Upkeep.BackupAt, storm+t.between(0, 1))
-		if i == 1 || i == 2 {
+		if i == 1 || i == dips-2 {
 			t.Upkeep.DrainAt = append(t.Upkeep.DrainAt, storm-t.between(0, 2))
 		}
 		t.blow(storm+t.between(0, 1), t.between(1, 4), t.leader())
-		t.drizzle(storm+10, min(at+53, t.QuietAt), 4)
+		t.drizzle(storm+10, min(at+apart+1, t.QuietAt), 4)
 	}
+}
+
+// swap has two regions exchange their products for one block.
+func (t *trial) swap(at, length float64) {
 	t.regions[1].product = "droop"
-	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", t.between(30, 70), t.between(61, 75)))
-}
-
-func (u *upkeep) path(names ...string) string {
-	return filepath.Join(append([]string{u.dir}, names...)...)
-}
-
-// run records a command, and reports whether it succeeded.
-func (u *upkeep) run(ctx context.Context, name string, args ...string) bool {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	process, start := exec.CommandContext(ctx, u.prearm, args...), time.Now().UnixNano()
-	said, err := process.CombinedOutput()
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.commands = append(u.commands, command{name, args, start, time.Now().UnixNano(), process.ProcessState.ExitCode(), string(said)})
-	return err == nil
+	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", at, max(length, float64(t.lease))))
 }
 
 // backups returns the commands that made one. The first is full, and each other follows the one before.
 func backups(commands []command) []command {
 	return slices.DeleteFunc(slices.Clone(commands), func(c command) bool { return c.Name != backsUp || c.Exit != 0 })
 }
-
-// refused reports whether it ended with a reason, and not with a crash.
-func (c command) refused() bool { return c.Exit > 0 && strings.HasPrefix(c.Said, "prearm: ") }
 
 func (c command) file() string { return c.Args[1] }
 

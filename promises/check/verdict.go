@@ -110,6 +110,9 @@ func judgeTrial(prearm, dir string) (*verdict, error) {
 		return nil, err
 	}
 	j := judgeCalls(r)
+	if r.Rescue != nil { // it has no simulated homes
+		return j.verdict, nil
+	}
 	for _, f := range r.run.Faults {
 		j.count["faults of "+map[bool]string{true: "nodes", false: "homes and the meter"}[len(f.Nodes) > 0]]++
 	}
