@@ -241,6 +241,7 @@ var ownForgeries = map[string][]forgery{
 		{125, "telemetry calls that shard's region whole", func(f forger) { f.editAll("GET telemetry", replace(`"whole":false`, `"whole":true`)) }},
 	},
 	"upkeep": {
+		{109, "the swap leaves a watt unordered", func(f forger) { f.edit("GET regions", replace(`"ordered_w":800000`, `"ordered_w":799999`)) }},
 		{63, "a removed node has a seat again", func(f forger) { f.edit("GET cluster", replace(`"seats":\[\{"node":\d+`, `"seats":[{"node":6`)) }},
 		{63, "a removed node runs on", func(f forger) { f.exitWith(removedNodeStarts, -1) }},
 		{63, "a drain never ends", func(f forger) { f.editAll("DELETE nodes/node-6", func(c *Call) { c.Status = http.StatusConflict }) }},

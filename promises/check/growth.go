@@ -241,7 +241,7 @@ func (j *judge) splits() {
 				longest[r.Name] = ids
 			}
 			least, most := j.shareOf(r.Name)
-			j.check(109, ordered <= most && (c.Tag != final || ordered >= least), "the shards' parts are not the region's share", "%s has %d W in %s", r.Name, ordered, j.name(c))
+			j.check(109, ordered <= most && (!j.afterChanges(c) || ordered >= least), "the shards' parts are not the region's share", "%s has %d W in %s", r.Name, ordered, j.name(c))
 			if c.Tag == final && j.Growth != nil && r.Name == splitRegion &&
 				j.check(108, len(ids) > 1, "a full region did not split", "%s in %s", r.Name, j.name(c)) {
 				j.check(109, r.Shards[1].Ordered > 0, "no share shifted to the new shard", "%s in %s", r.Name, j.name(c))

@@ -67,7 +67,7 @@ func (j *judge) telemetry() {
 			share := j.run.Regions[i].Share
 			j.check(125, r.Sold == share, "telemetry does not give what was sold", "%s has %d W in %s", r.Region, r.Sold, j.name(c))
 			j.check(125, r.Held <= j.granted(i, c, anyPlan), "telemetry gives more than the homes hold", "%s has %d W in %s", r.Region, r.Held, j.name(c))
-			if c.Tag == final && j.StandDowns == nil {
+			if j.afterChanges(c) && j.StandDowns == nil {
 				j.check(125, r.Whole && r.Held*100 >= share*97, "telemetry does not show an armed region", "%s has %d W in %s", r.Region, r.Held, j.name(c))
 			}
 			if outage := j.run.Faults[0]; j.Standby && i == 0 && outage.From+second < c.Start && c.End < outage.Until {

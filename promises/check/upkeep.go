@@ -53,6 +53,19 @@ func (t *trial) swap(at, length float64) {
 	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", at, max(length, float64(t.lease))))
 }
 
+// readAfterSwap waits until a lease after the block, and until the last dip's load is back. A change may last as long (promise 12).
+func (s story) readAfterSwap() {
+	s.sleep(time.Until(s.due(s.trial.Duration - 10)))
+	s.everywhere(get("regions").tagged(swapOver))
+	s.everywhere(get("telemetry").tagged(swapOver))
+	s.open.Wait()
+}
+
+// afterChanges reports whether a call must show every region with all of its share.
+func (t *trial) afterChanges(c *Call) bool {
+	return c.Tag == swapOver || c.Tag == final && t.Upkeep == nil
+}
+
 // backups returns the commands that made one. The first is full, and each other follows the one before.
 func backups(commands []command) []command {
 	return slices.DeleteFunc(slices.Clone(commands), func(c command) bool { return c.Name != backsUp || c.Exit != 0 })
