@@ -44,4 +44,4 @@ Compressing the fleet group's entries would shorten the enrolment most. It was n
 | 60 nodes with 200 empty shards | calm for 40 s: 2.0 cores in all, 328 packets a second from a node (220 among five), and no line logged |
 
 The sixty took 56 and 45 s to form on three cores, where [they had taken 5.3 s on eight](leaders.md). Calm alone takes two of the three. The profile was flat, links timed out and were made again, and one seat halted on a slow entry and resumed.
-We put that down to starvation, but did not repeat it on eight cores.
+We put that down to starvation, and [eight cores bore that out](cheap-nodes.md#sixty-nodes-again).

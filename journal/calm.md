@@ -181,3 +181,7 @@ Separate runs differ by more than any cure gains. So one cluster switched design
 
 **None is kept.** We had expected a third of the calls to spare a fifth of the CPU. It spared 8%, which is near the noise, and it delays every commit. The slow beat doubles the wait for a reading, and still misses.
 Most of what is left goes by renewals, of which a node serves 7,000 a second and applies 36,000.
+
+**What does not go by renewals.** A later profile looked for a cheap cure there: `busy`'s regions with 60,000 homes, on seven nodes that shared three cores. A node took 0.09 cores.
+System calls were 18% of that, the scheduler 14%, applying 7%, encoding and decoding CBOR 6%, the log 4%, the observer's requests 4%, and working out each shard's assignment 2%.
+So summaries and assignments that cost nothing would spare under 0.01 of the 0.12 cores that are wanted. Nothing was changed.

@@ -60,3 +60,19 @@ A home that is told of a node which it does not know, as a gateway or a seat, fe
 | **Ask on hearing an unknown node's number** | Chosen. No message changes |
 
 A device that was written before this learns of the node with its next key, within a day. Removing or replacing a node still makes a new secret at once. This was tested for its messages, and not timed.
+
+## Sixty nodes again
+
+They had [formed in 5.3 s on eight cores](leaders.md#probes), and later [in 45 to 56 s on three](before-the-large-runs.md#rehearsals). Was that a regression?
+`experiments/many-nodes PREARM 60` played the earlier commit and a draft of b8fa7205 in turn, on a quiet machine, with 200 empty shards.
+
+| | 4504c8c6 | later |
+|---|---|---|
+| on eight cores: whole after, s | 6.8, 5.9, 6.0 | 5.2, 5.1, 4.8 |
+| CPU until then, s | 47, 40, 40 | 36, 36, 33 |
+| cores in calm, in all | 2.9, 3.0, 2.8 | 2.8, 2.7, 2.9 |
+| packets a second from a node | 322, 321, 321 | 294, 293, 297 |
+| lines logged in 15 s, from 10 s after it was whole | 0, 0, 0 | 7, 7, 9 |
+| on three cores: whole after, s | 55, 37, 38 | over 70, three times |
+
+So the 45 s were starvation: calm alone wants nearly all of three cores. With enough of them, forming is quicker than it was. With too few it is slower, and we did not find why.

@@ -46,6 +46,20 @@ The last row is still a collapse. Nothing is moved while a twentieth of some sha
 **A needless move.** At first the gain came a storm late. The leader compared a new division with the one in use, which leaves out absent nodes. So a node that was late for a moment made any division look better, and that move barred the next for 20 s.
 It compares with the division as the config has it.
 
+## On real processes
+
+The same scenario, with each node behind such a link, gave 6.7, **5.6, 5.7 and 5.4** s in its one run. The factor was found to be 2.0, homes moved once, and every promise was kept.
+
+**A starved processor was not reproduced.** We played a quarter of `busy` through four dips, on one core a node, with busy loops that took 60% of one node's core in each storm. This was a draft, switched off and on.
+
+| p99, s | off | on |
+|---|---|---|
+| even | 3.3, 3.3, 3.6, 3.8; and 2.9, 3.0, 3.1, 3.5 | 3.2, 3.5, 3.1, 3.2 |
+| one starved | 3.3, 3.5, 3.8, 3.9; and 3.1, 3.1, 3.2, 3.4 | 3.3, 3.3, 3.3, 3.5 |
+
+The hosts had nine cores and a second of queue, so the starved node hardly mattered. The script failed to read the logs, so we do not know whether homes were moved. A second run with it on did not end in time, while other tenants took the machine.
+That shows no harm, and no gain. It has not been tried on separate machines.
+
 ## Limits
 
 - A fleet of under 1,000 homes a node is not timed. Nor is a storm that a pause interrupts, or in which under three quarters of a node's homes come to it.
