@@ -30,6 +30,9 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	}
 	k.Receipts = append(k.Receipts, saved...)
 	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
+	if fitEasily(k.Receipts) {
+		return
+	}
 	room := receiptBytes
 	for i := range k.Receipts {
 		room -= flatSize(k.Receipts[i])
@@ -41,6 +44,15 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 			k.Receipts[i].Flatten()
 		}
 	}
+}
+
+// fitEasily reports whether receipts would fit even if each point took twice its most. That needs no encoding.
+func fitEasily(receipts []checkin.Report) bool {
+	most := 0
+	for i := range receipts {
+		most += maxEncodedSize(&receipts[i]) + breakpointBytes*(len(receipts[i].Power)+1)
+	}
+	return most <= receiptBytes
 }
 
 // flatSize returns the room that a receipt needs with one point of power.
