@@ -17,6 +17,6 @@ duration: 80s
 contract: {lease: 24s, cover_percent: 100}
 regions: [{name: north, devices: 2400, mw: 1.6}, {name: south, devices: 1600, mw: 1}, {name: east, devices: 1200, mw: 0.8}]
 network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
-frequency: {points: [[0s, 50], [40s, 50], [40.5s, 49.6], [55s, 49.6], [55.5s, 50]]}
+frequency: {points: [[0s, 50], [40s, 50], [40.5s, 49.6], [56s, 49.6], [56.5s, 50]]}
 faults: [{at: 4s, do: cut_region, region: south, for: 35.7s}]`), crash).demandWholeRegions(t)
 }
