@@ -7,4 +7,5 @@
   It did that to a battery's line of 1,363 W too, and both shards then filled one level to the watt. Before [loads got room for their turns](../full-pay.md#what-may-be-in-force), the same 12 orders passed.
 - **Fix.** A line of the present product is left as it is, since it takes only its own watts. And a load gets a step only if that leaves the flattened watts free at its level.
 - **Run again.** That test passes under orders 1 to 24. A smaller fleet with 3% of its sensors faulty broke promise 5 in one seed of 24 before, and in none after. The two changes were not measured apart.
-- **What is left,** by reading. Batteries can still be raised into the room of a flattened step, or of a silent home's line. To count those exactly would let one home take more than its rating.
+- **A second fix.** A silent home's line is flattened too, and batteries could be raised into its room. So flattened watts are taken from the room of every curve, which is exact for a line (`ledger.TestNoBatteryIsRaisedIntoAFlattenedLine`). They also count against a region that waits for the product in a swap. No simulated run had shown either.
+- **What is left,** by reading, is a flattened step. Batteries give way by its watts at the foot, and so by only a thirtieth of them at level 1. To make room there they must give up thirty times its watts, which promise 8 forbids.

@@ -1,8 +1,9 @@
 # Loads hold a long timed product for the first minute
 
-- **Status.** Open.
+- **Status.** Fixed for homes that come on line together.
 - **Found by** the test of [choosing homes that last](../products.md#choosing-homes-that-last).
 - **Symptom.** 600 mixed homes boot together under `gb-static-ffr`, and a dip comes 5 s after they are armed. In two seeds of six the response fell 4.7% and 6.6% short within the half hour, which costs pay. With the dip a minute later, none fell short.
 - **Cause.** The first homes to check in fill the share, before the batteries' offers are known. Each load then leaves at a check-in of its own, and only while the 5% surplus covers it. One charger is 3.7% of that region.
-- **Not tried.** Recalling those loads every second, which in a large fleet is a burst of check-ins.
-- **Test.** `virtual.TestAMixedFleetLastsThoughItWasOnlyJustArmed`, which is expected to fail. It runs only in the audit.
+- **Fix.** A load gets no share of such a product at its first request. It is recalled a second later if the batteries have left a gap. In one traced start, loads had held 122 kW of 210, and 10 kW after 24 s. They now held none, and the share was planned within half a second of when it had been.
+- **What is left.** Loads that come seconds before the batteries still take shares, as they must for the region to be armed.
+- **Test.** `virtual.TestAMixedFleetLastsThoughItWasOnlyJustArmed`, whose six seeds have an error of 0.0%. It runs only in the audit. Of two more seeds, one had 3.7%.

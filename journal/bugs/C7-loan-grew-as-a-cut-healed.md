@@ -68,3 +68,27 @@ That removes the bug, at the price of promise 9: see [letting a server end a res
 
 So the checker [allows for](../../internal/sim/check/lent.go) what the borrowers truly deliver beyond their shares, up to their published loans. That is looser than it was. Three doctored histories still fail it, and a second reader agreed.
 Seeds 8842617, 730051, 2 and 913721328 of that trial then keep all ten promises in virtual time. **The trial still fails with them,** by reading: the north falls to between 45% and 65%, which breaks its line 15.
+
+## Passing the loan back as fast as the load returns
+
+`heal` fails more often than we had said. With a cover of 100% it can also fail when the south or the east has the second cut. Those come near enough for lost time to matter, and a trace showed some.
+The borrowers had 120 kW more in force than they delivered. A home was asked back at its restore slot only if that came before its next check-in, so most kept their plans for 2 s after their loads were back.
+
+These are the lender's least deliverable power, with `heal`'s fleet, a cover of 100% and a healing 0.3 s before the dip. Each is one run in virtual time. It needs about 96.3%.
+
+| | south, a dip of 15 s | 17 s | 19 s | east, 19 s |
+|---|---|---|---|---|
+| before | 92.8% | 90.1% | 66.9% | 95.2% |
+| the plans of loads that are back are recalled at once | 95.6% | 92.1% | 69.6% | 94.7% |
+| that, and each plan is a watt less than its response, so that the home tells of its end | 100.3% | 96.2% | 83.4% | 100.1% |
+| **every check-in asks the home back at its slot** | 100.5% | 94.8% | 80.6% | 100.1% |
+| the most that promise 5 left beside the responses, in the first row's runs | over 100% | 99% | 86.5% | over 100% |
+
+The second row's gain is chance: its runs had taken another course before the release. Added to the fourth design, it changed no figure at all, since the recall is already ahead of the loads.
+The third makes every second dip begin with a remainder of the first's response, for little more gain. We kept the fourth, which dates the release by the calm that each request states.
+It costs a borrower's responding homes a check-in or two each. `virtual.TestALoanComesBackAsFastAsItsLoads` has 87.6% without it, and 100.2% with it.
+
+**The rest stays open.** When the north's grace ends in seed 8842617's scenario, the borrowers' responses are 2,502 kW of a ceiling of 3,570. So no recall can give it over 67%, and the third row's design gave 63%.
+Counting those responses as the north's own would pass, and the grid does get them. But the measure is what a region's own homes would deliver, so that is a looser check and no fix.
+A short sustain time for borrowed plans would end them in mid-dip, with no net return of load. Credentials forbid that (promise 9), and it would empty the reserve in a cut that did not heal.
+By these runs, `heal` should still fail in about one seed of four: with a cover of 100%, whenever the north has the second cut, and half the time that the south has.

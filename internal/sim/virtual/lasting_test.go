@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // lastThrough plays half an hour of gb-static-ffr, from so many seconds after the fleet is first armed.
@@ -37,9 +36,6 @@ func TestAMixedFleetLastsThroughALongTimedResponse(t *testing.T) {
 func TestAMixedFleetLastsThoughItWasOnlyJustArmed(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	t.Parallel()
-	if known.Bug(t, "C290", "the statement is") {
-		return
-	}
 	for _, seed := range lastingSeeds {
 		if !t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { lastThrough(t, seed, 5) }) {
 			return
