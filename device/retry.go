@@ -61,6 +61,7 @@ type retry struct {
 	// first is the wait before a request's first resend.
 	first     time.Duration
 	roundTrip time.Duration // from the first sending of the last request that was answered, in time or late
+	spread    time.Duration // as the last reply said
 }
 
 // noteReply makes the gateway that replied the home gateway, ends the back-off, and takes the resend
@@ -79,6 +80,14 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 	if resend > 0 {
 		r.first = min(max(resend, minResendDelay), maxResendDelay)
 	}
+}
+
+// turnToReport returns when a device that is released now takes its turn in the storm.
+func (d *Device) turnToReport(now unit.Instant) unit.Instant {
+	if d.retry.spread == 0 {
+		return now
+	}
+	return now.Add(d.randomDuration(d.retry.spread))
 }
 
 // Prefer makes a gateway the home gateway, as the last reply asked.

@@ -8,3 +8,18 @@ One machine of 32 cores cannot say: the nodes alone take 120. A quarter of the h
 
 `large-site-loss` is `large` and then a second dip, so one arming answers both. It needs the 15 nodes, an observer, and 96 hosts of 4 cores.
 We had [planned on 64](before-the-large-runs.md). But hosts with 62,500 homes already ran up to 0.47 s late in [`busy`](busy-on-machines.md), and at 0.8 s they break `act` by themselves.
+
+## The first answer
+
+At 24a32279 every promise was kept, but the p99 wait was 39.2 s, and 57.8 with a site lost. The ideal took 9.4 s. The nodes were mostly idle.
+
+## The next question
+
+The homes' packets seem to fill each node's link, and starve the calls between nodes. Virtual time has no TCP, and loopback has no such link.
+**Is that so, and which cures it: spreading the homes' starts, or another congestion control between nodes?**
+Six nodes with 2.4 million homes have the same load on each, and a site is a third of them. One arming serves for seven dips, with other settings in each.
+
+## Asking again
+
+With a spread of 12 s and a resend after 3.5, six nodes took 14.9 s where they had taken 28.1. But without it they had done better than 15 nodes, whose calls go over nearly three times as many connections.
+And those figures were set by hand. **Does the cure hold on 15 nodes, which work the figures out for themselves?**

@@ -42,6 +42,7 @@ const (
 	optionHorizon    optionTag = 11
 	optionSeats      optionTag = 12
 	optionAvoid      optionTag = 13
+	optionSpread     optionTag = 14
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -179,6 +180,9 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.Avoid != (Avoid{}) {
 		b = appendOption(b, optionAvoid, wire.Uint(wire.Uint(make([]byte, 0, 8), a.Avoid[0]), a.Avoid[1]))
 	}
+	if a.Spread >= time.Millisecond {
+		b = appendOption(b, optionSpread, wire.Millis(make([]byte, 0, 4), a.Spread))
+	}
 	return append(a.Fallback.appendOption(a.appendWarrants(b)), endOfOptions)
 }
 
@@ -210,6 +214,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Seats = Seats(readGateways(&options.value))
 		case optionAvoid:
 			a.Avoid = Avoid{uint16(options.value.UpTo(math.MaxUint16)), uint16(options.value.UpTo(math.MaxUint16))}
+		case optionSpread:
+			a.Spread = options.value.Millis()
 		default: // skipped
 		}
 	}

@@ -49,7 +49,10 @@ func (p *Pace) Note(n *Node, queued int, now unit.Instant) {
 	case !t.ended:
 		t.latest, t.ended = now, queued >= int(paceTo*t.node.Homes)
 	case queued >= int(leastTurnout*t.node.Homes):
-		p.add(time.Duration(float64(t.latest.Sub(t.from))/(paceTo-paceFrom)/(t.node.Homes+replicationPart*t.node.Mean)), now)
+		// Reports that came as fast as their spread let them say nothing of the node. One with few homes would seem slow, and lose more.
+		if length := float64(t.latest.Sub(t.from)) / (paceTo - paceFrom); length >= float64(t.node.Spread()) {
+			p.add(time.Duration(length/(t.node.Homes+replicationPart*t.node.Mean)), now)
+		}
 		*t = timing{}
 	}
 }

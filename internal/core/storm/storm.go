@@ -177,7 +177,7 @@ func (n Node) length() time.Duration {
 // and sending that reply. If it is longer than the estimate, this node or a peer is slower than
 // expected, and took is used instead.
 func (n Node) ResendDelay(took time.Duration) time.Duration {
-	expected := max(n.length()*reportsPercent/100-resendLead, MinResendDelay)
+	expected := max(n.length()*reportsPercent/100-resendLead-n.spared(), MinResendDelay)
 	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
 	return min(max(expected, measured), maxResendDelay)
 }

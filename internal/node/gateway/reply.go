@@ -99,6 +99,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
 	}
 	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
+	reply.Spread = r.node.Spread()
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)

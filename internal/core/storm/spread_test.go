@@ -1,0 +1,42 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// The machines are those of journal/six-million.md.
+func TestOnlyALongStormIsSpread(t *testing.T) {
+	for name, c := range map[string]struct {
+		homes       float64
+		machine     Machine
+		least, most time.Duration
+	}{
+		"a pilot":                     {200, Machine{}, 0, 0},
+		"240,000 homes on five cores": {48_000, Machine{Packets: 200_000, Cores: 1}, 0, 0},
+		"a million on seven nodes":    {143_000, Machine{Packets: 200_000, Cores: 4}, 0, 0},
+		"six million on 15":           {400_000, Machine{Packets: 250_000, Cores: 8}, 10 * time.Second, maxSpread},
+		"a wild measurement":          {400_000, Machine{Packets: 1000, Cores: 8}, 0, maxSpread},
+	} {
+		if got := (Node{Machine: c.machine, Homes: c.homes, Mean: c.homes}).Spread(); got < c.least || got > c.most {
+			t.Errorf("%s: the spread is %v, want %v to %v", name, got, c.least, c.most)
+		}
+	}
+}
+
+func TestANodeIsNotTakenForSlowBecauseItsHomesWereSpread(t *testing.T) {
+	node := even(400_000, 8, 250_000)
+	for length, timed := range map[time.Duration]bool{node.Spread() * 4 / 5: false, 2 * node.Spread(): true} {
+		var pace Pace
+		now := unit.Instant(time.Hour)
+		for i := range int(node.Homes) {
+			now = now.Add(length / time.Duration(node.Homes))
+			pace.Note(&node, i+1, now)
+		}
+		if cost := pace.Cost(now); (cost > 0) != timed {
+			t.Errorf("reports that came over %v gave a cost of %v", length, cost)
+		}
+	}
+}
