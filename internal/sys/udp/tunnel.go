@@ -19,7 +19,7 @@ const (
 	drainDelay = 4 * time.Millisecond
 	// Drops that go on for dropRunTimeout are not caused by a storm, and pausing for each would
 	// silence the gateway. They are then ignored, until there has been none for dropRunResetDelay.
-	dropRunTimeout, dropRunResetDelay = 10 * time.Second, time.Second
+	dropRunTimeout, dropRunResetDelay = 30 * time.Second, time.Second
 )
 
 // A dropCount is the text of the kernel's counter. Only whether it changes matters.
