@@ -12,7 +12,7 @@ import (
 
 // ListenTCP listens on the real network.
 func ListenTCP(addr string) (net.Listener, error) {
-	config := net.ListenConfig{Control: keepQueueShort}
+	config := net.ListenConfig{Control: tune}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", addr)
 	if errors.Is(err, syscall.EADDRINUSE) {
@@ -23,14 +23,15 @@ func ListenTCP(addr string) (net.Listener, error) {
 
 // DialTCP dials on the real network.
 func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Control: keepQueueShort}
+	dialer := net.Dialer{Control: tune}
 	return dialer.DialContext(ctx, "tcp", addr)
 }
 
-// keepQueueShort stops the kernel from taking megabytes of a long message,
-// behind which a heartbeat would have to wait. Without it we are only slower.
-func keepQueueShort(_, _ string, c syscall.RawConn) error {
+// tune sets the options of a connection between nodes. If the kernel refuses one, we are only slower.
+func tune(_, _ string, c syscall.RawConn) error {
 	return c.Control(func(fd uintptr) {
+		// The kernel would otherwise take megabytes of a long message, behind which a heartbeat would have to wait.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 4*maxPart)
+		rideOutLosses(int(fd))
 	})
 }
