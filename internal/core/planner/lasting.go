@@ -12,12 +12,17 @@ func (d *decision) lasting(want unit.Watts) unit.Watts {
 	if d.a.Frozen || d.a.Holding.Watts > 0 || !d.Product.WantsSurplus() {
 		return want
 	}
+	// A home that has only just come, perhaps with the whole fleet, leaves room for the rest. It is recalled if they leave a gap.
+	if d.keep.Watts == 0 && !d.a.Sure() && !d.a.Recalled {
+		if d.a.Switched {
+			return 0
+		}
+		want = min(want, d.a.Offer.Percent(firstShare))
+	}
 	o := d.others
 	switch gap, batteries := d.Target-o.Floor.Total, o.Fillable-o.OfferedSwitched; {
 	case !d.a.Switched && o.PlannedSwitched == 0: // until then, loads need the whole surplus to leave by
 		return min(want, max(gap, d.fair()+d.a.Offer.Percent(deadband)))
-	case d.a.Switched && d.keep.Watts == 0 && !d.a.Sure() && !d.a.Recalled:
-		return 0 // it has only just come, perhaps with the whole fleet. Batteries go first, and it is recalled if they leave a gap
 	case d.a.Switched && (gap <= 0 || d.keep.Watts == 0 && d.batteriesCouldFill(gap)) && batteries.Percent(batteryUse)+o.PlannedSwitched >= d.mark(Aim):
 		return 0
 	}
