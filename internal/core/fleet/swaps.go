@@ -152,6 +152,15 @@ func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
 	return most
 }
 
+// crossesProducts reports whether a loan is outstanding between regions that have come to sell different products. Its
+// borrower may be using it for the product that the lender has left, so the change is not over (promise 5).
+func (c *Config) crossesProducts(l shard.Loan) bool {
+	lender, _ := c.Topology.RegionOf(l.Lender)
+	borrower, _ := c.Topology.RegionOf(l.Borrower)
+	ordered := &c.Rollout.Ordered
+	return l.Outstanding() > 0 && ordered.ProductOf(lender.Name) != ordered.ProductOf(borrower.Name)
+}
+
 // withinBoth returns a contract that asks no more than the due one, nor than another that may turn out to be sold.
 // A region that takes the other's product has no more of it than a change to that contract would begin with.
 func (r Rollout) withinBoth(other contract.Contract) contract.Contract {

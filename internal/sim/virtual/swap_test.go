@@ -27,3 +27,18 @@ amendments: [{at: 10s, products: {north: droop, south: static}}]
 		})
 	}
 }
+
+// The north's static responses hold a loan from the east, long after the east's own plans have ended (promise 5).
+func TestASwapWaitsForWhatWasLentUnderTheEarlierProduct(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: swap-on-loan
+seed: 2
+duration: 140s
+contract: {lease: 12s, cover_percent: 100}
+regions: [{name: north, devices: 400, mw: 0.1}, {name: south, devices: 200, mw: 0.1, product: droop}, {name: east, devices: 200, mw: 0.1}]
+frequency: {points: [[0s, 50], [30s, 50], [30.5s, 49.79], [70s, 49.79], [70.5s, 50]]}
+faults: [{at: 2s, do: cut_region, region: east, for: 65s}]
+amendments: [{at: 34s, products: {south: static, east: droop}}]`), crash).demandRecovery(t)
+}
