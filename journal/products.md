@@ -58,7 +58,7 @@ A full ceiling also stopped the planner's rotation, since the plans were never o
 | the same, with the dip at 65 s | 0% in all six | 0 |
 
 We guessed that the second row's failures were batteries at their whole offers, running down. They were loads: in the third row those still held 60 and 82 kW, since the batteries' cuts took the surplus that loads need to leave by.
-The first row was not played with the dip at 65 s, and evening the batteries has shown no gain by itself. The first minute stays open, as [C290](bugs/C290-loads-hold-a-long-product-at-first.md).
+The first row was not played with the dip at 65 s, and evening the batteries has shown no gain by itself. The first minute is [C290](bugs/C290-loads-hold-a-long-product-at-first.md).
 
 ### How long the event lasts
 

@@ -5,5 +5,6 @@
 - **Symptom.** 600 mixed homes boot together under `gb-static-ffr`, and a dip comes 5 s after they are armed. In two seeds of six the response fell 4.7% and 6.6% short within the half hour, which costs pay. With the dip a minute later, none fell short.
 - **Cause.** The first homes to check in fill the share, before the batteries' offers are known. Each load then leaves at a check-in of its own, and only while the 5% surplus covers it. One charger is 3.7% of that region.
 - **Fix.** A load gets no share of such a product at its first request. It is recalled a second later if the batteries have left a gap. In one traced start, loads had held 122 kW of 210, and 10 kW after 24 s. They now held none, and the share was planned within half a second of when it had been.
+- **Batteries too.** With that alone, seven seeds of eight had an error of 0.0%, and one 3.7%. The first batteries had been given their whole offers, so they now get 70% at first. The same seeds then had 0.0% in five, and 0.7, 0.9 and 1.7%. Two more had 0.1 and 0.2%. Pay is lost over 3%.
 - **What is left.** Loads that come seconds before the batteries still take shares, as they must for the region to be armed.
-- **Test.** `virtual.TestAMixedFleetLastsThoughItWasOnlyJustArmed`, whose six seeds have an error of 0.0%. It runs only in the audit. Of two more seeds, one had 3.7%.
+- **Test.** `virtual.TestAMixedFleetLastsThoughItWasOnlyJustArmed`. It runs only in the audit.
