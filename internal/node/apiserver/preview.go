@@ -25,7 +25,7 @@ func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*
 	if err := next.Check(config.Regions()); err != nil {
 		return nil, invalid("with the blocks that are booked, %v", err)
 	}
-	if err := checkInTouch(config.TakenFrom(next, now), s.read(ctx, config.Topology, longSummaryTimeout)); err != nil {
+	if err := s.hearFrom(ctx, config, config.TakenFrom(next, now)); err != nil {
 		return nil, err
 	}
 	zone, _ := time.LoadLocation(config.TimeZone) // it was checked when it was set

@@ -46,6 +46,14 @@ func (s *Server) retract(ctx context.Context, schedule contract.Schedule) {
 	}
 }
 
+// hearFrom is checkInTouch, with fresh readings. It takes none unless it must, since another change may meanwhile overtake the caller's.
+func (s *Server) hearFrom(ctx context.Context, config *fleet.Config, giving []shard.ID) error {
+	if len(giving) == 0 {
+		return nil
+	}
+	return checkInTouch(giving, s.read(ctx, config.Topology, longSummaryTimeout))
+}
+
 // checkInTouch fails unless the given shards were heard, and those that have borrowed from them. It spares
 // the others from coming down to a proposal that could not be recorded.
 func checkInTouch(ids []shard.ID, readings []reserve.Reading) error {
