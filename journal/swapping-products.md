@@ -66,6 +66,7 @@ The least that a region could deliver, in virtual time with a lease of 60 s, one
 | rules 1 to 4 | 96.3% in one of 16 starts, and 97.9% or more in the rest | 65, 85, 90, 99% | 61, 61, 84, 98% |
 | **and the three below** | 98.0% or more in 4 starts, with that one | 98, 98, 99, 99% | 95, 98, 98, 98% |
 
+Twelve more starts of `upkeep`'s scenario, with new seeds, then had 97.9% or more.
 The three were measured only together, and each came from a trace.
 
 - **Renewed steps move down the staircase.** Batteries turned first, and loads left at any level. What remained was 212 kW, but as steep in one place as 244 kW. That took all the room, and the swap stood still for 40 s.
@@ -81,6 +82,8 @@ With five dips 39 s apart, so that some load never comes back, `upkeep`'s south 
 We drew 24 harsher swaps, of small regions with cuts, up to three dips, timed products and mostly shorter leases. The checker found no shortfall that it does not allow for in 10 of them, and before in 2.
 
 A shard of a region that takes no part no longer holds a swap up. Without the fleet group the regions keep their old products for one lease.
+
+One of those 24, with a timed product and liars, breaks `contained` before and after. We did not trace it.
 
 **A false alarm.** Two of those 24 break `overshoot`, before this change and after. A battery that still gives its static response meets a second dip, below 49.5 Hz, with a line of the same watts.
 The device ends the old response, and its setpoint does not change. The checker looks for that only at a change of setpoint, so it goes on counting the static one.
