@@ -47,10 +47,10 @@ func (w *world) takeContracts() error {
 }
 
 // changedAt returns when a change's one lease begins. Until the API confirms a contract the operator knows that it
-// is not set. Only the loss of a majority may delay that, since any three nodes must take changes.
+// is not set. Only the loss of a majority may delay that, since any three nodes must take changes. They have a second to.
 func (w *world) changedAt(change history.Change) time.Duration {
 	at := change.At
-	for at < change.Taken && w.struck(span{at - backWithin, at + 1}) > 2 {
+	for at < change.Taken && w.struck(span{at - backWithin, min(max(at+1, change.At+time.Second), change.Taken)}) > 2 {
 		at = min(at+tickInterval, change.Taken)
 	}
 	return at

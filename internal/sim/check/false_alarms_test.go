@@ -170,6 +170,13 @@ func confirmedLate(s *story, seconds float64, down ...int) {
 	s.run.Faults = []history.Fault{faultOf("kill", due.Seconds()-1, due.Seconds()+3, down...)}
 }
 
+// lostInTheCall is confirmedLate, with a majority that is lost only some seconds after the call began.
+func lostInTheCall(s *story, lost, confirmed float64) {
+	confirmedLate(s, confirmed)
+	due := s.run.Changes[0].At.Seconds()
+	s.run.Faults = []history.Fault{faultOf("kill", due+lost, due+3, 0, 1, 2)}
+}
+
 var falseAlarms = []doctoring{
 	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},
 	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 144) }},
@@ -178,6 +185,9 @@ var falseAlarms = []doctoring{
 	{"but no more than it was", "energy", "is scored on 101060 W", func(s *story, h *home) { scoredAtTheEnd(s, h, 101_060) }},
 
 	{"with no majority, a contract's lease begins when it is confirmed", "overshoot", "at 78.000 s", func(s *story, _ *home) { confirmedLate(s, 3, 0, 1, 2) }},
+	{"also if it is lost in the call's first second", "overshoot", "at 78.000 s", func(s *story, _ *home) { lostInTheCall(s, 0.9, 3) }},
+	{"but not if it is lost later", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInTheCall(s, 1.1, 3) }},
+	{"or after the answer", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInTheCall(s, 0.9, 0.5) }},
 	{"and no later, though the nodes stay down", "overshoot", "at 76.000 s", func(s *story, _ *home) { confirmedLate(s, 1, 0, 1, 2) }},
 	{"with a majority, a slow confirmation is no excuse", "overshoot", "at 75.000 s", func(s *story, _ *home) { confirmedLate(s, 3, 0, 1) }},
 
