@@ -166,6 +166,7 @@ func (k *secretStore) fetch() (offered []seal.Secret) {
 func (n *Node) notaryKeys() notary.Keys {
 	return notary.Keys{
 		Own:       n.cfg.Identity.SigningKey,
+		IdleCores: n.cfg.World.IdleCores,
 		Authority: func() checkin.PublicKey { return n.fleetConfig.Load().Keys.Authority },
 		Directory: func() *directory.Directory { return n.gatewayKeys.Load().Directory },
 		Disk:      n.folder.Disk,

@@ -29,6 +29,8 @@ type Keys struct {
 	// Disk, unless nil, keeps the pair keys in Dir.
 	Disk vfs.FS
 	Dir  string
+	// IdleCores, unless nil, returns how many of the machine's cores have run nothing since the last call. Those pair during an enrolment.
+	IdleCores func() float64
 }
 
 // Config holds a Notary's dependencies.

@@ -32,7 +32,7 @@ const (
 	// passRest is the least time between two readings of a roster.
 	passRest = 200 * time.Millisecond
 	// An enrolment is over once it has paused for as long as it has lasted, within these bounds. Until then only homes
-	// that have checked in are paired. The others have not been told their seats, so they can make no tag.
+	// that have checked in are paired, unless cores are idle. The others have not been told their seats, so they can make no tag.
 	leastLull, mostLull = time.Second, 3 * time.Second
 )
 
@@ -167,9 +167,10 @@ func (n *Notary) Pair(ctx context.Context) {
 			p.loadChanged(ctx)
 		case <-pass:
 			pass = nil
-			for _, id := range slices.Sorted(maps.Keys(p.unfinished)) {
-				delete(p.unfinished, id)
-				p.pairShard(ctx, id)
+			p.pass(ctx)
+			if p.findIdleCores() {
+				pass, p.aheadUntil = time.After(passRest), n.cfg.Clock.Now().Add(passRest)
+				p.pass(ctx)
 			}
 		}
 		if len(p.unfinished) == 0 {
@@ -183,6 +184,35 @@ func (n *Notary) Pair(ctx context.Context) {
 type pairer struct {
 	*Notary
 	unfinished map[shard.ID]bool
+	// Between two passes of an enrolment, which is until aheadUntil, so many cores pair the homes that could wait.
+	aheadCores float64
+	aheadUntil unit.Instant
+}
+
+func (p *pairer) pass(ctx context.Context) {
+	for _, id := range slices.Sorted(maps.Keys(p.unfinished)) {
+		delete(p.unfinished, id)
+		p.pairShard(ctx, id)
+	}
+}
+
+// findIdleCores reports whether an enrolment leaves a core for the homes that it has put off.
+func (p *pairer) findIdleCores() bool {
+	if p.cfg.IdleCores == nil || !p.enrolling() || p.cfg.Busy() {
+		p.aheadCores = 0
+	} else {
+		p.aheadCores = steer(p.aheadCores, p.cfg.IdleCores(), float64(runtime.GOMAXPROCS(0)))
+	}
+	return p.aheadCores >= 1
+}
+
+// steer returns how many cores to pair on next, given how many were left idle. It takes only a part of those, since other
+// nodes may share the machine. It takes at most half of the node's, since a container may see idle cores that it cannot use.
+func steer(taken, idle, cores float64) float64 {
+	if idle < cores/32 {
+		return taken * 3 / 4
+	}
+	return min(taken+idle/4, max(cores/2, 1))
 }
 
 // loadChanged takes note of the rosters that have changed, and reads the keys that are stored for their new members.
@@ -252,16 +282,22 @@ type page struct {
 	due     []int               // positions
 	// putOff says that others wait for the enrolment to end, and full that the roster does not end in this page.
 	putOff, full bool
-	deserted     bool // none of the shard's homes holds a plan
+	cores        int
 }
 
 func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int) page {
-	page, enrolling := page{first: first}, p.enrolling()
+	page, enrolling := page{first: first, cores: max(runtime.GOMAXPROCS(0)/2, 1)}, p.enrolling()
+	ahead := enrolling && p.cfg.Clock.Now() < p.aheadUntil && !p.cfg.Busy()
+	enrolling = enrolling && !ahead
 	_ = p.cfg.Read(ctx, id, func(state *shard.Shard) {
 		if page.putOff = p.pairs.tableOf(id, state) != t || enrolling && state.Deserted(); page.putOff {
 			return
 		}
-		page.deserted = state.Deserted()
+		if ahead {
+			page.cores = max(int(p.aheadCores), 1)
+		} else if state.Deserted() && !p.cfg.Busy() {
+			page.cores = runtime.GOMAXPROCS(0)
+		}
 		lacking, unsaved := t.lacking(first)
 		page.due = slices.DeleteFunc(lacking, func(position int) bool { return enrolling && !state.HasCheckedIn(position) })
 		page.putOff, page.full = len(page.due) < len(lacking), first+pageKeys <= state.Members()
@@ -273,16 +309,12 @@ func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int)
 }
 
 func (p *pairer) pairPage(ctx context.Context, t *table, page page) {
-	cores := runtime.GOMAXPROCS(0)
-	if !page.deserted || p.cfg.Busy() {
-		cores = max(cores/2, 1)
-	}
 	learn := func(position int) { p.pairs.learn(t, position, page.members[position-page.first]) }
-	for positions := range slices.Chunk(page.due, cores*stint) {
+	for positions := range slices.Chunk(page.due, page.cores*stint) {
 		if len(positions) >= stint {
 			p.pairs.working.Store(true)
 		}
-		inParallel(cores, positions, learn, func() bool { return ctx.Err() == nil })
+		inParallel(page.cores, positions, learn, func() bool { return ctx.Err() == nil })
 		rest := calmRest
 		if p.cfg.Busy() {
 			rest = busyRest

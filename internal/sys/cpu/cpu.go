@@ -16,6 +16,7 @@ type sample struct {
 	total time.Duration
 	// available is the part that was idle, ran this process, or ran work of low priority.
 	available time.Duration
+	idle      time.Duration
 }
 
 // spareCores returns how many cores were available between two samples. It
@@ -26,6 +27,23 @@ func spareCores(before, after sample) (float64, bool) {
 	}
 	part := float64(after.available-before.available) / float64(after.total-before.total)
 	return min(max(part, 0), 1) * float64(after.cores), true
+}
+
+// idleCores is spareCores for the cores that ran nothing at all, or none if that is not known.
+func idleCores(before, after sample) float64 {
+	before.available, after.available = before.idle, after.idle
+	idle, _ := spareCores(before, after)
+	return idle
+}
+
+// An IdleMeter is for one goroutine. The zero one is ready.
+type IdleMeter struct{ last sample }
+
+// IdleCores returns how many cores have run nothing since the last call. Where that cannot be measured, it returns none.
+func (m *IdleMeter) IdleCores() float64 {
+	before := m.last
+	m.last = takeSample()
+	return idleCores(before, m.last)
 }
 
 // A Meter measures the spare cores when it is asked, at most once a second. The zero Meter is ready.

@@ -13,10 +13,10 @@ func TestSpareCoresAreThoseThatOthersLeave(t *testing.T) {
 		want  float64
 		known bool
 	}{
-		"nobody else ran":            {sample{4, 404 * time.Second, 104 * time.Second}, 4, true},
-		"others took three quarters": {sample{4, 404 * time.Second, 101 * time.Second}, 1, true},
-		"the counters disagree":      {sample{4, 404 * time.Second, 105 * time.Second}, 4, true},
-		"the process was moved":      {sample{2, 404 * time.Second, 101 * time.Second}, 0, false},
+		"nobody else ran":            {sample{4, 404 * time.Second, 104 * time.Second, 0}, 4, true},
+		"others took three quarters": {sample{4, 404 * time.Second, 101 * time.Second, 0}, 1, true},
+		"the counters disagree":      {sample{4, 404 * time.Second, 105 * time.Second, 0}, 4, true},
+		"the process was moved":      {sample{2, 404 * time.Second, 101 * time.Second, 0}, 0, false},
 		"the kernel counts nothing":  {before, 0, false},
 		"the kernel did not say":     {sample{}, 0, false},
 	} {
@@ -38,5 +38,12 @@ func TestASampleCoversTheCoresOfThisProcess(t *testing.T) {
 	}
 	if s := takeSample(); s.cores < 1 || s.cores > runtime.NumCPU() || s.available <= 0 {
 		t.Errorf("got %+v with %d cores", s, runtime.NumCPU())
+	}
+}
+
+func TestIdleCoresAreThoseThatRanNothing(t *testing.T) {
+	before, after := sample{cores: 4}, sample{cores: 4, total: 4 * time.Second, available: 4 * time.Second, idle: time.Second}
+	if got, unknown := idleCores(before, after), idleCores(sample{}, after); got != 1 || unknown != 0 {
+		t.Errorf("got %v, and %v with no earlier sample", got, unknown)
 	}
 }

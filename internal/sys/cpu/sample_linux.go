@@ -31,6 +31,7 @@ func takeSample() sample {
 		free := core.Idle + core.Iowait + core.Nice
 		s.cores++
 		s.available += seconds(free)
+		s.idle += seconds(core.Idle + core.Iowait)
 		s.total += seconds(free + core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal)
 	}
 	return s
