@@ -106,9 +106,11 @@ func (c *cluster) nodesUsed() (all time.Duration) {
 
 // rest waits for four seconds in which the nodes use under a core and a half between them.
 func (c *cluster) rest() error {
+	const window = int(4 * time.Second / retryInterval)
+	var used []time.Duration
 	return retry(func() error {
-		before := c.nodesUsed()
-		if time.Sleep(4 * time.Second); c.nodesUsed()-before > 6*time.Second {
+		used = append(used, c.nodesUsed())
+		if newest := len(used) - 1; newest < window || used[newest]-used[newest-window] > 6*time.Second {
 			return errors.New("the nodes do not rest")
 		}
 		return nil
@@ -131,8 +133,10 @@ func (c *cluster) whole() error {
 	})
 }
 
+const retryInterval = 200 * time.Millisecond
+
 func retry(try func() error) error {
-	for end := time.Now().Add(5 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
+	for end := time.Now().Add(5 * time.Minute); ; time.Sleep(retryInterval) {
 		if err := try(); err == nil || time.Now().After(end) {
 			return err
 		}
