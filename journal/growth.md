@@ -40,6 +40,9 @@ Each larger contract was filled in 12 s. The first is a hundred times the pilot'
 An earlier run at a fiftieth of the size broke five promises after 300 s, on a machine whose wall clock stepped by 53 s. It did not recur, at that size or in full, with a steady clock. The hosts that start at 300 s are told
 time zero by the wall clock, so after a step their dips would be 53 s from the others'. That fits, but was not shown.
 
+**Planted bugs.** `TestPlantedBugs` has one in a split, one in a new region and two in a move, and the scripted run `growing` catches all four. We also tried each against the first four drawn schedules (`TestGrowthSchedules`), which pass without them.
+The split's was caught by two of those, the new region's by four, and the move's by four and by one.
+
 **The price.** Shards never merge, so a region that loses most of its homes keeps its groups. Homes of one age share a shard, so the loss of one strikes a cohort and not a sample.
 
 **A stated size keeps its meaning.** The release's client checks each credential's id against the name and the shards in its profile. With the real program, it failed under a new profile, which had dropped that list,

@@ -52,3 +52,18 @@ The console's page asks for the regions' sums and not their hours, and took 0.06
 
 **What that run leaves out.** Its homes held no plans, so there were no pages of holders to fetch and no month of availability to add up. Its reports came eight events to a request, so each fold unpacked eight times what it needed:
 in a smaller run that was two thirds of the last row. Statements from format 1 are read from their stored files, at their old speed.
+
+## After a restore
+
+Earnings are in no backup, so the first `pay --out` paid for the last row above. **Now each node folds them again by itself,** from a minute after its start, for the shards that it leads.
+
+| option | |
+|---|---|
+| put them in the backup | They lie on whichever node settled each cut, and would add 8 bytes a record. Not built |
+| the fleet group's leader asks for a whole month, as `pay` does | It would take every node's workers just as homes come back. Not built |
+| **each leader folds one cut at a time, and rests for as long** | Chosen. It takes half a core a node, and gives way to a storm |
+
+It covers last month and this one, since older ones have probably been paid.
+
+With 60,000 homes and 50 events on three cores, all 150 files were back 92 s after the start. `pay --out` then took 0.4 s, and 18.5 s with the files deleted again. Both wrote the same file of homes (one run).
+By arithmetic, 240,000 homes and 450 events would take five nodes 26 minutes.

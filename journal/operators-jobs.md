@@ -162,3 +162,35 @@ Processor time is from 240,000 homes on three busy cores, one run each.
 - The faster JSON on the nodes, which would save about 10 µs a home of 145. It uses unsafe code, and they read what anyone with a token sends.
 - Keeping each shard's part of the last revision, so that an exclusion settles one shard. A live meter changes a revision's inputs all the time, and an exclusion comes days later. It would gain in this benchmark, and seldom in service.
 - Saving the commit index, so that a node could replay during its silence. It would gain about a second.
+
+## The first case again: four cores
+
+The figures that we set out to beat were from five nodes on four cores, and no later round had repeated that. Here the builds ran side by side on a quiet EPYC, with 2.4 million homes and one event.
+Each had one cluster, so three figures are three tries on it. In seconds:
+
+| | first seen | 7561ec7a | now | times faster |
+|---|---|---|---|---|
+| enrol | 187 | 143 | 83, and then 205 [to pair](pair-keys.md#pairing-on-the-cores-that-an-enrolment-leaves-idle) | 1.7; with that, 0.5 |
+| exclude one home | 8 | 9.0, 8.7, 7.2 | 5.3, 4.8, 4.5 | 1.8 |
+| restart, with the event to replay | 47 | 32, 33, 37 | 19, 20, 22 | 1.6 |
+| that node's peak, GB | | 3.4 to 3.5 | 2.6 | |
+| settle | | 6.2 | 6.0 | none |
+| export CSV | | 9.0 | 3.5 | 2.6 |
+| export Parquet | | 6.8 | 11.3 | **0.6** |
+| close | | 8.2 | 6.3 | 1.3 |
+| strays | | 15.1 | 2.5 | 6 |
+| backup | | 7.6 | 7.1 | none |
+
+**So five times faster is missed for all three.**
+
+**Wrong guess:** that a restart of 2.5 s and an exclusion of 1.4 s had met the aim. Those had 16 cores, and the restart had no event. Much of settling's gain is from using more cores, and on four there are none.
+Here a restart takes 69 to 80 s of the five nodes' processor time. We did not profile it at this size, but replaying the event is what differs. A snapshot soon after each storm should spare that.
+
+The first restart, of 47 s, followed a backup, which takes snapshots. So it probably had no event to replay. We meant to time that case too, but the run reached its time limit first.
+
+Parquet's rows are encoded as CBOR, sent and decoded, which costs 43 s of processor where 7561ec7a took 25. On 16 cores that is hidden.
+
+## Progress
+
+Enrolling, revoking, listing, a statement's CSV, `restore` and `restore-node` draw a bar. A backup, a Parquet file and retention's export count megabytes, and `pay --out` counts homes: nobody knows their totals beforehand.
+A restore shows nothing while it checks the file's signature.

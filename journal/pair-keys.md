@@ -45,3 +45,32 @@ At 2.4 million homes, pairing takes [longer than enrolling](operators-jobs.md#th
 The earlier finding that CIRCL gains nothing probably came of timing the two one after the other, on a busy machine.
 
 A shard in which no home holds a plan is now paired on all of a node's cores, and not half. That should halve the wait on a machine of its own. It was not measured, since five nodes on one machine fill it either way.
+
+## Pairing on the cores that an enrolment leaves idle
+
+An enrolment of 2.4 million homes kept only 10 of 16 cores busy, while 12 million keys waited. **A node now pairs during an enrolment, on cores that the kernel says are idle.**
+Five times a second it takes a quarter of those, or gives a quarter back if there are none. So five nodes on one machine do not each take them all.
+
+These ran in turn, with five nodes and the command on 16 cores of a quiet EPYC. Time ran out in the third round, so **the new builds have only two runs each.** In seconds:
+
+| | 7561ec7a | pairing afterwards | pairing on idle cores |
+|---|---|---|---|
+| the command | 91, 85, 79 | 37, 35 | 42, 42 |
+| then until the nodes rest | 5, 4, 4 | 59, 50 | 45, 41 |
+| in all | 96, 89, 83 | 96, 85 | 87, 83 |
+| processor time | 616, 548, 529 | 1,254, 1,117 | 1,234, 1,175 |
+
+A fifth of the keys are ready when the command returns, which is 6 s later. In all it gains 9 and 3 s, which is no more than one build's runs differ by. That is level with 7561ec7a, and near the roofline: so much work fills 16 cores for 73 to 77 s.
+On machines of their own, nodes have far more idle time, and should gain more. That was not measured.
+
+With no core to spare it costs nothing: 96,000 homes on three cores took 8.4, 8.6 and 8.6 s in all without it, and 8.0 s three times with it.
+But **on few cores enrolling is still slower than it was.** On four, 2.4 million took 83 + 205 s, against 143 (one run).
+
+| also considered | why not |
+|---|---|
+| threads of the lowest priority | One that the kernel starves would hold up Go's collector |
+| one inversion for many keys | Inverting is 7% of the profile, and it needs a ladder of our own |
+| share a home's doublings among its five seats | A seat would multiply its secret by points that it cannot check |
+| pair first on the two seats that vouch when nothing has failed | Most shards would be ready for a storm after two fifths of the work, but it ends no sooner. Not built |
+
+Only fewer agreements would lower the roofline, and that changes the homes' protocol.

@@ -36,7 +36,7 @@ The checksum is worked out as the file is read. If it is wrong, an error comes i
 
 ## Measured
 
-Five real nodes on three busy cores, with 60,000 homes in three shards and 50 events. The builds ran in turn on the same folders (`experiments/jobs -stages restart`).
+Five real nodes on three busy cores, with 60,000 homes in three shards and 50 events. The builds ran in turn on the same folders (`experiments/jobs -stages restart,refill`).
 
 | | whole (24a32279) | streamed |
 |---|---|---|
