@@ -81,7 +81,7 @@ var safeguards = []safeguard{
 	without("making way after a broken link", "TestALeaderWithABrokenLinkMakesWay", here("Replica.makeWay", "lead.makingWay.Store(true)", "")),
 	without("the roll call", "TestALongAbsence", here("Replica.callRoll", "rep.callFollower(node, lead, seat, progress[seat])", "")),
 	without("giving up without a majority", "TestALeaderThatIsCutOff", here("Replica.callRoll", "node.abdicate()", "")),
-	without("the campaign of last resort", "TestAnEntryThatNobody", here("elector.runElection", "overdue && s.couldWin()", "false")),
+	without("the campaign of last resort", "TestAnEntryThatNobody|TestAHoldEndsIfNoSkip", here("elector.runElection", "overdue && s.couldWin()", "false")),
 	without("the proof that a skipped entry was not confirmed", "TestAConfirmedEntry",
 		here("Replica.checkUnconfirmed", "!slices.Contains(resigned, term)", "term == 0")),
 	without("the resignation before a successor", "TestAnEntryThatNobody",
