@@ -89,7 +89,7 @@ func (h *Host) checkDisk() {
 func (rep *Replica) updateSlow(stalled time.Duration) {
 	least, lag := rep.lags()
 	ownDiskSlow := stalled >= slowWriteTicks*probeInterval && stalled > slowRatio*lag
-	badlyPlaced := lag >= probeInterval && lag > slowRatio*least && rep.outreached()
+	badlyPlaced := lag > probeInterval && lag > slowRatio*least && rep.outreached() // any write may be one tick old
 	slow := ownDiskSlow || badlyPlaced
 	wasSlow := rep.slow.Swap(slow)
 	if slow && !wasSlow {

@@ -193,3 +193,22 @@ func TestALeaderThatMustWaitForASlowDiskStandsAsideForThatReason(t *testing.T) {
 		c.recover()
 	})
 }
+
+// A write's age is counted in ticks, so the quickest may be a tick old.
+func TestAWriteThatMeetsATickIsNoSlowDisk(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(probeInterval*3/5, f[2])
+		c.net.hold(func(m message) bool {
+			return m.from == leader && among(m.to, f[0], f[1]) || m.to == leader && among(m.from, f[0], f[1])
+		})
+		for end := time.Now().Add(brokenLinkTicks * probeInterval); time.Now().Before(end); {
+			c.save(leader, probeInterval)
+			if c.node(leader).Replica(group).slow.Load() {
+				t.Fatalf("the leader stood aside for a disk that is not slow:%s", c)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		c.recover()
+	})
+}
