@@ -12,5 +12,5 @@
 - **Attacked.** The first case was run once more on real processes, on a busy machine. Every promise of `prearm sim check` was kept, and 101.4% was deliverable at the least. But 317 leases lapsed, and the median report took 94 s, so most were saved only after the starving had ended.
   53 homes were still waiting when the run ended, 21 s after it. By reading, a report that is not checked is never called saved.
 - **The rest of the fix.** A report with tags needs no public-key arithmetic, so no limit of time applies to its check. `shardserver.TestAStarvedLeaderLeavesNoReportForALaterCheckIn` was expected to fail, and passes with homes that send them.
-  The run on starved processes has not been repeated.
+  At 0be64fe5, 48,000 homes stormed five real nodes that were paused for nine tenths of 100 s, which may not be how the first runs starved them. In that one run no lease lapsed, the reserve stayed at 101.3%, and the median report was saved in 1.3 s.
 - **What is left.** A report with no tags has its signature checked by two nodes, for 2.5 s an entry at most. A home whose report is left over is asked back in 2 to 4 s, and not at its next usual check-in.
