@@ -76,3 +76,4 @@ They had [formed in 5.3 s on eight cores](leaders.md#probes), and later [in 45 t
 | on three cores: whole after, s | 55, 37, 38 | over 70, three times |
 
 So the 45 s were starvation: calm alone wants nearly all of three cores. With enough of them, forming is quicker than it was. With too few it is slower, and we did not find why.
+We did not keep those lines of log. One more run, of f4670d64 on eight cores, was whole after 4.6 s, took 3.1 cores and logged nothing.

@@ -37,6 +37,9 @@ Every promise was kept. No lease lapsed, and none of 1,556,000 records was missi
 The nodes took under a third of the processor time, and the homes' hosts were up to 1.5 s behind, so the last two waits say little about the nodes. Four seats took over 1.5 s for an entry, halted, and went on when it had finished.
 Each larger contract was filled in 12 s. The first is a hundred times the pilot's, so the fleet's reserve, which leaves no time out, reads 1% at that moment. The moves took 76 s and 28 s. The first met a dip.
 
+It was played again at f4670d64, with seed 41874, on such a machine. That took 11 minutes. Every promise was kept, no lease lapsed, no record was missing or unplaced, and no region fell under 99.3%.
+The four p99 waits were 1.1, 1.8, 5.2 and 7.9 s, and the longest 17.6. The hosts were up to 1.7 s behind, with 4.1 s of queue. A node's memory peaked at 1.6 GB. One seat halted on a slow entry, and went on.
+
 An earlier run at a fiftieth of the size broke five promises after 300 s, on a machine whose wall clock stepped by 53 s. It did not recur, at that size or in full, with a steady clock. The hosts that start at 300 s are told
 time zero by the wall clock, so after a step their dips would be 53 s from the others'. That fits, but was not shown.
 

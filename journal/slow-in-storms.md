@@ -60,6 +60,10 @@ The same scenario, with each node behind such a link, gave 6.7, **5.6, 5.7 and 5
 The hosts had nine cores and a second of queue, so the starved node hardly mattered. The script failed to read the logs, so we do not know whether homes were moved. A second run with it on did not end in time, while other tenants took the machine.
 That shows no harm, and no gain. It has not been tried on separate machines.
 
+**False alarms.** In [the run from a pilot to a million](growth.md), nine equal nodes shared 32 cores with hosts that had up to 4 s of queue. After the third storm two nodes were called slow, by 2.06 and 1.49, and after the fourth still by 1.29 and 1.33.
+That moved homes three times. Either those processes did lose the contest for the cores, or their homes' hosts were late: the timing cannot tell a slow reader from slow senders. We have no run without it to give the cost.
+A guard to try: believe a timing only if the median node's is near what its measured rate allows, so that the nodes were the limit.
+
 ## Limits
 
 - A fleet of under 1,000 homes a node is not timed. Nor is a storm that a pause interrupts, or in which under three quarters of a node's homes come to it.
