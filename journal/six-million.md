@@ -23,3 +23,6 @@ Six nodes with 2.4 million homes have the same load on each, and a site is a thi
 
 With a spread of 12 s and a resend after 3.5, six nodes took 14.9 s where they had taken 28.1. But without it they had done better than 15 nodes, whose calls go over nearly three times as many connections.
 And those figures were set by hand. **Does the cure hold on 15 nodes, which work the figures out for themselves?**
+
+It gave 30.3 and 50.1 s. **Is the rest the product's, or the price of 96 hosts?** [On 500 machines](thousand-machines.md) a tunnel's cost went by its peers. Our ideal had only 32 hosts, and the six nodes 26.
+So play it with 32 hosts of 8 cores, and the ideal at full size on the same machines.
