@@ -1,5 +1,7 @@
 # Getting ready for six million homes, and for a thousand machines
 
+**Today** both have been played: [six million homes](six-million.md), and [500 machines](thousand-machines.md). A third of the fleet turned out to be no fair ideal.
+
 **Problem.** `large` and `thousand` are each to be played once, on machines that cost by the minute. Anything that fails only at that size must be found beforehand.
 Every figure here is from one run on three crowded cores, unless it says otherwise. Neither scenario was rehearsed at its full size.
 

@@ -9,6 +9,7 @@
 - **Tests.** `device.TestABatteryThatResumesGraduallyKeepsItsBaseline` failed before. `TestABatteryThatResumesAtAnotherDemandHasThatAsItsBaseline` is a guard.
 - **Run again.** With a real agent and nodes the tester's case was 68.5% short before, and is 0.3% short. With 15 W of noise on its meter it is 0.8% short. The tester's droop case was not run again.
 - **Cost.** A battery that steps to a lower demand, which then rises by half as much again, keeps its old baseline if it is called in the next 1.5 s. So does one that is still on a ramp to a lower demand.
+  [Six million homes](../six-million.md#one-record-in-36-million) met the first case once, and it broke `energy`.
 - **Open.** Until the second measurement, a ramp reads just as a step to a new demand, and is paid as one. That is 0.1 s with a fast, quiet meter, and up to 2 s with one that measures once a second, which promise 1 leaves no time to wait for.
   Nor is a ramp seen that leads away from the old baseline. `TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline` is expected to fail.
   A battery that is called on a ramp to another demand keeps its old baseline, and so is paid too much or too little, by that change. Its readings are those of a ramp to the old one.
