@@ -61,7 +61,8 @@ It took each guide's commands from the page, with other loopback addresses. Proc
 
 | | result |
 |---|---|
-| The demo | 1 min 56 s with its build, from a build cache that others had used |
+| The demo | Worked. Run again at 51bd5a66 with an empty build cache, it took 1 min 52 s, of which 84 s was the build. The modules were already downloaded |
+| `go test ./...`, straight after that | All 97 packages passed in 4 min 42 s, with 8 min 20 s of CPU. That is one run, with little else on the two cores |
 | Both tutorials, and selling both directions | All worked as written |
 | The other guides for a cluster, on five nodes with 1,200 simulated homes | Their main commands worked. That includes a split, a real Prometheus, an incremental backup, a restore, both thefts, `--accept-loss` and `recover`. A closed statement had the same bytes after the restore and the recovery |
 | An upgrade from 7561ec7a, with its own agent, meter and simulated homes | Worked, with one node rolled back on the way. The commit took 2.8 s, and the old statement kept its bytes |
