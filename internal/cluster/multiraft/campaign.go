@@ -21,6 +21,9 @@ type voteTally struct {
 	term uint64
 	ctx  context.Context // ends when the election is won, or another begins
 	end  context.CancelFunc
+	// ownFrom is when its own vote begins to count. The library needs that vote on disk, or else three others.
+	// So a candidate whose disk is slow gives a third voter a moment to answer.
+	ownFrom unit.Instant
 
 	mu      sync.Mutex
 	asked   map[int]unit.Instant // when each seat's newest vote was asked for
@@ -33,7 +36,10 @@ func (t *voteTally) count(seat int, asked, now unit.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.asked[seat] = asked
-	votes := 1 // its own
+	votes := 0
+	if now >= t.ownFrom {
+		votes++
+	}
 	for _, began := range t.asked {
 		if now.Sub(began) <= voteTimeout {
 			votes++
@@ -69,6 +75,9 @@ func (e *elector) tallyFor(term uint64) *voteTally {
 		}
 		e.tally = &voteTally{term: term, asked: map[int]unit.Instant{}}
 		e.tally.ctx, e.tally.end = context.WithCancel(e.rep.ctx)
+		if h := e.rep.host; h.disk.lag() > max(probeInterval, slowRatio*e.rep.majorityLag()) {
+			e.tally.ownFrom = h.Clock.Now().Add(probeInterval)
+		}
 	}
 	if term < e.tally.term {
 		return nil

@@ -212,3 +212,22 @@ func TestAWriteThatMeetsATickIsNoSlowDisk(t *testing.T) {
 		c.recover()
 	})
 }
+
+// Of two votes and its own, the candidate's would be the last on disk. The third voter answers a little later than the others.
+func TestACandidateWithASlowDiskIsElectedByThreeOthers(t *testing.T) {
+	for slow := range 4 {
+		inCluster(t, roomy, func(c *cluster) {
+			leader, f := c.settle()
+			c.slowDown(time.Second, f[slow])
+			c.slowDown(20*time.Millisecond, f[(slow+1)%4])
+			c.mustSave(leader, 1)
+			time.Sleep(3 * time.Second)
+			c.kill(leader)
+			began := time.Now()
+			c.await("a commit", 10*time.Second, func() bool { return c.save(f[(slow+2)%4], probeInterval) })
+			if took := time.Since(began); took > 800*time.Millisecond {
+				t.Errorf("with node %d slow, the next commit took %v", f[slow], took)
+			}
+		})
+	}
+}
