@@ -26,7 +26,9 @@ Each was shown by a test that failed, and is mended.
 | | `host/prefetch.go`, `udp/train_linux.go` | Sound. The first loads only true pointers, and a prefetch cannot fault. The second falls back for whatever was not sent |
 | d483b892 | two planted bugs moved | Each still plants its fault |
 | b43dc141, 64df3804 | a snapshot streams into the hash, and to and from its file | Sound. `writeState` ignores a failed write, which is safe only because the guard silences the replica before it returns |
-| e757fcf1, 3faad771, adc9f73f | who lists a mover; the census beside the decoding; slack in a storm | Sound. The census never touches the machine |
+| e757fcf1 | who lists a mover | We called it sound, **wrongly**: [the promise check](promise-check/README.md) then had a stale list from it |
+| 4bafe721, 5e73b7ee, d53bda7b | N303, C290, and a safeguard that either of two tests may show | Sound. The first only delays a win |
+| 3faad771, adc9f73f | the census beside the decoding; slack in a storm | Sound. The census never touches the machine |
 | 149b30bc, f268cdca | the checker lets a partial answer repeat a loan | Looser only there, where the node cannot know better. Stricter on plans, with doctored histories for both |
 | 0e1006de | an outgrown response is not renewed | Sound. By reading, a swap's renewals come before that rule |
 | b750695e | the kernel's clock dates a dip | Sound, unless the meter's machine was suspended: the kernel's clock counts that time, and the run's does not. Not tried on processes |
@@ -36,7 +38,7 @@ Each was shown by a test that failed, and is mended.
 | 883861bf, 1aaeee0d, 1b98d39b, 24a32279 | the promise check gained rules, and reads more surely | Sound. Lines 52 and 119 became stricter |
 | 263c4b42, 0ab3587b | a timed event's length; growth schedules' deadline | Sound. The first has forgeries on both sides, and the second only adds a demand |
 
-This reader made two changes to checks. Another found [65177988](promise-check/rescue-and-close-dips.md#the-dips-that-were-spaced-out) sound.
+This reader made two changes to checks. Another found both sound. One is [65177988](promise-check/rescue-and-close-dips.md#the-dips-that-were-spaced-out).
 In f4670d64 a change's lease waits for a majority that is lost in the call's first second. In `TestSlowSchedules/7100046` at b8fa7205, all nodes died 0.54 s into the call, and the checker held them to a contract that had not been recorded. It has three doctored histories.
 
 ## The protocol's page, against 7561ec7a's

@@ -12,7 +12,7 @@ One `upkeep` had drawn 10,600 answers of 412. We played it again at 24a32279, an
 4. **Every try was charged for listing every block in the audit log,** though a refused one lists nothing. After about 250 true changes, all five nodes refused every change of the contract for the last 75 s.
 
 The operators were still trying when the trial ended, so the last reads were never made, and lines 47, 48, 49 and 51 failed. The workload was left as it is.
-A refused try has been refunded since 8a5677c5. After that one run had 1,100 answers of 412, and another 18,000. A change that takes nothing no longer reads the shards.
+A refused try has been refunded since 8a5677c5. After that one run had 1,100 answers of 412, and another 18,000. A change that takes nothing has not read the shards since 8e73eb53, and that second run then had 228.
 
 ## The dips that were spaced out
 
