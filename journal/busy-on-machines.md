@@ -1,6 +1,6 @@
 # A million homes through seven dips, on separate machines
 
-**Today** a storm takes 5 to 6 s, or up to 9.4 if a machine is starved. With a site lost it takes 8 to 10 s. [The last set](#the-last-set) has those runs.
+**Today** a storm takes 6.6 to 8.2 s, and 11 to 14 with a site lost. [The last set](#with-slow-nodes-relieved) has those runs. The one before it was quicker.
 
 ## The question
 
@@ -71,7 +71,7 @@ A killed process closes its connections, but a site that loses power just falls 
 With the three nodes frozen, the storms took 6.1, 7.6, **11.6, 14.2, 14.2**, 7.5 and 7.7 s. Every promise was kept. Their 47 groups had new leaders within 2 s, and no storm caused another election.
 The bulk of each storm was as quick as before: the medians were 5.4 to 5.5 s. But in the third, one survivor lost a quarter of its processor to other tenants, and in the next two another lost 40 to 60%. So silence itself costs at most 1.3 s.
 
-## The last set
+## One commit against every target
 
 Memory, settling and the simulator have all changed since the first table. **Which of `busy`'s targets does one commit meet, against its ideal on the same machines?**
 
@@ -95,3 +95,24 @@ Calm took 0.38 to 0.46 cores a node before `busy`'s first dip, and 0.42 to 0.52 
 ## With slow nodes relieved
 
 Since then a node that was slow in a storm sheds homes and leaders, and [a long storm is spread](six-million.md). **Which of `busy`'s targets does 51bd5a66 meet?**
+
+These are its three runs, in order, on one more set of machines. No lease lapsed, and no record was missing.
+
+| run | p99 wait of the seven storms, in seconds | medians | most packets that a home sent | hosts' lag; their queue | settling | nodes' memory | promises |
+|---|---|---|---|---|---|---|---|
+| `busy` | 7.8, 6.6, 7.5, 7.0, 7.6, 8.2, 7.9 | 3.9 to 4.9 | 3.0 | 0.24 s; 1.0 s | 34 s | 1.7 to 2.0 GB | all kept |
+| a site lost | 7.9, 8.0, 13.3, 11.1, 14.4, 11.5, 8.8 | 4.2 to 7.2 | 3.8 | 1.59 s; 2.2 s | 37 s | 1.6 to 2.4 GB | `act` broken twice |
+| the ideal, resending after 3 s | 8.5, 7.4, 6.1, 7.1, 7.2, 6.8, 8.1 | 2.0 to 2.3 | 2.8 | 0.76 s; 2.9 s | | | |
+
+**The ideal is no floor here.** Two of its hosts lost about half of their processor, and its worst storm was slower than the product's. Against the last set's 5.4 s, `busy` takes 1.5 times the ideal, and misses.
+
+**The two late responses** were 11 ms late at most, in the second dip, before any node was killed. Both homes were on the one host that was then losing 83% of its processor. Their records show it standing still for half a second, twice.
+We did not play that run again.
+
+**Storms were about a third slower than in the last set,** by their medians. We think that these machines were slower: settling took a quarter longer and calm a fifth more CPU, and the ideal's medians were a tenth longer.
+But the two commits did not run on the same machines, so a regression is not ruled out.
+
+**A lost site misses again.** Its three storms took 1.7, 1.4 and 1.8 times a plain one, where they had taken 1.5, 1.3 and 1.7. So the spread, which nodes should have named for the last two, shows no gain at this size. Nor does it in virtual time, where they take 9.7 s either way.
+There were also 32 elections about 10 s after the loss. For 11 of them a leader had made way, believing that it had lost a link.
+
+No node was taken for slow, and none lost over 27% of its processor. So these runs do not try the relief of a slow node. Calm took 0.41 to 0.60 cores a node.
