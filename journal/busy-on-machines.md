@@ -104,12 +104,12 @@ These are its three runs, in order, on one more set of machines. No lease lapsed
 | a site lost | 7.9, 8.0, 13.3, 11.1, 14.4, 11.5, 8.8 | 4.2 to 7.2 | 3.8 | 1.59 s; 2.2 s | 37 s | 1.6 to 2.4 GB | `act` broken twice |
 | the ideal, resending after 3 s | 8.5, 7.4, 6.1, 7.1, 7.2, 6.8, 8.1 | 2.0 to 2.3 | 2.8 | 0.76 s; 2.9 s | | | |
 
-**The ideal is no floor here.** Two of its hosts lost about half of their processor, and its worst storm was slower than the product's. Against the last set's 5.4 s, `busy` takes 1.5 times the ideal, and misses.
+**The ideal is no floor here.** Two of its hosts lost about half of their processor, and its worst storm was slower than the product's. Against 2b98474d's ideal of 5.4 s, `busy` takes 1.5 times the ideal, and misses.
 
 **The two late responses** were 11 ms late at most, in the second dip, before any node was killed. Both homes were on the one host that was then losing 83% of its processor. Their records show it standing still for half a second, twice.
 We did not play that run again.
 
-**Storms were about a third slower than in the last set,** by their medians. We think that these machines were slower: settling took a quarter longer and calm a fifth more CPU, and the ideal's medians were a tenth longer.
+**Storms were about a third slower than 2b98474d's,** by their medians. We think that these machines were slower: settling took a quarter longer and calm a fifth more CPU, and the ideal's medians were a tenth longer.
 But the two commits did not run on the same machines, so a regression is not ruled out.
 
 **A lost site misses again.** Its three storms took 1.7, 1.4 and 1.8 times a plain one, where they had taken 1.5, 1.3 and 1.7. So the spread, which nodes should have named for the last two, shows no gain at this size. Nor does it in virtual time, where they take 9.7 s either way.

@@ -2,7 +2,7 @@
 
 **Today** each gateway times how fast it takes in a storm's reports. A node that lags gets fewer homes, and gives up leading, before the next storm. The code is `storm/pace.go` and `balance/slow.go`.
 
-**Problem.** On [separate machines](busy-on-machines.md#the-last-set), one node lost up to half of its processor to other tenants. Its two worst storms took 7.4 and 9.4 s, against 5.3 to 6.8. From the code, three things kept its load on it.
+**Problem.** On [separate machines](busy-on-machines.md#one-commit-against-every-target), one node lost up to half of its processor to other tenants. Its two worst storms took 7.4 and 9.4 s, against 5.3 to 6.8. From the code, three things kept its load on it.
 
 - Homes were [divided by what was measured in calm](uneven-machines.md). A virtual machine loses time only when it asks for some, and idle time counted as spare.
 - A node's rate is the upper quartile of eight trains, and no train runs in a dip or a storm.
