@@ -49,21 +49,23 @@ func (t *trial) choresInDips(dips int, apart float64) {
 
 // swap has two regions exchange their products for one block.
 func (t *trial) swap(at, length float64) {
-	t.regions[1].product = "droop"
+	t.regions[1].product, t.LateChange = "droop", true
 	t.amendments = append(t.amendments, fmt.Sprintf("  - {at: %.3fs, for: %.3fs, products: {south: static, east: droop}}\n", at, max(length, float64(t.lease))))
 }
 
-// readAfterSwap waits until a lease after the block, and until the last dip's load is back. A change may last as long (promise 12).
-func (s story) readAfterSwap() {
+// readAfterChange waits until a lease after the block, and until the last dip's load is back. A change may last as long (promise 12).
+func (s story) readAfterChange() {
 	s.sleep(time.Until(s.due(s.trial.Duration - 10)))
-	s.everywhere(get("regions").tagged(swapOver))
-	s.everywhere(get("telemetry").tagged(swapOver))
+	s.everywhere(get("regions").tagged(changeOver))
+	if s.trial.watchesTelemetry() {
+		s.everywhere(get("telemetry").tagged(changeOver))
+	}
 	s.open.Wait()
 }
 
 // afterChanges reports whether a call must show every region with all of its share.
 func (t *trial) afterChanges(c *Call) bool {
-	return c.Tag == swapOver || c.Tag == final && t.Upkeep == nil
+	return c.Tag == changeOver || c.Tag == final && !t.LateChange
 }
 
 // backups returns the commands that made one. The first is full, and each other follows the one before.
