@@ -1,0 +1,7 @@
+# A node that had missed a move listed the home in its old region
+
+- **Status.** Fixed, if the node can reach the fleet group within a second.
+- **Found by** the promise check's `grow` trial, with seed 794853930. A node had just resumed from a pause of 3 s. It listed nine homes as on their way, though they held plans from their new region.
+- **Cause.** A filtered list counts a home in its old region until the move has ended, and took that from the node's own fleet config.
+- **Fix.** It first catches up. (`apiserver.TestANodeThatMissedAMoveListsTheHomeInItsNewRegion`)
+- **Cost.** One call to the fleet group's leader. While that group has none, such a list takes a second longer, and is then given by what the node knows. Refusing it would hide the roster in an outage.
