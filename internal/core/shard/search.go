@@ -184,7 +184,9 @@ func (s *Shard) Search(q Search) (found Found) {
 			found.Onward++
 			if len(found.Devices) < q.Limit {
 				d := s.device(i)
-				d.State, d.Cause = state, cause
+				if !q.Enrolled { // the whole list follows a [Device.Released] to its new shard
+					d.State, d.Cause = state, cause
+				}
 				found.Devices, found.Next = append(found.Devices, d), i+1
 			}
 		}

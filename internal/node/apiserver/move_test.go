@@ -168,14 +168,18 @@ func TestEveryListHasAMovingHomeOnce(t *testing.T) {
 }
 
 func TestANodeThatMissedAMoveListsTheHomeInItsNewRegion(t *testing.T) {
-	inWorld(t, 5, func(w *world) {
-		h := w.homes("coast", 1)[0]
-		w.isolate(5, 1, 2, 3, 4)
-		time.Sleep(3 * time.Second)
-		w.move(h, "north")
-		w.bench.Net.Heal()
-		if page := must(w.At(4).Devices(w.ctx, client.DeviceFilter{Search: h.Name})); len(page.Devices) != 1 || page.Devices[0].Region != "north" {
-			w.Errorf("it lists %+v", page.Devices)
-		}
-	})
+	for name, filter := range map[string]client.DeviceFilter{"whole": {}, "filtered": {Search: "coast-0"}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				h := w.homes("coast", 1)[0]
+				w.isolate(5, 1, 2, 3, 4)
+				time.Sleep(3 * time.Second)
+				w.move(h, "north")
+				w.bench.Net.Heal()
+				if page := must(w.At(4).Devices(w.ctx, filter)); len(page.Devices) != 1 || page.Devices[0].Region != "north" {
+					w.Errorf("it lists %+v", page.Devices)
+				}
+			})
+		})
+	}
 }
