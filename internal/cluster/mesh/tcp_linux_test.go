@@ -12,13 +12,15 @@ func TestNodesUseBBRWhateverTheSystemsDefault(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = unix.Close(fd) })
-	for _, name := range []string{"bbr", "reno"} {
-		if err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name); err != nil {
-			t.Skipf("this kernel does not allow %s: %v", name, err)
-		}
+	want := "bbr"
+	if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, want) != nil {
+		want = "reno" // this kernel does not allow it, so the socket must stay as it is
+	}
+	if err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"); err != nil {
+		t.Fatal(err)
 	}
 	rideOutLosses(fd)
-	if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); got != "bbr" {
-		t.Errorf("the socket uses %q (%v)", got, err)
+	if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); got != want {
+		t.Errorf("the socket uses %q (%v), want %q", got, err, want)
 	}
 }
