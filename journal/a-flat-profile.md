@@ -59,7 +59,7 @@ All of these are in the variant `storm-knobs`, where the names are variables of 
 | those two, and `HUGE=1`: huge pages under the hosts | 0.86 | 7.6 |
 
 **A wrong guess.** We had reckoned that the first two would gain 0.13 s, since the dead gateway's homes would resend sooner. But the nodes need 9.4 core-seconds, which is 0.6 s of the four that are left. Reports that leave the hosts sooner only wait in the nodes, and are resent more.
-So the simulator is no longer the only limit of that row.
+But the ideal took 0.88 s in one run at 2cb7a38e, so the hosts alone would miss the target too. Both must get quicker.
 
 Huge pages under the homes alone gave `BenchmarkHome` 8.5 to 9.3 µs, against 8.5 to 9.6, in four runs each. This time we saw that the pages were had.
 
@@ -83,3 +83,30 @@ It would suit a cluster whose links are much faster than its cores.
 | 70290 | six nodes at three sites, four regions, static, losses in bursts of 2 s | 3.41, 3.09, 3.21 | 2.47, 2.45, 2.25 | 207, 105 |
 | 20637 | seven nodes at three sites, three regions, droop, slow lines | 2.96, 2.85, 2.88 | 2.36, 2.38, 2.35 | 174, 88 |
 | 67853 | five nodes, five regions, static, quick lines | 2.28, 2.33, 2.32 | 1.33, 1.37, 1.47 | 178, 83 |
+
+Three more ran at full size at 2cb7a38e, once each, with one core a node and another run beside them. All kept every promise.
+
+| seed | | p99, s | µs a report |
+|---|---|---|---|
+| 74916 | seven nodes, 13 regions, droop | 2.63, 3.82, 2.35 | 101 |
+| 16849 | five nodes at three sites, nine regions, static | 2.24, 2.49, 2.35 | 68 |
+| 82911 | six nodes, 30 regions, static, losses in bursts of 2 s | 2.65, 2.76, 2.77 | 56 |
+
+We did not find out why the first one's second storm was slow, or why its reports cost so much.
+
+## The sum
+
+Three runs each, in two sittings, so the machine differed too. [The benchmarks](../docs/benchmarks.md) have the rest.
+
+| | target | 4d05244e | 51bd5a66 |
+|---|---|---|---|
+| `storm-kill` | 0.8 | 0.96, 0.87, 0.87 | 0.95, 0.89, 0.88 |
+| `storm-field` | 3.1 | 3.47, 3.17, 3.17 | 3.28, 3.40, 3.30 |
+| a quarter of `busy`: its worst storm | 3 | 3.24, 3.24, 5.64 | 3.11, 3.21, 3.05 |
+| its median storm | | 3.08, 2.96, 3.77 | 2.82, 2.87, 2.84 |
+| µs a report: `storm-field` | 40 | 72, 62, 56 | 43, 62, 55 |
+| µs a report: a quarter of `busy` | 40 | 65, 67, 80 | 71, 63, 62 |
+
+**Every target is still missed.** Only `busy`'s later storms clearly gained, and that is most likely the simulator's receipts: its longest queue fell from 1.5 to 0.6 s. The 43 is from the run that had the most calm to subtract.
+
+The third `storm-kill`, with seed 836928, does not count: its `waits_count` was false. `row` keeps only a run that breaks a promise, so we do not know which region was short.

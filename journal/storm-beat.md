@@ -98,7 +98,7 @@ No cluster in virtual time was large enough to be crowded, so no fault schedule 
 
 ## The sum
 
-Three runs each, with no profiler, in two sittings. The later commit also has quicker hosts, and other changes. [The benchmarks](../docs/benchmarks.md) have the rest.
+Three runs each, with no profiler, in two sittings. The later commit also has quicker hosts, and other changes.
 
 | | target | 3e374d90 | 4d05244e |
 |---|---|---|---|
@@ -110,3 +110,22 @@ Three runs each, with no profiler, in two sittings. The later commit also has qu
 
 Every target is still missed, and `busy` and the CPU gained no more than runs differ. **Single runs misled us:** we chose the beat of 160 ms and the sooner resend on one that gave 2.85 s and 48 µs.
 The sooner resend costs about half a packet more for each home, which may have used up what the longer beat spared. Other tenants of the host spoilt the 6.94 and the 5.64.
+
+### The whole table at 4d05244e
+
+| | target | 7561ec7a | 4d05244e |
+|---|---|---|---|
+| `storm-kill`: 240,000 homes, five nodes of 4 cores, one killed at the peak | 0.8 | 4.05, 3.32, 2.98 | **0.96, 0.87, 0.87** |
+| `storm-field`: the same homes on a poor network, five nodes of 1 core | 3.1 | 10.9, 8.8, 10.0 | **3.47, 3.17, 3.17** |
+| a quarter of `busy`: 250,000 homes in 100 regions, seven nodes of 1 core; the worst of seven storms | 3 | 12.0, 12.4, 10.8 | **3.24, 3.24, 5.64** |
+| its median storm | | 10.5, 9.5, 9.5 | 3.08, 2.96, 3.77 |
+| its last storm, over its first | 1.25 | 1.16, 1.17, 0.83 | 1.01, 1.08, **1.51** |
+| its seven nodes' cores in calm, together | | 3.4, 3.1, 3.2 | 1.8, 1.4, 1.7 |
+| all nodes' CPU for a home in the first 5 s of `storm-kill`, µs | | 189, 175, 165 | 64, 62, 59 |
+| all CPU beyond calm's for a report, with what is put off, µs: `storm-field` | 40 | not measured | **72, 62, 56** |
+| the same, in a quarter of `busy` | 40 | not measured | **65, 67, 80** |
+
+- Other tenants of the host took 149, 2 and 4 core-seconds from the runs of 7561ec7a, and 77, 11 and 499 from those of 4d05244e. That is the likely cause of the 5.64 and the 1.51.
+- `storm-kill` is limited by the simulator, whose homes share 12 cores. Its ideal took 0.93 s, in one run of an earlier commit. Part of the gain in that row is the newer simulator's.
+- `storm-field`'s target is 1.1 times an ideal of 2.8 s.
+- The simulator took readings up to 0.3 s late. A packet or a write waited in it for up to 0.5 s, and up to 1.5 s in `busy`. That counts as waiting.
