@@ -28,6 +28,9 @@ Each was shown by a test that failed, and is mended.
 | b43dc141, 64df3804 | a snapshot streams into the hash, and to and from its file | Sound. `writeState` ignores a failed write, which is safe only because the guard silences the replica before it returns |
 | e757fcf1 | who lists a mover | We called it sound, **wrongly**: [the promise check](promise-check/README.md) then had a stale list from it |
 | 4bafe721, 5e73b7ee, d53bda7b | N303, C290, and a safeguard that either of two tests may show | Sound. The first only delays a win |
+| 70c35c19, 6174726d | the fix of that | The first missed the list that had failed. The second is sound |
+| e9bb67f2 | `spread` | Sound against promise 9: no spread puts off a request that was due |
+| 54ab2d77, 3fcac945, 3f24a209, 50b16309, 10734908 | BBR; a tunnel's drops; a write that meets a tick; refusals for old agents | Sound |
 | 3faad771, adc9f73f | the census beside the decoding; slack in a storm | Sound. The census never touches the machine |
 | 149b30bc, f268cdca | the checker lets a partial answer repeat a loan | Looser only there, where the node cannot know better. Stricter on plans, with doctored histories for both |
 | 0e1006de | an outgrown response is not renewed | Sound. By reading, a swap's renewals come before that rule |
@@ -40,6 +43,7 @@ Each was shown by a test that failed, and is mended.
 
 This reader made two changes to checks. Another found both sound. One is [65177988](promise-check/rescue-and-close-dips.md#the-dips-that-were-spaced-out).
 In f4670d64 a change's lease waits for a majority that is lost in the call's first second. In `TestSlowSchedules/7100046` at b8fa7205, all nodes died 0.54 s into the call, and the checker held them to a contract that had not been recorded. It has three doctored histories.
+Later, fcc54bea gave `blocks` the rule of the first.
 
 ## The protocol's page, against 7561ec7a's
 
