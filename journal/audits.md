@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-[The last audit](#the-audit-at-5a52152) failed in four schedules, which are B237, B238 and C235. Fourteen bugs were mended or narrowed after it, and it has not been run since.
+[The last audit](#the-audit-of-010) was not run whole, and failed: C304, N302 and B302.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
 
@@ -40,6 +40,24 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit of 0.1.0
+
+It was run in parts, at several commits, and **did not pass**.
+
+| part | commit | result |
+|---|---|---|
+| `trials`, seed 1624300 | 4bc3887d | all 24 passed |
+| `trials`, seed 2493500, twice | 3fcac945 | void. The machine was suspended for 45 s every five minutes, and its clock then jumped. About half of the trials failed, and not the same ones in both runs. We did not show for each that the jump was the cause |
+| `schedules`, seed 2493500 | ab7df1fd | 1,495 of 1,500 passed: [C304](bugs/C304-five-new-schedules-fail.md) |
+| `deep`, for the cores, the cluster, the node, the device and the agent | 4f89208d | three tests failed: [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md), [B302](bugs/B302-armed-time-under-an-earlier-leader.md), and a safeguard whose one test caught its removal only by chance |
+| the rest of `deep`; `race` | | not finished. CI runs the race detector, but with fixed orders |
+
+Before that, about a thousand more schedules were played under order 1, as the code changed. They found C301, B301, B271's second cause, and a false alarm of the checker.
+
+**The script had a hole.** Eleven of the fifteen families had been moved out of the quick run, so `schedules` skipped them in silence. We noticed only because it took five minutes.
+
+**CI failed in the same way as the trials,** in two chaos runs: homes met their dips 45 s late. So it now compares the machine's time of boot before and after a failed try, and makes another only if that has moved.
 
 ## The audit at 5a52152
 

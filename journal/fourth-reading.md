@@ -58,3 +58,7 @@ The rewordings change no meaning, and nor does 93156d22. These rules did change,
 | the baseline | the draw before the crossing | the uncommanded draw just before the response |
 | a storm | the acknowledgement waits for a window | it goes at once |
 | a revoked device | gets silence | is told, and stops |
+
+## Read last
+
+By someone who wrote none of them, and by reading only. fcc54bea demands whole shares later in `blocks`, which is as early as the documents promise them. Deferring a resent report unopened can only drop a packet that would have been deferred, or a forged one. `internal/sys/prefetch` reads only pointers that its struct has. The trial `rescue` has had no second reader.
