@@ -49,6 +49,7 @@ It was run in parts, at several commits, and **did not pass**.
 |---|---|---|
 | `trials`, seed 1624300 | 4bc3887d | all 24 passed |
 | `trials`, seed 2493500, twice | 3fcac945 | void. The machine was suspended for 45 s every five minutes, and its clock then jumped. About half of the trials failed, and not the same ones in both runs. We did not show for each that the jump was the cause |
+| `trials`, the same seed, with no suspension | d80a819b | all 24 passed |
 | `schedules`, seed 2493500 | ab7df1fd | 1,495 of 1,500 passed: [C304](bugs/C304-five-new-schedules-fail.md) |
 | `deep`, for the cores, the cluster, the node, the device and the agent | 4f89208d | three tests failed: [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md), [B302](bugs/B302-armed-time-under-an-earlier-leader.md), and a safeguard whose one test caught its removal only by chance |
 | the rest of `deep`; `race` | | not finished. CI runs the race detector, but with fixed orders |
@@ -58,6 +59,8 @@ Before that, about a thousand more schedules were played under order 1, as the c
 **The script had a hole.** Eleven of the fifteen families had been moved out of the quick run, so `schedules` skipped them in silence. We noticed only because it took five minutes.
 
 **CI failed in the same way as the trials,** in two chaos runs: homes met their dips 45 s late. So it now compares the machine's time of boot before and after a failed try, and makes another only if that has moved.
+
+**The selling guide's test hung once.** It waited for a region of heaters and chargers to arm all of its 30 kW. In 1 of 30 runs their plans add up to 29,720 W, and one more load would pass the ceiling. The product promises 97%, so the test now asks that of that region.
 
 ## The audit at 5a52152
 

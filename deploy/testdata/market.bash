@@ -20,10 +20,11 @@ until prearm status --json | jq -e '.cluster.can_lose == 2'; do sleep 1; done
 mkfifo start
 prearm sim host homes.yaml --profile "$PREARM_PROFILE" --out homes --start - <>start &
 
-# await_armed REGION PRODUCT WATTS
+# await_armed REGION PRODUCT WATTS [PERCENT]
+# Heaters and chargers come whole, so a region of them alone is promised only 97%.
 await_armed() {
-	until prearm status --json | jq -e --arg region "$1" --arg product "$2" --argjson watts "$3" \
-		'.capacity.regions[] | select(.name == $region) | .product == $product and .share_w == $watts and .armed_w >= $watts and .devices.fallback == 0'; do
+	until prearm status --json | jq -e --arg region "$1" --arg product "$2" --argjson watts "$3" --argjson percent "${4:-100}" \
+		'.capacity.regions[] | select(.name == $region) | .product == $product and .share_w == $watts and .armed_w * 100 >= $watts * $percent and .devices.fallback == 0'; do
 		sleep 1
 	done
 }
