@@ -21,7 +21,7 @@ mkfifo start
 prearm sim host homes.yaml --profile "$PREARM_PROFILE" --out homes --start - <>start &
 
 # await_armed REGION PRODUCT WATTS [PERCENT]
-# Heaters and chargers come whole, so a region of them alone is promised only 97%.
+# A region is promised 97%. One with batteries fills its share to the watt, but heaters and chargers come whole.
 await_armed() {
 	until prearm status --json | jq -e --arg region "$1" --arg product "$2" --argjson watts "$3" --argjson percent "${4:-100}" \
 		'.capacity.regions[] | select(.name == $region) | .product == $product and .share_w == $watts and .armed_w * 100 >= $watts * $percent and .devices.fallback == 0'; do
