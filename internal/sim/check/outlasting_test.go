@@ -174,6 +174,19 @@ var changesInADip = []doctoring{
 		s.calls[71].Regions[0].Partial = true
 		s.calls[71].Regions[0].Borrowed++
 	}},
+	{"the north's first answer after that may still show the loan", "", "", func(s *story, _ *home) {
+		borrowedUntil(s, 72)
+		s.calls[71].Regions[0].Partial = true
+	}},
+	{"but not a larger one", "overshoot", "at 72.000 s north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 72)
+		s.calls[71].Regions[0].Partial = true
+		s.calls[72].Regions[0].Borrowed++
+	}},
+	{"and its second answer may not", "overshoot", "at 73.000 s north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 73)
+		s.calls[71].Regions[0].Partial = true
+	}},
 	{"and a repeated figure excuses no plan beyond the new cover", "overshoot", "the plans in force in north came to 200000 W", func(s *story, _ *home) {
 		overOnLoan(s, 100*unit.Kilowatt, 100*unit.Kilowatt)
 		raise(s, 100, plan.Curve{Watts: 2000})
