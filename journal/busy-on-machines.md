@@ -90,7 +90,7 @@ That machine was as starved under the ideal, which hardly noticed. So the produc
 
 Calm took 0.38 to 0.46 cores a node before `busy`'s first dip, and 0.42 to 0.52 after its last.
 
-**What to try next.** A node that is slow in one storm should give up its largest shards, and some homes, before the next. Only calm moves them, and these dips leave little of it. That [has since been built](slow-in-storms.md).
+**What to try next.** A node that is slow in one storm should give up its largest shards, and some homes, before the next. Only calm moves them, and these dips leave little of it. That [was built, and taken out again](slow-in-storms.md).
 
 ## With slow nodes relieved
 

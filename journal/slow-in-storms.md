@@ -1,6 +1,7 @@
 # A node that is slow only in storms
 
-**Today** each gateway times how fast it takes in a storm's reports. A node that lags gets fewer homes, and gives up leading, before the next storm. The code is `storm/pace.go` and `balance/slow.go`.
+**Today** homes are divided only by what nodes measure in calm. At 51bd5a66 each gateway also timed how fast it took in a storm's reports, and a node that lagged lost homes and gave up leading.
+That [could not tell a slow node from late homes](#why-it-was-taken-out). Up to there, this page describes that commit.
 
 **Problem.** On [separate machines](busy-on-machines.md#one-commit-against-every-target), one node lost up to half of its processor to other tenants. Its two worst storms took 7.4 and 9.4 s, against 5.3 to 6.8. From the code, three things kept its load on it.
 
@@ -69,3 +70,27 @@ A guard to try: believe a timing only if the median node's is near what its meas
 - A fleet of under 1,000 homes a node is not timed. Nor is a storm that a pause interrupts, or in which under three quarters of a node's homes come to it.
 - Where homes report more slowly than every node can read, all nodes take the same time, and the division stays as it is. Ten minutes with no storm undo it.
 - A node that reads quickly, but applies or syncs slowly, is not found this way.
+
+## Why it was taken out
+
+A second reading found that the false alarms were the design's, and not its thresholds'.
+
+**Two seconds of outage are enough.** In `closeDips` on seven equal nodes, with a p99 round trip of 3 s, six of the 14 regions were cut off for 2 s as a dip ended. Two nodes had most of their homes there.
+They timed 4.3 and 3.7 ms a home, and the other five 0.41 to 0.43. Both were called three times slower, which is the most allowed, and another node's part of the homes rose from 14% to 18%. With no further storm that would have stood for ten minutes.
+A dip and a fault in the homes' network may well have one cause. `TestNodesWhoseHomesAreLateKeepThem` plays this.
+
+From the code, there were two more faults.
+
+- **A false alarm confirms itself.** Where the homes are the limit, every node's reports take the same time. A node that has lost homes divides that time by fewer, and so still seems slow, by just its old factor.
+- **It hardly sees a starved processor,** which is what it was built for. A report was timed when it left the socket, and the goroutine that empties the socket does nothing else.
+
+| cure | result |
+|---|---|
+| Believe a storm only if the median node ran at its measured rate | No use. In the run above the median node took 0.43 ms, against 0.41 in a sound storm |
+| Demand a queue too: a node's longest round trip to most others, in the storm | We built the measurement. The two accused nodes had 0.2 and 0.3 s, so it would have cleared them. But equal nodes in ordinary storms gave 0.27 to 0.80 s, and the node with half a link 0.91, then 0.59. A round trip has the other end's queue in it, so no threshold parts them |
+| Go by the quickest stretch of the storm | Not built. It clears homes that come late in a burst, but not those that come evenly and slowly, as they did in the run to a million |
+| Let the report say when it was sent | Not built. A wait in the home's network looks the same as one in the node's link |
+| The kernel's count of stolen time, in storms | Not built. It alone is about the node and nothing else, so it is the one to try, on machines that can produce it |
+
+**What we give up** is the gain in the table above: 6.6 s to 5.6, for a link that halves in every storm and only then. We have seen that only in the model. A link that stays slow is [found in calm](uneven-machines.md), and a node that is starved for 5 s still gives up leading.
+On real processes with no planted fault, the only alarms that it ever raised were on equal nodes.

@@ -91,9 +91,6 @@ func (n *Node) machine() storm.Machine {
 	return m
 }
 
-// slowInStorms reports whether the fleet config says that this node lagged in its last storms.
-func (n *Node) slowInStorms() bool { return n.fleetConfig.Load().Slowness.Of(n.self.ID) > 1 }
-
 // crowded reports whether a storm needs this node's cores.
 func (n *Node) crowded() bool {
 	g := n.openedGateway.Load()
@@ -135,11 +132,9 @@ func (n *Node) probePeers() (peers []netip.AddrPort) {
 func (n *Node) balanceHomes() {
 	var survey balance.Survey
 	var nextMove unit.Instant
-	inStorms := make(balance.Costs) // a node that is too busy to answer keeps its last
 	for clock.Sleep(n.ctx, balanceInterval) {
 		if n.fleetServer.Leader() != n.self.ID {
 			survey = balance.Survey{}
-			clear(inStorms)
 			continue
 		}
 		if n.shardServer.InDip() {
@@ -147,13 +142,13 @@ func (n *Node) balanceHomes() {
 		}
 		machines := make(map[topology.NodeID]storm.Machine)
 		for id, status := range n.statuses(n.ctx) {
-			machines[id], inStorms[id] = status.Machine, status.StormCost
+			machines[id] = status.Machine
 		}
 		survey.Note(machines)
 		c := n.fleetConfig.Load()
 		costs, known := survey.Costs(c.Topology.Members())
 		plan := n.intendedPlan()
-		measured := balance.Basis{Costs: costs, Sizes: n.shardSizes(), Slowness: plan.Slow(costs, inStorms)}
+		measured := balance.Basis{Costs: costs, Sizes: n.shardSizes()}
 		if now := n.cfg.World.Clock.Now(); known && now >= nextMove && plan.WorthMoving(c.Topology, measured) {
 			nextMove = now.Add(moveHomesInterval)
 			n.moveHomes(measured)
@@ -164,7 +159,7 @@ func (n *Node) balanceHomes() {
 func (n *Node) moveHomes(basis balance.Basis) {
 	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
 	defer cancel()
-	n.log.Info("moving homes to suit the machines", "costs", basis.Costs, "slow_in_storms", basis.Slowness)
+	n.log.Info("moving homes to suit the machines", "costs", basis.Costs)
 	if err := n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Change: &fleet.Rebalance{Basis: basis}}); err != nil && n.ctx.Err() == nil {
 		n.log.Warn("could not move homes, and will try again", "why", err)
 	}

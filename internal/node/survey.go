@@ -73,9 +73,6 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 	seated := n.seated.Load().Edition() // first, so that no seat reported is from before it
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
 	own.Machine = n.machine()
-	if g := n.openedGateway.Load(); g != nil {
-		own.StormCost = g.StormCost()
-	}
 	own.Empty = n.FleetConfig() == nil
 	own.DiskFree = n.diskRoom()
 	own.Homes = n.gateway.Homes()

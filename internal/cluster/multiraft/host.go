@@ -78,9 +78,6 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.Crowded == nil {
 		cfg.Crowded = func() bool { return false }
 	}
-	if cfg.Slow == nil {
-		cfg.Slow = func() bool { return false }
-	}
 	if cfg.Pruned == nil {
 		cfg.Pruned = func(GroupID) uint64 { return 0 }
 	}

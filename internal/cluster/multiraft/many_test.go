@@ -211,20 +211,3 @@ func TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading(t *testing.T) {
 		})
 	}
 }
-
-func TestANodeLeadsNothingWhileItIsKnownToBeSlow(t *testing.T) {
-	inCluster(t, roomy, func(c *cluster) {
-		c.addGroups(9)
-		c.start(6)
-		c.slowNode.Store(1)
-		time.Sleep(30 * time.Second)
-		if led, _ := c.led(); led[0] != 0 {
-			t.Errorf("the nodes lead %v groups", led)
-		}
-		c.slowNode.Store(0)
-		time.Sleep(30 * time.Second)
-		if led, _ := c.led(); led[0] != 2 {
-			t.Errorf("after its recovery the nodes lead %v groups", led)
-		}
-	})
-}

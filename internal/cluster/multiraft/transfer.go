@@ -15,7 +15,7 @@ import (
 
 // A leader does more work than its followers, and elections come only when one is lost. So a node that is new, or
 // has restarted, would lead nothing. In calm, a node that leads two groups more than a peer transfers one to it.
-// A node that is starved of processor time, or known to be slow, transfers all of its own, calm or not, and takes none.
+// A node that is starved of processor time transfers all of its own, calm or not, and takes none.
 
 // A strainGauge knows how late the host's ticker runs, which is how long any work waits for a processor.
 type strainGauge struct {
@@ -44,7 +44,7 @@ func (h *Host) checkStrain(late time.Duration) {
 	g.shedUntil.Store(h.ticks.Load() + shedTicks)
 }
 
-func (h *Host) starved() bool { return h.ticks.Load() < h.strain.shedUntil.Load() || h.Slow() }
+func (h *Host) starved() bool { return h.ticks.Load() < h.strain.shedUntil.Load() }
 
 // usualStrain is the median lateness of the nodes within reach, this one included.
 func (h *Host) usualStrain() time.Duration {

@@ -40,9 +40,8 @@ type Sizes map[checkin.ShardID]int
 
 // A Basis is the measurements by which homes are divided.
 type Basis struct {
-	Costs    Costs    `json:",omitempty"`
-	Sizes    Sizes    `json:",omitempty"`
-	Slowness Slowness `json:",omitempty"`
+	Costs Costs `json:",omitempty"`
+	Sizes Sizes `json:",omitempty"`
 }
 
 // A Plan divides the homes among the nodes. It is never changed once it is made.
@@ -52,8 +51,6 @@ type Plan struct {
 	Mean  float64
 	// Seats is how many shards with homes the mean node holds. Only [Plan.With] sets it.
 	Seats float64
-	// Slowness is that of its basis.
-	Slowness Slowness
 
 	shards map[checkin.ShardID]*division
 }
@@ -69,7 +66,7 @@ type division struct {
 // New returns the plan for a topology. Every node works out the same from the same fleet config.
 // Until the shards have been measured, it goes by what the regions were founded for. Absent nodes get no homes.
 func New(t topology.Topology, basis Basis, absent ...topology.NodeID) *Plan {
-	p := &Plan{Homes: map[topology.NodeID]float64{}, Slowness: basis.Slowness, shards: map[checkin.ShardID]*division{}}
+	p := &Plan{Homes: map[topology.NodeID]float64{}, shards: map[checkin.ShardID]*division{}}
 	var divisions []*division
 	var total float64
 	for _, region := range t.Regions {
@@ -96,7 +93,7 @@ func New(t topology.Topology, basis Basis, absent ...topology.NodeID) *Plan {
 		return p
 	}
 	p.Mean = total / float64(len(p.Homes))
-	p.fit(divisions, wantedHomes(nodes, basis.Costs.Slowed(basis.Slowness), total/float64(len(nodes))))
+	p.fit(divisions, wantedHomes(nodes, basis.Costs, total/float64(len(nodes))))
 	return p
 }
 
@@ -194,7 +191,7 @@ func (p *Plan) Part(n topology.NodeID) float64 {
 
 // With returns the nodes' loads under this plan if the shards have so many homes, and not those that it was made for.
 func (p *Plan) With(homes Sizes) *Plan {
-	actual := &Plan{Homes: map[topology.NodeID]float64{}, Slowness: p.Slowness, shards: p.shards}
+	actual := &Plan{Homes: map[topology.NodeID]float64{}, shards: p.shards}
 	for _, id := range slices.Sorted(maps.Keys(p.shards)) {
 		d := p.shards[id]
 		for i, node := range d.gateways {
@@ -248,15 +245,11 @@ func (p *Plan) Storm(costs Costs) (longest time.Duration) {
 
 // WorthMoving reports whether homes should be moved from this plan to one for new measurements.
 func (p *Plan) WorthMoving(t topology.Topology, measured Basis) bool {
-	if !p.Slowness.sameNodes(measured.Slowness) {
-		return true
-	}
 	next := New(t, measured)
 	if len(measured.Sizes) > 0 {
 		p, next = p.With(measured.Sizes), next.With(measured.Sizes)
 	}
-	costs := measured.Costs.Slowed(measured.Slowness)
-	now, then := p.Storm(costs), next.Storm(costs)
+	now, then := p.Storm(measured.Costs), next.Storm(measured.Costs)
 	if now <= storm.MinResendDelay {
 		return false
 	}

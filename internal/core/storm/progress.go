@@ -20,9 +20,6 @@ const (
 // Progress is how far one gateway has got with a storm. Calm predicts a storm only within a factor of two,
 // so what is still to be decided once the storm has begun goes by this.
 type Progress struct {
-	// Pace outlasts the storm.
-	Pace Pace
-
 	began, active unit.Instant
 	// Since it began: the reports that have been queued and answered, and the acknowledgements that have been answered.
 	queued, saved, acknowledged int
@@ -37,12 +34,11 @@ type window struct {
 }
 
 // Queued notes a report that has joined the queue.
-func (p *Progress) Queued(n *Node, now unit.Instant) {
+func (p *Progress) Queued(now unit.Instant) {
 	if p.began == 0 || now.Sub(p.active) > MinSpan && p.queued <= p.saved {
-		*p = Progress{Pace: p.Pace, began: now, active: now, earlier: window{since: now}, latest: window{since: now}}
+		*p = Progress{began: now, active: now, earlier: window{since: now}, latest: window{since: now}}
 	}
 	p.queued++
-	p.Pace.Note(n, p.queued, now)
 }
 
 // Answered notes reports and acknowledgements that have left it.

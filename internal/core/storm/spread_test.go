@@ -3,8 +3,6 @@ package storm
 import (
 	"testing"
 	"time"
-
-	"prearm/protocol/unit"
 )
 
 // The machines are those of journal/six-million.md.
@@ -22,21 +20,6 @@ func TestOnlyALongStormIsSpread(t *testing.T) {
 	} {
 		if got := (Node{Machine: c.machine, Homes: c.homes, Mean: c.homes}).Spread(); got < c.least || got > c.most {
 			t.Errorf("%s: the spread is %v, want %v to %v", name, got, c.least, c.most)
-		}
-	}
-}
-
-func TestANodeIsNotTakenForSlowBecauseItsHomesWereSpread(t *testing.T) {
-	node := even(400_000, 8, 250_000)
-	for length, timed := range map[time.Duration]bool{node.Spread() * 4 / 5: false, 2 * node.Spread(): true} {
-		var pace Pace
-		now := unit.Instant(time.Hour)
-		for i := range int(node.Homes) {
-			now = now.Add(length / time.Duration(node.Homes))
-			pace.Note(&node, i+1, now)
-		}
-		if cost := pace.Cost(now); (cost > 0) != timed {
-			t.Errorf("reports that came over %v gave a cost of %v", length, cost)
 		}
 	}
 }

@@ -3,7 +3,7 @@
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
 // No setting says how fast a node is. Each measures its Machine in calm, and that gives how long a storm will
-// keep it busy, unless its [Pace] says otherwise. Package balance divides the homes so that this is the same for every node. The reports go
+// keep it busy. Package balance divides the homes so that this is the same for every node. The reports go
 // first, and acknowledgements wait for them at the gateway, unless their curves have changed. See [Progress].
 //
 // Batches grow when a disk or a link is slow. When CPU is the bottleneck, batches shrink and take the newest
@@ -76,8 +76,6 @@ type Node struct {
 	Homes, Mean float64
 	// Seats is how many shards with homes the mean node holds.
 	Seats float64
-	// Slowness, unless zero, is how many times longer its last storms took than its Machine would have them take.
-	Slowness float64
 }
 
 // Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
@@ -169,8 +167,7 @@ const (
 
 // length returns how long a storm should keep the node busy.
 func (n Node) length() time.Duration {
-	calm := Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
-	return time.Duration(float64(calm) * max(n.Slowness, 1))
+	return Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
 }
 
 // ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing

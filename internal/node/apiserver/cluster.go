@@ -82,7 +82,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		})
 	}
 	if enrolled, known := s.enrolled(config.Topology); known {
-		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs.Slowed(homes.Slowness)))
+		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs))
 	}
 	for _, id := range config.Topology.InUse() {
 		c.Groups = append(c.Groups, describeGroup(config.Topology, id, statuses))

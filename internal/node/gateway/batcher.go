@@ -38,7 +38,7 @@ func (b *batcher) add(c *request, body []byte, now unit.Instant, node *storm.Nod
 		return false
 	}
 	if c.reporting {
-		b.gateway.progress.Queued(node, now)
+		b.gateway.progress.Queued(now)
 	}
 	if (c.reporting || c.patient) && b.gateway.surge.Add(node, now) {
 		b.gateway.stormUntil.Store(int64(b.gateway.surge.Until))

@@ -174,13 +174,5 @@ func (r *replier) seats(to *request) (seats checkin.Seats) {
 // describe returns what the storm policy needs to know of this node.
 func (g *Gateway) describe() storm.Node {
 	plan := g.cfg.Plan()
-	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats, Slowness: plan.Slowness.Of(g.cfg.Self)}
-}
-
-// StormCost returns what a home's report took of this node in its last storms, or zero.
-func (g *Gateway) StormCost() time.Duration {
-	now := g.cfg.Clock.Now()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.progress.Pace.Cost(now)
+	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats}
 }
