@@ -72,7 +72,7 @@ A move is three changes to the topology (`api/topology/moves.go`; `heir.go` and 
 
 **Why it holds.** The withdrawn design failed if the leaver was rolled back and passed a census among peers that had not heard. Here they have all heard *before* the seat passes, while the group is whole, so the fence costs no gap.
 It also failed if a stale hand-over reached an heir that had already served and been rolled back. Here the estate goes to one run, chosen before any heir could serve.
-If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped or the other four have shut it out. That counts as one of the two failures.
+If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped or the other four have shut it out. It first [copies the leaver's disk](bugs/N302-a-broken-move-and-two-wiped-disks.md). If it cannot, that counts as one of the two failures.
 
 **What it costs.** A third commit for each move, so about half a second more for each round. The seat is silent while the snapshot and the log are copied, but needs no third node to come back.
 

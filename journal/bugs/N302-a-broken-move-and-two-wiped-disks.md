@@ -1,9 +1,13 @@
 # A restart in a seat's move, and two wiped disks, stop a group
 
-- **Status.** Open. It costs time, and no answer is wrong.
+- **Status.** Fixed, while the heir can reach the leaver. It cost time, and no answer was wrong.
 - **Found by** the audit's depth of `multiraft.TestRandomFaultsWhileASeatMovesLoseNothing`: seeds 83, 190, 292, 660, 731 and 815 of 1,000, with goroutines running freely.
 - **Symptom.** The group elects nobody, and says that three of its five disks are empty or given up.
 - **Cause.** In all six, the heir or the leaver restarted just as the seat passed, and two other nodes were wiped within 3 s of that.
-  A restart [breaks the chain](../seats.md#inheriting), so the heir counts as a third empty disk, although the leaver's is whole. That is three nodes struck, where two are promised.
-- **Not tried.** The heir could adopt the leaver's disk as one that may have been rolled back, and then take a census. It would need a mark on its own disk to show that it had not been wiped meanwhile.
-- **Test.** We left it as it is, so the audit fails on about six of its seeds. CI plays the first 40.
+  A restart [breaks the chain](../seats.md#inheriting), so the heir counted as a third empty disk, although the leaver's was whole.
+- **Fix.** An heir that is given no estate copies the leaver's disk, and then takes a census, as if the seat had merely restarted. (`TestARestartAsASeatPassesLosesNoDisk`)
+  It does so only if its own disk has the mark that it wrote before the pass. A wiped heir may have served, and the copy would hide a third lost disk. (`TestAnHeirThatIsWipedDoesNotCopyTheLeaversDisk`)
+  All 1,000 seeds then passed three times.
+- **Wrong guess.** Seed 815 still failed. We thought that its heir had missed the leaver by a moment as a cut healed, and made it wait a second. That changed nothing, so we took it out.
+  Its leaver had pledged, and so refused to hand over. A pledge binds only an heir that takes no census, so a pledged leaver gives its disk too.
+- **Left.** A leaver that is down or cut off as the seat passes is one of the group's two failures, until its heir has been refilled. So is an heir that loses power half way through its copy.

@@ -19,7 +19,8 @@ import (
 //  3. The leaver, which has now stopped for good, gives that run its vote, snapshot and log.
 //
 // So one process at a time has the seat, and none has forgotten anything (promise 6). A leaver or an
-// heir that restarts breaks the chain, and the heir takes a census after all. journal/seats.md has the argument.
+// heir that restarts breaks the chain. The heir then copies the leaver's disk and takes a census, as if the seat had
+// merely restarted. journal/seats.md has the argument.
 
 // inherit returns the barrier of an heir that has taken over from the leaver.
 // It returns nil once the replica may take a census in place of that, or is closed.
@@ -63,7 +64,7 @@ func (rep *Replica) prepare(move topology.SeatMove) (ready bool) {
 	r, err := rep.askLeaver(move, heirsRequest{want: wantPromise})
 	through := r.Uint()
 	r.Flags(&ready)
-	return err == nil && r.End() == nil && rep.copyHistory(move, through) == nil && ready
+	return err == nil && r.End() == nil && rep.copyHistory(move, through) == nil && ready && rep.store.MarkHeir(move.ID) == nil
 }
 
 func (rep *Replica) copyHistory(move topology.SeatMove, through uint64) error {
@@ -88,9 +89,19 @@ func (rep *Replica) copyHistory(move topology.SeatMove, through uint64) error {
 
 // takeOver fetches the leaver's estate. It returns nil, and no error, if the leaver has stopped and has none for this run.
 func (rep *Replica) takeOver(move topology.SeatMove) (*voteBarrier, error) {
+	barrier, err := rep.fetch(move, wantEstate)
+	// A wiped heir may have served. It stays empty, so that a census counts it among the lost disks.
+	if barrier == nil && err == nil && rep.store.IsUnusedHeir(move.ID) {
+		_, err = rep.fetch(move, wantDisk)
+	}
+	return barrier, err
+}
+
+// fetch adopts what the leaver gives, if anything.
+func (rep *Replica) fetch(move topology.SeatMove, want uint64) (*voteBarrier, error) {
 	var whole []byte
 	for part := (snapshotPart{}); !part.last; whole = append(whole, part.data...) {
-		r, err := rep.askLeaver(move, heirsRequest{want: wantEstate, from: uint64(len(whole))})
+		r, err := rep.askLeaver(move, heirsRequest{want: want, from: uint64(len(whole))})
 		if err != nil || r.Len() == 0 {
 			return nil, err
 		}
@@ -111,7 +122,7 @@ func (rep *Replica) takeOver(move topology.SeatMove) (*voteBarrier, error) {
 	return &voteBarrier{e.log.term, raftstore.Later(e.required, rep.store.Last())}, nil
 }
 
-// adopt saves an estate. The leaver's vote is not needed, since the barrier bars any other in that term.
+// adopt saves an estate. Of the leaver's vote only the term is needed, since the barrier bars any other vote in it.
 func (rep *Replica) adopt(e estate) error {
 	if err := rep.acquire(rep.ctx, rep.applying); err != nil { // as hearOfLoss does
 		return err
@@ -129,6 +140,9 @@ func (rep *Replica) adopt(e estate) error {
 		return err
 	}
 	rep.store.Log.Reset(e.log.after)
+	if e.log.term > rep.term() {
+		rep.store.Log.SetVote(raftstore.Vote{Term: e.log.term})
+	}
 	rep.appendToLog(e.log.entries)
 	return rep.store.Log.Unsynced().Wait(rep.ctx)
 }

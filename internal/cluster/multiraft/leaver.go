@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -21,6 +22,7 @@ const (
 	wantPromise = iota
 	wantHistory // after an index
 	wantEstate  // from an offset
+	wantDisk    // the same, with no promise that the leaver has forgotten nothing
 )
 
 type heirsRequest struct {
@@ -45,11 +47,16 @@ type estate struct {
 	snapshot []byte
 }
 
+// encode adds a checksum, since the parts of a disk may come from two runs of the leaver.
 func (e estate) encode() []byte {
-	return wire.Bytes(e.log.append(e.required.Append(e.loss.Append(nil))), e.snapshot)
+	return raftstore.WithChecksum(wire.Bytes(e.log.append(e.required.Append(e.loss.Append(nil))), e.snapshot))
 }
 
 func decodeEstate(b []byte) (estate, error) {
+	b, err := raftstore.Verify(b)
+	if err != nil {
+		return estate{}, err
+	}
 	r := wire.NewReader(b)
 	e := estate{raftstore.ReadLoss(&r), raftstore.ReadPosition(&r), readAppendRequest(&r), r.Bytes()}
 	return e, r.End()
@@ -65,7 +72,7 @@ type will struct {
 
 func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
-	q := heirsRequest{readGroup(&r), r.Uint(), r.Fixed(), r.UpTo(wantEstate), r.Uint()}
+	q := heirsRequest{readGroup(&r), r.Uint(), r.Fixed(), r.UpTo(wantDisk), r.Uint()}
 	layout, rep := h.Topology(), h.Replica(q.group)
 	move := layout.SeatMove(q.group)
 	if r.End() != nil || uint64(move.ID) != q.move || move.Heir != node || move.Leaver != h.self || rep == nil || rep.ctx.Err() != nil || !rep.enter() {
@@ -78,7 +85,7 @@ func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]by
 	case q.want == wantHistory && rep.store.Shelf != nil && !rep.comparison.outvoted.Load():
 		p, err := rep.nextChunk(min(q.from, through), through)
 		return p.append(nil), err
-	case q.want == wantEstate && layout.Seats(q.group)[rep.seat] == node:
+	case q.want >= wantEstate && layout.Seats(q.group)[rep.seat] == node:
 		return rep.giveEstate(ctx, q)
 	}
 	return nil, errNotReady
@@ -102,8 +109,10 @@ func (rep *Replica) promiseEstate(q heirsRequest) bool {
 func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, error) {
 	w := &rep.will
 	w.left.Store(true)
-	// A pledge would bind the heir too, which could not take it back.
-	if p := w.promise.Load(); p == nil || p.move != q.move || p.run != q.run || rep.halted.Load() != nil || rep.bond.Load() != nil {
+	p := w.promise.Load()
+	// A pledge would bind an heir that took no census, which could not take it back.
+	entitled := q.want == wantDisk || p != nil && p.move == q.move && p.run == q.run && rep.bond.Load() == nil
+	if !entitled || rep.halted.Load() != nil || rep.store.Last().Index == 0 {
 		return nil, nil
 	}
 	if err := rep.acquire(ctx, rep.following); err != nil {
@@ -120,7 +129,7 @@ func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, err
 			return nil, err
 		}
 		log := appendRequest{term: rep.term(), after: at, entries: entries}
-		w.estate = estate{rep.store.Loss(), rep.elector.barrier.Load().last, log, state}.encode()
+		w.estate = estate{rep.store.Loss(), cmp.Or(rep.elector.barrier.Load(), new(voteBarrier)).last, log, state}.encode()
 	}
 	return rep.host.limits.partOf(w.estate, int(min(q.from, uint64(len(w.estate))))).append(nil), nil
 }

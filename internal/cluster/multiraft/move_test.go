@@ -92,6 +92,46 @@ func TestAnEstateIsGivenOnlyToTheRunThatItWasPromisedTo(t *testing.T) {
 	})
 }
 
+// Of the disks that are left, only the leaver's has the last reports.
+func TestARestartAsASeatPassesLosesNoDisk(t *testing.T) {
+	for name, restarted := range map[string][]NodeID{"the leaver": {5}, "the heir": {6}, "both": {5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				c.mustSave(1, 40)
+				c.beginMove()
+				leader, _ := c.settle()
+				others := except(leader, 5)
+				c.net.hold(func(m message) bool {
+					return m.method != methodProbe && m.from == leader && among(m.to, others[1:]...)
+				})
+				c.mustSave(leader, 3)
+				c.kill(restarted...)
+				c.stage(topology.Pass)
+				c.wipe(leader)
+				c.wipe(others[0])
+				c.start(5)
+				c.recover()
+			})
+		})
+	}
+}
+
+// The leaver's disk lacks what the heir saved with the other two, and must not hide that three disks are gone.
+func TestAnHeirThatIsWipedDoesNotCopyTheLeaversDisk(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.mustSave(1, 3)
+		c.beginMove()
+		c.stage(topology.Pass)
+		c.settle()
+		for _, id := range []NodeID{1, 2, 6} {
+			c.wipe(id)
+		}
+		c.start(1, 2, 6)
+		time.Sleep(5 * time.Second)
+		c.waitsFor(1, "3 of the five disks", 1, 2, 6)
+	})
+}
+
 // The leaver may only be cut off, and one holder, which does not answer, may still heed it.
 func TestAnHeirTakesNoCensusUntilTheLeaverIsStoppedOrFenced(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
