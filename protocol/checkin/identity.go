@@ -1,6 +1,8 @@
 package checkin
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 )
@@ -16,7 +18,9 @@ type DeviceID uint64
 // Shard returns the shard that holds the device's plan.
 func (id DeviceID) Shard() ShardID { return ShardID(id >> 48) }
 
-func (id DeviceID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id DeviceID) String() string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(id)))
+}
 
 // IDDigits is the length of an id in hex.
 const IDDigits = 16

@@ -44,7 +44,10 @@ func FromJoules(j float64) Millijoules { return Millijoules(math.Round(j * float
 func (e Millijoules) Joules() float64 { return float64(e) / float64(Joule) }
 
 // String returns e in joules, with as many decimals as it needs.
-func (e Millijoules) String() string { return strconv.FormatFloat(e.Joules(), 'f', -1, 64) }
+func (e Millijoules) String() string { return string(e.Append(nil)) }
+
+// Append appends what String returns.
+func (e Millijoules) Append(b []byte) []byte { return strconv.AppendFloat(b, e.Joules(), 'f', -1, 64) }
 
 // For returns the energy of w over the whole milliseconds of d.
 func (w Watts) For(d time.Duration) Millijoules { return Millijoules(int64(w) * d.Milliseconds()) }
@@ -90,7 +93,14 @@ func (t UTC) Add(d time.Duration) UTC { return t + UTC(d.Milliseconds()) }
 // Sub returns the time from u to t.
 func (t UTC) Sub(u UTC) time.Duration { return time.Duration(t-u) * time.Millisecond }
 
-func (t UTC) String() string { return t.Time().Format("2006-01-02T15:04:05.000Z") }
+func (t UTC) String() string { return string(t.Append(nil)) }
+
+// Append appends t in RFC 3339, with three decimals. The library is much slower at any layout but its own.
+func (t UTC) Append(b []byte) []byte {
+	moment := t.Time()
+	b, ms := moment.AppendFormat(b, time.RFC3339), moment.Nanosecond()/1e6
+	return append(b[:len(b)-1], '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10), 'Z')
+}
 
 // How far clocks may disagree.
 const (

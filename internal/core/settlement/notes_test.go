@@ -44,7 +44,7 @@ func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
 	}
 	revision, records := &Revision{Event: theDip, Longest: time.Minute}, fold(x.Extract)
 	revision.Limit(records)
-	lines := strings.Split(string(export(t, CSV, Rows(revision, "north", records, plan.Low))), "\n")[1:]
+	lines := strings.Split(string(export(t, CSV, new(Sheet).Rows(revision, "north", records, plan.Low))), "\n")[1:]
 	for i := range want {
 		if !strings.HasSuffix(lines[i], want[i]) {
 			t.Errorf("%s should end in %s", lines[i], want[i])

@@ -26,9 +26,10 @@ const (
 
 // A rowWriter makes [portion.Rows].
 type rowWriter struct {
-	task *task
-	side plan.Side
-	rows bytes.Buffer
+	task  *task
+	side  plan.Side
+	sheet settlement.Sheet
+	rows  bytes.Buffer
 	// named are the devices whose rows have a name.
 	named []checkin.DeviceID
 }
@@ -38,7 +39,7 @@ func (s *Settler) rowWriter(t *task) *rowWriter {
 }
 
 func (w *rowWriter) add(records []settlement.Record) {
-	w.task.Format.Encode(&w.rows, settlement.Rows(&w.task.Revision, w.task.Region, records, w.side))
+	w.task.Format.Encode(&w.rows, w.sheet.Rows(&w.task.Revision, w.task.Region, records, w.side))
 	for i := range records {
 		if records[i].Name != "" {
 			w.named = append(w.named, records[i].ID)
