@@ -17,7 +17,13 @@ type logGrowth struct {
 	recent         atomic.Uint64 // bytes since Host.proposeComparisons last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
+	checks atomic.Uint64 // calls of due
+
 	seen uint64 // bytes, when due was last called
+	// pace is the most bytes that have lately come between two checks. It forgets a storm in about ten seconds.
+	pace uint64
+	// sinceBurst counts the checks in a row at which the log was much longer than that pace would have made it.
+	sinceBurst int
 }
 
 func (g *logGrowth) add(size int) {
@@ -29,18 +35,25 @@ func (g *logGrowth) add(size int) {
 func (g *logGrowth) reset() {
 	g.bytes.Store(0)
 	g.entries.Store(0)
+	g.checks.Store(0)
 	g.overdue.Store(false)
 }
 
-// due reports whether to take a snapshot now. In a storm it would only add to
-// the wait, so it is put off until the log is four times the limit. Taking one
-// holds up a replica's machine, so each has a limit of its own.
+// due reports whether to take a snapshot now. In a storm it would only add to the wait, so it is put off
+// until the log is four times the limit. Once a burst of entries has passed, one is taken early, so that a restart need
+// not replay them. Taking one holds up a replica's machine, so each seat has a limit and a delay of its own.
 func (g *logGrowth) due(l limits, seat int, crowded bool) bool {
 	bytes := g.bytes.Load()
-	storm := crowded || bytes > g.seen+l.logBytes/64
-	g.seen = bytes
+	grown := bytes - min(g.seen, bytes)
+	g.seen, g.pace = bytes, max(grown, g.pace*3/4)
+	storm := crowded || grown > l.logBytes/64
+	if steady := g.pace * g.checks.Add(1); storm || bytes < steady+l.logBytes/4 {
+		g.sinceBurst = 0
+	} else {
+		g.sinceBurst++
+	}
 	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
-	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
+	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm || g.sinceBurst > seat
 }
 
 // runSnapshots takes the node's snapshots, one at a time.
