@@ -68,6 +68,26 @@ func (c *cluster) start(i int) {
 	c.nodes[i] = must(proc.Start(proc.Command{Path: *program, Args: strings.Fields(args), Log: fmt.Sprintf("n%d.log", i)}))
 }
 
+// allCores lists those with which this program was started.
+var allCores = func() string {
+	own, _ := proc.Cores() // only Linux says, and only it has taskset
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(own), "[]"), " ", ",")
+}()
+
+// confine keeps this process, its later children and the given nodes to some cores, if -cores was given.
+func confine(list string, nodes ...*proc.Process) {
+	if *cores == "" {
+		return
+	}
+	ids := []int{os.Getpid()}
+	for _, n := range nodes {
+		ids = append(ids, n.ID())
+	}
+	for _, id := range append(ids, ids...) { // twice, for any thread that began meanwhile
+		check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", list, fmt.Sprint(id)).Run())
+	}
+}
+
 func (c *cluster) stop() {
 	for _, n := range c.nodes {
 		n.Kill()

@@ -29,6 +29,7 @@ var (
 	dips     = flag.Int("dips", 1, "how many dips they report, 20 s apart")
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
 	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,refill,restore", "what to time after enrolling")
+	cores    = flag.String("cores", "", "the `LIST` of cores for the nodes and the command, as taskset takes it; while the homes report they have all")
 	kept     = flag.String("keep", "", "the `DIR` to keep the cluster in; if it has one already, the stages go on with that")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
@@ -58,9 +59,11 @@ func main() {
 
 	var c *cluster
 	if _, err := os.Stat("credentials"); err == nil {
+		confine(*cores)
 		c = resume()
 	} else {
 		writeRoster("devices.csv", 0, *homes)
+		confine(*cores)
 		c, *stages = found(), "enrol,"+*stages
 	}
 	defer c.stop()
@@ -104,6 +107,7 @@ func (c *cluster) dip() {
 		trace = fmt.Appendf(trace, "%.2f,%g\n", float64(tick)/20, hz)
 	}
 	check(os.WriteFile("trace.csv", trace, 0o600))
+	confine(allCores, c.nodes[:]...)
 	// A report is not saved before its date, and a trace not before its end.
 	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 13*time.Second)))
 	reports := make([]checkin.Report, *dips)
@@ -111,6 +115,7 @@ func (c *cluster) dip() {
 		reports[i] = checkin.Report{Crossing: unit.FromTime(first.Add(time.Duration(i) * dipsApart)), Duration: 6 * time.Second}
 	}
 	c.timed("(the homes report)", func() error { return report(reports) })
+	confine(*cores, c.nodes[:]...)
 	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 4*time.Second)))
 	check(c.run("meter import trace.csv --start " + first.Add(-10*time.Second).UTC().Format(time.RFC3339)))
 }

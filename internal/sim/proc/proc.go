@@ -87,6 +87,9 @@ func Start(c Command) (*Process, error) {
 	return p, nil
 }
 
+// ID returns its process id.
+func (p *Process) ID() int { return p.cmd.Process.Pid }
+
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
