@@ -20,18 +20,18 @@ type sighting struct {
 	Span
 }
 
-// sightings returns what a report that is placed in an event says of it, at most once for each era.
-func (p *Placement) sightings(e Event) (seen []sighting) {
-	r := &p.Report
+// appendSightings appends what a report that is placed in an event says of it, at most once for each era.
+func (p *Placement) appendSightings(seen []sighting, e Event) []sighting {
+	r, own := &p.Report, len(seen)
 	if r.Crossing == 0 || r.LateStart {
-		return nil
+		return seen
 	}
 	crossing := p.options[0].crossing
 	for _, o := range p.options {
 		crossing = crossing.Hull(o.crossing)
 	}
 	for _, told := range append([]checkin.Date{r.Date()}, r.Dating.Others...) {
-		if !slices.ContainsFunc(seen, func(s sighting) bool { return s.era == told.Era }) {
+		if !slices.ContainsFunc(seen[own:], func(s sighting) bool { return s.era == told.Era }) {
 			stay := Span{told.Time + e.Start - crossing.To, told.Time + e.End - crossing.From}
 			seen = append(seen, sighting{told.Era, stay.widened(2*told.Uncertainty + 2*plan.Drift(e.stay().length()) + dateMargin)})
 		}

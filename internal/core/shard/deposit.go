@@ -119,13 +119,17 @@ func (s *Shard) BeginExtract(q Query) Extract {
 	return x
 }
 
+// homeBytes is about what a member and one report take in an extract.
+const homeBytes = 192
+
 // NewExtractWriter starts the answer to q, from what [Shard.BeginExtract] returned.
 func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	w := &ExtractWriter{query: q, movers: x.Movers(), times: x.Timeline.Map(q.Clocks)}
 	for i := range x.Members {
 		x.Members[i].correct(w.times, x.Through)
 	}
-	w.data = wire.List(x.Timeline.Append(wire.Uint(nil, x.Through)), x.Members, appendCorrected)
+	w.data = make([]byte, 0, len(x.Members)*homeBytes)
+	w.data = wire.List(x.Timeline.Append(wire.Uint(w.data, x.Through)), x.Members, appendCorrected)
 	w.data = wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay)
 	return w
 }

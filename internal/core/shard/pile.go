@@ -49,6 +49,7 @@ func (p *Pile) Add(page []byte) (more uint64, _ error) {
 	head, r, _ := openExtract(page)
 	if p.head.Overfull == nil {
 		p.head, p.head.Overfull = head, map[checkin.DeviceID]bool{}
+		p.places, p.counts = positionsFor(len(head.Members)), make([]pileCount, 0, len(head.Members))
 		for i := range head.Members {
 			p.placeOf(head.Members[i].ID)
 		}

@@ -17,6 +17,15 @@ type slot struct {
 	next int
 }
 
+// positionsFor returns empty ones, with room for so many devices.
+func positionsFor(devices int) Positions {
+	slots := 16
+	for slots < 2*devices {
+		slots *= 2
+	}
+	return Positions{slots: make([]slot, slots)}
+}
+
 // goldenRatio is 2⁶⁴/φ. The high bits of its multiples are evenly spread.
 const goldenRatio = 0x9e3779b97f4a7c15
 

@@ -3,6 +3,7 @@ package settler
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
+	"prearm/protocol/wire"
 )
 
 // Whoever settles an event nearly always fetches its CSV next. So a leader writes a large cut's rows while it has
@@ -29,7 +31,10 @@ type rowWriter struct {
 	task  *task
 	side  plan.Side
 	sheet settlement.Sheet
-	rows  bytes.Buffer
+	// plain has the latest few rows. They are compressed while they are in the processor's cache, and added to blocks.
+	plain  bytes.Buffer
+	packed []byte
+	blocks [][]byte
 	// named are the devices whose rows have a name.
 	named []checkin.DeviceID
 }
@@ -39,7 +44,10 @@ func (s *Settler) rowWriter(t *task) *rowWriter {
 }
 
 func (w *rowWriter) add(records []settlement.Record) {
-	w.task.Format.Encode(&w.rows, w.sheet.Rows(&w.task.Revision, w.task.Region, records, w.side))
+	w.plain.Reset()
+	w.task.Format.Encode(&w.plain, w.sheet.Rows(&w.task.Revision, w.task.Region, records, w.side))
+	w.packed = s2.Encode(w.packed[:cap(w.packed)], w.plain.Bytes())
+	w.blocks = append(w.blocks, wire.Bytes(nil, w.packed))
 	for i := range records {
 		if records[i].Name != "" {
 			w.named = append(w.named, records[i].ID)
@@ -47,7 +55,27 @@ func (w *rowWriter) add(records []settlement.Record) {
 	}
 }
 
-func (w *rowWriter) bytes() []byte { return s2.Encode(nil, w.rows.Bytes()) }
+func (w *rowWriter) bytes() []byte { return slices.Concat(w.blocks...) }
+
+// unpackRows reads what a [rowWriter] wrote.
+func unpackRows(packed []byte) ([]byte, error) {
+	size, r := 0, wire.NewReader(packed)
+	for r.More() {
+		n, _ := s2.DecodedLen(r.Bytes()) // decoding it will fail too
+		if size += n; size > maxRowBytes {
+			return nil, fmt.Errorf("a shard's records take over %d bytes, which is more than any shard's can", maxRowBytes)
+		}
+	}
+	rows := make([]byte, 0, size)
+	for r = wire.NewReader(packed); r.More(); {
+		some, err := s2.Decode(rows[len(rows):size], r.Bytes())
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, some...) // which is in place already
+	}
+	return rows, r.End()
+}
 
 // A rowsKey is the same only for tasks that give the same rows, apart from names.
 type rowsKey struct {
