@@ -43,10 +43,9 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 	for i, address := range nodes {
 		node := &Client{nodes: []string{address}, token: r.client.token, http: r.client.http}
 		reading.Go(func() {
-			began := time.Now()
 			sent := now()
 			err := node.Call(ctx, http.MethodGet, "/v1/clock", nil, &answers[i])
-			if took := time.Since(began); err == nil && took <= tripTimeout && wellFormed(answers[i].Reading) {
+			if took := now().Sub(sent); err == nil && 0 <= took && took <= tripTimeout && wellFormed(answers[i].Reading) {
 				made[i] = api.Trip{Reading: answers[i].Reading, Sent: sent.UTC(), Took: took.Milliseconds()}
 			}
 		})

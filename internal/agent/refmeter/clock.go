@@ -10,19 +10,21 @@ import (
 // stepGrain is the unit in which a run's clock follows a step of the wall clock.
 const stepGrain = 100 * time.Millisecond
 
-// A run is a clock that never jumps: the monotonic one, plus a constant that makes it look like UTC.
+// A run is a clock that never jumps: the machine's uptime, plus a constant that makes it look like UTC.
 // It dates the samples, and the readings of the nodes' clocks.
 type run struct {
-	// boot numbers the process's monotonic clock. The first run showed the time wall at the moment began.
-	boot        uint64
-	began, wall time.Time
+	// boot numbers the process. Its first run showed the time wall when uptime read began.
+	boot   uint64
+	uptime func() unit.Instant
+	began  unit.Instant
+	wall   time.Time
 	// stepped is how far this run is ahead of the first.
 	stepped time.Duration
 }
 
-func firstRun(wall time.Time) run {
+func firstRun(wall time.Time, uptime func() unit.Instant) run {
 	// The number is not zero, and JSON can hold it.
-	return run{boot: 1 + rand.Uint64N(1<<52), began: time.Now(), wall: wall.Round(0)}
+	return run{boot: 1 + rand.Uint64N(1<<52), uptime: uptime, began: uptime(), wall: wall.Round(0)}
 }
 
 // A runID is the same for two runs only if they are the same clock.
@@ -33,7 +35,10 @@ type runID struct {
 
 func (r run) id() runID { return runID{r.boot, r.stepped.Milliseconds()} }
 
-func (r run) now() time.Time { return r.wall.Add(r.stepped + time.Since(r.began)) }
+// age is the time since the process began to measure.
+func (r run) age() time.Duration { return r.uptime().Sub(r.began) }
+
+func (r run) now() time.Time { return r.wall.Add(r.stepped + r.age()) }
 
 // following returns the run that agrees with the wall clock: r, unless that has stepped.
 func (r run) following(wall time.Time) run {
@@ -52,7 +57,7 @@ func (r run) pastAFastRun(dip sample) (clocks []runID) {
 	if sinceStart > most {
 		return nil
 	}
-	for ahead := step; ahead <= min(most, time.Since(r.began)-sinceStart-postingTime); ahead += step {
+	for ahead := step; ahead <= min(most, r.age()-sinceStart-postingTime); ahead += step {
 		clocks = append(clocks, runID{r.boot, dip.run.steppedMillis + ahead.Milliseconds()})
 	}
 	return clocks

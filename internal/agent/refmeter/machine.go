@@ -32,7 +32,7 @@ func (m *Meter) readMachineClock() error {
 	maps.DeleteFunc(c.Zeros, func(boot uint64, _ unit.UTC) bool {
 		return !slices.ContainsFunc(m.backlog.samples, func(s sample) bool { return s.run.boot == boot })
 	})
-	c.Zeros[m.run.boot] = unit.FromTime(m.run.now().Add(-time.Duration(m.Uptime())))
+	c.Zeros[m.run.boot] = unit.FromTime(m.run.wall.Add(-time.Duration(m.run.began)))
 	m.machine = c
 	text, err := json.Marshal(c)
 	if err != nil {

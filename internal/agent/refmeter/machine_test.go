@@ -1,11 +1,13 @@
 package refmeter
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/unit"
 )
@@ -74,4 +76,49 @@ func TestTheMachinesClockPostsADipOnceAndOnlyAtItsTrueTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// suspend makes a meter's machine sleep for some time, which the runtime's clock does not count. That clock is
+// the true time once the machine has woken, so until then the others are behind it.
+func suspend(m *Meter, wakes time.Time, slept time.Duration) *Meter {
+	wall, uptime := m.Wall, m.Uptime
+	behind := func() time.Duration {
+		if time.Now().Before(wakes) {
+			return slept
+		}
+		return 0
+	}
+	m.Wall = func() time.Time { return wall().Add(-behind()) }
+	m.Uptime = func() unit.Instant { return uptime().Add(-behind()) }
+	return m
+}
+
+// Promise 10. The wall clock is an hour fast, so only the machine's clock can date the dip.
+func TestTheMachinesClockDatesADipAfterASuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		books, zero, state := new(settlement.Meter), time.Now(), t.TempDir()
+		m := staysUp(meterOf(t, books, state, zero, stepAt(0, 0, time.Hour), 2*time.Minute))
+		cutOff(m, zero.Add(-time.Second))
+		runUntil(t, suspend(m, zero.Add(time.Minute), 45*time.Second), zero.Add(3*time.Minute))
+		time.Sleep(time.Minute)
+		runUntil(t, staysUp(meterOf(t, books, state, zero, stepAt(0, 0, 0))), zero.Add(5*time.Minute))
+		if e := books.Events; len(e) != 1 || (e[0].Crossing.Time().Sub(zero)-2*time.Minute).Abs() > time.Second/5 {
+			t.Errorf("the dip was at %v, and the events are %+v", unit.FromTime(zero.Add(2*time.Minute)), e)
+		}
+	})
+}
+
+// Promise 10. The machine falls asleep in one dip, and wakes ten minutes later in another.
+func TestASuspensionDoesNotJoinTwoDips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(48 * time.Hour)
+		books, zero := new(settlement.Meter), time.Now()
+		wakes := zero.Add(65 * time.Second)
+		m := staysUp(meterOf(t, books, t.TempDir(), zero, stepAt(0, 0, 0), time.Minute))
+		m.ReadClocks = func(context.Context, func() time.Time) []api.Trip { return nil }
+		runUntil(t, suspend(m, wakes, 10*time.Minute), zero.Add(2*time.Minute))
+		if e := books.Events; len(e) != 2 || e[1].Crossing.Time().Sub(wakes).Abs() > time.Second/5 {
+			t.Errorf("it woke at %v, and the events are %+v", unit.FromTime(wakes), e)
+		}
+	})
 }
