@@ -184,7 +184,7 @@ func (s *Settler) search(ctx context.Context, r *settlement.Revision, p *portion
 	if err := s.eachPage(ctx, p.Cut.Shard, q, search.Add); err != nil {
 		return err
 	}
-	if earliest, changed := search.Finish(); changed {
+	if earliest, needed := search.Finish(); needed {
 		p.Cut.FirstMinute = min(p.Cut.FirstMinute, shard.Minute(earliest))
 	}
 	return nil
