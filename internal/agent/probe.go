@@ -49,6 +49,8 @@ type Findings struct {
 	SlowestRead api.Seconds `json:"slowest_read_s"`
 	// Reverted is how long after the last command the equipment let go by itself.
 	Reverted api.Seconds `json:"reverted_s"`
+	// StepsBack says that a battery's draw then came back between one reading and the next, and not by a ramp.
+	StepsBack bool `json:"steps_back,omitempty"`
 	// ShowsStatus says that a SunSpec inverter fills in its status points, so that zeros there mean that it is off.
 	ShowsStatus bool `json:"shows_status,omitempty"`
 

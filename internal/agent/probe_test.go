@@ -101,3 +101,35 @@ func TestLatePollsDoNotShortenHowLongAMeasurementIsTakenToStand(t *testing.T) {
 		t.Errorf("the refresh is %v, and a measurement stands for %v", f.Refresh.Duration(), f.Stands.Duration())
 	}
 }
+
+// A climber's draw comes back from a hold by one stair in each pause.
+type climber struct {
+	*home
+	stair unit.Watts
+	pause time.Duration
+}
+
+func (c climber) Read(ctx context.Context) (driver.State, error) {
+	s, err := c.home.Read(ctx)
+	if f := c.now(); f.commands > 0 && !s.Held {
+		s.Draw = min(c.stair*unit.Watts(1+time.Since(f.until)/c.pause)-rating, 0)
+	}
+	return s, err
+}
+
+func TestAProbeSeesWhetherABatteryStepsBack(t *testing.T) {
+	for name, c := range map[string]climber{
+		"a step":       {stair: rating, pause: time.Second},
+		"a quick ramp": {stair: 20, pause: ms},
+		"two stairs":   {stair: rating.Percent(70), pause: time.Second},
+		"a low stair":  {stair: rating.Percent(45), pause: 300 * ms},
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			c.home = newHome(t)
+			f, err := probe(t.Context(), c.home, c, enrolled.Applicant, Limits{})
+			if err != nil || len(f.Refusals) > 0 || f.StepsBack != (c.stair == rating) {
+				t.Errorf("got %+v, %v", f, err)
+			}
+		})
+	}
+}

@@ -105,7 +105,7 @@ func (t *trial) abandon(ctx context.Context) error {
 		return err
 	}
 	due := time.Now().Add(trialRevertTimeout + timerSlack + fastPollInterval)
-	for time.Since(renewed) < trialRevertTimeout+trialResumeWait {
+	for full := true; time.Since(renewed) < trialRevertTimeout+trialResumeWait; {
 		overdue := time.Since(due)
 		state, err := t.read(ctx)
 		if err != nil {
@@ -113,11 +113,13 @@ func (t *trial) abandon(ctx context.Context) error {
 		}
 		if after := time.Since(renewed); t.baseline-state.Draw < t.Asked/2 {
 			t.Reverted = api.InSeconds(after.Round(time.Millisecond))
+			t.StepsBack = !t.Switched && full && t.baseline-state.Draw <= t.Asked.Percent(10)
 			if after < trialRevertTimeout-trialRenewDelay/2 {
 				t.refuse("a new command does not restart the revert timer, so a response would be cut short")
 			}
 			return nil
 		}
+		full = t.baseline-state.Draw >= t.Asked.Percent(90)
 		// Only a load may be slow to resume, and only once it has been let go.
 		if overdue > 0 && state.Held || overdue > maxResponseDelay && !t.Switched {
 			break
