@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -60,9 +61,7 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 
 // watch tells the books how to find events from a time on, by the envelope and the schedule.
 func (s *State) watch(since unit.UTC) {
-	if runs := s.Meter.Runs; len(runs) > 0 {
-		since = max(since, runs[len(runs)-1].To) // what a live meter has posted is past, whatever the nodes' clocks say
-	}
+	since = max(since, s.Meter.PostedUntil()) // that is past, whatever the nodes' clocks say
 	var watches settlement.Watches
 	for _, from := range append([]unit.UTC{since}, s.Config.Schedule.Edges(since, unit.LastUTC)...) {
 		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.AsSold().At(from), from))
@@ -71,4 +70,20 @@ func (s *State) watch(since unit.UTC) {
 		watches[0].From = 0 // a recording may be older than the cluster
 	}
 	s.Meter.Watches = s.Meter.Watches.Then(watches)
+}
+
+// takePost is measure. If the post's trips show that the schedule was set by fast clocks, it first has events found by that from its true time.
+func (s *State) takePost(x *Measure) (string, *Refusal) {
+	watches := s.Meter.Watches
+	if n := len(s.Sales.Made); n > 0 && x.Run.Boot != 0 && len(x.Trips) <= MaxTrips && s.Sales.Made[n-1].From > s.Meter.PostedUntil() {
+		set := checkin.Moment{Era: s.Sales.Made[n-1].Era, Time: s.Sales.Made[n-1].From}
+		if date := s.Sales.Timeline.Map(s.Meter.EvidenceWith(x.Run, x.Samples, x.Trips)).Locate(set); set.Time.Sub(date.To) > unit.StepTolerance {
+			s.watch(date.Best)
+		}
+	}
+	action, refusal := s.measure(x, s.Time, s.Config.Envelope.Side)
+	if refusal != nil {
+		s.Meter.Watches = watches
+	}
+	return action, refusal
 }
