@@ -154,6 +154,35 @@ func TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet(t *testing.T) {
 	}
 }
 
+func TestArmedTimeUnderEarlierLeadersMovesToo(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(-day)
+		homes := w.armedFleet()
+		for id := topology.NodeID(1); id <= 5; id++ {
+			w.live(homes, 10*time.Second)
+			w.stop(id)
+			time.Sleep(3 * time.Second)
+			w.start(id)
+			w.awaitHealth()
+		}
+		w.bench.Clock.Jump(day)
+		w.live(homes, 20*time.Second)
+
+		var today unit.Watts
+		for _, h := range must(w.Availability(w.ctx, time.Now().Add(-2*day), time.Now().Add(2*day))) {
+			if time.Since(h.From).Abs() < time.Hour {
+				today += h.Mean
+			} else if h.Mean > 0 {
+				w.Errorf("the half hour from %v has a mean of %d W", h.From, h.Mean)
+			}
+		}
+		if least := 2 * share * 80 / 1800; today < least {
+			w.Errorf("today's means add up to %d W, want %d W", today, least)
+		}
+	})
+}
+
 // The statement was closed while the clocks were a minute fast, so it could not place the report.
 func TestAReportThatIsPlacedOnlyAfterClosingIsAStray(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
