@@ -34,7 +34,7 @@ Each was shown by a test that failed, and is mended.
 | 3faad771, adc9f73f | the census beside the decoding; slack in a storm | Sound. The census never touches the machine |
 | 149b30bc, f268cdca | the checker lets a partial answer repeat a loan | Looser only there, where the node cannot know better. Stricter on plans, with doctored histories for both |
 | 0e1006de | an outgrown response is not renewed | Sound. By reading, a swap's renewals come before that rule |
-| b750695e | the kernel's clock dates a dip | Sound, unless the meter's machine was suspended: the kernel's clock counts that time, and the run's does not. Not tried on processes |
+| b750695e | the kernel's clock dates a dip | Sound, unless the meter's machine was suspended: the kernel's clock counts that time, and the run's does not ([B306](bugs/B306-a-suspended-meter.md), since fixed). Not tried on processes |
 | def142cb, 5ddb4261 | a swap renews the earlier product (C291, C292) | Sound. We drew 48 swaps of four products, with cuts, wrong clocks, outages, unsteady loads and no fleet group. None broke one of the ten promises. Shortfalls were not judged |
 | efa73d61, 57ac8f00, bc6996cc, 8a5677c5 | C301, B301, B271's second cause, and a refund of the allowance | Sound |
 | f07248ec, 30f2cbd1 | three tests follow the table of commands; 48 leave the quick run | As strict. CI runs all 48 |

@@ -1,6 +1,6 @@
 # A battery that resumed gradually took its own last response for its baseline
 
-- **Status.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). The rest of this page is the history before that.
+- **Status.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). [The last section](#a-fall-in-demand-that-read-as-a-ramp) is later. The rest of this page is the history before that.
 - **Found by** a tester, on real processes.
 - **Symptom.** An inverter's own controller took over at 1 kW/s, and a second dip came 1.5 s after the hand-back. It was settled 31 kJ for 105 kJ.
 - **Cause.** The first change in its draw was taken for what the home wants. [H14](H14-gradual-resume-loses-the-baseline.md) was mended for loads only.
@@ -19,3 +19,20 @@
 - **What failed: hindsight.** [H14](H14-gradual-resume-loses-the-baseline.md)'s third fix was built for batteries too: the draw 5 s or more after the next hand-back, if that came before the release, replaced the baseline. It was played with 1,000 batteries, at four rates and with two meters.
   With a demand that never changed, 189 were over 5% wrong, and not 217. But a home's demand does change: with changes of about 100 W, 274 were wrong and not 255, and with 400 W, 601 and not 436. The sum of the errors fell by only 1 to 3 points, from 12 to 16%. It was not kept.
 - **Attacked,** only by reading, which found nothing beyond the costs above. The first tester's script could not be run again as it is: the probe now refuses its slow battery, for a revert timer that seems late.
+
+## A fall in demand that read as a ramp
+
+In [the run of six million homes](../six-million.md#one-record-in-36-million), a hand-back lifted a battery's draw by 175 W, and a fall in demand by 1,063 W a second later. A ramp on a slow meter gives the same readings.
+The 18% was luck: with a smaller fall, the same rule reports 62.8 kJ for 12.0.
+
+| option | result |
+|---|---|
+| Ask that the second rise be at most twice the first | Not built. A slow meter's first rise is any part of a stair, so half of those ramps would be missed. Two falls of a like size would still pass |
+| Learn from each hand-back whether the battery steps | Not built. It cannot help a home's first |
+| Wait only for the time to obey, for every battery, since the probe refuses slow meters | Not built. An inverter's own controller may still climb by one stair a second |
+| **Have the probe see whether the battery comes back in one step** | Chosen. The probe already watches a hand-back, and now notes whether it went from 90% to 10% between two readings. Such a battery is at rest once its draw has stood for its time to obey |
+
+`device.TestAFallInDemandIsNoRampForABatteryThatStepsBack` has 336 cases. 180 were over 2% out, and none is. The simulator's batteries come back in one step, and their devices are told so. The six million were not run again.
+
+We kept a short wait, and not none, since a probe of a quarter of the rating can take a quick ramp for a step, and firmware can change. `TestABatteryThatOnceSteppedBackKeepsItsBaselineOnARamp` guards that.
+So a fall within that wait, with a dip as soon after, is still taken for a ramp. So are the old cases, for a battery that ramps or whose probe is older than this.
