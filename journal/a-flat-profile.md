@@ -111,3 +111,4 @@ Three runs each, in two sittings, so the machine differed too. [The benchmarks](
 
 The third `storm-kill`, with seed 836928, does not count: its `waits_count` was false. `row` keeps only a run that breaks a promise, so we do not know which region was short.
 One more run of that seed kept every region over 101%, which does not explain it. Its nodes used 0.84 cores before the dip, where other runs' used 1.5 or more. So our guess is that its arming took longer, and ended with a region short.
+That guess was right: [G4](bugs/G4-half-a-share-held-by-nobody.md).

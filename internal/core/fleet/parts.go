@@ -118,12 +118,21 @@ func (p Parts) shed(due Parts, shards []shard.Summary, share unit.Watts) {
 	}
 	for i, over := range excess {
 		step := over
-		if s := &shards[i]; share > 0 && over > 0 {
-			unfillable := min(max(s.Assignment.Share-s.Lent-s.Offered, 0), share)
-			step = portion(partStep, over, sum) + int(handover.Portion(allParts, unfillable, share))
+		if share > 0 && over > 0 {
+			step = portion(partStep, over, sum) + int(handover.Portion(allParts, min(unfillable(&shards[i]), share), share))
 		}
 		p[i] -= min(over, step)
 	}
+}
+
+// unfillable returns how much of its budget a shard could not fill even with its absent homes. Those may have arrived since
+// the summary, and a part that they had filled would be held by nobody until they renewed. If most are absent, there is no telling.
+func unfillable(s *shard.Summary) unit.Watts {
+	if 2*s.Present < s.Enrolled {
+		return 0
+	}
+	absent := handover.Portion(max(s.Offered, 0), unit.Watts(max(s.Enrolled-s.Present, 0)), unit.Watts(max(s.Present, 1)))
+	return max(s.Assignment.Share-s.Lent-s.Offered-absent, 0)
 }
 
 // dueParts returns the parts that would load a region's shards evenly, which add up to the whole.
