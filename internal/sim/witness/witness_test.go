@@ -88,8 +88,8 @@ func TestATornLogIsReadAsFarAsItGoes(t *testing.T) {
 	}
 	torn := bytes.Replace(record(1, 3), []byte("abc"), []byte("ab\x00"), 1)
 	written := bytes.Join([][]byte{record(1, 2), record(1, 0), record(0, 2), torn, record(2, 2), record(2, 3)[:12]}, nil)
-	if entries := shardEntries(written); len(entries) != 2 || string(entries[1]) != "abc" {
-		t.Errorf("the entries are %q", entries)
+	if entries := shardEntries(written); len(entries) != 2 || string(entries[1].Data) != "abc" {
+		t.Errorf("the entries are %v", entries)
 	}
 	log := append(binary.BigEndian.AppendUint64(make([]byte, 8), uint64(len(written))), written...)
 	if syncs, err := Read(bytes.NewReader(append(log, log[:20]...))); len(syncs) > 0 || err != nil {
