@@ -193,6 +193,7 @@ type Device struct {
 	Armed     unit.Watts           `json:"armed_w"`
 	Ceiling   unit.Watts           `json:"ceiling_w"`
 	Saved     checkin.ReportNumber `json:"reports_saved"`
+	Unproved  bool                 `json:"reports_unproved,omitempty" doc:"The last reports that came in its name could not be proved to be its own. They are neither saved nor paid, and it is asked for them again."`
 
 	Breaches []string `json:"breaches,omitempty" doc:"The bounds that it has broken in the last hour: never_granted, false_response, over_rating, over_time, over_quota or over_count."`
 }
@@ -213,7 +214,7 @@ type DevicePage struct {
 	Skipped int      `json:"skipped" doc:"On the pages before this one."`
 	Unknown int      `json:"unknown_shards,omitempty" doc:"Shards that the page does not need, and that were not heard. No count has their devices."`
 
-	States map[string]int `json:"states,omitempty" doc:"How many devices are in each state, of those that match all but the state and the cause."`
+	States map[string]int `json:"states,omitempty" doc:"How many devices are in each state, of those that match all but the state, the cause and unproved."`
 	Causes []CauseTotal   `json:"causes,omitempty" doc:"Why some of those offer nothing, the largest first."`
 }
 

@@ -249,6 +249,9 @@ func deviceShowCommand() *cobra.Command {
 			if len(d.Breaches) > 0 {
 				t.row("breaches", strings.Join(d.Breaches, ", "))
 			}
+			if d.Unproved {
+				t.row("last reports", "not proved to be its own, so neither saved nor paid")
+			}
 			t.row("last heard", fmt.Sprintf("%s, offering %d W", when(d.Heard), d.Offer))
 			if d.Held != nil {
 				t.row("plan held", fmt.Sprintf("version %d: %v, surely valid for %.0f s more", d.Held.Version, d.Held.Curve, d.LeaseLeft))

@@ -41,6 +41,7 @@ device's id, name, region and state, when it was enrolled, why it offers nothing
 	flags.StringVar(&filter.Region, "region", "", "only the devices of this region")
 	flags.StringVar(&filter.State, "state", "", "only those in this state, such as armed or fallback")
 	flags.StringVar(&filter.Cause, "cause", "", "only those that offer nothing for this cause, such as opted_out")
+	flags.BoolVar(&filter.Unproved, "unproved", false, "only those whose last reports could not be proved, and so are not saved")
 	flags.IntVar(&filter.Limit, "limit", 0, "list one page of at most `N`, and say how to get the next")
 	flags.StringVar(&filter.After, "after", "", "start where the last page said")
 	for flag, names := range map[string][]string{"state": shard.StateNames[1:], "cause": shard.CauseNames[1:]} {

@@ -20,6 +20,8 @@ type about struct {
 	tags    string // in lower case, with spaces between them
 	// unsuited says that its last whole request showed that it cannot serve the product.
 	unsuited bool
+	// unproved says that the last request with reports in its name was not proved to be its own.
+	unproved bool
 }
 
 func (a *about) note(q *checkin.Request, mayServe bool) {
@@ -47,12 +49,12 @@ func (a *about) allowed(offer unit.Watts, switched bool) unit.Watts {
 }
 
 func (a *about) append(b []byte) []byte {
-	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags), a.unsuited)
+	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags), a.unsuited, a.unproved)
 }
 
 func readAbout(r *wire.Reader) about {
 	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating))), program: string(r.Bytes()), tags: string(r.Bytes())}
-	r.Flags(&a.unsuited)
+	r.Flags(&a.unsuited, &a.unproved)
 	return a
 }
 

@@ -112,6 +112,8 @@ type Search struct {
 	Since unit.UTC
 	State State
 	Cause Cause
+	// Unproved is as in a [Device].
+	Unproved bool `json:",omitempty"`
 	// From is the position in the roster at which the page starts, and Limit its length.
 	From, Limit int
 	// Enrolled asks for the devices that this shard enrolled, wherever they are, in place of those that it serves. The tally is of the latter.
@@ -177,7 +179,7 @@ func (s *Shard) Search(q Search) (found Found) {
 		}
 		switch {
 		case q.Enrolled && !own, !q.Enrolled && !counted:
-		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause:
+		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause, q.Unproved && !s.contacts[i].about.unproved:
 		case i < q.From:
 			found.Before++
 		default:

@@ -17,14 +17,15 @@ import (
 )
 
 type deviceQuery struct {
-	Region string    `query:"region"`
-	Name   string    `query:"name" doc:"The whole name. It is found at once, and the filters below are not used."`
-	Search string    `query:"search" maxLength:"64" doc:"Part of a name, of a tag or of a program, or six or more digits of an id, in either case."`
-	State  string    `query:"state" doc:"As in a Device."`
-	Cause  string    `query:"cause" doc:"As in a Device."`
-	Since  time.Time `query:"enrolled_since"`
-	After  string    `query:"after" doc:"The last page's next."`
-	Limit  int       `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+	Region   string    `query:"region"`
+	Name     string    `query:"name" doc:"The whole name. It is found at once, and the filters below are not used."`
+	Search   string    `query:"search" maxLength:"64" doc:"Part of a name, of a tag or of a program, or six or more digits of an id, in either case."`
+	State    string    `query:"state" doc:"As in a Device."`
+	Cause    string    `query:"cause" doc:"As in a Device."`
+	Unproved bool      `query:"unproved" doc:"Only the devices with reports_unproved."`
+	Since    time.Time `query:"enrolled_since"`
+	After    string    `query:"after" doc:"The last page's next."`
+	Limit    int       `query:"limit" default:"100" minimum:"1" maximum:"10000"`
 }
 
 const cursorFormat = "%d-%d" // a shard, and a position in its roster
@@ -37,12 +38,12 @@ func (q *deviceQuery) search() (shard.Search, error) {
 	case cause < 0:
 		return shard.Search{}, invalid("unknown cause %q: use one of %s", q.Cause, strings.Join(shard.CauseNames[1:], ", "))
 	}
-	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause)}
+	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause), Unproved: q.Unproved}
 	if !q.Since.IsZero() {
 		search.Since = unit.FromTime(q.Since)
 	}
 	// A move never changes a device's place in the whole list, so its pages have each device once.
-	search.Enrolled = q.Region == "" && search.Text == "" && search.Since == 0 && state == 0 && cause == 0
+	search.Enrolled = q.Region == "" && search.Text == "" && search.Since == 0 && state == 0 && cause == 0 && !q.Unproved
 	return search, nil
 }
 

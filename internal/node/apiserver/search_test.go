@@ -196,3 +196,23 @@ func TestRerating(t *testing.T) {
 		}
 	})
 }
+
+func TestAHomeIsListedUntilItsReportIsProved(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		h, report := homes[3], checkin.Request{Reports: []checkin.Report{{Number: 1, Duration: time.Second}}}
+		own, unproved := h.client, client.DeviceFilter{Unproved: true, Limit: 100}
+		h.client = handshake.NewClient(h.Handshake(handshaketest.DeviceKey("another")), own.Kept())
+		if w.exchange(homes[0], report).Saved != 1 || w.exchange(h, report).Saved != 0 {
+			t.Fatal("only the report under the right key should be saved")
+		}
+		w.checkIn(h)
+		if got := w.names(unproved); !slices.Equal(got, []string{h.Name}) || !must(w.Device(w.ctx, h.ID)).Unproved {
+			t.Errorf("%v are listed, and not %s", got, h.Name)
+		}
+		h.client = own
+		if saved, got := w.exchange(h, report).Saved, w.names(unproved); saved != 1 || len(got) > 0 {
+			t.Errorf("under its own key, report %d is saved and %v are listed", saved, got)
+		}
+	})
+}

@@ -94,7 +94,8 @@ function deviceOrders(device) {
     tag.hidden = rerate.hidden = revoke.hidden = !may || d.state === "revoked";
     forget.hidden = !may || !d.name || d.state !== "revoked";
     fill(tags, d?.tags?.map((tag) => el("a", { href: `#/devices?${new URLSearchParams({ search: tag })}` }, tag)),
-      d?.breaches && el("span.warning", `Broke a bound in the last hour: ${d.breaches.join(", ").replaceAll("_", " ")}`));
+      d?.breaches && el("span.warning", `Broke a bound in the last hour: ${d.breaches.join(", ").replaceAll("_", " ")}`),
+      d?.reports_unproved && el("span.warning", "Its last reports were not proved to be its own, so they are not saved"));
   }
   return { node: [el("div.buttons", tags, tag, rerate, suspend, resume, revoke, forget), outcome], update };
 }
