@@ -121,6 +121,8 @@ func (w *world) replay(records []record, host hostFile) {
 		overheld, hasMerged                bool
 		running                            curve    // of a response under a plan, until its load is restored
 		forced                             [2]curve // the valid plan and that response, as last published
+		runningSince                       int64
+		outlasting                         = make([]int64, len(w.Changes))
 	)
 	battery, handBack := records[0].f[2] == 0, w.restoreWithin()
 	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
@@ -160,6 +162,15 @@ func (w *world) replay(records []record, host hostFile) {
 				}
 			}
 			forced = both
+		}
+		for i, c := range w.Changes {
+			watts := running.watts() * count(runningSince < w.binds(c))
+			w.outlasting[i][region].add(t, watts-outlasting[i])
+			outlasting[i] = watts
+		}
+		if t < held.expires && limits == 0 {
+			is[reserveAtTrigger] = min(open.answer(held.curve, 0), canHold)
+			is[reserveInFull] = min(open.answer(held.curve, levels-1), canHold)
 		}
 		is[responding] = delivered * count(open != nil)
 		if onPlan {
@@ -404,6 +415,9 @@ func (w *world) replay(records []record, host hostFile) {
 				if asked == 0 {
 					handBack = w.restoreWithin()
 				}
+				if running == 0 {
+					runningSince = now
+				}
 				onPlan = open.version != 0
 				if running == 0 || open.started {
 					running = open.curve * curve(count(onPlan))
@@ -422,6 +436,8 @@ func (w *world) replay(records []record, host hostFile) {
 					w.locked(func() { w.actTimes = append(w.actTimes, now-crossed) })
 				}
 			}
+		case cutOff:
+			w.cutOff(region, rating, f[0])
 		case drew:
 			baseline = f[0]
 		case stops:
@@ -601,6 +617,7 @@ func whyMissing(acts []*activation, e int, events []span) string {
 func (w *world) liar(records []record) {
 	id, region, rating := records[0].f[0], records[0].f[1], records[0].f[3]
 	w.sum[acknowledged][region].add(records[0].at, rating)
+	w.sum[forgiven][region].add(records[0].at, rating)
 	for e, statement := range w.statements {
 		if rows := statement[id]; len(rows) != 1 {
 			w.fail("settlement", "liar %x has not exactly one record for event %d", uint64(id), e)
@@ -660,6 +677,14 @@ func (a *activation) due(fallback curve, expired bool, hz float64) float64 {
 		c = fallback
 	}
 	return c.owed(hz + 0.008*float64(count(c.line()))) // a battery may trail its line by the published 8 mHz
+}
+
+// answer is what a plan would give at a level. A device responds once in an activation, so after that only its response counts.
+func (a *activation) answer(plan curve, level int) int64 {
+	if a != nil && a.started {
+		return min(plan.atLevel(level), a.curve.atLevel(level))
+	}
+	return plan.atLevel(level)
 }
 
 const never = math.MaxInt64

@@ -249,17 +249,22 @@ func tryForgeries(t *testing.T, history string, forgeries []forgery) {
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			if err := os.CopyFS(filepath.Join(dir, "history"), os.DirFS(history)); err != nil {
-				t.Fatal(err)
-			}
-			forgery.forge(forger{t, dir})
-			checker := exec.Command(os.Args[0], dir)
-			checker.Env = append(os.Environ(), "BE_THE_CHECKER=1")
-			said, err := checker.CombinedOutput()
-			if (err == nil) != (forgery.says == "") || !strings.Contains("\n"+string(said), "\n"+forgery.says) {
+			said, err := judgeForged(t, history, forgery.forge)
+			if (err == nil) != (forgery.says == "") || !strings.Contains("\n"+said, "\n"+forgery.says) {
 				t.Errorf("want %q, but the checker ended with %v, and said:\n%s", forgery.says, err, said)
 			}
 		})
 	}
+}
+
+func judgeForged(t *testing.T, history string, forge func(forger)) (string, error) {
+	dir := t.TempDir()
+	if err := os.CopyFS(filepath.Join(dir, "history"), os.DirFS(history)); err != nil {
+		t.Fatal(err)
+	}
+	forge(forger{t, dir})
+	checker := exec.Command(os.Args[0], dir)
+	checker.Env = append(os.Environ(), "BE_THE_CHECKER=1")
+	said, err := checker.CombinedOutput()
+	return string(said), err
 }

@@ -33,14 +33,19 @@ type runFile struct {
 		At int64 `json:"at_ns"`
 		Hz float64
 	}
-	Faults []struct {
-		Do, Region  string
-		From, Until int64
-	}
+	Faults []fault
+}
+
+type fault struct {
+	Do, Region  string
+	From, Until int64
+	Nodes       []int
+	Share       float64
 }
 
 type change struct {
 	At       int64 `json:"at_ns"`
+	Taken    int64 `json:"taken_ns"`
 	Droop    bool
 	Shares   []int64 `json:"shares_w"`
 	Products []product

@@ -26,8 +26,11 @@ const (
 	unspent             // deliverable, less what is being delivered already
 	fallbackOnly        // what devices without a valid plan would give at 49.5 Hz
 	delivering
-	responding // the same, within an activation only
-	inForce    // the held, valid share, or the setpoint of a response that began under a plan
+	responding       // the same, within an activation only
+	inForce          // the held, valid share, or the setpoint of a response that began under a plan
+	reserveAtTrigger // what a dip to just under the trigger would get under valid plans, within the owners' limits
+	reserveInFull    // the same, at the end of the curve
+	forgiven         // the ratings of liars, and of the homes that a cut of only some has struck
 	sums
 )
 
@@ -65,6 +68,7 @@ type world struct {
 	endurance  map[form]int64 // of each timed product
 	parts      []part
 	byLevel    [][levels]series // the fleet's plans in force, for each part
+	outlasting [][]series       // for each change and region: the responses that began before its one lease was over
 	requests   series
 	disks      map[[2]int64]int
 	syncs      map[[2]int64][]int64 // when each node first synced a report; nil if nobody watched
@@ -289,6 +293,12 @@ func main() {
 			w.sum[k] = append(w.sum[k], newSeries(tick-(tick-ms)*count(k <= armed)))
 		}
 	}
+	w.outlasting = make([][]series, len(w.Changes))
+	for i := range w.outlasting {
+		for range w.Regions {
+			w.outlasting[i] = append(w.outlasting[i], newSeries(tick))
+		}
+	}
 	for _, name := range glob("disk-*.bin") {
 		here := map[[2]int64]bool{}
 		readTable(name, 2, func(r []int64) { here[[2]int64(r)] = true })
@@ -383,11 +393,13 @@ func main() {
 		}
 	}
 
+	rest := slices.Concat(w.outlasting...)
 	for _, sums := range w.byLevel {
-		for _, s := range sums {
-			for j := 1; j < len(s.v); j++ {
-				s.v[j] += s.v[j-1]
-			}
+		rest = append(rest, sums[:]...)
+	}
+	for _, s := range rest {
+		for j := 1; j < len(s.v); j++ {
+			s.v[j] += s.v[j-1]
 		}
 	}
 
@@ -399,7 +411,7 @@ func main() {
 		}
 		dips = append(dips, w.dip(d, next, contract))
 	}
-	least, leastAt, under, text := int64(never), int64(0), int64(0), []byte("s,region,acknowledged,armed,deliverable,unspent,fallback,delivering,responding,in_force\n")
+	least, leastAt, under, text := int64(never), int64(0), int64(0), []byte("s,region,acknowledged,armed,deliverable,unspent,fallback,delivering,responding,in_force,reserve_at_trigger,reserve_in_full,forgiven\n")
 	for t := int64(0); t <= w.Duration; t += tick { // (g), with no time left out
 		v := w.sum[deliverable][len(w.Regions)].at(t)
 		if under += tick * count(v*100 < contract*97); v < least {
@@ -430,6 +442,7 @@ func main() {
 	}
 	most, score := slices.Max(w.sum[inForce][len(w.Regions)].v), w.score(settlement, contract)
 	w.overshoot(calls)
+	w.reserve(calls)
 	var acknowledgedJ float64
 	for _, watts := range w.sum[acknowledged][len(w.Regions)].v {
 		acknowledgedJ += float64(watts) * seconds(ms)

@@ -88,28 +88,29 @@ func (w *world) restored(dip span) int64 {
 	return by
 }
 
-// overshoot judges what is in force: in the fleet at each level, and in each region at 49.5 Hz. It tells of each once.
-func (w *world) overshoot(calls []call) {
-	// A region's loans at a moment are the most that any call around it showed, as far as a whole answer on either side.
-	loans := func(region string, t int64) (most int64) {
-		before, after := int64(-never), int64(never)
-		for pass := range 2 {
-			for _, c := range calls {
-				for _, r := range c.Regions {
-					switch from, to := c.Start-w.Zero, c.End-w.Zero; {
-					case r.Region != region:
-					case pass == 1 && to >= before && from <= after:
-						most = max(most, r.Borrowed)
-					case pass == 0 && !r.Partial && !r.Unknown && to < t:
-						before = max(before, from)
-					case pass == 0 && !r.Partial && from > t:
-						after = min(after, to)
-					}
+// loans returns a region's at a moment: the most that any call around it showed, as far as a whole answer on either side.
+func (w *world) loans(calls []call, region string, t int64) (most int64) {
+	before, after := int64(-never), int64(never)
+	for pass := range 2 {
+		for _, c := range calls {
+			for _, r := range c.Regions {
+				switch from, to := c.Start-w.Zero, c.End-w.Zero; {
+				case r.Region != region:
+				case pass == 1 && to >= before && from <= after:
+					most = max(most, r.Borrowed)
+				case pass == 0 && !r.Partial && !r.Unknown && to < t:
+					before = max(before, from)
+				case pass == 0 && !r.Partial && from > t:
+					after = min(after, to)
 				}
 			}
 		}
-		return most
 	}
+	return most
+}
+
+// overshoot judges what is in force: in the fleet at each level, and in each region at 49.5 Hz. It tells of each once.
+func (w *world) overshoot(calls []call) {
 	told := map[int]bool{}
 	for t := int64(0); t <= w.Duration; t += tick {
 		limits := make([]int64, len(w.Regions)+1)
@@ -134,9 +135,9 @@ func (w *world) overshoot(calls []call) {
 			case i == len(w.Regions):
 				told[i] = true
 				w.fail("overshoot", "%d W were in force at %.2f s, of %d W", force, seconds(t), limit)
-			case (force-w.largest[i])*100 > (limit+loans(w.Regions[i].Name, t))*105:
+			case (force-w.largest[i])*100 > (limit+w.loans(calls, w.Regions[i].Name, t))*105:
 				told[i] = true
-				w.fail("region", "%d W were in force in %s at %.2f s, of %d W and loans of %d W", force, w.Regions[i].Name, seconds(t), limit, loans(w.Regions[i].Name, t))
+				w.fail("region", "%d W were in force in %s at %.2f s, of %d W and loans of %d W", force, w.Regions[i].Name, seconds(t), limit, w.loans(calls, w.Regions[i].Name, t))
 			}
 		}
 	}
