@@ -300,7 +300,12 @@ func (j *judge) moves() {
 		} else if c.ok() {
 			done.Status = 0
 		}
-		j.write(&done, 111, "place "+j.names[m.Devices[0]], m.Region)
+		if key := "place " + j.names[m.Devices[0]]; done.ok() && j.revokedDuring(&done, m.Devices[0]) {
+			r := j.register(111, key)
+			r.writes = append(r.writes, access{Call: &done, value: m.Region, start: done.Start, end: done.End}) // by then, or never
+		} else {
+			j.write(&done, 111, key, m.Region)
+		}
 	}
 	for _, c := range lists {
 		j.check(111, c.Tag != final || len(decode[[]move](c.Answer)) == 0, "a move was never finished", "%s: %s", j.name(c), c.Answer)
@@ -315,6 +320,19 @@ func (j *judge) moves() {
 		}
 	}
 	j.count["homes moved"] = len(j.run.Moves)
+}
+
+// revokedDuring reports whether a device's revocation can have taken effect while its move was under way.
+func (j *judge) revokedDuring(move *Call, id string) (asked bool) {
+	for _, c := range j.each("DELETE devices/*") {
+		if c.part(1) != id || c.void() {
+			continue
+		} else if c.ok() && c.End < move.Start {
+			return false
+		}
+		asked = asked || c.Start < move.End
+	}
+	return asked && !slices.ContainsFunc(j.registers["revoked "+id].reads, func(a access) bool { return a.value == "" && a.start > move.End })
 }
 
 // regionsAt returns the regions that a home can have been in during a period. It was in its old one when it asked for
