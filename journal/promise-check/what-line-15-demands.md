@@ -19,13 +19,13 @@ That the shortfall [cannot always be avoided](../bugs/C7-loan-grew-as-a-cut-heal
 
 | the excess is | for | against |
 |---|---|---|
-| **in watts,** so a swap has none | The checker of 7561ec7a counted so, and passed with the customer. The brief has since restated five lines, and 15 is not among them. It lets only *other* regions fall short, and in a swap each holds old responses | A swap in a dip that outlasts the lease can leave no way to keep both this line and line 12 |
-| for each product | Promise 5 gives a region a limit for each product, and one that has left a product has a limit of nothing in it | After any dip in a swap, the excess is a whole share. Both regions could then have next to no reserve for over a lease. That would have passed [C291](../bugs/C291-a-swap-in-a-dip-loses-the-reserve.md), at 37%, which could be mended |
+| **in watts,** so a swap has none | The checker of 7561ec7a counted so, and tested it (`TestAChangeOfProductAloneExcusesNoShortfall`). The brief has since restated five lines, and 15 is not among them. It lets only *other* regions fall short, and in a swap each holds old responses | A swap in a dip that outlasts the lease can leave no way to keep both this line and line 12 |
+| for each product | Promise 5 gives a region a limit for each product, and one that has left a product has a limit of nothing in it | After any dip in a swap, the excess is a whole share. Both regions could then have next to no reserve for over a lease. By reasoning, that would have passed [C291](../bugs/C291-a-swap-in-a-dip-loses-the-reserve.md), at 37%, which could be mended |
 
 The words can bear either. We began by favouring the second, until we worked out what it would have passed. We kept the first. Only the customer can choose the looser.
 
 With seed 608423434 at 9d69552d, the south was short from the end of the change's lease to the end of the block, for 11.9 s, and fell to 92.0%.
-The east's loads were giving 99 kW. Even if all were static, that left the south room for 95.1%, so some of this shortfall was not forced.
+The east's loads were giving 99 kW. Even if all were static, that left the south room for 95.1%. That too is short, but by far less.
 
 ## Where it demanded less
 
