@@ -178,6 +178,20 @@ var changesInADip = []doctoring{
 		borrowedUntil(s, 72)
 		s.calls[71].Regions[0].Partial = true
 	}},
+	{"and only once, though a cut-off node answers in between", "overshoot", "north was published as covering", func(s *story, _ *home) {
+		n := len(s.calls) - 1
+		borrowedUntil(s, n)
+		s.calls[69].Node = 3
+		for i := 71; i <= n; i += 2 {
+			s.calls[i].Node, s.calls[i].Regions[0].Partial = 3, true
+		}
+	}},
+	{"and not after it was shown to be repaid", "overshoot", "north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 70)
+		s.calls[69].Node, s.calls[75].Node = 3, 3
+		s.calls[74].Regions[0].Partial = true
+		s.calls[75].Regions[0].Borrowed = s.calls[69].Regions[0].Borrowed
+	}},
 	{"but not a larger one", "overshoot", "at 72.000 s north was published as covering", func(s *story, _ *home) {
 		borrowedUntil(s, 72)
 		s.calls[71].Regions[0].Partial = true
