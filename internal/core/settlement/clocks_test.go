@@ -427,6 +427,22 @@ func TestErasingAWrongClocksSamplesMovesBackWhatElseItDated(t *testing.T) {
 	}
 }
 
+// Promise 10. The meter's clock goes 40 s fast at 100 s, and an hour slow at 115 s, in a dip from 110 to 120 s. The operator's recording
+// covers the fast clock's own samples, but not the later ones that it dated.
+func TestSamplesOfTwoWrongClocksLeaveNoSecondDip(t *testing.T) {
+	var m Meter
+	truth := corners(0, 50, 110, 50, 110.05, 49.6, 120, 49.6, 120.05, 50, 156, 50).sampled(Tick)
+	fast := truth.during(Span{at(100) + 1, at(115)}).shifted(40_000)
+	err := errors.Join(m.AddLive(boot(1), truth.during(Span{0, at(100)}), nil, LastTime),
+		m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, fast[:20], nil, LastTime),
+		m.AddLive(timeline.RunID{Boot: 1, Stepped: 40_000}, fast[20:], nil, LastTime),
+		m.AddLive(timeline.RunID{Boot: 1, Stepped: -3_600_000}, truth.during(Span{at(115) + 1, at(128)}).shifted(-3_600_000), nil, LastTime))
+	m.Replace(Span{at(100) + 1, at(156)}, truth.during(Span{at(100) + 1, LastTime}))
+	if err != nil || len(m.Events) != 1 || !lastsTenSeconds(m.Events[0]) || len(m.Evidence().Breaks) > 0 {
+		t.Errorf("got %v, the events %+v, and the runs %+v", err, m.Events, m.Runs)
+	}
+}
+
 // Promise 10. The meter's clock goes 40 s fast at 100 s. The operator imports a true recording of the next seconds, but leaves the fast run.
 func TestARecordingInTheGapOfAStepMayHaveTheOldClock(t *testing.T) {
 	var m Meter
