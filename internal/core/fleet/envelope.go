@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -69,21 +70,29 @@ func (s *State) watch(since unit.UTC) {
 	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
 		watches[0].From = 0 // a recording may be older than the cluster
 	}
-	s.Meter.Watches = s.Meter.Watches.Then(watches)
+	s.Meter.Watches, s.WatchesUndated = s.Meter.Watches.Then(watches), s.Config.Widest().Timed > 0
 }
 
-// takePost is measure. If the post's trips show that the schedule was set by fast clocks, it first has events found by that from its true time.
-func (s *State) takePost(x *Measure) (string, *Refusal) {
-	watches := s.Meter.Watches
-	if n := len(s.Sales.Made); n > 0 && x.Run.Boot != 0 && len(x.Trips) <= MaxTrips && s.Sales.Made[n-1].From > s.Meter.PostedUntil() {
-		set := checkin.Moment{Era: s.Sales.Made[n-1].Era, Time: s.Sales.Made[n-1].From}
-		if date := s.Sales.Timeline.Map(s.Meter.EvidenceWith(x.Run, x.Samples, x.Trips)).Locate(set); set.Time.Sub(date.To) > unit.StepTolerance {
-			s.watch(date.Best)
-		}
+// watchesBy returns the watches, with those from a time on worked out again from the sales, as the evidence dates them.
+func (b *Books) watchesBy(clocks timeline.Evidence, since unit.UTC) settlement.Watches {
+	if len(b.Sales.Made) == 0 {
+		return b.Meter.Watches
 	}
-	action, refusal := s.measure(x, s.Time, s.Config.Envelope.Side)
-	if refusal != nil {
-		s.Meter.Watches = watches
+	h := b.Sales.history(clocks)
+	return b.Meter.Watches.Under(h.edges(since, unit.LastUTC), func(t unit.UTC) contract.Contract {
+		t = max(t, h.standing[0].From) // a recording may be older than the cluster
+		sale, terms := h.scheduled(t), h.standingAt(t)
+		return contract.Contract{Terms: contract.Terms{Product: sale.Product, Lease: terms.Lease, Sustain: terms.Sustain}, Shares: sale.Shares, Products: sale.Products}
+	})
+}
+
+// dateWatches comes before a live post is taken. Once the meter has read the leader's clock, no wall clock dates the last sales.
+func (b *Books) dateWatches(x *Measure) {
+	if !b.WatchesUndated || len(x.Trips) == 0 {
+		return
 	}
-	return action, refusal
+	clocks, line := b.Meter.EvidenceWith(x.Run, x.Samples, x.Trips), &b.Sales.Timeline
+	if now := line.Map(clocks).Locate(checkin.Moment{Era: line.Era(), Time: line.Now}); now.To <= now.From.Add(2*unit.StepTolerance) {
+		b.Meter.Watches, b.WatchesUndated = b.watchesBy(clocks, b.Meter.PostedUntil()), false
+	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,32 +37,83 @@ func TestASlowClockDoesNotEndATimedProductInWhatTheMeterHasPosted(t *testing.T) 
 	}
 }
 
-// The nodes' clocks are three days fast, and they hear the meter only after the sale. Its first post has a dip on either side of that.
-func TestAFastClockDoesNotPutOffATimedProduct(t *testing.T) {
-	const fast, clock = 72 * time.Hour, 7
+// A seller's nodes have clocks that are ahead by so much. Its times are true seconds.
+type seller struct {
+	*group
+	ahead time.Duration
+}
+
+func newSeller(t *testing.T, ahead time.Duration) seller {
+	g := founded(t)
+	g.Config.Envelope.LeastSustain, g.Config.Envelope.Timed = 30*time.Second, 30*time.Second
+	return seller{g, ahead}
+}
+
+func afterZero(seconds int) unit.UTC { return zero.Add(time.Duration(seconds) * time.Second) }
+
+func (s seller) apply(at int, change Change) {
+	s.now = afterZero(at).Add(s.ahead)
+	s.must(Command{Clocks: Clocks{Clock: 7, At: unit.Instant(time.Duration(at) * time.Second)}, Change: change})
+}
+
+func (s seller) sell(at int, p contract.Product) {
+	s.apply(at, &Amend{Schedule: contract.Schedule{Standing: sold(p, 1000, 100)}, IfVersion: s.Config.Version})
+}
+
+// post posts traceOf, with a reading of the leader's clock.
+func (s seller) post(boot uint64, from, to, fast int) {
+	reading, clockZero := timeline.Millis(1000*to), afterZero(fast)
+	trip := timeline.Tie{Clock: 7, From: reading, To: reading, Zero: timeline.Range{From: clockZero - 5, To: clockZero + 5}}
+	s.apply(to, &Measure{Run: timeline.RunID{Boot: boot}, Samples: traceOf(from, to, fast), Trips: []timeline.Tie{trip}})
+}
+
+// traceOf has a dip of 5 s at 50 s, and every 100 s after that, by a clock that is fast by some seconds.
+func traceOf(from, to, fast int) (trace settlement.Trace) {
+	for second := from; second <= to; second++ {
+		sample := settlement.Sample{At: afterZero(second + fast), Frequency: 50_000}
+		if 50 <= second%100 && second%100 < 55 {
+			sample.Frequency = 49_400
+		}
+		trace = append(trace, sample)
+	}
+	return trace
+}
+
+// wantTimed says of each event whether it lasts for a timed response.
+func (s seller) wantTimed(t *testing.T, want ...bool) {
+	t.Helper()
+	if !slices.EqualFunc(s.Meter.Events, want, func(e settlement.Event, timed bool) bool {
+		return e.Timed == timed && (e.End.Sub(e.Start) > 34*time.Second) == timed
+	}) {
+		t.Errorf("the events are %+v, by %+v; want them timed as %v", s.Meter.Events, s.Meter.Watches, want)
+	}
+}
+
+// The nodes hear the meter only after the sales. Its backlog has dips on each side of them.
+func TestAWrongClockDoesNotMoveATimedProductInABacklog(t *testing.T) {
 	for name, earlier := range map[string]uint64{"a new meter": 0, "the same meter": 1, "it has restarted": 2} {
-		g := founded(t)
-		g.Config.Envelope.LeastSustain, g.Config.Envelope.Timed = 30*time.Second, 30*time.Second
-		at := func(seconds int) unit.UTC { return zero.Add(time.Duration(seconds) * time.Second) }
-		apply := func(seconds int, change Change) {
-			g.now = at(seconds).Add(fast)
-			g.must(Command{Clocks: Clocks{Clock: clock, At: unit.Instant(time.Duration(seconds) * time.Second)}, Change: change})
-		}
-		if earlier != 0 {
-			apply(2, &Measure{Run: timeline.RunID{Boot: earlier}, Samples: settlement.Trace{{At: at(1), Frequency: 50_000}, {At: at(2), Frequency: 50_000}}})
-		}
-		apply(100, &Amend{Schedule: contract.Schedule{Standing: sold(contract.NordicFFR, 1000, 100)}})
-		post := &Measure{Run: timeline.RunID{Boot: 1}, Trips: []timeline.Tie{{Clock: clock, From: 200_000, To: 200_000, Zero: timeline.Range{From: zero - 5, To: zero + 5}}}}
-		for second := 10; second <= 200; second++ {
-			sample := settlement.Sample{At: at(second), Frequency: 50_000}
-			if 50 <= second%100 && second%100 < 55 {
-				sample.Frequency = 49_400
-			}
-			post.Samples = append(post.Samples, sample)
-		}
-		apply(200, post)
-		if e := g.Meter.Events; len(e) != 2 || e[0].Timed || !e[1].Timed || e[1].End < at(184) {
-			t.Errorf("%s: it was sold at %v, and the events are %+v, by %+v", name, at(100), e, g.Meter.Watches)
+		for _, ahead := range []time.Duration{72 * time.Hour, -72 * time.Hour} {
+			t.Run(name+", "+ahead.String(), func(t *testing.T) {
+				s := newSeller(t, ahead)
+				if earlier != 0 {
+					s.post(earlier, 1, 2, 0)
+				}
+				s.sell(100, contract.NordicFFR)
+				s.sell(200, contract.Static) // the timed plans last for a lease more
+				s.post(1, 10, 400, 0)
+				s.wantTimed(t, false, true, true, false)
+			})
 		}
 	}
+}
+
+// The meter is 55 s fast when the product is sold, and the operator then imports the true recording.
+func TestATrueRecordingMovesATimedProductWithTheDips(t *testing.T) {
+	s := newSeller(t, 0)
+	s.post(1, 10, 100, 55)
+	s.sell(100, contract.NordicFFR)
+	s.post(1, 101, 200, 55)
+	s.wantTimed(t, false, true)
+	s.apply(300, &Replace{Span: settlement.Span{From: afterZero(10), To: afterZero(300)}, Samples: traceOf(10, 240, 0), Reason: "the meter was fast"})
+	s.wantTimed(t, false, true)
 }

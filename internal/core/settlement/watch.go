@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -67,6 +68,28 @@ func (ws Watches) Then(next Watches) Watches {
 		}
 	}
 	return ws
+}
+
+// Under returns the watches, with the timed products of some contracts from the first of the edges on. The contract changes only at those.
+func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) contract.Contract) Watches {
+	times := slices.Clone(edges)
+	for _, w := range ws {
+		times = append(times, max(w.From, edges[0]))
+	}
+	slices.Sort(times)
+	var next Watches
+	for _, t := range slices.Compact(times) {
+		next = append(next, WatchOf(ws.at(t).Band, at(t), t))
+	}
+	return ws.Then(next)
+}
+
+// Rewatch changes the watches, and finds the events again in a span that has just been given some samples.
+func (m *Meter) Rewatch(watches Watches, s Span, samples Trace) {
+	if !slices.Equal(watches, m.Watches) {
+		m.Watches = watches
+		m.review([]Span{s}, samples)
+	}
 }
 
 // low reports whether a sample is below its band's release.
