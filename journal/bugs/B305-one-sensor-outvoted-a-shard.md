@@ -5,9 +5,10 @@
 - **Symptom.** Every home was without power in a second, shallower dip. One was `unplaced` in it, though its only report was well dated, and was in the first dip's record.
 - **Cause.** Both dips were imported. If such an event has few reports, settling [searches](../placement.md#what-it-cannot-know) for reports of its shape at other times, and believes them if they outnumber those that fit.
   That home's sensor read 0.15 Hz high, so its report of the first dip had the shape of the second. One outnumbered none. The shard's other reports from that moment had the first dip's shape, and were not counted.
-- **Fix.** Reports that are dated in another event are a poll, with one vote for each device. Those with this event's shape count only if those with the other's do not outnumber them. A report that fits both has no vote.
+- **Fix.** Reports that are dated in another event are a poll, with one vote for each device. Those with this event's shape count only if those with the other's do not outnumber them by over four to one. A report that fits both has no vote.
 - **Tests.** `settlement.TestReportsAreSoughtInAnotherEventOnlyIfTheOthersThereAllowIt` and the schedule, which is kept, failed before. The test's other four cases guard a recording that truly is wrong.
 - **Cost.** A search holds a byte for each missing device in each neighbouring event: at most 6.5 MB for 50,000 homes.
+- **A second reader** showed that with a bare majority, two liars could make the only honest reporter `missing`. Hence the margin. Liars who outnumber a shard's honest reporters by more still could, if the recording's clock is also out by just the time between two dips.
 - **Not chosen.** To ignore the depth of a report that is already placed. A clock that is out by the time between two dips of one length would then leave every record `missing`.
   Nor to ask for a majority of the missing homes, which fails when most were off.
 - **Wrong guesses.** We suspected the meter's error of 25 hours, which only caused the import. We also suspected what is left of [B271](B271-scored-outside-its-own-date.md), but there the dates are loose, and its schedule still fails.

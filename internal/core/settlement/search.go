@@ -27,12 +27,13 @@ type poll struct {
 	earliest unit.UTC
 }
 
+// lost asks for over four to one, since a few liars must not turn an honest home's doubt into a missing record.
 func (p *poll) lost() bool {
-	sum := 0
+	var inFavour, against int
 	for _, vote := range p.votes {
-		sum += int(vote)
+		inFavour, against = inFavour+int(max(vote, 0)), against+int(max(-vote, 0))
 	}
-	return sum < 0
+	return against > 4*inFavour
 }
 
 // Search returns a search, if the event may have been at any time. That is so unless the

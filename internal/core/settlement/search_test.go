@@ -22,6 +22,7 @@ func TestReportsAreSoughtInAnotherEventOnlyIfTheOthersThereAllowIt(t *testing.T)
 		"the recording is 13 s fast":                    {homes(10, likeShallow), 10},
 		"and most homes were off":                       {slices.Concat(homes(1, likeShallow), homes(9)), 1},
 		"and most lost power in the dip":                {slices.Concat(homes(1, likeShallow), homes(9, likeBoth)), 1},
+		"and two liars say otherwise":                   {slices.Concat(homes(1, likeShallow), homes(2, likeDeep), homes(9)), 1},
 		"and a liar says otherwise, many times":         {slices.Concat(homes(1, likeShallow), homes(1, some(20, likeDeep)...)), 1},
 	} {
 		var x extract
