@@ -1,12 +1,14 @@
 # A slow clock ended a timed product in the past
 
-- **Status.** Fixed, but for an event between two changes that fast clocks dated while the meter was cut off.
+- **Status.** Fixed, but for a wrong meter's run that is taken out by several commands.
 - **Found by** `TestProductSchedules/7100012` at 4bc3887d. All five nodes restarted with their clocks three days slow, and a second later a region was turned from `nordic-ffr` to droop.
 - **Symptom.** A dip that had just ended was not lengthened by its timed responses. So the next dip became an event of its own, in which five homes that were still responding were `unplaced`.
 - **Cause.** The books note from when events are to be found under each contract. That goes by the meter's time, but the nodes had not yet heard the meter, and used their own.
 - **Fix.** It is never before the last sample that a live meter has posted. (`fleet.TestASlowClockDoesNotEndATimedProductInWhatTheMeterHasPosted`)
-- **Fast clocks.** A timed product that was sold in such a moment was noted from too late: three days, if the clocks were that fast.
-  While the last sale is dated after the trace's end, each live post's trips now date it, before that post's samples are taken. So a backlog has its dips on the right side of the sale.
-  `fleet.TestAFastClockDoesNotPutOffATimedProduct` failed before, with a new meter, the same one, and one that had restarted. Nothing more is stored.
+- **What that left.** With fast clocks, a timed product was noted from too late: three days, if they were that fast. With slow ones, dips in the meter's backlog fell under the wrong contract.
+  And if the meter's own clock was fast, importing the true recording moved the dips back, but not the sale.
+- **Second fix.** The books already date each sale by the meter's readings of the leader's clock. The watches are now worked out again from those dates at two moments: before the first live post that has read that clock since a change, and after a recording replaces a part of the trace.
+  Every case of `fleet.TestAWrongClockDoesNotMoveATimedProductInABacklog` failed before, and so did `TestATrueRecordingMovesATimedProductWithTheDips`.
+- **Tried first.** Dating only the last schedule again, while it lay after the trace's end. That stored nothing more, but mended only one change, and only under fast clocks.
 - **Not chosen.** To move the note back once the nodes hear the meter's time. That takes two posts, so the backlog would already have been cut into events. Nor to watch for the product from the last posted sample, which lengthens dips from before the sale though every clock is right.
-- **What is left,** by reading. Only the last schedule is dated again. To do all of them, the watches should be derived from the sales, which lack the band.
+- **What is left.** While any of a wrong meter's run stands, its clock dates the sale. The command that takes out the last of it finds events again only in its own period, since the calm elsewhere has been thinned away. The parts of one long recording are allowed for.

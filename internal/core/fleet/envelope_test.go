@@ -109,11 +109,19 @@ func TestAWrongClockDoesNotMoveATimedProductInABacklog(t *testing.T) {
 
 // The meter is 55 s fast when the product is sold, and the operator then imports the true recording.
 func TestATrueRecordingMovesATimedProductWithTheDips(t *testing.T) {
-	s := newSeller(t, 0)
-	s.post(1, 10, 100, 55)
-	s.sell(100, contract.NordicFFR)
-	s.post(1, 101, 200, 55)
-	s.wantTimed(t, false, true)
-	s.apply(300, &Replace{Span: settlement.Span{From: afterZero(10), To: afterZero(300)}, Samples: traceOf(10, 240, 0), Reason: "the meter was fast"})
-	s.wantTimed(t, false, true)
+	for name, parts := range map[string][][2]int{"at once": {{10, 249}}, "in order": {{10, 190}, {190, 249}}, "backwards": {{190, 249}, {10, 190}}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeller(t, 0)
+			s.post(1, 10, 100, 55)
+			s.sell(100, contract.NordicFFR)
+			s.post(1, 101, 194, 55)
+			s.wantTimed(t, false, true)
+			whole := settlement.Span{From: afterZero(10), To: afterZero(249)}
+			for _, part := range parts {
+				span := settlement.Span{From: afterZero(part[0]), To: afterZero(part[1])}
+				s.apply(300, &Replace{Span: span, Whole: whole, Samples: traceOf(part[0], part[1], 0), Reason: "the meter was fast"})
+			}
+			s.wantTimed(t, false, true)
+		})
+	}
 }
