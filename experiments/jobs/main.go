@@ -30,6 +30,7 @@ var (
 	revoked  = flag.Int("revoke", 1000, "how many of them to revoke")
 	stages   = flag.String("stages", "rest,roster,list,statements,revoke,backup,increment,restart,refill,restore", "what to time after enrolling")
 	cores    = flag.String("cores", "", "the `LIST` of cores for the nodes and the command, as taskset takes it; while the homes report they have all")
+	hurry    = flag.Bool("hurry", false, "use all cores until the homes have reported")
 	kept     = flag.String("keep", "", "the `DIR` to keep the cluster in; if it has one already, the stages go on with that")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
 )
@@ -67,6 +68,9 @@ func main() {
 		c, *stages = found(), "enrol,"+*stages
 	}
 	defer c.stop()
+	if *hurry {
+		confine(allCores, c.nodes[:]...)
+	}
 	all := map[string]func(){
 		"enrol":  func() { c.job("enrol", "device enroll devices.csv --out credentials") },
 		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
