@@ -1,12 +1,26 @@
 package ledger
 
-import "prearm/protocol/unit"
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
 
 // On a real network some home is always overdue, so a large shard sweeps four times a second. Each account's
 // next deadlines are therefore kept side by side, and a sweep reads no account until one of its own has come.
 
 // deadlines are the soonest that anything of an account can expire, on each clock.
 type deadlines struct{ fast, slow unit.Instant }
+
+// lapsed takes the place of the fast deadline of an account whose plans have expired, and which waits only for evidence of calm or
+// the end of the sustain time. A shard that is cut off has no other kind for minutes.
+const lapsed = -never
+
+// calmShown is all of the evidence that can end such a wait.
+type calmShown struct {
+	quiet, released unit.Instant
+	restored        time.Duration
+}
 
 // sweepTerms are all that deadlines depend on, besides their account.
 type sweepTerms struct {
@@ -34,12 +48,15 @@ func (l *Ledger) putBack(a *Account) { l.include(a, +1) }
 func (l *Ledger) Sweep() {
 	horizon := l.Now.Fast.Add(sweepInterval)
 	under := sweepTerms{l.terms, l.longest, l.termsSince, l.theft.until}
-	sameTerms := under == l.sweptUnder
-	l.dueFast, l.dueSlow, l.sweptUnder = never, never, under
+	calm := calmShown{l.quiet, l.released, l.restored}
+	sameTerms, sameCalm := under == l.sweptUnder, calm == l.sweptIn
+	l.dueFast, l.dueSlow, l.sweptUnder, l.sweptIn = never, never, under, calm
 	for i, next := range l.next {
 		switch {
 		case sameTerms && next.fast > horizon && next.slow > l.Now.Slow:
 			l.await(next)
+		case sameTerms && sameCalm && next.fast == lapsed && !l.sustainEnded(next.slow):
+			l.await(deadlines{never, next.slow})
 		case l.due(&l.accounts[i], horizon):
 			a := l.takeOut(i)
 			l.next[i] = l.expire(a, horizon)
@@ -72,6 +89,9 @@ func (l *Ledger) schedule(a *Account) deadlines {
 		next.slow = min(next.slow, l.theft.until)
 	}
 	l.await(next)
+	if a.state == expired && next.fast == never && a.hidden == 0 && !l.ended(a) {
+		next.fast = lapsed
+	}
 	return next
 }
 
