@@ -30,6 +30,8 @@ type second struct {
 	took                                    time.Duration
 }
 
+var copies = flag.Uint64("copies", 1, "how many copies of each shard to keep, so that a small run's do not fit in the processor's cache")
+
 func main() {
 	rounds, profile := flag.Int("rounds", 9, "how often to apply the log"), flag.String("profile", "", "a file for a CPU profile")
 	flag.Parse()
@@ -91,15 +93,18 @@ func decode(e witness.Entry, scratch *[]byte) (shard.Entry, error) {
 }
 
 func apply(seconds []second) uint64 {
-	shards, hash, scratch := make([]*shard.Shard, 1<<16), xxhash.New(), new([]byte)
+	shards, hash, scratch := make([]*shard.Shard, *copies<<16), xxhash.New(), new([]byte)
 	for i := range seconds {
 		began := time.Now()
 		for _, e := range seconds[i].entries {
-			if shards[e.Shard] == nil {
-				shards[e.Shard] = shard.New(shard.ID(e.Shard))
+			for n := range *copies {
+				s := &shards[n<<16|e.Shard]
+				if *s == nil {
+					*s = shard.New(shard.ID(e.Shard))
+				}
+				entry := must(decode(e, scratch))
+				must(hash.Write((*s).Apply(e.Index, entry.Stamp.Term, &entry, false).Saved.Data))
 			}
-			entry := must(decode(e, scratch))
-			must(hash.Write(shards[e.Shard].Apply(e.Index, entry.Stamp.Term, &entry, false).Saved.Data))
 		}
 		seconds[i].took = min(seconds[i].took, time.Since(began))
 	}
