@@ -33,8 +33,6 @@ type stubStore struct {
 	// last is what was last recalled, and from where.
 	last     remembered
 	lastFrom stubPlace
-	// checked is scratch, for reading a base from a snapshot.
-	checked remembered
 }
 
 // A stubPlace says where a device's are. The zero one has none.
@@ -80,11 +78,12 @@ func (st *stubStore) add(at *stubPlace, s datedStub) {
 	st.tail = appendDatedStub(wire.Uint(st.tail, before), s)
 }
 
-// link returns a stub of a chain, and the link before it.
-func (st *stubStore) link(at uint32) (_ datedStub, before uint32) {
-	r := wire.NewReader(st.tail[int(at)-1-st.filed:])
-	before = uint32(r.Uint())
-	return readDatedStub(&r), before
+// link returns a stub of a chain, encoded, and the link before it.
+func (st *stubStore) link(at uint32) (stub []byte, before uint32) {
+	b := st.tail[int(at)-1-st.filed:]
+	earlier, n := binary.Uvarint(b)
+	stub, _ = cutVarints(b[n:], varintsPerStub)
+	return stub, uint32(earlier)
 }
 
 // base returns a device's, encoded. It is valid until the next call.
@@ -133,14 +132,13 @@ func (st *stubStore) recall(at stubPlace) *remembered {
 	if at == st.lastFrom {
 		return &st.last
 	}
-	chain := make([]datedStub, 0, maxStubs)
+	chain := make([][]byte, 0, maxStubs)
 	for link := at.newest; link != 0 && len(chain) < maxStubs+maxFingerprints; {
-		var s datedStub
+		var s []byte
 		s, link = st.link(link)
 		chain = append(chain, s)
 	}
-	r := wire.NewReader(st.base(at))
-	st.last.read(&r)
+	st.last.load(st.base(at))
 	for _, s := range slices.Backward(chain) {
 		st.last.add(s)
 	}
@@ -151,7 +149,8 @@ func (st *stubStore) recall(at stubPlace) *remembered {
 // holds is [remembered.holds]. In a storm a report that comes again is nearly always the newest, so that needs no file.
 func (st *stubStore) holds(at stubPlace, r *checkin.Report, boot checkin.Nonce) bool {
 	if at.newest != 0 {
-		if newest, _ := st.link(at.newest); newest.stub == stubOf(r) && newest.covers(r) {
+		encoded, _ := st.link(at.newest)
+		if newest := readDatedStub(new(wire.NewReader(encoded))); newest.stub == stubOf(r) && newest.covers(r) {
 			return true
 		}
 	}

@@ -77,7 +77,7 @@ func TestWhereTheStubsAreChangesNoAnswerAndNoSnapshot(t *testing.T) {
 			held++
 			continue
 		}
-		model[i].add(datedStubOf(r))
+		model[i].add(appendDatedStub(nil, datedStubOf(r)))
 		f.add(&s.stubs, r)
 		plain.contacts[i].filing.add(&plain.stubs, r)
 	}
