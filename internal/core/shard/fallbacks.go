@@ -71,7 +71,7 @@ func (s *Shard) hearFallback(position int, q *checkin.Request) {
 	c, a := &s.contacts[position], s.ledger.Account(position)
 	switch f := &c.fallbacks; {
 	case q.Fallback.Limit > 0:
-		most := max(checkin.FallbackLimit(c.id, s.roster.members[position].Kind, c.rating), unit.Watts(f.enrolled))
+		most := max(checkin.FallbackLimit(c.id, a.Kind(), c.rating), unit.Watts(f.enrolled))
 		f.limit, f.held = int32(min(q.Fallback.Limit, most)), int32(min(q.Fallback.Held, most))
 	case q.Nonce != 0 && !q.HasReports(): // its program has been changed for one that keeps the credential's
 		f.limit, f.held = 0, max(f.held, f.sent, f.enrolled)
