@@ -63,6 +63,10 @@ func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo reads a number written by [Uint], and fails if it is over limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
+	if at := r.at; uint(at) < uint(len(r.message)) && uint64(r.message[at]) <= min(limit, 0x7f) { // most take one byte
+		r.at = at + 1
+		return uint64(r.message[at])
+	}
 	var v uint64
 	var shift uint
 	for at := r.at; at < len(r.message) && shift < 64; at++ {
