@@ -20,7 +20,7 @@ type about struct {
 	tags    string // in lower case, with spaces between them
 	// unsuited says that its last whole request showed that it cannot serve the product.
 	unsuited bool
-	// unproved says that the last request with reports in its name was not proved to be its own.
+	// unproved says that a new report has come in its name, and that no request with reports has been proved since.
 	unproved bool
 }
 

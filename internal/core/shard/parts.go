@@ -11,8 +11,7 @@ import (
 // against the device's quota as a report does (promise 8).
 func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Deposit) bool {
 	c := &s.contacts[from.position]
-	s.encoded = part.Append(s.encoded[:0])
-	checksum := crc32.ChecksumIEEE(s.encoded)
+	checksum := s.checksum(part)
 	if checksum == c.filing.lastPart {
 		return true
 	}
@@ -25,6 +24,11 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Deposit) boo
 	}
 	c.filing.lastPart = checksum
 	return true
+}
+
+func (s *Shard) checksum(part *checkin.Report) uint32 {
+	s.encoded = part.Append(s.encoded[:0])
+	return crc32.ChecksumIEEE(s.encoded)
 }
 
 // JoinParts puts the points of the extract's parts in front of their reports' own. A report whose parts

@@ -166,6 +166,16 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Deposit) (s
 	return saved
 }
 
+// lacksAny reports whether a request has a report or a part that is not stored.
+func (s *Shard) lacksAny(c *contact, q *checkin.Request) bool {
+	for i := range q.Reports {
+		if clampReport(&q.Reports[i], c.rating); !c.filing.holds(&s.stubs, &q.Reports[i], cmp.Or(q.Nonce, c.nonce)) {
+			return true
+		}
+	}
+	return q.Part != nil && s.checksum(q.Part) != c.filing.lastPart
+}
+
 // fileReport stores one report, and reports whether there was room for it.
 func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Deposit) bool {
 	if s.justMoved[devicesStub{from.id, stubOf(report)}] {

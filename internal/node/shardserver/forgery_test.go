@@ -304,3 +304,18 @@ func TestAStarvedLeaderLeavesNoReportForALaterCheckIn(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnprovedCopyOfASavedReportListsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		h := c.enroll(1)[0]
+		bare := shard.Batch{}.Append(h.id, aReport())
+		for i, batch := range []shard.Batch{bare, h.report(), bare} {
+			c.send(batch)
+			found, err := c.gateway.Lookup(t.Context(), theShard, []checkin.DeviceID{h.id})
+			if c.must(err); found[0].Unproved != (i == 0) {
+				t.Errorf("after request %d, its reports are unproved: %v", i, found[0].Unproved)
+			}
+		}
+	})
+}
