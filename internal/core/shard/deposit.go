@@ -61,7 +61,8 @@ func (s *Shard) bound(r *checkin.Report, position int) {
 	if r.Crossing != 0 {
 		return
 	}
-	if m := &s.roster.members[position]; r.Dating.NotBefore.Time == 0 {
+	if r.Dating.NotBefore.Time == 0 {
+		m := s.roster.member(position)
 		r.Dating.NotBefore, _ = m.Told(&s.timeline)
 	}
 	if r.Dating.NotAfter.Time == 0 {

@@ -14,17 +14,15 @@ import (
 // about is what a contact holds for the operator. It goes wherever the contact goes.
 type about struct {
 	// limit, unless zero, is the rating that the operator has given the device since. It is below the member's, and bounds only the offer.
-	limit   unit.Watts
-	reason  checkin.Reason
-	program string
-	tags    string // in lower case, with spaces between them
+	limit  unit.Watts
+	reason checkin.Reason
 	// unsuited says that its last whole request showed that it cannot serve the product.
 	unsuited bool
 	// unproved says that a new report has come in its name, and that no request with reports has been proved since.
 	unproved bool
 }
 
-func (a *about) note(q *checkin.Request, mayServe bool) {
+func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 	if !q.AckOnly {
 		a.unsuited = !mayServe
 	}
@@ -32,7 +30,7 @@ func (a *about) note(q *checkin.Request, mayServe bool) {
 		a.reason = q.Status.Reason
 	}
 	if q.Status.Program != "" {
-		a.program = q.Status.Program
+		l.program = q.Status.Program
 	}
 }
 
@@ -48,12 +46,13 @@ func (a *about) allowed(offer unit.Watts, switched bool) unit.Watts {
 	return a.limit
 }
 
-func (a *about) append(b []byte) []byte {
-	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), a.program), a.tags), a.unsuited, a.unproved)
+func (a *about) append(b []byte, l *label) []byte {
+	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), l.program), l.tags), a.unsuited, a.unproved)
 }
 
-func readAbout(r *wire.Reader) about {
-	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating))), program: string(r.Bytes()), tags: string(r.Bytes())}
+func readAbout(r *wire.Reader, l *label) about {
+	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating)))}
+	l.program, l.tags = string(r.Bytes()), string(r.Bytes())
 	r.Flags(&a.unsuited, &a.unproved)
 	return a
 }
@@ -89,15 +88,15 @@ func (s *Shard) edit(e *Edit) {
 		if !ok {
 			continue
 		}
-		m, c := &s.roster.members[i], &s.contacts[i]
-		if e.Retag && m.Name != "" && len(e.Tags) <= MaxTagBytes {
-			c.about.tags = e.Tags
+		m, c, l := &s.roster.members[i], &s.contacts[i], &s.roster.labels[i]
+		if e.Retag && l.name != "" && len(e.Tags) <= MaxTagBytes {
+			l.tags = e.Tags
 		}
 		if e.Rating > 0 && e.Rating <= checkin.MaxWatts && c.rating != 0 && (e.MayRaise || e.Rating <= m.Rating) {
 			s.rerate(i, e.Rating)
 		}
 		if e.Forget && c.rating == 0 {
-			m.Name, c.about = "", about{}
+			*l, c.about = label{}, about{}
 		}
 	}
 }
@@ -121,7 +120,7 @@ func (s *Shard) rerate(position int, rating unit.Watts) {
 
 // rated returns a member with the rating that the operator last gave it.
 func (s *Shard) rated(position int) Member {
-	m := s.roster.members[position]
+	m := s.roster.member(position)
 	m.Rating = cmp.Or(s.contacts[position].about.limit, m.Rating)
 	return m
 }

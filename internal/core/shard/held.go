@@ -153,7 +153,7 @@ func (s *Shard) Holders(q HeldQuery) (page Holders) {
 			break
 		}
 		if m := &s.roster.members[i]; joules[i] > 0 && m.DisownedIndex == 0 {
-			page.Homes = append(page.Homes, Holder{m.ID, m.Name, joules[i]})
+			page.Homes = append(page.Homes, Holder{m.ID, s.roster.labels[i].name, joules[i]})
 		}
 	}
 	return page

@@ -108,6 +108,8 @@ func Repeats(r, earlier *checkin.Report) bool {
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
 	stubs stubPlace
+	// lastPart is the checksum of the last part stored, so that a resend costs no quota.
+	lastPart uint32
 	// highest is the highest number of any, so a report with a higher one is new.
 	highest checkin.ReportNumber
 	// count is the highest report number saved. It rises by at most one with each report, so that a
@@ -119,8 +121,6 @@ type filing struct {
 	// activeUntil is the shard's age at the device's enrolment, plus the length of every activation
 	// saved since. It may not pass the shard's age by more than activeTimeSlack.
 	activeUntil time.Duration
-	// lastPart is the checksum of the last part stored, so that a resend costs no quota.
-	lastPart uint32
 }
 
 // holds reports whether a report is known to be saved.

@@ -197,8 +197,8 @@ func (s *Shard) Search(q Search) (found Found) {
 }
 
 func (s *Shard) matches(position int, text string, mayBeID bool) bool {
-	m, about := &s.roster.members[position], &s.contacts[position].about
-	if strings.Contains(about.tags, text) || strings.Contains(strings.ToLower(m.Name), text) || strings.Contains(strings.ToLower(about.program), text) {
+	m, l := &s.roster.members[position], &s.roster.labels[position]
+	if strings.Contains(l.tags, text) || strings.Contains(strings.ToLower(l.name), text) || strings.Contains(strings.ToLower(l.program), text) {
 		return true
 	}
 	if !mayBeID {

@@ -1,10 +1,12 @@
 package shard_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/shard"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -26,4 +28,25 @@ func BenchmarkComparison(b *testing.B) {
 			xxhash.Sum64(state)
 		}
 	})
+}
+
+// BenchmarkCollection is one run of the garbage collector over a node's 14 full shards.
+func BenchmarkCollection(b *testing.B) {
+	w := newWorld(b, 1, static, topology.ShardSize)
+	w.run(3 * time.Second)
+	var held []*shard.Shard
+	for state := w.regions[0].Snapshot(); len(held) < 14; {
+		s, err := shard.Restore(state)
+		if err != nil {
+			b.Fatal(err)
+		}
+		held = append(held, s)
+	}
+	for runtime.GC(); b.Loop(); {
+		runtime.GC()
+	}
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	b.ReportMetric(float64(stats.HeapAlloc)/float64(len(held)*topology.ShardSize), "bytes/home")
+	runtime.KeepAlive(held)
 }

@@ -94,7 +94,7 @@ func (s *Shard) pardon(kinds Breaches) {
 func (s *Shard) namedSuspects() (named []Suspect) {
 	for _, position := range s.suspects[:min(len(s.suspects), maxNamedSuspects)] {
 		m := &s.roster.members[position]
-		named = append(named, Suspect{ID: m.ID, Name: m.Name, Breaches: s.contacts[position].breaches})
+		named = append(named, Suspect{ID: m.ID, Name: s.roster.labels[position].name, Breaches: s.contacts[position].breaches})
 	}
 	return named
 }

@@ -129,6 +129,7 @@ func (s *Shard) transfer(t *Transfer) {
 type parcel struct {
 	member  Member
 	contact contact
+	label   label     // but for the name, which the member has
 	stubs   stubStore // has the contact's
 	// held and sent are its plans, so that a request which is sent again gets the same answer (promise 3).
 	held, sent plan.Plan
@@ -136,17 +137,17 @@ type parcel struct {
 
 // pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
 func (s *Shard) pack(position int) []byte {
-	m, c, a := s.roster.members[position], s.contacts[position], s.ledger.Account(position)
+	m, c, a := s.roster.member(position), s.contacts[position], s.ledger.Account(position)
 	m.Earliest, _ = m.Told(&s.timeline)
 	c.filing.quotaFull -= s.ledger.Now.Slow
 	c.filing.activeUntil -= s.age
-	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), &c, &s.stubs), a.Held.Plan), a.Sent.Plan)
+	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), &c, &s.roster.labels[position], &s.stubs), a.Held.Plan), a.Sent.Plan)
 }
 
 func unpack(packed []byte) (parcel, error) {
 	r := wire.NewReader(packed)
 	p := parcel{member: readMember(&r)}
-	p.contact, p.held, p.sent = readContact(&r, &p.stubs), checkin.ReadPlan(&r), checkin.ReadPlan(&r)
+	p.contact, p.held, p.sent = readContact(&r, &p.label, &p.stubs), checkin.ReadPlan(&r), checkin.ReadPlan(&r)
 	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
 		r.Fail()
 	}
@@ -175,7 +176,8 @@ func (s *Shard) adopt(p parcel) {
 	c.filing.stubs = s.stubs.addBase(p.stubs.base(c.filing.stubs))
 	c.filing.quotaFull += s.ledger.Now.Slow
 	c.filing.activeUntil += s.age
-	s.contacts[i] = c
+	p.label.name = s.roster.labels[i].name
+	s.contacts[i], s.roster.labels[i] = c, p.label
 	s.setSuspended(i, suspended)
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
