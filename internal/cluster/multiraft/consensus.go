@@ -136,7 +136,9 @@ func (rep *Replica) carryOut(node raftNode, ready raft.Ready) (answer *raftpb.Me
 	for _, m := range ready.Messages {
 		switch seat := seatOf(m.GetTo()); m.GetType() {
 		case raftpb.MsgApp:
-			rep.sendAppend(seat, appendRequest{m.GetTerm(), positionIn(m), m.GetCommit(), m.GetEntries()}, len(m.GetEntries()) > 0)
+			if len(m.GetEntries()) > 0 { // empty ones are left to the roll call
+				rep.sendAppend(seat, appendRequest{m.GetTerm(), positionIn(m), m.GetCommit(), m.GetEntries()})
+			}
 		case raftpb.MsgSnap:
 			rep.beginRefill(seat)
 		case raftpb.MsgVote:

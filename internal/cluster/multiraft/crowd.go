@@ -44,11 +44,16 @@ func (rep *Replica) yieldToClients(waiting *backlog) {
 	}
 }
 
-// mayLag reports whether nobody waits for the replica to apply its log, as a leader may for a record or a barrier, and it still counts as caught up.
+// awaitedAfter reports whether anyone waits for followers to apply the log beyond an index, as a leader may for a record or a barrier.
 // Operators wait for every seat of the fleet group, since each signs the fleet config as it applies it.
+func (rep *Replica) awaitedAfter(index uint64) bool {
+	return rep.id == topology.Fleet || rep.lastRecord.Load() > index
+}
+
+// mayLag reports whether nobody waits for the replica to apply its log, and it still counts as caught up.
 func (rep *Replica) mayLag() bool {
 	applied := rep.lastApplied().Index
-	awaited := rep.id == topology.Fleet || rep.takingOver.Load() > 0 || rep.lastRecord.Load() > applied
+	awaited := rep.awaitedAfter(applied) || rep.takingOver.Load() > 0
 	return !awaited && rep.phase() == Follower && rep.caughtUp() && rep.leaderCommit.Load() < applied+rep.host.limits.trailing
 }
 

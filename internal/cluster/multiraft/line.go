@@ -54,9 +54,9 @@ func (h *Host) lineTo(peer NodeID) *line {
 	return h.lines[peer]
 }
 
-// sendAppend queues an append. Unless urgent, it waits for company, or for the next tick.
-// One that is dropped is made good after the next roll call.
-func (rep *Replica) sendAppend(seat int, q appendRequest, urgent bool) {
+// sendAppend queues an append. An empty one waits for the end of the roll call.
+// One that is dropped is made good after the next. The caller holds the consensus lock.
+func (rep *Replica) sendAppend(seat int, q appendRequest) {
 	lead, peer := rep.leadership.Load(), rep.seats()[seat]
 	if lead == nil || lead.term != q.term || nobody(peer) {
 		return
@@ -70,7 +70,10 @@ func (rep *Replica) sendAppend(seat int, q appendRequest, urgent bool) {
 		l.queue = append(l.queue, outgoing{rep, lead, seat, q})
 	}
 	l.mu.Unlock()
-	if urgent {
+	f := &lead.followers[seat]
+	f.told = min(q.commit, q.after.Index+uint64(len(q.entries)))
+	if len(q.entries) > 0 {
+		f.busyUntil = rep.host.ticks.Load() + busyTicks
 		signal(l.wake)
 	}
 }

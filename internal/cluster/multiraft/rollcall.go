@@ -8,12 +8,15 @@ import (
 // No follower listens for heartbeats: the nodes' probes say who is alive, and who leads. But a probe does
 // not show that a replica has restarted, or has missed an append. So twice a second each leader calls
 // the roll, with an empty append. For all of a node's groups that is one call to each peer, and no sync.
+// An empty append also tells of a commit. An entry does both as well, so a follower that gets one at each beat is sent nothing else.
 
 // A follower is what a leader knows of another seat, besides the library's progress. The consensus lock guards it.
 type follower struct {
 	refusing  bool   // the last append failed, or was refused
 	heardAt   uint64 // the last tick at which its node answered, and it was not refusing
 	refilling bool   // it waits for a snapshot
+	told      uint64 // the newest entry that the last append called committed
+	busyUntil uint64 // the tick by which it is likely to be sent another entry
 }
 
 func (h *Host) runRollCalls() {
@@ -63,13 +66,26 @@ func (rep *Replica) callRoll(node raftNode, now uint64, answeredAt map[NodeID]ui
 		if now < max(f.heardAt, lead.electedAt)+uint64(leaderTimeout/probeInterval) {
 			present++
 		}
-		if now%rollCallTicks == 0 || f.refusing || progress[seat].State == tracker.StateProbe {
+		if rep.callIsDue(f, progress[seat], now) {
 			rep.callFollower(node, lead, seat, progress[seat])
 		}
 	}
 	if present <= maxFaults {
 		node.abdicate()
 	}
+}
+
+// isUntold reports whether a follower has been sent an entry that it does not know to be committed.
+func (rep *Replica) isUntold(f *follower, p tracker.Progress) bool {
+	return p.State == tracker.StateReplicate && f.told < min(rep.consensus.commit.Load(), p.Next-1)
+}
+
+func (rep *Replica) callIsDue(f *follower, p tracker.Progress, now uint64) bool {
+	untold := rep.isUntold(f, p)
+	if f.refusing || p.State == tracker.StateProbe || untold && rep.awaitedAfter(f.told) {
+		return true
+	}
+	return now >= f.busyUntil && (untold || now%rollCallTicks == 0)
 }
 
 func (rep *Replica) callFollower(node raftNode, lead *leadership, seat int, p tracker.Progress) {
@@ -79,5 +95,5 @@ func (rep *Replica) callFollower(node raftNode, lead *leadership, seat int, p tr
 	} else if !lead.followers[seat].refusing {
 		node.step(seat, raftpb.MsgHeartbeatResp, lead.term, &raftpb.Message{}) // which has a snapshot sent, unless one is on its way
 	}
-	rep.sendAppend(seat, q, false)
+	rep.sendAppend(seat, q)
 }

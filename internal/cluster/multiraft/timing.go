@@ -77,6 +77,8 @@ const (
 	leaderTimeout = 2 * time.Second
 	// rollCallTicks, or 0.5 s, pass between two empty appends to a follower that is in step.
 	rollCallTicks = 5
+	// busyTicks after an entry, or over 0.3 s, none is sent. That is longer than a shard's beat.
+	busyTicks = 4
 	// maxCallGap is the longest that appends gather, while an earlier call to their node is in flight.
 	maxCallGap = 4 * time.Millisecond
 	// reorderTimeout is how long a call of appends waits for the one that was sent before it.

@@ -126,7 +126,7 @@ func (rep *Replica) transfer(seat int) bool {
 		return false
 	}
 	lead.transfer.Store(new(ctx.Done()))
-	for !rep.isDrainedTo(seat) {
+	for !rep.isDrainedTo(lead, seat) {
 		if !clock.Sleep(ctx, drainPollInterval) {
 			return false
 		}
@@ -138,10 +138,13 @@ func (rep *Replica) transfer(seat int) bool {
 }
 
 // isDrainedTo reports whether a leader has applied all of its log, and a seat holds it all.
-func (rep *Replica) isDrainedTo(seat int) (drained bool) {
+func (rep *Replica) isDrainedTo(lead *leadership, seat int) (drained bool) {
 	rep.drive(func(node raftNode) {
-		last := rep.store.Last()
-		drained = rep.lastApplied() == last && node.progress()[seat].Match == last.Index
+		last, p := rep.store.Last(), node.progress()[seat]
+		drained = rep.lastApplied() == last && p.Match == last.Index
+		if rep.isUntold(&lead.followers[seat], p) {
+			rep.callFollower(node, lead, seat, p)
+		}
 	})
 	rep.host.flushLines() // so that it hears of the last commit
 	return drained
