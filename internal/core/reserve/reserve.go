@@ -39,10 +39,11 @@ func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.No
 func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capacity {
 	rollout := config.Rollout
 	c := api.Capacity{Time: now.Time(), Product: rollout.Due.WithProducts(rollout.Due.ProductOf).Product, Loans: loans(config, readings)}
-	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
-	for _, name := range config.Regions() {
+	regions := config.Regions()
+	c.Fleet = reserve(config, regions, readings, now, func(string) bool { return true }, c.Loans)
+	for _, name := range regions {
 		sold := rollout.Due.ProductOf(name)
-		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, regions, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
@@ -68,9 +69,9 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 }
 
 // reserve sums the regions for which in returns true.
-func reserve(config *fleet.Config, readings []Reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
+func reserve(config *fleet.Config, regions []string, readings []Reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
 	sum := api.Reserve{ArmedCurve: make([]unit.Watts, plan.Deepest+1), CeilingCurve: make([]unit.Watts, plan.Deepest+1)}
-	for _, name := range config.Regions() {
+	for _, name := range regions {
 		if rollout := &config.Rollout; in(name) {
 			sum.Share += rollout.Due.Shares[name]
 			sum.Ordered += rollout.Ordered.Shares[name]

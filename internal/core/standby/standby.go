@@ -51,8 +51,13 @@ func NewRoll(self checkin.ShardID, nodes []topology.NodeID, candidates []Taker) 
 		return Roll{}
 	}
 	next, _ := slices.BinarySearchFunc(candidates, self, func(t Taker, id checkin.ShardID) int { return cmp.Compare(t.Shard, id) })
-	takers := slices.DeleteFunc(slices.Concat(candidates[next:], candidates[:next]), func(t Taker) bool { return t.Shard == self || t.Most <= 0 })
-	return Roll{Witnesses: nodes, Takers: takers[:min(len(takers), maxTakers)]}
+	takers := slices.Grow([]Taker(nil), min(len(candidates), maxTakers))
+	for i := 0; i < len(candidates) && len(takers) < maxTakers; i++ {
+		if t := candidates[(next+i)%len(candidates)]; t.Shard != self && t.Most > 0 {
+			takers = append(takers, t)
+		}
+	}
+	return Roll{Witnesses: nodes, Takers: takers}
 }
 
 // Like reports whether two rolls have the same members, and covers within a quarter of each other.
