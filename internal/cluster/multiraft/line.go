@@ -37,7 +37,9 @@ type outgoing struct {
 	rep  *Replica
 	lead *leadership
 	seat int
+	// Its entries are let go once they are in a call, or a node that catches up its peers would hold them twice.
 	appendRequest
+	empty bool
 }
 
 // lineTo returns nil if the node is stopping.
@@ -67,7 +69,7 @@ func (rep *Replica) sendAppend(seat int, q appendRequest) {
 	}
 	l.mu.Lock()
 	if len(l.queue) < maxQueuedAppends {
-		l.queue = append(l.queue, outgoing{rep, lead, seat, q})
+		l.queue = append(l.queue, outgoing{rep, lead, seat, q, len(q.entries) == 0})
 	}
 	l.mu.Unlock()
 	f := &lead.followers[seat]
@@ -124,6 +126,11 @@ func (l *line) call(number uint64, request []byte, batch []outgoing) {
 	for _, o := range batch {
 		request = o.append(o.rep.addressOf(o.seat).append(request))
 	}
+	l.mu.Lock()
+	for i := range batch {
+		batch[i].entries = nil
+	}
+	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(l.host.ctx, appendTimeout+transferTime(len(request)))
 	defer cancel()
 	reply, _ := l.host.Mesh.Call(ctx, l.peer, methodAppend, request) // a failure reads as refusals

@@ -21,12 +21,12 @@ type largeCall struct {
 // asksAgain reports whether an answer would have the library send once more the entries that are on their way.
 func asksAgain(node raftNode, o outgoing, a appendReply) bool {
 	return a.term == o.term &&
-		(a.outcome == rejected || a.outcome == accepted && len(o.entries) == 0 && node.progress()[o.seat].State == tracker.StateProbe)
+		(a.outcome == rejected || a.outcome == accepted && o.empty && node.progress()[o.seat].State == tracker.StateProbe)
 }
 
 // overtook reports whether an earlier call, which is overdue, still carries entries to the same follower.
 func (l *line) overtook(number uint64, o outgoing) bool {
-	feeds := func(e outgoing) bool { return e.lead == o.lead && len(e.entries) > 0 }
+	feeds := func(e outgoing) bool { return e.lead == o.lead && !e.empty }
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for earlier, c := range l.large {
