@@ -75,9 +75,9 @@ func (s *Shard) renewableFor() time.Duration {
 	return s.swapLeft() - max(s.assignment.Terms.Lease/10, leastKeptLease)
 }
 
-// mayKeep reports whether a home holds such a plan.
+// mayKeep reports whether a home holds such a plan, and it may be renewed.
 func (s *Shard) mayKeep(a *ledger.Account) bool {
-	return s.keepsEarlier(a.Gives(a.Held.Curve)) && s.renewableFor() > 0
+	return s.keepsEarlier(a.Gives(a.Held.Curve)) && s.renewableFor() > 0 && !s.outgrewResponse(a)
 }
 
 // mostEarlier returns how much of a target may still be in such plans. It falls to nothing in the last sixth of a
