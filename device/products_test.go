@@ -76,3 +76,19 @@ func TestAResponseEndsInItsProductsManner(t *testing.T) {
 		}
 	}
 }
+
+func TestATimedResponseStandsForAPlanOfAnotherProduct(t *testing.T) {
+	for _, c := range []struct {
+		running contract.Product
+		watts   unit.Watts
+		taken   bool
+	}{{contract.NordicFFR, 1000, true}, {contract.NordicFFR, 1001, false}, {contract.StaticFCRDUp, 1000, false}} {
+		r := narrowRig()
+		r.takes(c.running, authority)
+		r.run(25*time.Second, 49_500)
+		static := planOf(r.plan.Version+1, plan.Curve{Watts: c.watts})
+		if r.answer(checkin.Reply{Plan: static}); (r.plan == static) != c.taken || r.Setpoint() != 1000 {
+			t.Errorf("offered %d W in a response of %v, it holds %v and gives %d W", c.watts, c.running, r.plan.Curve, r.Setpoint())
+		}
+	}
+}

@@ -103,6 +103,12 @@ func (c Curve) Covers(other Curve) bool {
 	return other.Watts == 0 || c.Watts >= other.Watts && c.Rules == other.Rules && (static || c.Shape == other.Shape && c.Level <= other.Level)
 }
 
+// Meets reports whether a running response under c gives all that another curve asks for. A timed step gives
+// all of its watts whatever frequency does, so it meets a curve of any rules.
+func (c Curve) Meets(other Curve) bool {
+	return c.Covers(other) || c.Sums() == Step && c.Manner() == Timed && c.Watts >= other.Watts
+}
+
 func (c Curve) String() string {
 	switch {
 	case c.Watts == 0:
