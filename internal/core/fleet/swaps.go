@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -128,21 +127,21 @@ func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
 	if !r.Turns.Mixed {
 		return nil
 	}
-	taken, left := make(map[form]unit.Watts), make(map[form]unit.Watts)
+	taken, left := make(map[form]unit.Watts), make(map[form]remains)
 	for i, id := range c.Topology.Shards() {
 		if s := &summaries[i]; c.isCurrent(s) {
 			region, _ := c.Topology.RegionOf(id)
 			taken[formOf(r.Ordered.ProductOf(region.Name))] += s.OwnExcess
 			for _, f := range r.former(region.Name) {
-				left[f] += s.Leftovers
+				old := left[f]
+				old[r.lastSold(region.Name, func(sold form) bool { return sold == f })] += s.Leftovers
+				left[f] = old
 			}
 		}
 	}
 	due, ordered, most := byForm(r.Due), byForm(r.Ordered), make(map[string]unit.Watts)
-	// While anything is left of the previous contract, a product may keep to the larger of its two curves (promise 5).
-	previous := byForm(*cmp.Or(r.Previous, &r.Due))
-	for f, watts := range left {
-		taken[f] += max(0, watts-max(0, previous[f]-due[f]))
+	for f, old := range left {
+		taken[f] += old.total() - r.fitEarlier(old, func(c contract.Contract) unit.Watts { return byForm(c)[f] })
 	}
 	for region, share := range r.Due.Shares {
 		f := formOf(r.Due.ProductOf(region))
