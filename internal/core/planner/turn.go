@@ -14,9 +14,12 @@ const swapAim = 99
 // until it can be spared, or there is room for it in the present product.
 func Turn(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
 	d := newDecision(a, others, b, lot, now)
-	if a.Frozen || a.Holding.Watts > 0 || a.Deaf() { // to turn it would take room in one product, and free none in the other
+	if a.Frozen || a.Holding.Watts > 0 || a.Deaf() {
 		if d.overfull() {
 			return plan.Curve{}, false
+		}
+		if c = d.turnWhileOff(); c.Watts > 0 {
+			return c, false
 		}
 		return a.Gives(a.Held.Curve), a.Deaf()
 	}
@@ -29,6 +32,20 @@ func Turn(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now un
 		return d.keep.WithWatts(needed), false
 	}
 	return evened(d.keep, others.Beside(d.keep)), false
+}
+
+// turnWhileOff returns the present product's curve for a home whose load is still off, or none if it is to wait. To turn it
+// takes room in one product, and frees none in the other yet. But under its old plan the next dip would keep it off for
+// as long again. So the loads that come back first hold what must be kept, and the rest turn.
+func (d *decision) turnWhileOff() plan.Curve {
+	backSooner := d.others.Responses.Total - d.others.ResponsesOutlasting(d.a)
+	if d.a.Frozen || d.a.Deaf() || backSooner < d.Kept-d.Target.Percent(Aim-swapAim) {
+		return plan.Curve{}
+	}
+	if c := d.fit(d.keep.Watts); c.Watts == d.keep.Watts {
+		return c
+	}
+	return plan.Curve{}
 }
 
 // evened moves a step down until the staircase that it joins is nowhere steeper than as a whole. Steps leave at

@@ -49,3 +49,18 @@ amendments: [{at: %ds, for: 61s, products: {south: static, east: droop}}]`, name
 		})
 	}
 }
+
+// Some of the east's load is still off at each dip. Under a static plan it would stay off for as long again (C22).
+func TestRegionsKeepTheirReserveThroughASwapAmidCloseDips(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	play(t, parsed(t, `
+name: swap-amid-close-dips
+duration: 160s
+contract: {lease: 60s}
+regions: [{name: south, devices: 540, mw: 0.33, product: droop}, {name: east, devices: 400, mw: 0.26}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency:
+  points: [[0s, 50], [8s, 50], [8.5s, 49.5], [12s, 49.5], [12.5s, 50], [47s, 50], [47.5s, 49.5], [51s, 49.5], [51.5s, 50],
+    [86s, 50], [86.5s, 49.5], [90s, 49.5], [90.5s, 50]]
+amendments: [{at: 50s, products: {south: static, east: droop}}]`), crash).demandWholeSwap(t)
+}
