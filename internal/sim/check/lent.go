@@ -2,7 +2,7 @@ package check
 
 import "time"
 
-// handBackWithin is how soon a lender's homes are planned for the room that a borrower's restored load has freed.
+// handBackWithin is how soon homes that wait are planned for the room that a restored load has freed.
 const handBackWithin = 4 * time.Second
 
 // heldByBorrowers returns, by tick, how much of a region's share is still in the responses of those who covered for

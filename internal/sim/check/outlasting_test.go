@@ -90,6 +90,41 @@ func turnedInADip(s *story, h *home) {
 	}
 }
 
+// handedSouth turns the north to droop in the dip, and sells 50 kW of its static product in the south, which has a liar.
+// One of the south's homes is armed 4 s after each of the north's loads is back, or so many seconds later.
+func handedSouth(s *story, late float64) {
+	shortBesideALiar(s, 50_000, 43)
+	s.run.Faults = nil
+	south := s.homes[100:]
+	s.homes = s.homes[:100]
+	raise(s, 100, plan.Curve{Watts: 1000, Shape: plan.Line})
+	s.homes = append(s.homes, south...)
+	s.run.Changes[0].Shares[0] = 100_000
+	s.run.Changes[0].Products = []history.Product{{Trigger: 49.8, Full: 49.5, Release: 49.85, Manner: "follow"}, {Trigger: 49.8, Release: 49.85, Manner: "latch"}}
+	for i, h := range south[:51] {
+		when := 24 + late + 0.4*float64(i)
+		h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(when-0.2, 1, 0), got(when-0.1, granting(1, 10, kilowatt, 120)), holds(when, 10, kilowatt)
+	}
+}
+
+// heatersStillOff is turnedInADip, but the fifty homes that are restored first are heaters, and get no share. A battery
+// takes each one's kilowatt 4 s after it is back, or so many seconds later.
+func heatersStillOff(s *story, h *home, batteriesOnly bool, late float64) {
+	turnedInADip(s, h)
+	raise(s, 50, plan.Curve{})
+	s.run.Changes[0].Products = []history.Product{{Trigger: 49.8, Full: 49.5, Release: 49.85, Manner: "follow", BatteriesOnly: batteriesOnly}}
+	double := plan.Curve{Watts: 2000, Shape: plan.Line}
+	for i, battery := range s.homes[50:] {
+		s.homes[i].Kind = checkin.WaterHeater
+		when := 24 + late + 0.4*float64(i)
+		battery.facts["asks again"], battery.facts["is raised"] = sent(when-0.2, 9, 20), got(when-0.1, granting(9, 30, double, 120))
+		battery.facts["takes more"] = holds(when, 30, double)
+	}
+	for _, call := range s.calls {
+		call.Regions[0].Armed, call.Regions[0].Partial = 0, true
+	}
+}
+
 // changedInCalm has no dip. The first change comes at 12 s, and each other one a second later. So many homes then take a curve at 19.45 s.
 func changedInCalm(s *story, homes int, c plan.Curve, changes ...history.Change) {
 	s.run.Frequency, s.books.Events, s.disks = s.run.Frequency[:1], nil, [5][]history.ReportID{}
@@ -222,12 +257,22 @@ var changesInADip = []doctoring{
 	{"the south grows as far as the larger contract has room", "", "", func(s *story, _ *home) { movedSouth(s, 50_000, 5) }},
 	{"or further", "overshoot", "at 18.000 s the plans in force in the fleet", func(s *story, _ *home) { movedSouth(s, 50_000, 6) }},
 	{"a liar is not blamed for the north's excess", "", "", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 43) }},
-	{"unless no node has had a fault", "contained", "the honest homes of south", func(s *story, _ *home) {
+	{"even if no node has had a fault", "", "", func(s *story, _ *home) {
 		shortBesideALiar(s, 53_000, 43)
+		s.run.Faults = nil
+	}},
+	{"which excuses no more", "contained", "the honest homes of south", func(s *story, _ *home) {
+		shortBesideALiar(s, 53_200, 43)
 		s.run.Faults = nil
 	}},
 	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
 	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
+	{"a liar is not blamed for the room that the north's responses take in the south's product", "", "", func(s *story, _ *home) { handedSouth(s, 0) }},
+	{"but is if the south takes up that room late", "contained", "the honest homes of south", func(s *story, _ *home) { handedSouth(s, 2) }},
+	{"or leaves the larger contract's room unused", "contained", "the honest homes of south", func(s *story, _ *home) { handedSouth(s, 15) }},
+	{"a liar is not blamed for the room that heaters take from a product for batteries", "", "", func(s *story, h *home) { heatersStillOff(s, h, true, 0) }},
+	{"but is if the batteries take it up late", "contained", "the honest homes of north", func(s *story, h *home) { heatersStillOff(s, h, true, 3) }},
+	{"or if heaters could serve that product", "contained", "the honest homes of north", func(s *story, h *home) { heatersStillOff(s, h, false, 0) }},
 	{"static responses outlast their product", "", "", turnedInADip},
 	{"or their plans do too", "overshoot", "at 17.000 s the valid plans in north", func(s *story, h *home) {
 		turnedInADip(s, h)
