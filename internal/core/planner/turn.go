@@ -48,6 +48,17 @@ func (d *decision) turnWhileOff() plan.Curve {
 	return plan.Curve{}
 }
 
+func (d *decision) swapsAmidResponses() bool { return d.Kept > 0 && d.others.Holding > 0 }
+
+// levelByReturn leaves the shallow steps to the loads that come back last, since a dip ends an old response only if it
+// reaches the new step. A load at rest goes in the deeper half, by the level that it would usually have.
+func (d *decision) levelByReturn(usual plan.Level) plan.Level {
+	if d.a.Holding.Watts == 0 {
+		return (plan.Deepest + usual + 1) / 2
+	}
+	return plan.Level(int(plan.Deepest) * int(plan.LastSlot-d.a.RestoredBy()) / plan.Slots)
+}
+
 // evened moves a step down until the staircase that it joins is nowhere steeper than as a whole. Steps leave at
 // any level, and the steepest part decides how little of the line another region can have.
 func evened(c plan.Curve, others *ledger.Sum) plan.Curve {

@@ -64,6 +64,9 @@ func (s *Shard) kept() unit.Watts {
 	return max(0, s.assignment.Kept-max(0, s.away()-s.assignment.Share))
 }
 
+// swapIsLate reports whether the shard still waits for room in its product, and can no longer make that up with the earlier one.
+func (s *Shard) swapIsLate() bool { return s.assignment.Kept > 0 && s.kept() == 0 }
+
 // keepsEarlier reports whether a curve is of the product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
 	return s.swap.ends > s.age && c.Watts > 0 && s.swap.from.Has(c) && !s.assignment.Terms.Product.Has(c)
