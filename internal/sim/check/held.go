@@ -8,16 +8,28 @@ import (
 // This file says how much of a region's share the responses of an earlier contract hold. No server can end those, and
 // promise 5 counts them, so the region would be as short of that with no liars. Only promise 8 allows for it.
 
-func (f *fleet) heldByOldResponses(region int, at time.Duration) float64 {
-	var excess float64
+// heldByOldResponses leaves out what excuses other regions, so that no watt excuses two. disturbed is by region.
+func (f *fleet) heldByOldResponses(region int, at time.Duration, disturbed [][]span) float64 {
+	due, _ := f.contractsAt(at)
+	form, tick, then := due.products[region].curveForm, f.totals.tick(at), f.totals.tick(at-handBackWithin)
+	var othersExcess float64
 	for i := range f.Regions {
 		if i != region {
-			excess += f.outlasting.excess[i][f.totals.tick(at)]
+			othersExcess += f.outlasting.excess[i][tick]
 		}
 	}
-	due, _ := f.contractsAt(at)
-	then := f.totals.tick(at - handBackWithin)
-	return max(excess, f.heldInProduct(due, due.products[region].curveForm, then), f.heldByLoads(region, due, then))
+	inWatts, inProduct := othersExcess, f.heldInProduct(due, form, then)
+	for i, found := range f.findings.regions {
+		if i == region || anyHas(disturbed[i], at) {
+			continue
+		}
+		short := max(0, f.honestDue(i, at)-found.liars-found.rating-float64(f.totals.regions[i].planned[tick])-f.heldByLoads(i, due, then))
+		inWatts -= min(short, othersExcess-f.outlasting.excess[i][tick])
+		if due.products[i].curveForm == form {
+			inProduct -= short
+		}
+	}
+	return max(inWatts, inProduct, f.heldByLoads(region, due, then))
 }
 
 // heldInProduct returns how much of a product's due total is in the old responses of regions that have left it. They
@@ -61,13 +73,14 @@ func (c *contract) totalOf(form curveForm) (total float64) {
 	return total
 }
 
-// heldByLoads returns how much of a region's limit its own switched loads take, under a product that they cannot serve.
-// That limit is the greater of its new one and its old responses.
+// heldByLoads returns the room that a region lacks beside its own switched loads, under a product that they cannot serve.
+// Its limit is the greater of its new one and its old responses.
 func (f *fleet) heldByLoads(region int, due *contract, tick int) float64 {
 	if !due.products[region].batteriesOnly {
 		return 0
 	}
 	r := &f.totals.regions[region]
 	old := r.oldResponsesAt(deepest, tick)
-	return min(old, float64(r.shed[tick])) - max(0, old-ceiling*due.shares[region])
+	room := max(old, ceiling*due.shares[region]) - min(old, float64(r.shed[tick]))
+	return max(0, enough*due.shares[region]-room)
 }

@@ -108,7 +108,7 @@ func handedSouth(s *story, late float64) {
 }
 
 // heatersStillOff is turnedInADip, but the fifty homes that are restored first are heaters, and get no share. A battery
-// takes each one's kilowatt 4 s after it is back, or so many seconds later.
+// takes each one's kilowatt 1.5 s after it is back, or so many seconds later.
 func heatersStillOff(s *story, h *home, batteriesOnly bool, late float64) {
 	turnedInADip(s, h)
 	raise(s, 50, plan.Curve{})
@@ -116,7 +116,7 @@ func heatersStillOff(s *story, h *home, batteriesOnly bool, late float64) {
 	double := plan.Curve{Watts: 2000, Shape: plan.Line}
 	for i, battery := range s.homes[50:] {
 		s.homes[i].Kind = checkin.WaterHeater
-		when := 24 + late + 0.4*float64(i)
+		when := 21.5 + late + 0.4*float64(i)
 		battery.facts["asks again"], battery.facts["is raised"] = sent(when-0.2, 9, 20), got(when-0.1, granting(9, 30, double, 120))
 		battery.facts["takes more"] = holds(when, 30, double)
 	}
@@ -270,8 +270,21 @@ var changesInADip = []doctoring{
 	{"a liar is not blamed for the room that the north's responses take in the south's product", "", "", func(s *story, _ *home) { handedSouth(s, 0) }},
 	{"but is if the south takes up that room late", "contained", "the honest homes of south", func(s *story, _ *home) { handedSouth(s, 2) }},
 	{"or leaves the larger contract's room unused", "contained", "the honest homes of south", func(s *story, _ *home) { handedSouth(s, 15) }},
+	{"or if a third region is short by the same watts", "contained", "the honest homes of south", func(s *story, _ *home) {
+		handedSouth(s, 0)
+		s.run.Regions[1].Devices = 53
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "east", Devices: 7, Share: 10_000})
+		c := &s.run.Changes[0]
+		c.Shares, c.Products = append(c.Shares, 10_000), append(c.Products, c.Products[1])
+		for _, h := range s.homes[152:159] {
+			h.Region = 2
+		}
+		for i, call := range s.calls {
+			s.calls[i].Regions = append(call.Regions, history.Capacity{Region: "east"})
+		}
+	}},
 	{"a liar is not blamed for the room that heaters take from a product for batteries", "", "", func(s *story, h *home) { heatersStillOff(s, h, true, 0) }},
-	{"but is if the batteries take it up late", "contained", "the honest homes of north", func(s *story, h *home) { heatersStillOff(s, h, true, 3) }},
+	{"but is if the batteries take it up late", "contained", "the honest homes of north", func(s *story, h *home) { heatersStillOff(s, h, true, 2) }},
 	{"or if heaters could serve that product", "contained", "the honest homes of north", func(s *story, h *home) { heatersStillOff(s, h, false, 0) }},
 	{"static responses outlast their product", "", "", turnedInADip},
 	{"or their plans do too", "overshoot", "at 17.000 s the valid plans in north", func(s *story, h *home) {
