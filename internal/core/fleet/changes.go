@@ -70,6 +70,8 @@ type Advance struct {
 	Excess unit.Watts `json:",omitempty"`
 	// MostGrowth, while regions sell different products, is the room that each region's product then had for it.
 	MostGrowth map[string]unit.Watts `json:",omitempty"`
+	// Spare names the regions that are first to give up their surplus for a late swap.
+	Spare []string `json:",omitempty"`
 }
 
 // Widen has the authority's warrant for wider envelopes.

@@ -143,10 +143,10 @@ func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
 	for f, old := range left {
 		taken[f] += old.total() - r.fitEarlier(old, func(c contract.Contract) unit.Watts { return byForm(c)[f] })
 	}
-	for region, share := range r.Due.Shares {
+	lacks, wanted := r.lacking()
+	for region, lack := range lacks {
 		f := formOf(r.Due.ProductOf(region))
-		wanted := due[f] - ordered[f]
-		most[region] = partOfRoom(share-r.Ordered.Shares[region], wanted, wanted-taken[f])
+		most[region] = partOfRoom(lack, wanted[f], due[f]-ordered[f]-taken[f])
 	}
 	return most
 }
