@@ -26,7 +26,7 @@ func (r Rollout) toSpare(now unit.UTC) (regions []string) {
 	}
 	for region, share := range r.Due.Shares {
 		f := formOf(r.Due.ProductOf(region))
-		if lacked[f] && f.shape == plan.Step && r.standsAside(region) && r.Ordered.Shares[region] == share && surplus(share) > 0 {
+		if lacked[f] && f.shape == plan.Step && len(r.Turns.Left[region]) == 0 && r.Ordered.Shares[region] > share-surplus(share) {
 			regions = append(regions, region)
 		}
 	}
@@ -39,8 +39,8 @@ func (r Rollout) spare(regions []string) Rollout {
 	r.Revision++
 	r.Ordered.Shares, r.Spared = maps.Clone(r.Ordered.Shares), maps.Collect(maps.All(r.Spared))
 	for _, region := range regions {
-		r.Spared[region] = surplus(r.Ordered.Shares[region])
-		r.Ordered.Shares[region] -= r.Spared[region]
+		r.Spared[region] = surplus(r.Due.Shares[region])
+		r.Ordered.Shares[region] = min(r.Ordered.Shares[region], r.Due.Shares[region]-r.Spared[region])
 	}
 	return r
 }

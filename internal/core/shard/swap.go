@@ -65,7 +65,10 @@ func (s *Shard) kept() unit.Watts {
 }
 
 // swapIsLate reports whether the shard still waits for room in its product, and can no longer make that up with the earlier one.
-func (s *Shard) swapIsLate() bool { return s.assignment.Kept > 0 && s.kept() == 0 }
+// It lacks so much that a full ceiling is within the buyer's tolerance.
+func (s *Shard) swapIsLate() bool {
+	return s.assignment.Kept > s.assignment.Share.Percent(contract.CeilingPercent-100-contract.TolerancePercent) && s.kept() == 0
+}
 
 // keepsEarlier reports whether a curve is of the product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
