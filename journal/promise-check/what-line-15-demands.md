@@ -35,7 +35,7 @@ The east's loads were giving 99 kW. Even if all were static, that left the south
 | That checker leaves out 3 s after a release, or 4 s in any run that kills a node. The brief's target for five nodes is 2.5 s, or 3.5 s with a node lost at the peak | `reserve` goes by the brief |
 | After a change of contract, the line was not judged if another promise was broken | `reserve` always is |
 
-The two checkers share no code, and both find 92.0% in the run above.
+The two checkers share no code, and both find 92.0% in the run above. In `heal`, with seed 913721328, they find 49.2% and 49.3%, and the north is short for 10.4 s.
 
 **Still not judged:** `outage`, `givenup` and `standby`, in which a majority is away for over a lease or disks are lost, and `meter`, with its stuck sensors.
 
@@ -45,7 +45,7 @@ The check wanted a device that was revoked in mid-move to arrive all the same. T
 
 | option | verdict |
 |---|---|
-| Keep the rule | It fails a run in which no answer was wrong |
+| Keep the rule | It fails a run in which no answer of the API was wrong |
 | Never revoke a moving device | That changes the workload, and gives up a race worth playing |
 | Stop judging where revoked devices are | It would pass a move that was lost, if the device was revoked later |
 | **Such a move takes effect before it leaves the list of moves, or never** | Chosen |
@@ -53,4 +53,4 @@ The check wanted a device that was revoked in mid-move to arrive all the same. T
 The revocation must have been asked for before the move was seen to be over, and not confirmed before it began. The device may not be shown live afterwards, and all nodes must give it one region for good.
 Of 14 made-up records, the ten that break one of those rules still fail.
 
-`prearm device move` counts whatever has left the list of moves as moved. By reading, it says so of such a device too.
+At 60aa2047 `prearm device move` counted whatever had left the list of moves as moved. It said so of such a device too, in three tries of three.

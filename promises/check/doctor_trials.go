@@ -141,7 +141,7 @@ var ownForgeries = map[string][]forgery{
 		{131, "or in a filtered list", func(f forger) {
 			id, _, _ := f.firstMover()
 			f.edit("GET devices", func(c *Call) {
-				if c.query("enrolled_since") != "" {
+				if c.query("enrolled_since") != "" && decode[devicePage](c.Answer).Next == "" { // or it might be on a later page
 					replace(id, "0000000000000000")(c)
 				}
 			})
@@ -242,6 +242,9 @@ var ownForgeries = map[string][]forgery{
 	},
 	"upkeep": {
 		{109, "the swap leaves a watt unordered", func(f forger) { f.edit("GET regions", replace(`"ordered_w":800000`, `"ordered_w":799999`)) }},
+		{51, "or the shares are never read after it", func(f forger) {
+			f.forged.calls = slices.DeleteFunc(f.forged.calls, func(c *Call) bool { return c.Tag == changeOver })
+		}},
 		{63, "a removed node has a seat again", func(f forger) { f.edit("GET cluster", replace(`"seats":\[\{"node":\d+`, `"seats":[{"node":6`)) }},
 		{63, "a removed node runs on", func(f forger) { f.exitWith(removedNodeStarts, -1) }},
 		{63, "a drain never ends", func(f forger) { f.editAll("DELETE nodes/node-6", func(c *Call) { c.Status = http.StatusConflict }) }},
