@@ -184,6 +184,11 @@ var forgeries = []forgery{
 	{34, "a download is cut short", func(f forger) { f.editFiles(func(l []string) []string { return l[:len(l)-2] }) }},
 	{33, "an exclusion is gone", func(f forger) { f.edit("GET events/*/exclusions", without(func([]json.RawMessage) int { return 0 })) }},
 	{21, "a saved report is not listed", func(f forger) { f.edit("GET devices/*/activations", without(func([]json.RawMessage) int { return 0 })) }},
+	{139, "homes whose reports are all saved are called unproved", func(f forger) {
+		f.edit("GET devices", func(c *Call) {
+			c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"state":"armed"`), []byte(`"state":"armed","reports_unproved":true`))
+		})
+	}},
 	{36, "availability falls", func(f forger) { f.edit("GET availability", replace(`"armed_mean_w":[1-9]\d*`, `"armed_mean_w":1`)) }},
 	{9, "the fleet's capacity is not its regions'", func(f forger) { f.edit("GET capacity", replace(`"armed_w":`, `"armed_w":1`)) }},
 	{50, "an internal error", func(f forger) { f.edit("GET cluster", func(c *Call) { c.Status = http.StatusInternalServerError }) }},
