@@ -486,6 +486,7 @@ func (w *world) replay(records []record, host hostFile) {
 					a.diskAt = min(a.diskAt, now)
 				}
 			}
+			heard = remembered(heard, acts, now)
 			powered, held, open, asked, delivered, late = false, grant{}, nil, 0, 0, false
 		case on:
 			powered, onSince, booted = true, now, now
@@ -591,6 +592,16 @@ func (w *world) replay(records []record, host hostFile) {
 			w.energy[e] = energy{w.energy[e].settled + j.settled, w.energy[e].recorded + j.recorded, w.energy[e].delivered + j.delivered}
 		}
 	})
+}
+
+// remembered returns the times of the replies that were surely on a home's disk when it lost power. The rest date no activation.
+func remembered(heard []int64, acts []*activation, off int64) []int64 {
+	for _, a := range acts {
+		if a.heardAfter > off-syncWithin && a.saved == never {
+			a.heardAfter = never
+		}
+	}
+	return slices.DeleteFunc(heard, func(t int64) bool { return t > off-syncWithin })
 }
 
 // fitting counts the events between the replies that a device heard around an activation.
