@@ -47,20 +47,31 @@ func (w *world) takeContracts() error {
 }
 
 // changedAt returns when a change's one lease begins. Until the API confirms a contract the operator knows that it
-// is not set. Only the loss of a majority may delay that, since any three nodes must take changes. They have a second to.
+// is not set. Only the loss of a majority may delay that, since any three nodes must take changes. They have a
+// second to, once they have had time to replace a leader that was lost just then.
 func (w *world) changedAt(change history.Change) time.Duration {
-	at := change.At
-	for at < change.Taken && w.struck(span{at - backWithin, min(max(at+1, change.At+time.Second), change.Taken)}) > 2 {
+	const election = 2 * time.Second
+	at, led := change.At, change.At
+	for _, fault := range w.Faults {
+		if from := w.lasting(fault).from; stopsNodes(fault) && from < change.At+time.Second {
+			led = max(led, from+election)
+		}
+	}
+	for at < change.Taken && w.struck(span{at - backWithin, min(max(at+1, led+time.Second), change.Taken)}) > 2 {
 		at = min(at+tickInterval, change.Taken)
 	}
 	return at
+}
+
+func stopsNodes(fault history.Fault) bool {
+	return slices.Contains([]string{"kill", "pause", "isolate", "wipe", "rollback", "upgrade"}, fault.Do)
 }
 
 // struck counts the nodes that were stopped, paused or cut off at some time in a span.
 func (w *world) struck(s span) int {
 	nodes := map[int]bool{}
 	for _, fault := range w.Faults {
-		if slices.Contains([]string{"kill", "pause", "isolate", "wipe", "rollback", "upgrade"}, fault.Do) && w.lasting(fault).meets(s) {
+		if stopsNodes(fault) && w.lasting(fault).meets(s) {
 			for _, node := range fault.Nodes {
 				nodes[node] = true
 			}

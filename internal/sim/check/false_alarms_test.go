@@ -177,7 +177,16 @@ func lostInTheCall(s *story, lost, confirmed float64) {
 	s.run.Faults = []history.Fault{faultOf("kill", due+lost, due+3, 0, 1, 2)}
 }
 
+// lostInAnElection is lostInTheCall, with one node killed just before the call.
+func lostInAnElection(s *story, lost float64) {
+	lostInTheCall(s, lost, 10)
+	due := s.run.Changes[0].At.Seconds()
+	s.run.Faults = append(s.run.Faults, faultOf("kill", due-0.5, due+3, 0))
+}
+
 var falseAlarms = []doctoring{
+	{"a change waits for an election, and the majority is then lost", "", "", func(s *story, _ *home) { lostInAnElection(s, 2.4) }},
+	{"or is lost only once it had time for both", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInAnElection(s, 2.6) }},
 	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},
 	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 144) }},
 
