@@ -78,7 +78,7 @@ Our first version left a region at 1% when the swap was a change of the standing
 **The price.** Homes that wait check in three times as often. A shallow dip in a swap gets less from the old staircase.
 
 **What is left** is [C22](bugs/C22-growth-waits-for-responses.md). After one lease a region may hold neither its old product, nor what the other's responses hold of the new.
-With five dips 39 s apart, so that some load never comes back, `upkeep`'s south fell to between 75% and 83% in four starts. Turning homes whose load is off, where room is plentiful, should lessen that, and was not tried.
+With five dips 39 s apart, so that some load never comes back, `upkeep`'s south fell to between 75% and 83% in four starts. We later [turned homes whose load is off](late-swaps.md), which mended most of that.
 We drew 24 harsher swaps, of small regions with cuts, up to three dips, timed products and mostly shorter leases. The checker found no shortfall that it does not allow for in 10 of them, and before in 2.
 
 A shard of a region that takes no part no longer holds a swap up. Without the fleet group the regions keep their old products for one lease.

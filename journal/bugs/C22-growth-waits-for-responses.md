@@ -21,3 +21,5 @@
 Of 36 more drawn changes to droop, one was short. Both shares were to grow, in a fleet of batteries, and a shallow dip began 1.5 s after the change. They grew some 3 to 6 s late, and had 83 to 85% until then. That is [C72](C72-dip-split-a-change-to-droop.md).
 
 **Another attempt.** [A message that ends a response](../ending-responses.md) makes the region whole, but weakens promise 9. It is kept as the variant `yield`.
+
+**In a swap of products,** most of what we had put down to this bug [could be mended](../late-swaps.md).

@@ -10,6 +10,7 @@ But it then said so, and the shard renewed the curve three times. The second dip
 
 - **Cause.** In a dip a shard renews a response's curve as it is. The ledger could not see that the load had outgrown it, since it cuts a responding home's offer down to its response.
 - **Fix.** Such a load's next plan has no share. Its response goes on, and at the release it is planned for its whole draw. (`shard.TestAResponseThatALoadHasOutgrownIsNotRenewed`)
+- **In a swap** the earlier product's renewals came before that rule, as a reader saw. They obey it now. (`shard.TestASwapRenewsNoResponseThatALoadHasOutgrown`, which fails without that)
 - **Wrong guesses.** We first blamed a meter that lagged, but the device had offered the true 2,416 W. Then we changed the planner, twice, and the history's hash stayed the same.
 - **Not chosen.** Granting nothing at all would let a sound home's lease lapse in a long dip.
 - **Cost.** Until the release the reported capacity leaves that load out, though it is delivering.
