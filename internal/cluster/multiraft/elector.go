@@ -103,11 +103,15 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 
 func (e *elector) ownStatus() peerStatus {
 	rep := e.rep
+	move := rep.host.Topology().SeatMove(rep.id)
+	copying := rep.store.IsUnusedHeir(move.ID)
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
 	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss()}
+	if copying { // half a copy must not pass for a whole disk (promise 6)
+		s.last = position{}
+	}
 	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.standsAside()
-	move := rep.host.Topology().SeatMove(rep.id)
 	s.move, s.leaver = uint64(move.ID), move.Leaver
 	s.resigned = rep.replaceable()
 	s.badlyConnected = rep.host.badlyConnected()

@@ -110,7 +110,8 @@ func (rep *Replica) fetch(move topology.SeatMove, want uint64) (*voteBarrier, er
 		}
 	}
 	e, err := decodeEstate(whole)
-	if err != nil || rep.store.Last().Index != 0 || rep.store.Loss().Number > e.loss.Number {
+	used := rep.store.Last().Index != 0 && !rep.store.IsUnusedHeir(move.ID)
+	if err != nil || used || e.log.after.Before(rep.store.SnapshotPosition()) || rep.store.Loss().Number > e.loss.Number {
 		return nil, err
 	}
 	if err := rep.copyHistory(move, e.log.after.Index); err != nil {
@@ -140,9 +141,12 @@ func (rep *Replica) adopt(e estate) error {
 		return err
 	}
 	rep.store.Log.Reset(e.log.after)
-	if e.log.term > rep.term() {
+	rep.appendToLog(e.log.entries)
+	if err := rep.store.Log.Unsynced().Wait(rep.ctx); err != nil {
+		return err
+	}
+	if e.log.term > rep.term() { // it comes last, since it shows that the copy is whole
 		rep.store.Log.SetVote(raftstore.Vote{Term: e.log.term})
 	}
-	rep.appendToLog(e.log.entries)
 	return rep.store.Log.Unsynced().Wait(rep.ctx)
 }

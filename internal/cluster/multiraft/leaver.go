@@ -93,6 +93,9 @@ func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]by
 
 // promiseEstate reports whether the estate is promised, which it is to the first run that asks once the other four know of the move.
 func (rep *Replica) promiseEstate(q heirsRequest) bool {
+	if rep.will.left.Load() || rep.seats()[rep.seat] != rep.host.self { // the asker may have served, and been wiped
+		return false
+	}
 	old := rep.will.promise.Load()
 	if old != nil && old.move == q.move {
 		return true
