@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
 )
@@ -30,13 +31,22 @@ be reached. The move goes on if you stop waiting. To undo it, move the device ba
 		if err := s.Move(s.ctx, ids, args[1]); err != nil {
 			return err
 		}
-		left, err := s.awaitMoves(ids, wait)
+		ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+		ended, err := s.awaitMoves(ids, wait)
 		if err != nil {
 			return err
 		}
-		return s.show(map[string]any{"moved": len(ids) - left, "moving": left}, func(t table) {
-			if t.line("moved %s to %s", english.Plural(len(ids)-left, "device", ""), args[1]); left > 0 {
+		revoked, err := s.revokedOutside(args[1], ended)
+		if err != nil {
+			return err
+		}
+		moved, left := len(ended)-revoked, len(ids)-len(ended)
+		return s.show(map[string]any{"moved": moved, "moving": left, "revoked": revoked}, func(t table) {
+			if t.line("moved %s to %s", english.Plural(moved, "device", ""), args[1]); left > 0 {
 				t.line("%d more will follow by themselves, once their plans or responses have ended", left)
+			}
+			if revoked > 0 {
+				t.line("%s revoked meanwhile, and did not move", english.Plural(revoked, "was", "were"))
 			}
 		})
 	})
@@ -54,27 +64,39 @@ func (s session) deviceOrList(arg string, list bool) ([]checkin.DeviceID, error)
 	return []checkin.DeviceID{d.ID}, err
 }
 
-// awaitMoves returns how many of some devices are still on their way, once none is or the time is up.
-func (s session) awaitMoves(ids []checkin.DeviceID, wait time.Duration) (int, error) {
-	ids = slices.Sorted(slices.Values(ids))
+// awaitMoves returns those of some devices whose moves have ended, once all have or the time is up.
+func (s session) awaitMoves(ids []checkin.DeviceID, wait time.Duration) (map[checkin.DeviceID]bool, error) {
 	tell := s.progress("moved %d of %d")
 	for end := time.Now().Add(wait); ; {
 		moves, err := s.Moves(s.ctx)
-		left := countMoving(moves, ids)
-		if err != nil || left == 0 || time.Now().After(end) || !clock.Sleep(s.ctx, 250*time.Millisecond) {
-			return left, err
+		ended := notMoving(moves, ids)
+		if err != nil || len(ended) == len(ids) || time.Now().After(end) || !clock.Sleep(s.ctx, 250*time.Millisecond) {
+			return ended, err
 		}
-		tell(len(ids)-left, len(ids))
+		tell(len(ended), len(ids))
 	}
 }
 
-func countMoving(moves []api.Move, sorted []checkin.DeviceID) (n int) {
+func notMoving(moves []api.Move, ids []checkin.DeviceID) map[checkin.DeviceID]bool {
+	still := make(map[checkin.DeviceID]bool, len(ids))
+	for _, id := range ids {
+		still[id] = true
+	}
 	for _, move := range moves {
 		for _, id := range move.Devices {
-			if _, found := slices.BinarySearch(sorted, id); found {
-				n++
-			}
+			delete(still, id)
 		}
 	}
-	return n
+	return still
+}
+
+// revokedOutside counts those of some devices whose move to a region was ended by a revocation.
+func (s session) revokedOutside(region string, ids map[checkin.DeviceID]bool) (n int, err error) {
+	revoked, err := s.listDevices(client.DeviceFilter{State: "revoked"})
+	for i := range revoked {
+		if ids[revoked[i].ID] && revoked[i].Region != region {
+			n++
+		}
+	}
+	return n, err
 }
