@@ -227,6 +227,8 @@ var changesInADip = []doctoring{
 		s.calls[74].Regions[0].Partial = true
 		s.calls[75].Regions[0].Borrowed = s.calls[69].Regions[0].Borrowed
 	}},
+	{"a call that began earlier, and ended later, does not stop those that overlap the first", "", "", func(s *story, _ *home) { overtaken(s, 75.5) }},
+	{"nor excuse one that began after it", "overshoot", "at 75.000 s north was published as covering", func(s *story, _ *home) { overtaken(s, 74.5) }},
 	{"but not a larger one", "overshoot", "at 72.000 s north was published as covering", func(s *story, _ *home) {
 		borrowedUntil(s, 72)
 		s.calls[71].Regions[0].Partial = true
@@ -421,4 +423,12 @@ func TestALongCallExcusesOnlyTheCoversThatAppliedDuringIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// overtaken has the north's first answer come at a time. A call of 73 s is answered last, and shows the loan within the new cover. One of 75 s shows it whole.
+func overtaken(s *story, first float64) {
+	borrowedUntil(s, 75)
+	s.calls[71].Regions[0].Partial, s.calls[74].Regions[0].Partial = true, true
+	s.calls[72].End = at(first)
+	s.calls[73].End, s.calls[73].Node, s.calls[73].Regions[0].Borrowed = at(75.9), 3, 1000
 }
