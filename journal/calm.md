@@ -185,3 +185,31 @@ Most of what is left goes by renewals, of which a node serves 7,000 a second and
 **What does not go by renewals.** A later profile looked for a cheap cure there: `busy`'s regions with 60,000 homes, on seven nodes that shared three cores. A node took 0.09 cores.
 System calls were 18% of that, the scheduler 14%, applying 7%, encoding and decoding CBOR 6%, the log 4%, the observer's requests 4%, and working out each shard's assignment 2%.
 So summaries and assignments that cost nothing would spare under 0.01 of the 0.12 cores that are wanted. Nothing was changed.
+
+## Groups against homes
+
+That last profile had its nodes on three cores, where they batch by themselves. With cores to spread over, the part that does not go by homes is twice as large. These are `busy`'s 100 regions on seven nodes, with the observer.
+
+| homes | a node's cores | |
+|---|---|---|
+| 30,000 | 0.14 to 0.19 | four runs, on a very busy machine |
+| 1,000,000 | 0.39 | a quiet machine, in the first 38 s |
+
+So about two fifths go by groups and by time. At 30,000 homes, `perf` put 21% in the kernel's switching of threads, 3,000 times a second. By goroutine, Go's monitor thread had 15%, its scheduler 11%, the mesh's reads and writes 10%, the log and its syncs 9%,
+Raft 7%, applying 6% and proposing 6%. News, the observer's readings and assignments had 2 to 3% each. Vouchers cost nothing in calm, since no entry has reports.
+
+**A way to rank cures on a busy machine.** Give the odd nodes of one cluster another build. Equal nodes are within 3% of each other, while runs differ by a third. It cannot judge a change to messages, whose cost falls at both ends.
+
+| | gain | |
+|---|---|---|
+| No empty appends to a follower that gets an entry at each beat. The next entry tells it of the commit, and serves as the roll call | By arithmetic, 5 appends a second for each follower, where there were 12 | kept |
+| No result is built for a follower's entry. An entry's roll and assignment, and a reading of the reserve, do not go through all regions where a few will do | 3% of the fixed part, by the profile | kept |
+| [Less for the collector to read](node-memory.md#the-peak-with-a-site-lost) | It is spent on collecting more often | kept |
+| those three together, at a million homes | 0.386 to 0.359 cores, in one run each | |
+| Raw system calls for the mesh's sockets | None: 0.159 against 0.158 | dropped |
+| A timer slack of 1 ms | 0.144 to 0.131, and 30% fewer switches | not kept: it needs the server to execute itself again, as [before](#what-was-taken-out-again) |
+
+**Wrong guess.** We thought that the mesh's system calls were what woke the monitor thread. Timers and syncs do so as well, and it then polls for as long as any goroutine runs.
+
+**What the first costs.** A shard's followers apply an entry up to 0.4 s after its commit, and not 0.1. No home waits for that. The fleet group's followers, and those of any record or barrier, are told at the next tick.
+A transfer of leadership had relied on the queued notice, which a test caught: it now sends its own.

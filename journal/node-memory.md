@@ -87,3 +87,36 @@ A shard now streams its state into the hash. For a full one that takes 16 ms and
 **Those that were saved, sent or restored stayed whole** [until later](streamed-snapshots.md). Saving took 40 MB for a moment. To stream it would hold the shard for as long as a slow disk takes, so we left it.
 A start reads all of a node's at once: with 240,000 homes and 450 events, nodes peaked at 0.9 to 1.1 GB as they started.
 Since then the stubs' room is made in one step. Restoring a full shard allocates 100 MB and takes 80 to 93 ms, where it was 172 MB and 114 to 125 ms.
+
+## The peak with a site lost
+
+`busy` peaked at 1.9 GB, and at 2.4 with a site lost. `experiments/peak-heap` takes the largest node's heap profile each second. We played a million homes in 100 regions on one machine, on seven nodes of 2 cores, through three of `busy-site-loss`'s dips.
+The site died in the second storm, and came back 27 s later. The largest heap was not in a storm. It was **when the site came back**, and the survivors sent it the log.
+
+| at that moment, at 60aa2047 | MB |
+|---|---|
+| contacts, members and accounts | 494 |
+| expanded keys | 245 |
+| entries that were read for the returning nodes; the calls that carried them | 132; 98 |
+| the gateway's entries | 111 |
+| tables of positions | 64 |
+| all else that was live, with some settling | 340 |
+| room for garbage, at 30% | 445 |
+| the rest of the process | about 230 |
+
+| change | gain by itself |
+|---|---|
+| A device's name, program and tags have a list of their own, so its contact and its member have no pointers. A contact is three cache lines | 735 to 679 bytes a home, or 40 MB. A collection of 14 full shards takes 15 to 18 ms, where it took 52 to 62 (`BenchmarkCollection`) |
+| With that to pay for it, the room for garbage is 256 MB or 20%, and not 384 MB or 30% | about 180 MB, by arithmetic |
+| A leader lets go of entries once they are in a call, and does not hold both until the answer | up to 130 MB, by the profile |
+
+**Wrong guess.** We expected the pools of a storm's buffers to be the bulk, since they only grow. They and the scratch were under 70 MB.
+
+We first tried a room of 192 MB or 12%, without the third change. The peak fell from 2,262 MB to 1,739. The three storms took 5.0, 8.4 and 8.7 s, against 6.3, 7.6 and 8.2, and one home had not finished when the run ended, 17 s after the last release.
+That is one run each, and may be noise. But the target did not need so little room, so we gave some back.
+
+| not done | why |
+|---|---|
+| keep 32 bytes of each key, and not 768 | Expanding one costs as much as sealing a message, in a storm |
+| one copy of a program's name | It saves 12 MB. Go's `unique` keeps global state, which a core may not |
+| bound the bytes in flight to a peer, over all groups | Raft has read the entries by the time that the line could refuse them |
