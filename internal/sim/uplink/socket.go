@@ -26,10 +26,10 @@ type socket struct {
 	closed  chan struct{} // closed once the inner socket is
 }
 
-func (l *Link) newSocket(inner udp.Conn) *socket {
+func (l *Link) newSocket(inner udp.Conn, forHomes bool) *socket {
 	s := &socket{Conn: inner, closed: make(chan struct{})}
-	s.in = &datagrams{link: l, added: make(chan struct{}, 1), closed: s.closed}
-	s.out = &datagrams{link: l, added: make(chan struct{}, 1), closed: s.closed}
+	s.in = &datagrams{link: l, forHomes: forHomes, added: make(chan struct{}, 1), closed: s.closed}
+	s.out = &datagrams{link: l, forHomes: forHomes, added: make(chan struct{}, 1), closed: s.closed}
 	go s.receiveAll()
 	for range l.senders {
 		go s.sendAll()
@@ -68,9 +68,10 @@ func (s *socket) sendAll() {
 
 // datagrams are those in a link's queue that go one way through one socket.
 type datagrams struct {
-	link   *Link
-	added  chan struct{}
-	closed <-chan struct{}
+	link     *Link
+	forHomes bool
+	added    chan struct{}
+	closed   <-chan struct{}
 
 	mu      sync.Mutex
 	waiting []datagram
@@ -88,8 +89,12 @@ func (d *datagrams) add(batch []udp.Packet) {
 	if len(batch) == 0 || len(d.waiting) > maxUnread && d.waiting[maxUnread].passes.Before(now) {
 		return
 	}
+	weight := 1.0
+	if d.forHomes {
+		weight += float64(d.link.surcharge.Load()) / 100
+	}
 	for _, p := range batch {
-		if passes, ok := d.link.enqueue(now, 1); ok {
+		if passes, ok := d.link.enqueue(now, weight); ok {
 			d.waiting = append(d.waiting, datagram{udp.Packet{Data: bytes.Clone(p.Data), Addr: p.Addr}, passes})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,7 +30,8 @@ type Link struct {
 	// nap waits for up to timerError.
 	nap func(time.Duration)
 	// senders is how many goroutines hand each socket's datagrams to the network.
-	senders int
+	senders   int
+	surcharge atomic.Int64
 
 	mu   sync.Mutex
 	rate int       // packets a second; zero is no limit
@@ -57,6 +59,10 @@ func (l *Link) SetRate(packetsPerS int) {
 	l.rate = packetsPerS
 }
 
+// SetSurcharge has each datagram to or from a home take so many percent longer than a packet between nodes.
+// A tunnel that batches by peer does that, and nodes cannot measure it among themselves.
+func (l *Link) SetSurcharge(percent int) { l.surcharge.Store(int64(percent)) }
+
 // Wrap puts a world's datagrams, and the streams of its mesh, behind the link. The node listens for
 // its peers at the address mesh. Its API is left as it is.
 func (l *Link) Wrap(w node.World, mesh string) node.World {
@@ -66,7 +72,7 @@ func (l *Link) Wrap(w node.World, mesh string) node.World {
 		if err != nil {
 			return nil, err
 		}
-		return l.newSocket(conn), nil
+		return l.newSocket(conn, addr != mesh), nil
 	}
 	wrapped.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return l.newStream(w.Dial(ctx, addr)) }
 	wrapped.Listen = func(addr string) (net.Listener, error) {

@@ -57,7 +57,7 @@ func arrivals(s *socket) (times []time.Duration) {
 
 func TestBothDirectionsShareTheRateToTheMicrosecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := limitedTo(400_000).newSocket(newMirror())
+		s := limitedTo(400_000).newSocket(newMirror(), true)
 		defer s.Close()
 		s.Send(udp.NewBatch(1000, 8))
 		times := arrivals(s)
@@ -76,7 +76,7 @@ func TestBothDirectionsShareTheRateToTheMicrosecond(t *testing.T) {
 func TestTwoSecondsQueueAndTheRestAreLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newMirror()
-		s := limitedTo(100).newSocket(network)
+		s := limitedTo(100).newSocket(network, true)
 		defer s.Close()
 		network.Send(udp.NewBatch(500, 8))
 		if times := arrivals(s); len(times) != 200 || times[199] != maxQueue {
@@ -88,7 +88,7 @@ func TestTwoSecondsQueueAndTheRestAreLost(t *testing.T) {
 func TestAStreamWaitsBehindDatagramsAndLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, network := limitedTo(100), newMirror()
-		s := link.newSocket(network)
+		s := link.newSocket(network, true)
 		defer s.Close()
 		network.Send(udp.NewBatch(500, 8))
 		synctest.Wait()
@@ -112,7 +112,7 @@ func TestARealLinkIsNeverFasterThanItsRate(t *testing.T) {
 	const rate, roundTrips, window = 400_000, 50_000, 256
 	link := NewReal()
 	link.SetRate(rate)
-	s := link.newSocket(newMirror())
+	s := link.newSocket(newMirror(), true)
 	defer s.Close()
 	batch, began := udp.NewBatch(window, 8), time.Now()
 	s.Send(batch)
