@@ -22,19 +22,23 @@ const (
 	defaultResendDelay = time.Second
 	minResendDelay     = 100 * time.Millisecond
 
-	// While the device is re-arming, its back-off starts steadyResends resends later than usual.
+	// While the device is re-arming, steadyResends resends keep to the wait that was named, which gets
+	// it through a burst of loss. Longer silence means that the cluster's links are full, so each later wait is doubled.
 	steadyResends = 3
 	// A first wait of over longWait allows for a storm's whole queue. Silence after that is more likely a dead
 	// gateway than a slow one. Later waits are no shorter, or resends would fill the links that are left: journal/lost-site.md.
 	longWait = 1500 * time.Millisecond
 	// stormJitter is the most by which a wait is shortened at random while the device is re-arming. At
-	// other times it is a quarter of the wait. In a long outage, the smaller jitter saves as many
-	// resends as steadyResends adds.
+	// other times it is a quarter of the wait.
 	stormJitter = 250 * time.Millisecond
+	// A fleet's reports leave together. If their resends did too, each wave would stop the cluster's own calls. So the first is drawn
+	// from a span of up to maxScatter, unless a wait of quickWait or less says that the links have room. See journal/congestion.md.
+	quickWait, maxScatter = 300 * time.Millisecond, time.Second
 
-	// maxResendDelay caps every wait, so that a device sends twice in the first 15 s after a long
-	// network cut has healed.
+	// maxResendDelay caps a wait, so that a device sends twice in the first 15 s after a long network cut has healed.
+	// A large fleet can fill its links even at that rate. So one that is re-arming may wait twice as long as it was told, if its lease has room for sparedWaits of those.
 	maxResendDelay = 7 * time.Second
+	sparedWaits    = 5
 	// The back-off stops at maxBackoffFactor times the first wait, or at outageInterval if that is
 	// longer. So that is how soon after an outage the cluster hears from every device.
 	maxBackoffFactor = 4
@@ -149,6 +153,9 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 			return d.other(r.last, 0, !r.misled), max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
 		case routine: // a renewal is not urgent, and in calm a reply can take 250 ms
 			return r.home, max(r.first, defaultResendDelay)
+		case d.reportsInAWave() && r.first > quickWait:
+			scatter := min(2*(r.first-quickWait), maxScatter)
+			return r.home, min(r.first-scatter/3+d.randomDuration(scatter), maxResendDelay)
 		default:
 			return r.home, r.first
 		}
@@ -171,7 +178,7 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	if gateway < len(r.avoided) {
 		r.avoided[gateway] = false
 	}
-	limit := d.resendLimit(try)
+	limit := d.resendLimit(now, try)
 	jitter := limit / 4
 	if d.exchange.rearming {
 		jitter = min(jitter, stormJitter)
@@ -179,16 +186,23 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	return gateway, limit - jitter + d.randomDuration(jitter)
 }
 
+// reportsInAWave reports whether the device waits for the reply to a report that all others sent at the same moment.
+func (d *Device) reportsInAWave() bool {
+	return d.exchange.rearming && d.exchange.fresh == 0 && d.retry.spread == 0
+}
+
 // turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. In a storm
-// that gateway is more likely slow than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits
-// are long it gets only resend 3, since a lost site may have had both it and the first of the others.
+// that gateway is more likely slow than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are long
+// it gets only one. In a wave that is resend 3, since many homes may have lost it with its site, and then a packet too.
 func (d *Device) turnOf(try int) int {
 	if !d.exchange.rearming {
 		return try
 	}
 	homeward := []int{2, 4}
 	if d.retry.first > longWait {
-		homeward = []int{3}
+		if homeward = []int{2}; d.reportsInAWave() {
+			homeward = []int{3}
+		}
 	}
 	before, found := slices.BinarySearch(homeward, try)
 	if found {
@@ -198,26 +212,31 @@ func (d *Device) turnOf(try int) int {
 }
 
 // resendLimit returns the longest wait after the given resend, counted from 1.
-func (d *Device) resendLimit(try int) time.Duration {
+func (d *Device) resendLimit(now unit.Instant, try int) time.Duration {
 	first := d.retry.first
-	limit, backoffSteps := first, try
+	most := min(max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
 	if d.exchange.rearming {
-		backoffSteps -= steadyResends
+		return min(first<<min(max(try+1-steadyResends, 0), 10), most, max(maxResendDelay, min(2*first, d.expires.Sub(now)/sparedWaits)))
 	}
 	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device
 	// that has backed off far is slow to notice the end of one.
-	for range min(backoffSteps, 10) {
+	limit := first
+	for range min(try, 10) {
 		limit += limit / 3
 	}
-	return min(limit, maxResendDelay, max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
+	return min(limit, most, maxResendDelay)
 }
 
 // requestLife returns how long a request is resent before a new one replaces it. A lease counts from
 // the first send, so an old request would earn a plan that is mostly spent. The life is a quarter of
-// the lease, and at most 10 s. On a slow line it is twice the last round trip, so that a reply has
+// the lease, and at most 10 s unless a storm is long. On a slow line it is twice the last round trip, so that a reply has
 // time to come.
 func (d *Device) requestLife() time.Duration {
-	usual := min(max(d.plan.Lease, contract.MinLease)/4, plan.RequestLife)
+	longest := plan.RequestLife
+	if d.exchange.rearming {
+		longest = plan.StormRequestLife(d.retry.first)
+	}
+	usual := min(max(d.plan.Lease, contract.MinLease)/4, longest)
 	return max(usual, min(2*d.retry.roundTrip, plan.SlowRequestLife))
 }
 

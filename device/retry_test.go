@@ -40,17 +40,52 @@ func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	}
 }
 
-func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
+func TestInAStormThreeResendsKeepToTheTimerAndTheRestBackOff(t *testing.T) {
 	const ms = time.Millisecond
-	for _, want := range []time.Duration{1200 * ms, 2400 * ms, 4000 * ms} {
+	for named, waits := range map[time.Duration][]time.Duration{
+		300 * ms:  {300, 300, 600, 1200, 1600},
+		1200 * ms: {1200, 1200, 2400, 4800, 4800},
+		2400 * ms: {2400, 2400, 4800, 7000, 7000},
+		4000 * ms: {4000, 4000, 8000, 8000},
+	} {
 		for seed := range uint64(20) {
-			times, _ := sendsAfterARelease(seed, want)
-			for i := range 4 {
-				if gap := times[i+1] - times[i]; gap < want-stormJitter || gap > want+SamplePeriod {
-					t.Errorf("resend %d came after %v, want up to %v", i+1, gap, want)
+			times, _ := sendsAfterARelease(seed, named)
+			for i, want := range waits {
+				if gap := times[i+2] - times[i+1]; gap < want*ms-stormJitter || gap > want*ms+SamplePeriod {
+					t.Errorf("told %v, resend %d came after %v, want up to %v", named, i+2, gap, want*ms)
 				}
 			}
 		}
+	}
+}
+
+func TestTheFirstResendsOfAStormComeInNoWave(t *testing.T) {
+	const ms = time.Millisecond
+	for named, want := range map[time.Duration][2]time.Duration{
+		300 * ms: {300 * ms, 300 * ms}, 900 * ms: {600 * ms, 1600 * ms}, 7000 * ms: {6700 * ms, 7000 * ms},
+	} {
+		var gaps []time.Duration
+		for seed := range uint64(60) {
+			times, _ := sendsAfterARelease(seed, named)
+			gaps = append(gaps, times[1]-times[0])
+		}
+		if first, last := slices.Min(gaps), slices.Max(gaps); (first-want[0]).Abs() > SamplePeriod || (last-want[1]).Abs() > SamplePeriod {
+			t.Errorf("told %v, they came after %v to %v, want %v", named, first, last, want)
+		}
+	}
+}
+
+func TestTheBackOffEasesAsTheLeaseRunsDown(t *testing.T) {
+	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay})
+	var lastSend unit.Instant
+	r.sent = func(Send, int) {
+		if left, gap := r.expires.Sub(lastSend), r.now.Sub(lastSend); left < 35*time.Second && gap > maxResendDelay+SamplePeriod {
+			t.Errorf("with %v of its lease left, it waited %v", left, gap)
+		}
+		lastSend = r.now
+	}
+	if r.run(3*time.Minute, plan.Nominal); lastSend < r.expires {
+		t.Error("it gave up")
 	}
 }
 

@@ -44,12 +44,18 @@ const (
 	// unless the dip outlasted the sustain time.
 	QuietAfter = ReleasedAfter + RestoreWindow
 
-	// RequestLife is the longest that a device resends one request, unless its line is slow. A lease
+	// RequestLife is the longest that a device resends one request, unless its line is slow or a storm is long. A lease
 	// counts from the first send, so an old request would earn a stale plan.
 	RequestLife = 10 * time.Second
 	// SlowRequestLife is the longest on a slow line, and so the longest round trip that a device can use.
 	SlowRequestLife = 45 * time.Second
 )
+
+// StormRequestLife is the longest that a device which is re-arming resends one request, given the wait
+// that it was told. A new request would make useless all that a crowded cluster has done for the old.
+func StormRequestLife(resend time.Duration) time.Duration {
+	return min(max(RequestLife, 8*resend), 3*RequestLife)
+}
 
 // DriftPPM bounds how fast or slow any monotonic clock runs.
 const DriftPPM = 500

@@ -30,8 +30,8 @@ type conn struct {
 	pace   pace
 }
 
-func (m *Mesh) newConn(ctx context.Context, c *tls.Conn) *conn {
-	k := &conn{tls: c, slack: m.slack, wake: make(chan struct{}, 1)}
+func (m *Mesh) newConn(ctx context.Context, c *tls.Conn, peer NodeID) *conn {
+	k := &conn{tls: c, slack: func() time.Duration { return m.Slack(peer) }, wake: make(chan struct{}, 1)}
 	k.decoder = newDecoder(c, k.hear)
 	k.ctx, k.hangUp = context.WithCancelCause(ctx)
 	// Closing the TLS connection would first write to a peer that may not be reading.

@@ -27,7 +27,7 @@ func (e *elector) runElection() {
 	backOff := yieldDelay
 	for pause := probeInterval / 10; e.needsLeader(); pause = min(pause*3/2, probeInterval) {
 		e.reviewBarrier()
-		overdue, timeout := time.Now().After(lastResort), surveyTimeout
+		overdue, timeout := time.Now().After(lastResort), min(surveyTimeout+rep.slack(), voteTimeout)
 		if overdue {
 			lastResort, timeout = rep.nextResort(), voteTimeout
 		}
@@ -44,6 +44,14 @@ func (e *elector) runElection() {
 			return
 		}
 	}
+}
+
+// slack returns the longest that full links may hold up another seat's answer.
+func (rep *Replica) slack() (most time.Duration) {
+	for _, node := range rep.seats() {
+		most = max(most, rep.host.Slack(node))
+	}
+	return most
 }
 
 // nextResort returns when the replica will campaign, if nobody has been elected, though it is not the best placed.

@@ -73,7 +73,7 @@ func newHost(cfg Config, l limits) *Host {
 		cfg.Arriving = func(NodeID) bool { return false }
 	}
 	if cfg.Slack == nil {
-		cfg.Slack = func() time.Duration { return 0 }
+		cfg.Slack = func(NodeID) time.Duration { return 0 }
 	}
 	if cfg.Crowded == nil {
 		cfg.Crowded = func() bool { return false }

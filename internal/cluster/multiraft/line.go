@@ -184,7 +184,7 @@ func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (r
 
 // awaitTaken waits for an earlier call, but not for long, as it may have been lost.
 func (l *line) awaitTaken(ctx context.Context, run, number uint64) {
-	for deadline := time.Now().Add(reorderTimeout + l.host.Slack()); ; {
+	for deadline := time.Now().Add(reorderTimeout + l.host.Slack(l.peer)); ; {
 		l.mu.Lock()
 		if l.peersRun == run && l.taken >= number {
 			l.mu.Unlock()

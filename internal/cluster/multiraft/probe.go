@@ -120,11 +120,10 @@ func (h *Host) probePeers() {
 		h.rota.alertUntil = now + alertTicks
 	}
 	h.noteRoundTrip()
-	slack := uint64(h.Slack() / probeInterval)
 	watched, inTurn := h.rota.choose(ring)
 	for _, id := range ring {
 		p, watches := h.peers[id], slices.Contains(watched, id)
-		if p.up && p.asked && now-p.repliedAt <= slack {
+		if p.up && p.asked && now-p.repliedAt <= uint64(h.Slack(id)/probeInterval) {
 			p.answeredAt = now
 		}
 		silent := now - p.answeredAt
@@ -132,6 +131,9 @@ func (h *Host) probePeers() {
 		if p.up && watches && (late || lost) {
 			p.doubtedAt = now
 			h.doubt(id)
+		}
+		if lost && p.well(now, 0) { // so one that comes and goes does not fill the log
+			h.Log.Info("a peer is late, and counts as down", "peer", id, "slack", h.Slack(id), "others_take", h.RoundTrip())
 		}
 		p.up = p.up && !lost
 		if silent >= gonePeerTicks {
@@ -207,7 +209,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(probeTimeout, func() { // a storm may have begun meanwhile
-		clock.Sleep(ctx, h.Slack())
+		clock.Sleep(ctx, h.Slack(id))
 		cancel(context.DeadlineExceeded)
 	})
 	defer timeout.Stop()

@@ -63,7 +63,7 @@ func (rep *Replica) callRoll(node raftNode, now uint64, answeredAt map[NodeID]ui
 		if !f.refusing && rep.checkFence(seat, holder) == nil {
 			f.heardAt = max(f.heardAt, answeredAt[holder])
 		}
-		if now < max(f.heardAt, lead.electedAt)+uint64(leaderTimeout/probeInterval) {
+		if now < max(f.heardAt, lead.electedAt)+uint64((leaderTimeout+rep.host.Slack(holder))/probeInterval) {
 			present++
 		}
 		if rep.callIsDue(f, progress[seat], now) {
@@ -71,6 +71,7 @@ func (rep *Replica) callRoll(node raftNode, now uint64, answeredAt map[NodeID]ui
 		}
 	}
 	if present <= maxFaults {
+		rep.log.Warn("too few seats answer, so this one gives up leading", "answering", present)
 		node.abdicate()
 	}
 }

@@ -68,7 +68,7 @@ func (h *Host) runTransfers() {
 			continue
 		}
 		switch rep, seat := h.chooseTransfer(starved); {
-		case rep == nil:
+		case rep == nil, rep.slack() > transferTimeout:
 		case !rep.transfer(seat):
 			pause = transferRetryDelay
 		case starved:

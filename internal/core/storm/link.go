@@ -17,7 +17,7 @@ const (
 // LinkClear returns when the machine's link will have dealt with some packets from homes that have just come, given when it
 // would have been clear without them. Calls between nodes may be held up until then. Nodes that took that for a death
 // would hold elections, and send their batches again, when they can least afford to. See journal/lost-site.md.
-func (m Machine) LinkClear(before unit.Instant, arrivals int, now unit.Instant) unit.Instant {
-	cost := time.Duration(arrivals) * packetsPerArrival * time.Second / time.Duration(cmp.Or(m.Packets, usualRate))
+func (n Node) LinkClear(before unit.Instant, arrivals int, now unit.Instant) unit.Instant {
+	cost := time.Duration(arrivals) * packetsPerArrival * time.Second / time.Duration(cmp.Or(n.Carried, n.Packets, usualRate))
 	return min(max(before, now).Add(cost), now.Add(maxSlack))
 }

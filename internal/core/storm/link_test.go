@@ -12,7 +12,7 @@ func TestOnlyACrowdThatFillsTheLinkEarnsSlack(t *testing.T) {
 		now, free := unit.Instant(time.Hour), unit.Instant(0)
 		for range 100 {
 			now = now.Add(10 * time.Millisecond)
-			free = Machine{Packets: 200_000}.LinkClear(free, perSecond/100, now)
+			free = Node{Machine: Machine{Packets: 200_000}}.LinkClear(free, perSecond/100, now)
 		}
 		if got := free.Sub(now); (got - want).Abs() > 20*time.Millisecond {
 			t.Errorf("a second of %d packets gives a slack of %v, want %v", perSecond, got, want)

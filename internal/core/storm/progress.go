@@ -63,7 +63,28 @@ func (p *Progress) AckDelay(n Node, now unit.Instant) time.Duration {
 	most := min(max(expected, now.Sub(p.began)), maxResendDelay)
 	// The gateway cannot see what is queued in its link. That is empty when the storm is over, by calm's estimate or by the pace so far.
 	margin, elapsed := float64(min(ackMargin, expected)), float64(now.Sub(p.began))
-	done := max(float64(p.saved)+ackWork*float64(p.acknowledged), 1) / max((1+ackWork)*n.Homes, 1)
-	unseen := min(float64(n.length()), elapsed/done+margin) - elapsed
+	unseen := min(float64(n.length()), elapsed/p.done(n)+margin) - elapsed
 	return time.Duration(min(max(unseen, seen+margin), float64(most)))
+}
+
+// done returns the part of the storm that has been answered. It is above zero, and may pass one.
+func (p *Progress) done(n Node) float64 {
+	return max(float64(p.saved)+ackWork*float64(p.acknowledged), 1) / max((1+ackWork)*n.Homes, 1)
+}
+
+// Left returns how much longer the storm should last.
+func (p *Progress) Left(n Node) time.Duration {
+	return time.Duration(float64(n.length()) * max(1-p.done(n), 0))
+}
+
+// A shard that asks a home back within soonestRenewal has a reason. No renewal is put off for more than longestRest of a storm.
+const soonestRenewal, longestRest = 5 * time.Second, 15 * time.Second
+
+// AfterStorm returns when a home that is re-armed is to renew, given when its shard asked and what is left of the storm.
+// Renewals could otherwise take half of a long storm's links. It adds nothing past 20 s, which is the usual period.
+func AfterStorm(next, left time.Duration) time.Duration {
+	if left = min(left, longestRest); next < soonestRenewal || next >= left {
+		return next
+	}
+	return left + next/3
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -76,6 +77,8 @@ type Node struct {
 	Homes, Mean float64
 	// Seats is how many shards with homes the mean node holds.
 	Seats float64
+	// Carried, unless zero, is its [Throughput].
+	Carried PacketRate
 }
 
 // Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
@@ -167,8 +170,15 @@ const (
 
 // length returns how long a storm should keep the node busy.
 func (n Node) length() time.Duration {
-	return Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
+	calm := Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
+	if n.Carried == 0 {
+		return calm
+	}
+	return max(calm, time.Duration(packetsPerHome*n.Homes*float64(time.Second)/float64(n.Carried)))
 }
+
+// RequestLife returns how long the node's homes may wait for one request's reply in a storm.
+func (n Node) RequestLife() time.Duration { return plan.StormRequestLife(n.ResendDelay(0)) }
 
 // ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing
 // and sending that reply. If it is longer than the estimate, this node or a peer is slower than

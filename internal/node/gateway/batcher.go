@@ -8,7 +8,6 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 	"prearm/protocol/handshake"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -57,10 +56,10 @@ func (b *batcher) longestWait(now unit.Instant, reports bool) time.Duration {
 	return max(b.serving.urgentWait(now, reports), b.waiting.urgentWait(now, reports))
 }
 
-// abandon begins to serve the pages that are older than plan.RequestLife (10 s), and reports whether there
+// abandon begins to serve the pages that are older than a request's life, and reports whether there
 // are any. Their devices have given up on those requests. The caller holds the gateway's lock.
-func (b *batcher) abandon(now unit.Instant) bool {
-	stale := func(p *page) bool { return now.Sub(p.begun) >= plan.RequestLife }
+func (b *batcher) abandon(at beat) bool {
+	stale := func(p *page) bool { return at.now.Sub(p.begun) >= at.life }
 	if stale(b.waiting.pages[0]) {
 		b.serving = b.waiting.take(stale)
 	}
@@ -138,15 +137,20 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 			acknowledgements++
 		}
 	}
+	w.gateway.notePackets(&w.node, len(requests), now)
 	w.gateway.crowd.Add(p.reports+acknowledgements, w.node.Cores, now)
 	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
 	w.gateway.progress.Answered(w.node, p.reports, acknowledgements, now)
 	ackDelay := w.gateway.progress.AckDelay(w.node, now)
+	var stormLeft time.Duration
+	if now < w.gateway.surge.Until {
+		stormLeft = w.gateway.progress.Left(w.node)
+	}
 	for i := range requests {
 		c := &requests[i]
 		v := w.gateway.cache.at(c.position)
 		v.land(c)
-		a := answer{to: c, outcome: Unheard, ackDelay: ackDelay}
+		a := answer{to: c, outcome: Unheard, ackDelay: ackDelay, stormLeft: stormLeft}
 		if len(answers) > 0 {
 			var verdict shard.Verdict
 			verdict, a.body, answers = answers.Next()

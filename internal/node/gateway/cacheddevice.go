@@ -20,7 +20,7 @@ const (
 	// maxReplays is how many copies of each attempt are answered again. If an attacker's copy reached
 	// the gateway first, one of them is the device's own.
 	maxReplays = 2
-	// replyTimeout, 20 s, is how long a cached reply is sent again. By then its device has made a new request.
+	// replyTimeout, 20 s, is how long a cached reply is sent again. By then nearly every device has made a new request.
 	replyTimeout = 2 * plan.RequestLife
 )
 

@@ -6,7 +6,6 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -15,6 +14,7 @@ type beat struct {
 	now          unit.Instant
 	clusterTime  unit.UTC
 	calm, urgent time.Duration
+	life         time.Duration // of a request
 	pages        int
 }
 
@@ -52,9 +52,10 @@ func (g *Gateway) wakeForwarder() {
 // takeDue returns the batchers that have begun to serve a batch, those whose batch is too old to be
 // sent, and the time until the next is due, if any waits.
 func (g *Gateway) takeDue() (due, abandoned []*batcher, soonest time.Duration) {
+	node := g.describe()
 	at := beat{
 		now: g.cfg.Clock.Now(), clusterTime: g.cfg.Shards.Time(),
-		calm: g.cfg.Shards.CommitInterval(), urgent: g.describe().ForwardInterval(),
+		calm: g.cfg.Shards.CommitInterval(), urgent: node.ForwardInterval(), life: node.RequestLife(),
 		pages: storm.BatchLimit(int(g.replying.Load())) / batchSize,
 	}
 	g.mu.Lock()
@@ -63,7 +64,7 @@ func (g *Gateway) takeDue() (due, abandoned []*batcher, soonest time.Duration) {
 		if b.waiting.empty() || !b.serving.empty() {
 			continue
 		}
-		if b.abandon(at.now) {
+		if b.abandon(at) {
 			abandoned = append(abandoned, b)
 		} else if delay := b.begin(at); delay == 0 {
 			due = append(due, b)
@@ -81,7 +82,7 @@ func (g *Gateway) send(due []*batcher) {
 		parcels[i], byShard[b.id] = b.parcel(), b
 	}
 	// The timeout is long, because a shard does the work whether or not the gateway waits for it.
-	ctx, cancel := context.WithTimeout(g.ctx, plan.RequestLife)
+	ctx, cancel := context.WithTimeout(g.ctx, g.describe().RequestLife())
 	defer cancel()
 	g.cfg.Shards.CheckIn(ctx, parcels, func(done []shard.Parcel) {
 		answered := make([]*batcher, len(done))

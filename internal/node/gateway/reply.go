@@ -52,6 +52,8 @@ type answer struct {
 	took    time.Duration // since the request was forwarded
 	// ackDelay is the resend delay for an acknowledgement that follows a report, or zero if that is the usual one.
 	ackDelay time.Duration
+	// stormLeft is how much longer a storm should last, or zero.
+	stormLeft time.Duration
 	// first is set if the shard had not seen the request before.
 	first bool
 }
@@ -99,6 +101,9 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
 	}
 	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
+	if to.patient {
+		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft)
+	}
 	reply.Spread = r.node.Spread()
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
@@ -174,5 +179,5 @@ func (r *replier) seats(to *request) (seats checkin.Seats) {
 // describe returns what the storm policy needs to know of this node.
 func (g *Gateway) describe() storm.Node {
 	plan := g.cfg.Plan()
-	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats}
+	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats, Carried: storm.PacketRate(g.carried.Load())}
 }

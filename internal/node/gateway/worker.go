@@ -275,6 +275,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.outcome = Overflow
 		}
 	}
+	w.gateway.notePackets(&w.node, len(arrivals), now)
 	w.gateway.linkClear.Store(int64(w.node.LinkClear(unit.Instant(w.gateway.linkClear.Load()), len(arrivals), now)))
 }
 

@@ -67,7 +67,7 @@ type gathering struct {
 
 // gather checks the claims while another seat does. It asks more seats only if that one is slow, or leaves a claim out.
 func (g *gathering) gather(ctx context.Context) error {
-	asking, stop := context.WithTimeout(ctx, gatheringTime+g.cfg.Mesh.Slack())
+	asking, stop := context.WithTimeout(ctx, gatheringTime+g.slack())
 	defer stop()
 	g.seats = g.otherSeats(g.id)
 	g.answers = make(chan shard.Voucher, 2*len(g.seats))
@@ -82,7 +82,7 @@ func (g *gathering) gather(ctx context.Context) error {
 		g.tally.Batch = g.docket.batch.Hash(g.id)
 		g.tally.Add(g.vouch(g.tally.Batch, genuine))
 	}
-	overdue := time.NewTicker(patience + g.cfg.Mesh.Slack() + time.Since(began))
+	overdue := time.NewTicker(patience + g.slack() + time.Since(began))
 	defer overdue.Stop()
 	for g.answered < g.asked && len(g.unproved()) > 0 && asking.Err() == nil && g.leading() {
 		select {
@@ -104,6 +104,9 @@ func (g *gathering) gather(ctx context.Context) error {
 	}
 	return nil
 }
+
+// slack is only that of this node's link. A seat whose own is full is better passed over.
+func (g *gathering) slack() time.Duration { return g.cfg.Mesh.Slack(g.cfg.Mesh.Self()) }
 
 // unproved returns the claims that this node finds genuine, and that lack a voucher.
 func (g *gathering) unproved() (claims []*claim) {

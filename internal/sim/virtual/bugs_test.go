@@ -41,18 +41,24 @@ func (m *machine) intercept(group topology.GroupID, entry []byte) []byte {
 // differs from the others. So every test here is also one of determinism.
 type alarm struct{ *cluster }
 
-func (alarm) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelError }
-func (a alarm) WithAttrs([]slog.Attr) slog.Handler             { return a }
-func (a alarm) WithGroup(string) slog.Handler                  { return a }
+func (a alarm) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelError || a.congested
+}
+
+func (a alarm) WithAttrs([]slog.Attr) slog.Handler { return a }
+func (a alarm) WithGroup(string) slog.Handler      { return a }
 
 func (a alarm) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "elected leader" {
+		a.elections.Add(1)
+	}
 	attrs := map[string]slog.Value{}
 	for attr := range r.Attrs {
 		attrs[attr.Key] = attr.Value
 	}
 	_, ofAnEntry := attrs["index"]
 	_, ofAPanic := attrs["panic"]
-	if (ofAnEntry || ofAPanic) && !a.bugged.Load() {
+	if r.Level >= slog.LevelError && (ofAnEntry || ofAPanic) && !a.bugged.Load() {
 		a.mishap(fmt.Errorf("%s: %v", r.Message, attrs))
 	}
 	return nil

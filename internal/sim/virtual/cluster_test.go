@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,10 @@ type cluster struct {
 	limited bool
 	// crowded says that each node finds so little of a core spare that a small storm crowds it.
 	crowded bool
-	traffic *traffic // nil unless it is counted
+	// congested says that elections are counted.
+	congested bool
+	elections atomic.Int64
+	traffic   *traffic // nil unless it is counted
 
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
@@ -96,6 +100,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 	}
 	c.recording = s.Name == "recorded"
 	c.limited, c.crowded = s.LimitsPackets(), isCrowded(s)
+	c.congested = strings.HasPrefix(s.Name, congested)
 	if s.Name == counted {
 		c.traffic = &traffic{counts: map[string]int{}}
 	}

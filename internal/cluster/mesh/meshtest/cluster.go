@@ -33,6 +33,8 @@ type Cluster struct {
 	Net       *Network
 	Nodes     []topology.Node
 	Authority mesh.Authority
+	// Slacks has the time.Duration by which other traffic holds up a node, by its mesh.NodeID.
+	Slacks sync.Map
 
 	t      testing.TB
 	clocks map[mesh.NodeID]*Clock
@@ -101,6 +103,10 @@ func (c *Cluster) Start(id mesh.NodeID) *mesh.Mesh {
 	m, err := mesh.New(mesh.Config{
 		Credentials: credentials, Listener: listener, Dial: host.Dial,
 		Clock: c.clocks[id], Log: slog.New(slog.DiscardHandler), Removed: func(mesh.NodeID) {},
+		Slack: func() time.Duration {
+			slack, _ := c.Slacks.LoadOrStore(id, time.Duration(0))
+			return slack.(time.Duration)
+		},
 	})
 	if err != nil {
 		c.t.Fatal(err)
