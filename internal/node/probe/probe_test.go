@@ -76,3 +76,18 @@ func TestOneSlowTrainPacesNobody(t *testing.T) {
 		t.Errorf("got %+v, want the best rate and no range yet", got)
 	}
 }
+
+// Such a node spread its homes' reports over 12 s, in storms that its link could carry in 5.
+func TestAFewSlowTrainsDoNotOverruleThePeers(t *testing.T) {
+	p := Prober{theirs: map[netip.AddrPort]storm.PacketRate{}}
+	p.borrow(netip.AddrPort{}, 1750)
+	for range kept {
+		if got := p.Machine().Packets; got != 1750 {
+			t.Errorf("after %d trains it goes by %d", len(p.measured), got)
+		}
+		p.note(560)
+	}
+	if got := p.Machine().Packets; got != 560 {
+		t.Errorf("a machine that is always slow is taken for one of %d", got)
+	}
+}
