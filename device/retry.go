@@ -36,7 +36,7 @@ const (
 	quickWait, maxScatter = 300 * time.Millisecond, time.Second
 
 	// maxResendDelay caps a wait, so that a device sends twice in the first 15 s after a long network cut has healed.
-	// A large fleet can fill its links even at that rate. So one that is re-arming may wait twice as long as it was told, if its lease has room for sparedWaits of those.
+	// A large fleet can fill its links even at that rate. So in a storm that is spread it may wait longer, if its lease has room for sparedWaits as long.
 	maxResendDelay = 7 * time.Second
 	sparedWaits    = 5
 	// The back-off stops at maxBackoffFactor times the first wait, or at outageInterval if that is
@@ -216,7 +216,11 @@ func (d *Device) resendLimit(now unit.Instant, try int) time.Duration {
 	first := d.retry.first
 	most := min(max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
 	if d.exchange.rearming {
-		return min(first<<min(max(try+1-steadyResends, 0), 10), most, max(maxResendDelay, min(2*first, d.expires.Sub(now)/sparedWaits)))
+		doublings, longest := try+1-steadyResends, maxResendDelay
+		if d.retry.spread > 0 { // the cluster has said that its links have nothing to spare
+			doublings, longest = doublings+1, max(longest, d.expires.Sub(now)/sparedWaits)
+		}
+		return min(first<<min(max(doublings, 0), 10), most, longest)
 	}
 	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device
 	// that has backed off far is slow to notice the end of one.

@@ -46,7 +46,7 @@ func TestInAStormThreeResendsKeepToTheTimerAndTheRestBackOff(t *testing.T) {
 		300 * ms:  {300, 300, 600, 1200, 1600},
 		1200 * ms: {1200, 1200, 2400, 4800, 4800},
 		2400 * ms: {2400, 2400, 4800, 7000, 7000},
-		4000 * ms: {4000, 4000, 8000, 8000},
+		4000 * ms: {4000, 4000, 7000, 7000},
 	} {
 		for seed := range uint64(20) {
 			times, _ := sendsAfterARelease(seed, named)
@@ -76,16 +76,16 @@ func TestTheFirstResendsOfAStormComeInNoWave(t *testing.T) {
 }
 
 func TestTheBackOffEasesAsTheLeaseRunsDown(t *testing.T) {
-	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay})
-	var lastSend unit.Instant
+	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay, Spread: time.Second})
+	lastSend, longest := r.now, time.Duration(0)
 	r.sent = func(Send, int) {
 		if left, gap := r.expires.Sub(lastSend), r.now.Sub(lastSend); left < 35*time.Second && gap > maxResendDelay+SamplePeriod {
 			t.Errorf("with %v of its lease left, it waited %v", left, gap)
 		}
-		lastSend = r.now
+		lastSend, longest = r.now, max(longest, r.now.Sub(lastSend))
 	}
-	if r.run(3*time.Minute, plan.Nominal); lastSend < r.expires {
-		t.Error("it gave up")
+	if r.run(3*time.Minute, plan.Nominal); lastSend < r.expires || longest < 14*time.Second || longest > 16*time.Second {
+		t.Errorf("it waited up to %v, and last sent %v after its lease's end", longest, lastSend.Sub(r.expires))
 	}
 }
 
