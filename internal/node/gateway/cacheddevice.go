@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/core/storm"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/seal"
@@ -66,14 +65,14 @@ func (k *cachedReply) bytes() []byte { return k.data[:k.size] }
 
 // admit decides what becomes of a request. Replays are judged before the rate
 // limit, so that they cannot use up the true device's allowance.
-func (v *cachedDevice) admit(c *request, now unit.Instant) Outcome {
+func (v *cachedDevice) admit(c *request, now unit.Instant, crossing time.Duration) Outcome {
 	switch {
 	case c.number < v.newest && c.hasNonce:
 		return outdated
 	case c.number < v.newest:
 		return Replayed
 	case c.number == v.newest && c.digest == v.digest && v.reply.size > 0:
-		return v.repeat(c, now)
+		return v.repeat(c, now, crossing)
 	case v.hasInFlight && c.number == v.inFlight:
 		return Merged
 	case v.credit.Sub(now) > (forwardBurst-1)*forwardInterval:
@@ -95,17 +94,17 @@ func (v *cachedDevice) restart(c *request) []byte {
 // repeat decides whether to send the cached reply again. A later attempt gets it, from any address and
 // however many replays there have been, since only the device can seal one. Any other copy counts
 // against maxReplays. A datagram that may have crossed the reply on the way is merged.
-func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
+func (v *cachedDevice) repeat(c *request, now unit.Instant, crossing time.Duration) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
 	case now.Sub(v.answered) > replyTimeout:
 		return Replayed
-	case c.iv.Attempt() > v.attempt && now.Sub(v.answered) < storm.CrossingWait && c.web == nil:
+	case c.iv.Attempt() > v.attempt && now.Sub(v.answered) < crossing && c.web == nil:
 		return Merged
 	case c.iv.Attempt() > v.attempt:
 		v.attempt = c.iv.Attempt()
 		v.replays = 0
-	case addr == v.lastAddr && now.Sub(v.lastSent) < storm.CrossingWait && c.web == nil:
+	case addr == v.lastAddr && now.Sub(v.lastSent) < crossing && c.web == nil:
 		return Merged
 	case v.replays == maxReplays:
 		return Limited

@@ -7,6 +7,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/seal"
@@ -247,6 +248,8 @@ func (w *worker) derive(sender seal.Sender) seal.Key {
 
 // admit queues the requests that the shard has to see.
 func (w *worker) admit(arrivals []arrival, now unit.Instant) {
+	// A reply may also wait in a full link, while copies of its request still come.
+	crossing := storm.CrossingWait + min(w.gateway.cfg.RoundTrip()/2, w.gateway.Slack())
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
@@ -261,7 +264,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 		}
 		v := w.gateway.cache.enter(&a.request)
 		a.patient = a.acknowledging && !a.reporting && v.unhurried
-		a.outcome = v.admit(&a.request, now)
+		a.outcome = v.admit(&a.request, now, crossing)
 		if a.number < v.newest {
 			w.gateway.impersonations.noteRefusal(&a.request)
 		}
