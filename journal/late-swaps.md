@@ -16,7 +16,7 @@ They stood at 276 kW for half a minute. A load that was off was always renewed, 
 3. **A late region fills its ceiling,** and the last orders are up to four times finer. With 62 kW still responding the south could have had 988 kW, and had 947.
 4. **Regions that take no part give up their surplus.** The north sells 1.6 MW of static, and plans for 102% under a ceiling of 105%. Three quarters of a lease into a swap that is still short, it is ordered 2.5% less, and fills that ceiling.
 
-These are scenarios drawn as `hurried` draws them, without its operators, in virtual time under order 1. All but the last row have a north of only 0.1 MW.
+These are scenarios drawn as `hurried` draws them, without its operators, in virtual time under order 1. All but the last two rows have a north of only 0.1 MW.
 
 | | whole, by the checker | the south's least, in the rest |
 |---|---|---|
@@ -24,11 +24,13 @@ These are scenarios drawn as `hurried` draws them, without its operators, in vir
 | 1, with the shallowest free step for every load that is off | 12 of 20 | 89 to 94% |
 | 1, 2 and 3 | 19 of 24 | 93 to 95% |
 | **all four** | 24 of 24 | |
+| the same, with 24 seeds that we had not seen | 23 of 24 | the east, 88% |
 
-2 and 3 were measured only together. The last row's larger north leaves the south no more room by itself, since its ceiling is its own. Its least was 99.8% of its share, and its most 103%.
+2 and 3 were measured only together. The fourth row's larger north leaves the south no more room by itself, since its ceiling is its own. Its least was 99.8% of its share, and its most 103%.
 Four of the third row's five had a dip to 49.7 Hz, in which a battery's line gives a third, and so does not end its static response. In one of them 72 kW of batteries stayed off.
 
-**What is left.** With no large region beside it, or with closer dips, a swap can still be short. Once a region has given up its surplus, the swap waits for its shards too.
+**What is left.** In the one new seed that failed, the south still had 379 kW of static plans at a dip 36 s into the swap. We did not trace why; nodes had been struck four times in those seconds. The east was then short for 7 s.
+With no large region beside it, or with closer dips, a swap can still be short. Once a region has given up its surplus, the swap waits for its shards too.
 While loads are turning, the new staircase lacks some of its shallow steps.
 
 ## The three schedules
