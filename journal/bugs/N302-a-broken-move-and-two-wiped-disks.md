@@ -12,5 +12,6 @@
   Its leaver had pledged, and so refused to hand over. A pledge binds only an heir that takes no census, so a pledged leaver gives its disk too.
 - **A second reader broke the first fix, and the code before it.** A copy syncs the snapshot, and then the log. An heir that lost power between the two passed for a whole disk. With two others wiped, a shorter log was elected and **saved reports were lost**.
   We had seen that gap, and wrongly written that it cost only time. The term is now saved last, and a marked heir with no term says that it is empty, and copies again. (`TestHalfACopyElectsNoShorterLog`, `TestAnHeirThatLosesPowerCopiesAgain`)
+  The reader broke that too: it held only until the move ended, which a restart of the leaver can bring about. It now holds for a move that has ended.
   A wiped heir with a stale config could also be marked anew. A leaver that has left now refuses that. (`TestAWipedHeirIsNotMarkedAgain`)
 - **Left.** A leaver that is down or cut off as the seat passes is one of the group's two failures, until its heir has been refilled.

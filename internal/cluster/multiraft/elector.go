@@ -104,7 +104,7 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 func (e *elector) ownStatus() peerStatus {
 	rep := e.rep
 	move := rep.host.Topology().SeatMove(rep.id)
-	copying := rep.store.IsUnusedHeir(move.ID)
+	copying := rep.store.LacksEstate()
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
 	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss()}

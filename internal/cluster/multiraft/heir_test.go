@@ -88,3 +88,14 @@ func TestAWipedHeirIsNotMarkedAgain(t *testing.T) {
 		c.waitsFor(1, "3 of the five disks", 1, 2, 6)
 	})
 }
+
+func TestHalfACopyElectsNoShorterLogOnceTheMoveHasEnded(t *testing.T) {
+	atEachSyncOfACopy(t, func(c *cluster) {
+		c.stage(topology.End)
+		c.kill(5)
+		c.start(1, 2, 3, 4, 6)
+		if c.save(6, 5*time.Second) {
+			c.recover()
+		}
+	})
+}

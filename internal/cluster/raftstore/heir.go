@@ -18,6 +18,9 @@ func (s *Store) IsUnusedHeir(move int) bool {
 	return move != 0 && s.heirTo.Load() == uint64(move) && s.Log.Vote().Term == 0
 }
 
+// LacksEstate is [Store.IsUnusedHeir] for any move, even one that has ended.
+func (s *Store) LacksEstate() bool { return s.IsUnusedHeir(int(s.heirTo.Load())) }
+
 func (s *Store) readHeir() error {
 	b, err := s.folder.read(heirFile)
 	if err != nil || b == nil {
