@@ -194,3 +194,48 @@ Parquet's rows are encoded as CBOR, sent and decoded, which costs 43 s of proces
 
 Enrolling, revoking, listing, a statement's CSV, `restore` and `restore-node` draw a bar. A backup, a Parquet file and retention's export count megabytes, and `pay --out` counts homes: nobody knows their totals beforehand.
 A restore shows nothing while it checks the file's signature.
+
+## The fourth round
+
+[The benchmarks](../docs/benchmarks.md#an-operators-jobs) have the times, on four cores with the builds in turn. **Five times faster is still missed for all three.**
+A restart is 2.5 times faster than at 7561ec7a, and an exclusion 1.6 times. Parquet and settling are about level with it.
+
+**The run matters as much as the build.** 7561ec7a restarted in 11 to 13 s here, and in 32 to 37 s in the round before. So this round's 4 s must not be set beside that round's 19 to 22.
+Here the homes reported on all 32 cores, which should make fewer and larger entries, and the builds did not run side by side.
+
+### What each change gained
+
+| change | gain by itself |
+|---|---|
+| [CIRCL](pair-keys.md#circl-and-why-there-are-still-five-agreements) | 30% of an agreement |
+| a row's cells go straight to bytes, and from there to Parquet's columns, with no CBOR and no reflection | with the next, a Parquet file of 240,000 homes took 1.1, 1.3 and 1.1 s of the nodes' processor, from 2.2, 2.1 and 2.1. Both formats kept their bytes |
+| rows are compressed a bundle at a time; an extract and its index are made at their full size | not timed apart. CSV took 1.8, 1.6 and 1.0 s, from 1.7, 1.3 and 1.4, which shows nothing |
+| a snapshot follows a burst of entries | a restarted node spent 5.1 µs a home on its shards, from 8.5. Those are single profiles, at 1.2 million homes and at 240,000 |
+| a sweep reads a lapsed account only when there is news of calm; a restored roster's index has its full size at once | they were 2.5 and 0.6 s of that node's 8.8. It was not profiled again. The first helps only where homes have fallen silent, as these do |
+
+**When to take a snapshot.** A full shard's enrolment and one storm came to less than the 8 MiB at which one was due, so a restart replayed both.
+
+| option | |
+|---|---|
+| a quarter of the limit | A full shard in calm reaches the present one about every two minutes, by arithmetic. It would write four times as much, all day. Not built |
+| one after each crowded spell | It misses an enrolment, and reports that come slowly. Not built |
+| **one when the log is 2 MiB longer than its present pace explains** | Chosen. A steady log gets no more than before. A small shard's storm is under that, and is still replayed. We did not time a second storm that meets these snapshots |
+
+### What did not help
+
+Faster JSON on the nodes, in µs a home, as the least of 21 tries:
+
+| | the standard library | Go's coming one, with the old rules | segmentio's |
+|---|---|---|---|
+| a request, parsed to check it and again to use it | 1.1 + 1.2 | 1.7 + 0.6 | 0.8 + 0.2 |
+| an order, which is read seven times | 0.43 | 0.17 | 0.11 |
+| writing a credential | 1.6 | 3.7 | 2.0 |
+
+**Wrong guess:** that JSON was most of an enrolment. The best column saves under 4 µs of about 100. A trial with the second seemed to halve the nodes' time, but code that it had not touched was twice as fast in that run too.
+
+### What is left
+
+- **Enrolling** has a flat profile. Of the nodes' 89 s for 1.2 million homes, the API took 25, the fleet group 13, and the shards 14. Pairing then took about 240.
+- **Settling** takes 4 to 7 µs a home, and the target for an exclusion allows 1.6. Reading the archive, sorting into bundles, placing and writing rows each take between a sixth and a third.
+  Only settling one shard would reach it. For that an exclusion must amend the last revision, and so leave out reports that have come since, which changes what the command means.
+- **A restart** cannot take under 1.1 s. Restoring the snapshots took 2.4 µs a home.

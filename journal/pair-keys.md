@@ -40,7 +40,7 @@ At 2.4 million homes, pairing takes [longer than enrolling](operators-jobs.md#th
 | µs a key | the standard library | the other | |
 |---|---|---|---|
 | eight ladders at once in AVX-512 IFMA, on a crowded Xeon | 111, 90, 109 | 20, 21, 22 | `experiments/ladder`. Not chosen: it is our own cryptography in assembly, and the EPYC on which we time large fleets lacks the instructions |
-| CIRCL, the median of 5,000 taken in turn | 56 | 44 | `variants/circl.patch`. Not chosen: its makers have deprecated the package |
+| CIRCL, the median of 5,000 taken in turn | 56 | 44 | Not chosen at first, since its makers have deprecated the package. [It was later](#circl-and-why-there-are-still-five-agreements) |
 
 The earlier finding that CIRCL gains nothing probably came of timing the two one after the other, on a busy machine.
 
@@ -74,3 +74,32 @@ But **on few cores enrolling is still slower than it was.** On four, 2.4 million
 | pair first on the two seats that vouch when nothing has failed | Most shards would be ready for a storm after two fifths of the work, but it ends no sooner. Not built |
 
 Only fewer agreements would lower the roofline, and that changes the homes' protocol.
+
+## CIRCL, and why there are still five agreements
+
+On four cores pairing took 205 s, where all of 7561ec7a's enrolment took 143. In a profile 95% of it was X25519, so only a cheaper agreement or fewer of them could help.
+
+These are medians of 3,000 calls taken in turn, in two runs on a crowded EPYC:
+
+| | µs a key | |
+|---|---|---|
+| the standard library | 46, 51 | Devices keep it |
+| **CIRCL** | 32, 34 | Chosen for nodes. A test compares the two, also on keys of low order and on those past the modulus |
+| curve25519-voi | 48, 54 | The version that we got is from 2023 |
+| the same, by way of Edwards points | 38, 39 | Converting takes about 11 of those |
+
+**Wrong guess:** that "deprecated" meant abandoned. The notice is against X25519 itself, in favour of post-quantum schemes, and holds as much for the standard library's. Homes' keys are of that kind already.
+
+We went through these ways to make fewer agreements, on paper. None was built.
+
+| option | agreements | why not |
+|---|---|---|
+| only the two seats that vouch pair | 2 | The first storm after a failover pays for a key with each report |
+| the other three pair when a home first checks in | 2, then 3 | It saves nothing for a home that is used. A benchmark whose homes never check in would show a gain, and a real fleet would pair while it shakes hands |
+| one seat in each zone pairs | 3 | A leader without keys must ask two others in every storm. Two lost nodes in different zones can leave one |
+| two seats agree, and each sends the others half of a key | 2 | If either is down during an enrolment, has just moved or lies, three more seats have no key, and storms go by signatures. Keeping the direct keys as a way out adds three tags to every report |
+| the home wraps the other three keys under those two | 2 | It keeps the way out, with no more tags, and is the one to try next. But it needs a new option, replicated state and a transfer between seats, and works only after a check-in |
+| two seats share one key | 3 | A thief of one can then forge the other's tags, until both have new keys |
+
+Most would cost something in a storm, a failover or a theft, to spare work that is done once in a home's life and that no command waits for.
+**Five times faster is out of reach with any of them.** It allows 48 µs a home for everything, and two agreements take over 50.
