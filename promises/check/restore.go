@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"os"
 	"os/exec"
@@ -118,8 +119,10 @@ func (u *upkeep) readRestored(ctx context.Context) error {
 				all.Add(1)
 				go func() {
 					defer all.Done()
-					for i := first; i < len(devices); i += readers {
-						read(node, s.reportsOf(devices[i].ID))
+					for _, d := range devices { // by id, since an enrolment that was under way at the backup may be in only some nodes' lists
+						if int(crc32.ChecksumIEEE([]byte(d.ID))%readers) == first {
+							read(node, s.reportsOf(d.ID))
+						}
 					}
 				}()
 			}
