@@ -4,7 +4,9 @@ import "time"
 
 const (
 	// longStorm is the longest storm in which all homes report at once. A queue keeps a node busier than any guess at its rate would.
-	longStorm = 6 * time.Second
+	longStorm = 9 * time.Second
+	// No storm ends before its spread does, so that goes by the fewest packets that a home can need. See journal/congestion.md.
+	leastPerHome = 4
 	// maxSpread bounds what a wrong measurement can cost. By then most homes have been due to renew in any case.
 	maxSpread = 12 * time.Second
 )
@@ -13,8 +15,8 @@ const (
 // at once they would fill its link for seconds. Calls between nodes would wait behind them, so that little was
 // committed before the homes resent, and filled it again. See journal/six-million.md.
 func (n Node) Spread() time.Duration {
-	length := n.length()
-	return min(max(3*(length-longStorm), 0), length, maxSpread)
+	length := n.lengthAt(leastPerHome)
+	return min(max(5*(length-longStorm), 0), length, maxSpread)
 }
 
 // spared returns how much of its time in the queue a report is sure to be spared by the spread. It

@@ -12,11 +12,12 @@ func TestOnlyALongStormIsSpread(t *testing.T) {
 		machine     Machine
 		least, most time.Duration
 	}{
-		"a pilot":                     {200, Machine{}, 0, 0},
-		"240,000 homes on five cores": {48_000, Machine{Packets: 200_000, Cores: 1}, 0, 0},
-		"a million on seven nodes":    {143_000, Machine{Packets: 200_000, Cores: 4}, 0, 0},
-		"six million on 15":           {400_000, Machine{Packets: 250_000, Cores: 8}, 10 * time.Second, maxSpread},
-		"a wild measurement":          {400_000, Machine{Packets: 1000, Cores: 8}, 0, maxSpread},
+		"a pilot":                      {200, Machine{}, 0, 0},
+		"240,000 homes on five cores":  {48_000, Machine{Packets: 200_000, Cores: 1}, 0, 0},
+		"a million on seven nodes":     {143_000, Machine{Packets: 200_000, Cores: 4}, 0, 0},
+		"that million on four of them": {250_000, Machine{Packets: 250_000, Cores: 4}, 0, 0},
+		"six million on 15":            {400_000, Machine{Packets: 250_000, Cores: 8}, 10 * time.Second, maxSpread},
+		"a wild measurement":           {400_000, Machine{Packets: 1000, Cores: 8}, 0, maxSpread},
 	} {
 		if got := (Node{Machine: c.machine, Homes: c.homes, Mean: c.homes}).Spread(); got < c.least || got > c.most {
 			t.Errorf("%s: the spread is %v, want %v to %v", name, got, c.least, c.most)

@@ -169,12 +169,15 @@ const (
 )
 
 // length returns how long a storm should keep the node busy.
-func (n Node) length() time.Duration {
+func (n Node) length() time.Duration { return n.lengthAt(packetsPerHome) }
+
+// lengthAt returns what calm foretells, or the time for so many packets a home at the rate that was carried, if that is longer.
+func (n Node) lengthAt(packets float64) time.Duration {
 	calm := Length(n.HomeCost(), n.Homes, n.Mean) + time.Duration(float64(workPerSeat)*n.Seats/n.cores())
 	if n.Carried == 0 {
 		return calm
 	}
-	return max(calm, time.Duration(packetsPerHome*n.Homes*float64(time.Second)/float64(n.Carried)))
+	return max(calm, time.Duration(packets*n.Homes*float64(time.Second)/float64(n.Carried)))
 }
 
 // RequestLife returns how long the node's homes may wait for one request's reply in a storm.
