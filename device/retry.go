@@ -36,7 +36,8 @@ const (
 	quickWait, maxScatter = 300 * time.Millisecond, time.Second
 
 	// maxResendDelay caps a wait, so that a device sends twice in the first 15 s after a long network cut has healed.
-	// A large fleet can fill its links even at that rate. So in a storm that is spread it may wait longer, if its lease has room for sparedWaits as long.
+	// A large fleet can fill its links even at that rate. So in a storm that is spread it may wait longer, if sparedWaits as long
+	// fit in its lease, and in the longest stay with one gateway. A stolen one can name any spread (promise 9).
 	maxResendDelay = 7 * time.Second
 	sparedWaits    = 5
 	// The back-off stops at maxBackoffFactor times the first wait, or at outageInterval if that is
@@ -218,7 +219,7 @@ func (d *Device) resendLimit(now unit.Instant, try int) time.Duration {
 	if d.exchange.rearming {
 		doublings, longest := try+1-steadyResends, maxResendDelay
 		if d.retry.spread > 0 { // the cluster has said that its links have nothing to spare
-			doublings, longest = doublings+1, max(longest, d.expires.Sub(now)/sparedWaits)
+			doublings, longest = doublings+1, max(longest, min(d.expires.Sub(now), 2*d.config.Envelope.Silence)/sparedWaits)
 		}
 		return min(first<<min(max(doublings, 0), 10), most, longest)
 	}

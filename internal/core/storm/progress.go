@@ -80,11 +80,11 @@ func (p *Progress) Left(n Node) time.Duration {
 // A shard that asks a home back within soonestRenewal has a reason. No renewal is put off for more than longestRest of a storm.
 const soonestRenewal, longestRest = 5 * time.Second, 15 * time.Second
 
-// AfterStorm returns when a home that is re-armed is to renew, given when its shard asked and what is left of the storm.
-// Renewals could otherwise take half of a long storm's links. It adds nothing past 20 s, which is the usual period.
-func AfterStorm(next, left time.Duration) time.Duration {
+// AfterStorm returns when a home that is re-armed is to renew, given when its shard asked and what is left of the storm and its lease.
+// Renewals could otherwise take half of a long storm's links. It adds nothing past a fifth of the lease, since a home is overdue at a third.
+func AfterStorm(next, left, lease time.Duration) time.Duration {
 	if left = min(left, longestRest); next < soonestRenewal || next >= left {
 		return next
 	}
-	return left + next/3
+	return max(next, min(left+next/3, lease/5))
 }

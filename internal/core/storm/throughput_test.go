@@ -45,8 +45,14 @@ func TestRenewalsWaitForALongStormUnlessTheShardIsInAHurry(t *testing.T) {
 	for _, c := range []struct{ next, left, want time.Duration }{
 		{6 * s, 0, 6 * s}, {18 * s, 10 * s, 18 * s}, {s, 10 * s, s}, {6 * s, 10 * s, 12 * s}, {12 * s, time.Hour, 19 * s},
 	} {
-		if got := AfterStorm(c.next, c.left); got != c.want {
+		if got := AfterStorm(c.next, c.left, 2*time.Minute); got != c.want {
 			t.Errorf("with %v left, %v becomes %v, want %v", c.left, c.next, got, c.want)
 		}
+	}
+}
+
+func TestNoStormMakesAHomeWithAShortLeaseOverdue(t *testing.T) {
+	if got := AfterStorm(5*time.Second, time.Minute, 30*time.Second); got != 6*time.Second {
+		t.Errorf("it is to renew after %v", got)
 	}
 }

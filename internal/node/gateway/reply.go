@@ -102,7 +102,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	}
 	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
 	if to.patient {
-		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft)
+		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft, time.Duration(to.leaseS)*time.Second)
 	}
 	reply.Spread = r.node.Spread()
 	reply.Newer = to.protocol < r.commonProtocol

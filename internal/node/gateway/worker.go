@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"hash/crc32"
+	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
@@ -32,7 +34,8 @@ type request struct {
 	renewing      bool // it holds a lease, and neither reports nor acknowledges
 	patient       bool // it acknowledges a plan that followed a report, and no other home waits for it
 	frozen        bool
-	visitor       bool // its device is known to be meant for another gateway
+	visitor       bool  // its device is known to be meant for another gateway
+	leaseS        uint8 // the seconds left of its lease, as far as they fit
 	protocol      checkin.Protocol
 	iv            seal.IV
 	key           seal.Key
@@ -226,6 +229,7 @@ func (w *worker) open(a *arrival) Outcome {
 	a.hasNonce = q.Nonce != 0
 	a.acknowledging = q.AckOnly
 	a.frozen = q.Frozen
+	a.leaseS = uint8(min(q.Left/time.Second, math.MaxUint8))
 	a.reporting = len(q.Reports) > 0
 	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
 	if uncached || a.renewing {
