@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// packetsPerArrival is what a home's packet is taken to cost the link: itself, its reply, and what nodes say of it, with room to spare.
-	packetsPerArrival = 4
+	// packetsPerArrival is what a home's packet is taken to cost the link: itself, its reply, and what nodes say of it, on a link of half the measured rate.
+	packetsPerArrival = 8
 	// maxSlack bounds what a crowd adds to the time in which a silent leader is replaced.
 	maxSlack = 4 * time.Second
 )

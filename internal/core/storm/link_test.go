@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyACrowdThatFillsTheLinkEarnsSlack(t *testing.T) {
-	for perSecond, want := range map[int]time.Duration{10_000: 0, 150_000: 2 * time.Second, 5_000_000: maxSlack} {
+	for perSecond, want := range map[int]time.Duration{10_000: 0, 75_000: 2 * time.Second, 5_000_000: maxSlack} {
 		now, free := unit.Instant(time.Hour), unit.Instant(0)
 		for range 100 {
 			now = now.Add(10 * time.Millisecond)
