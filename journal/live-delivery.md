@@ -23,6 +23,9 @@ Against the simulator's true delivery, with 2,000 homes in virtual time, as a pa
 | static | 62 and 58 homes | 3.9 and 3.8 s | −1.0% and −1.0% |
 | droop, at 49.6 Hz | 55 and 50 homes | 3.0 and 2.7 s | +1.7% and +2.5% |
 
+Droop's error was a bug, which we had taken for chance. The level came to 19.99997 and was cut to 19, so the sampled steps of level 20 counted in what was delivered, but not in what was due.
+Over 18 orders of goroutines, read twice, the error was −2.4 to +5.9%. With the level rounded it is −0.5 to +1.7%. We tried only this depth.
+
 With FCR-D in one region and static in the others, the console first said 64% of what was owed, for a healthy fleet. The event had begun at 49.9 Hz, and the static regions' samples began before their own trigger.
 A sample now counts only if it began after its region last started to owe.
 

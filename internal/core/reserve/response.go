@@ -2,6 +2,7 @@ package reserve
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"prearm/api"
@@ -41,7 +42,7 @@ func estimate(owing settlement.Owing, sold contract.Contract, readings []Reading
 			continue
 		}
 		// Under a line only some homes owe anything at this frequency, and chance decides how many of those are sampled.
-		level := min(plan.Level(part*float64(plan.Deepest)), plan.Deepest)
+		level := min(plan.Level(math.Round(part*float64(plan.Deepest))), plan.Deepest)
 		if sample.Floor[level] <= 0 {
 			level = plan.Deepest
 		}
