@@ -92,7 +92,7 @@ Three more ran at full size at 2cb7a38e, once each, with one core a node and ano
 | 16849 | five nodes at three sites, nine regions, static | 2.24, 2.49, 2.35 | 68 |
 | 82911 | six nodes, 30 regions, static, losses in bursts of 2 s | 2.65, 2.76, 2.77 | 56 |
 
-We did not find out why the first one's second storm was slow, or why its reports cost so much.
+The first one's slow storm has [a page of its own](leaders-load.md).
 
 ## The sum
 
