@@ -193,7 +193,7 @@ That last profile had its nodes on three cores, where they batch by themselves. 
 | homes | a node's cores | |
 |---|---|---|
 | 30,000 | 0.14 to 0.19 | four runs, on a very busy machine |
-| 1,000,000 | 0.39 | a quiet machine, in the first 38 s |
+| 1,000,000 | 0.39 | two runs of 38 and 80 s, on a machine of their own |
 
 So about two fifths go by groups and by time. At 30,000 homes, `perf` put 21% in the kernel's switching of threads, 3,000 times a second. By goroutine, Go's monitor thread had 15%, its scheduler 11%, the mesh's reads and writes 10%, the log and its syncs 9%,
 Raft 7%, applying 6% and proposing 6%. News, the observer's readings and assignments had 2 to 3% each. Vouchers cost nothing in calm, since no entry has reports.
@@ -205,7 +205,7 @@ Raft 7%, applying 6% and proposing 6%. News, the observer's readings and assignm
 | No empty appends to a follower that gets an entry at each beat. The next entry tells it of the commit, and serves as the roll call | By arithmetic, 5 appends a second for each follower, where there were 12 | kept |
 | No result is built for a follower's entry. An entry's roll and assignment, and a reading of the reserve, do not go through all regions where a few will do | 3% of the fixed part, by the profile | kept |
 | [Less for the collector to read](node-memory.md#the-peak-with-a-site-lost) | It is spent on collecting more often | kept |
-| those three together, at a million homes | 0.386 to 0.359 cores, in one run each | |
+| those three together, at a million homes | 0.386 to 0.359 cores in one pair of runs, and 0.391 to 0.389 in another, on a disturbed machine. **So the target of 0.3 is still missed, and a gain is not shown** | |
 | Raw system calls for the mesh's sockets | None: 0.159 against 0.158 | dropped |
 | A timer slack of 1 ms | 0.144 to 0.131, and 30% fewer switches | not kept: it needs the server to execute itself again, as [before](#what-was-taken-out-again) |
 
@@ -213,3 +213,5 @@ Raft 7%, applying 6% and proposing 6%. News, the observer's readings and assignm
 
 **What the first costs.** A shard's followers apply an entry up to 0.4 s after its commit, and not 0.1. No home waits for that. The fleet group's followers, and those of any record or barrier, are told at the next tick.
 A transfer of leadership had relied on the queued notice, which a test caught: it now sends its own.
+
+**Another wrong guess.** At 200,000 homes the prober's trains were 9% of the profile, and a new node sends one each second. So we hoped that calm would be cheaper after its first half minute. At a million it is level over 80 s.

@@ -115,6 +115,9 @@ The site died in the second storm, and came back 27 s later. The largest heap wa
 We first tried a room of 192 MB or 12%, without the third change. The peak fell from 2,262 MB to 1,739. The three storms took 5.0, 8.4 and 8.7 s, against 6.3, 7.6 and 8.2, and one home had not finished when the run ended, 17 s after the last release.
 That is one run each, and may be noise. But the target did not need so little room, so we gave some back.
 
+With all three changes, the peak fell from 2,246 MB at 232a20b9 to **1,888** at 76394aa3, and the largest heap was in a storm. The storms took 6.0, 10.4 and 11.1 s, against 6.6, 7.8 and 8.7, and five homes had not finished after 21 s.
+Other tenants took 123 core-seconds from that run, and 65 from the older commit's. But the storms with a site lost were slower in both pairs, so a cost is not ruled out. In virtual time, which has no processor, they take 9.6 to 10.1 s either way.
+
 | not done | why |
 |---|---|
 | keep 32 bytes of each key, and not 768 | Expanding one costs as much as sealing a message, in a storm |
