@@ -1,6 +1,6 @@
 # A million homes through seven dips, on separate machines
 
-**Today** a storm takes 6.6 to 8.2 s, and 11 to 14 with a site lost. [The last set](#with-slow-nodes-relieved) has those runs. The one before it was quicker.
+**Today** a storm takes 5.6 to 6.6 s, and 9.5 to 12.7 with a site lost. [Another page](congestion.md#the-question-for-separate-machines) has those runs.
 
 ## The question
 

@@ -31,7 +31,7 @@ Nodes measure their links among themselves, so they expected a storm of 2 s, and
 The homes' resends then filled each link, at 85,000 a second. Calls between nodes waited behind them, and for 4 s a node sent under 1,000 replies a second. Reported capacity fell to nothing at times, probably because shards did not answer.
 It cleared only as the homes backed off, which begins at their fifth resend.
 
-The cost for each peer is this network's. But any link that is slower for homes than between nodes would do the same, so the collapse is ours, and it is not mended.
+The cost for each peer is this network's. But any link that is slower for homes than between nodes would do the same, so the collapse is ours. It has [since been mended in part](congestion.md).
 We do not know whether 8a79618 would have collapsed on 500 machines too.
 
 **What to try next.** Homes could back off from their second resend, at some cost on a lossy network. And all three storms were alike: a node learns that it is slower than its peers, but not that all are slower than they measured.
