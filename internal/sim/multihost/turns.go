@@ -31,7 +31,7 @@ func (c *Collector) giveTurn(w http.ResponseWriter, r *http.Request) {
 	case c.enrolling <- struct{}{}:
 		defer func() { <-c.enrolling }()
 	case <-r.Context().Done():
-		return
+		panic(http.ErrAbortHandler) // a caller that is hanging up could still take any answer for a turn
 	}
 	if http.NewResponseController(w).Flush() == nil {
 		clock.Sleep(r.Context(), turnTimeout)
