@@ -199,7 +199,8 @@ A restore shows nothing while it checks the file's signature.
 
 [The benchmarks](../docs/benchmarks.md#an-operators-jobs) have the times, on four cores with the builds in turn. **Five times faster is still missed for all three.**
 A restart is 2.5 times faster than at 7561ec7a, and an exclusion 1.6 times. Parquet and settling are about level with it.
-**Enrolling is still slower, with its pairing.** On four busy cores 1.2 million homes took 34 + 73 s, in one run. In the round before, 7561ec7a took 143 s for twice as many.
+**Enrolling still takes 1.7 times as long, with its pairing,** where the round before had twice. That is at 1.2 million homes, since six runs of the full size did not fit in the time.
+With all four cores full, the nodes spent 43 to 48 µs on each key, and not the 33 of a single call.
 
 **The run matters as much as the build.** 7561ec7a restarted in 11 to 13 s here, and in 32 to 37 s in the round before. So this round's 4 s must not be set beside that round's 19 to 22.
 Here the homes reported on all 32 cores, which should make fewer and larger entries, and the builds did not run side by side.
