@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-[The last audit](#the-audit-of-010) was not run whole, and failed: C304, N302 and B302.
+[The last audit](#the-audit-at-b3caa983) was not run whole, and failed: C321.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
 
@@ -40,6 +40,19 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit at b3caa983
+
+It followed the fixes of C304, N302 and B302, with seed 3968200, and **did not pass**.
+
+| part | result |
+|---|---|
+| `trials`, at a0f3fbc3, whose nodes and devices are the same | all passed |
+| `schedules` | 1,498 of 1,500 passed: [C321](bugs/C321-two-new-schedules-break-contained.md) |
+| `deep` | stopped after nine minutes, for want of time. The first 26 packages had passed |
+| `race` | not run. CI runs the race detector, but with fixed orders |
+
+CI at that commit found a race in the simulator. A host that gave up waiting for its turn to enrol could take the empty answer for a turn: 2 times in 480 on a starved machine, and none once the answer was aborted.
 
 ## The audit of 0.1.0
 
