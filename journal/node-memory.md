@@ -118,6 +118,16 @@ That is one run each, and may be noise. But the target did not need so little ro
 With all three changes, the peak fell from 2,246 MB at 232a20b9 to **1,888** at 76394aa3, and the largest heap was in a storm. The storms took 6.0, 10.4 and 11.1 s, against 6.6, 7.8 and 8.7, and five homes had not finished after 21 s.
 Other tenants took 123 core-seconds from that run, and 65 from the older commit's. But the storms with a site lost were slower in both pairs, so a cost is not ruled out. In virtual time, which has no processor, they take 9.6 to 10.1 s either way.
 
+A third set had four dips, the last three with the site lost. Each row is one run, in order.
+
+| | p99 waits, s | peak, MB | a node's cores in the first 8 s | core-seconds taken by other tenants |
+|---|---|---|---|---|
+| 76394aa3 | 6.2, 8.5, 8.9, 8.5 | 1,937 | 0.42 | 86 |
+| 232a20b9 | 5.4, 8.6, 8.1, 8.1 | 2,292 | 0.38 | 11 |
+| 76394aa3, with the old room for garbage | 4.8, 7.9, 8.2, 8.1 | 1,946 | 0.34 | 9 |
+
+So the other changes did not slow a storm, and met the target by themselves, narrowly. With less room, storms with a site lost were slower in all three sets, though two of those runs were disturbed.
+
 | not done | why |
 |---|---|
 | keep 32 bytes of each key, and not 768 | Expanding one costs as much as sealing a message, in a storm |
