@@ -126,7 +126,7 @@ A third set had four dips, the last three with the site lost. Each row is one ru
 | 232a20b9 | 5.4, 8.6, 8.1, 8.1 | 2,292 | 0.38 | 11 |
 | 76394aa3, with the old room for garbage | 4.8, 7.9, 8.2, 8.1 | 1,946 | 0.34 | 9 |
 
-So the other changes did not slow a storm, and met the target by themselves, narrowly. With less room, storms with a site lost were slower in all three sets, though two of those runs were disturbed.
+So the other changes did not slow a storm, and met the target by themselves, narrowly. With less room, storms with a site lost were slower in all three sets, though two of those runs were disturbed. **The room is 384 MB or 30% again.**
 
 | not done | why |
 |---|---|

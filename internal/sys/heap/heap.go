@@ -14,8 +14,8 @@ import (
 // The room for garbage is leastRoom, or leastPercent of the live heap if that is more. Go's default, which is as much
 // again as the live heap, has a small node collect in the middle of a storm, and doubles a large one's memory.
 const (
-	leastRoom    = 256 << 20
-	leastPercent = 20
+	leastRoom    = 384 << 20
+	leastPercent = 30
 	// mostPercent keeps a node with few homes small.
 	mostPercent = 200
 )
