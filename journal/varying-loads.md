@@ -30,7 +30,40 @@ So no planner can serve both.
 |---|---|
 | Count a relay at the most that it has drawn | Not built. These heaters had never drawn more, so it changes nothing |
 | Count it at its rating | Not built. The region could arm only 0.88 × 105 = 92%, all the time |
-| An outgrown relay sheds by lot, with a chance of its plan over its draw | Tried in the simulated heater: 97, 100.5, 103, 105.5, 105.5 and 106.5% in six seeds. The mean is right, and the spread would shrink in a large fleet. But half of these miss, and a home that does nothing under a valid plan breaks promise 1. Dropped; it is the option to take if that promise is ever reworded |
+| An outgrown relay sheds by lot, with a chance of its plan over its draw | Tried in the simulated heater: 97, 100.5, 103, 105.5, 105.5 and 106.5% in six seeds. The mean is right, and the spread would shrink in a large fleet. But half of these miss, and a home that does nothing under a valid plan breaks promise 1. Dropped |
+| The same, with tickets that the shard deals | [Built](#dealt-lots): 97.5 to 105% in 24 runs of 24. It still breaks promise 1. It is the option to take if that promise is ever reworded |
+
+### Dealt lots
+
+The first lot missed because each relay drew alone, and 0.2 MW takes only about 90 heaters. But a shard can prepare the lot before the cut.
+In [`dealt-lots.patch`](../experiments/variants/dealt-lots.patch) each heater's plan carries one of 128 tickets, dealt so that the planned watts below any ticket are in proportion to it.
+A relay that has outgrown its plan sheds only if its ticket, as a part of 128, is under its plan over its draw. So the shard need not know how far draws will rise.
+We first meant to use the restore slot as the ticket, since that is spread evenly and is on the wire already. But a shard may choose between only two slots for a home.
+
+Each cell is 12 seeds of the marked test's scenario, under order 1 (`TestLots` in the patch). Heaters rise by 14%.
+
+| | all rise | half rise | within 97 to 105% | runs that break promise 5 | and promise 1 |
+|---|---|---|---|---|---|
+| every relay sheds: **kept** | 113.5 to 117% | 106 to 109.5% | 0 of 24 | 24 | 0 |
+| each draws its own ticket | 91.5 to 109% | 94.5 to 106.5% | 16 | 6 | 24 |
+| the shard deals them | 99.5 to 103.5% | 97.5 to 105.0% | 24 | 0 | 24 |
+
+Dealing helps less when half rise, because the shard cannot know which half. Two of those runs were just at the limit, so expect some other seeds to exceed it. Droop, cars and real agents were not tried.
+
+**It was not kept.** In each run 2 to 12 heaters did nothing under a valid plan, and the checker's `act` fails each of them. To pass, that check would have to be loosened.
+It also needs a new field in the plan, which released agents would not heed, and it lets a power meter that reads too high withhold a response.
+
+The marked test passes with the patch, since it looks only at the sum. So did the assertion of `TestCutOffLoadsWhoseDrawHasRisenGiveWhatWasReported`, which was meant to guard promise 1. That test now demands `act` too, and fails with the patch.
+
+### No rule in the home can be sure
+
+The two worlds above assume that every planned relay sheds. Dropping promise 1 improves the odds, but gives no guarantee either.
+
+Let each cut-off heater draw either what it did, *d*, or 1.14 *d*. Fix all plans, tickets and dice, and one moment of the dip. A home cannot hear the others, so what it gives then depends only on its own draw.
+A home that gives *d* at the low draw gives 1.14 *d* or nothing at the high one, which differs by at least 0.14 *d* either way. Such homes hold at least 97% of the contract, or the world with no rise is short.
+Now give each home the draw at which it gives more, and then the one at which it gives less. Those two worlds differ by at least 0.14 × 97%, which is over 13% of the contract. The band is 8% wide, so one of them misses.
+
+That covers lots, relays that take turns, and spare plans that depend on the draw. A guarantee needs something more: homes that can hear each other in a cut, or a limit on the part of a share that relays hold.
 
 ## Room under the ceiling
 

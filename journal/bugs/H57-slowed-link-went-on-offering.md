@@ -48,3 +48,22 @@ The first guess was that a small step would do. It shows a delay, but not a slow
 A heater's relay would open under load as often, for as long as it heats. Two of the agent's tests fail, both because equipment is commanded with no dip.
 A period that owners could bear, such as a day, gains little: at 300 events a year, a home that holds a large share is judged about as often already.
 What is left is one late response by each home that slows, and its record's `to_full_ms` shows that.
+
+## A second attempt: nudge first
+
+Exercise lost on its cost. So [`nudge.patch`](../../experiments/variants/nudge.patch) moves a battery by only 2% of its rating, on the same timer, and asks for the whole offer only if that comes late.
+A nudge alone never withdraws an offer, so a noisy meter should cost only an exercise. The model and the command are those above.
+
+| | the whole offer | a nudge first |
+|---|---|---|
+| the marked test, with its assertions unchanged | passes | passes |
+| a battery that has slowed stays on offer, at 20 phases | 10 to 194 s | 16 to 200 s |
+| a sound battery's 500 steps a day are each of | 5,000 W | 100 W |
+| unpaid discharge a day, with a lag of 80 ms and of 600 ms | 70 and 420 Wh | 1.4 and 8.4 Wh |
+| one whose power rises by only 2 kW a second | is found | **stays on offer**, and gives 1,700 W of 3,000 W |
+
+**It was not kept.** It costs a fiftieth as much, but passes the test only because the test's battery is late by a pure delay. Power that truly rises slowly goes unseen.
+A relay cannot be nudged, so heaters and cars gain nothing over exercise. `TestTheOfferIsWithdrawn/by_a_stuck_sensor` and `TestACarIsOfferedOnlyOnceItHasBeenSeenToStopInTime` fail with it.
+
+**No agent can end this bug.** Take any agent that offers a sound battery at the moment of some dip. Let a second battery be the same, but slow down after the last command before that dip has ended.
+Every reading is the same until the dip, so the agent offers it too, and it is late. Trials only shorten the time in which that can happen, and a trial vouches only for a step of its own size.
