@@ -49,11 +49,15 @@ func (c *Config) ProposalIsFresh(now unit.UTC) bool {
 	return c.Proposal != nil && now.Sub(c.Proposal.Since).Abs() < maxProposalAge
 }
 
+func (p *Proposal) due(now Now) contract.Contract {
+	other := Config{Schedule: p.Schedule}
+	now.Cluster = cmp.Or(now.Cluster, p.Since)
+	return other.due(now)
+}
+
 // proposed returns the contract that is due, cut down to what the proposal asks for, and [Rollout.Kept] under both.
 func (c *Config) proposed(now Now) (least contract.Contract, kept map[string]unit.Watts) {
-	other := Config{Schedule: c.Proposal.Schedule}
-	now.Cluster = cmp.Or(now.Cluster, c.Proposal.Since)
-	due := other.due(now)
+	due := c.Proposal.due(now)
 	return c.Rollout.withinBoth(due), c.Rollout.watts().Within(due).Shares
 }
 
@@ -70,6 +74,16 @@ func (c *Config) HeldAt(now Now) *Config {
 	due := &held.Rollout.Due
 	due.Shares, due.Product, due.Products = least.Shares, least.Product, least.Products
 	return &held
+}
+
+// ShownAt is [Config.HeldAt] as users see it. What is due is the lesser of the two contracts, even where
+// a region is ordered less until others have made room in its new product.
+func (c *Config) ShownAt(now Now) *Config {
+	shown := *c.HeldAt(now)
+	if c.Proposal != nil {
+		shown.Rollout.Due.Shares = c.Proposal.due(now).Within(c.At(now).Rollout.Due).Shares
+	}
+	return &shown
 }
 
 // revisionOnceRecorded numbers what is ordered when the proposal is recorded. If the shards already hold just that,

@@ -78,6 +78,21 @@ func TestARegionGainsAProductOnlyAsAnotherLetsGoOfIt(t *testing.T) {
 	}
 }
 
+func TestAProposedTurnShowsTheLesserContractAndNotItsOrder(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Change: &Amend{Schedule: *soldApart(contract.Static, 1000, contract.Droop, 800)}})
+	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	next := *soldApart(contract.Droop, 400, contract.Static, 900)
+	for _, try := range []string{"first", "second"} {
+		g.must(Command{Change: &Propose{Schedule: next}})
+		shown := g.Config.ShownAt(Now{Cluster: g.Time}).Rollout
+		if due := shown.Due.Shares; due["north"] != 400 || due["coast"] != 800 || shown.Ordered.Shares["north"] >= 400 {
+			t.Errorf("the %s proposal shows %v due and %v ordered, want 400 and 800 W due, and less ordered of the north", try, due, shown.Ordered.Shares)
+		}
+		g.must(Command{Change: &Retract{Schedule: next}})
+	}
+}
+
 // The north has 1,000 W of static and the coast 800 W of droop, and they swap. While any of the north's static is left,
 // the fleet may have 1,000 W of it.
 func TestASwapKeepsEachRegionsWattsAndEachProductWithinItsLargerCurve(t *testing.T) {
