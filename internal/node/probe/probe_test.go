@@ -55,7 +55,9 @@ func TestANodeThatStartsAmongDipsGoesByItsMedianPeer(t *testing.T) {
 	p.begin(0)
 	for _, ask := range p.out {
 		peer := &Prober{peers: []netip.AddrPort{ask.Addr}}
-		peer.note(rates[ask.Addr.Port()])
+		for range leastMeasured {
+			peer.note(rates[ask.Addr.Port()])
+		}
 		peer.receive(ask, 0)
 		p.receive(peer.out[0], 0)
 	}
@@ -74,6 +76,20 @@ func TestOneSlowTrainPacesNobody(t *testing.T) {
 	}
 	if got := p.Machine(); got != (storm.Machine{Packets: 6000}) {
 		t.Errorf("got %+v, want the best rate and no range yet", got)
+	}
+}
+
+// A new cluster has time for one train before its homes join, and enrolling them slows that one.
+func TestOneSlowTrainIsNotLent(t *testing.T) {
+	peers := make([]netip.AddrPort, 1)
+	lender, borrower := Prober{peers: peers}, Prober{peers: peers, theirs: map[netip.AddrPort]storm.PacketRate{}}
+	for _, train := range []struct{ rate, lent storm.PacketRate }{{1000, 0}, {6000, 0}, {5900, 6000}} {
+		lender.note(train.rate)
+		lender.ask(peers[0], 1, 0)
+		borrower.receive(lender.out[len(lender.out)-1], 0)
+		if got := borrower.Machine().Packets; got != train.lent {
+			t.Errorf("after %d trains its peer goes by %d, want %d", len(lender.measured), got, train.lent)
+		}
 	}
 }
 
