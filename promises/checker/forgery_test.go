@@ -154,10 +154,21 @@ func document[T any](f forger, name string, edit func(*T)) {
 func (f forger) contracts(first int64, firstDroop bool, ago, then int64, thenDroop bool) {
 	document(f, "run.json", func(r *runFile) {
 		c := change{At: r.Frequency[1].At - ago, Droop: thenDroop}
+		c.Taken = c.At
 		for i, region := range r.Regions {
 			c.Shares, r.Regions[i].Share = append(c.Shares, region.Share*then/100), region.Share*first/100
 		}
 		r.Droop, r.Changes = firstDroop, []change{c}
+	})
+}
+
+// confirmed adds a change whose lease, if counted from the request, would end a time before the run does. The old plans stay valid to the end.
+func (f forger) confirmed(early, took, percent int64, droop bool) {
+	f.contracts(100, false, 0, percent, droop)
+	f.run(func(r *runFile) {
+		c := &r.Changes[0]
+		c.At = r.Duration - early - r.Lease
+		c.Taken = c.At + took
 	})
 }
 
@@ -240,6 +251,17 @@ var forgeries = []forgery{
 	{"or pass their own contract, under the larger one's watts", "overshoot: the static plans in force", func(f forger) { f.contracts(95, false, 0, 200, true) }},
 	{"or stay valid after that lease, while responses run", "overshoot: the valid static plans", func(f forger) { f.contracts(100, false, 115*second, 200, true) }},
 	{"valid plans outlast a smaller contract's first lease", "overshoot: the valid plans", func(f forger) { f.contracts(100, false, 115*second, 90, false) }},
+	{"static plans last until a lease after the confirmation", "", func(f forger) { f.confirmed(500*ms, 550*ms, 200, true) }},
+	{"or 50 ms longer", "overshoot: the valid static plans", func(f forger) { f.confirmed(500*ms, 450*ms, 200, true) }},
+	{"as do those of a larger share", "overshoot: the valid plans", func(f forger) { f.confirmed(500*ms, 450*ms, 90, false) }},
+	{"a call that is confirmed at once gains nothing", "overshoot: the valid static plans", func(f forger) { f.confirmed(50*ms, 0, 200, true) }},
+	{"a slow one gains a second", "", func(f forger) { f.confirmed(950*ms, 5*second, 200, true) }},
+	{"and no more", "overshoot: the valid static plans", func(f forger) { f.confirmed(1050*ms, 5*second, 200, true) }},
+	{"a block gains nothing", "overshoot: the valid static plans", func(f forger) {
+		f.run(func(r *runFile) { r.Lease = 10 * second })
+		f.confirmed(50*ms, 0, 200, true)
+		f.run(func(r *runFile) { r.Changes[0].Taken = 0 })
+	}},
 	{"static plans are granted between two droop contracts", "overshoot: the plans in force", func(f forger) { f.contracts(200, true, 0, 300, true) }},
 }
 

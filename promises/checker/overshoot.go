@@ -54,6 +54,10 @@ func (w *world) curveOf(p part, t int64) (watts [levels]int64) {
 	return watts
 }
 
+// binds returns when a change's one lease is over. It begins when a block falls due, or when the operator's call is
+// confirmed, but a slow call gains no more than a second (journal/promise-check/two-rulings.md).
+func (w *world) binds(c change) int64 { return min(max(c.At, c.Taken), c.At+second) + w.Lease }
+
 // applying returns the contracts that plans in force at t may be under: the one that is due, those of the last lease,
 // and for responses, while loads may still be off, those of the lease before each dip.
 func (w *world) applying(t int64, responses bool) (contracts []change) {
@@ -64,7 +68,7 @@ func (w *world) applying(t int64, responses bool) (contracts []change) {
 		}
 	}
 	for _, c := range w.contracts {
-		if c.At < since-w.Lease {
+		if w.binds(c) < since {
 			contracts = nil
 		}
 		if c.At <= t {

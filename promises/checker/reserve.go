@@ -51,9 +51,6 @@ func (w *world) cutOff(region int, rating, from int64) {
 	}
 }
 
-// binds returns when a change's one lease is over. The operator's call has up to a second to reach the cluster.
-func (w *world) binds(c change) int64 { return min(max(c.At, c.Taken), c.At+second) + w.Lease }
-
 // reserveOf returns what a region could deliver, at the frequency where its product is first owed in full, and its share.
 // For a change's one lease it owes only the lesser share, and a line if either product is one.
 func (w *world) reserveOf(region int, t int64) (watts, share int64) {
