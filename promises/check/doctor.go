@@ -40,6 +40,12 @@ func replace(pattern, with string) func(*Call) {
 	}
 }
 
+func tenfold(field string) func(*Call) {
+	return func(c *Call) {
+		c.Answer = regexp.MustCompile(`"`+field+`":[1-9]\d*`).ReplaceAll(c.Answer, []byte("${0}0"))
+	}
+}
+
 func without(i func(list []json.RawMessage) int) func(*Call) {
 	return func(c *Call) {
 		if list := decode[[]json.RawMessage](c.Answer); len(list) > 0 && i(list) >= 0 {
@@ -80,6 +86,24 @@ func (f forger) showAfter(tag, state string) {
 		for _, read := range f.routes["GET devices/*"] {
 			if c.Tag == tag && c.End < read.Start && read.Start < c.End+second/10 && read.part(1) == c.part(1) {
 				replace(`"state":"\w+"`, `"state":"`+state+`"`)(f.copies[read])
+			}
+		}
+	}
+}
+
+// shortenAudit takes the last entry off the end of a log, after another read has shown it. Until then, a log without it may be true.
+func (f forger) shortenAudit() {
+	ends := map[*Call]int{}
+	for _, c := range f.confirmed("GET audit") {
+		if page := decode[[]auditEntry](c.Answer); len(page) > 0 && !fullPage(page) {
+			ends[c] = page[len(page)-1].Number
+		}
+	}
+	for _, c := range slices.Backward(f.confirmed("GET audit")) {
+		for other, number := range ends {
+			if other.End < c.Start && number == ends[c] {
+				without(func(page []json.RawMessage) int { return len(page) - 1 })(f.copies[c])
+				return
 			}
 		}
 	}
@@ -167,9 +191,10 @@ var forgeries = []forgery{
 		f.edit("GET tokens", replace(`^\[`, fmt.Sprintf(`[{"name":%q},`, f.confirmed("DELETE tokens/*")[0].part(1))))
 	}},
 	{44, "a read just after a revocation is old", func(f forger) { f.edit("GET devices/*", replace(`"state":"revoked"`, `"state":"new"`)) }},
-	{44, "the audit log is one entry behind", func(f forger) { f.edit("GET audit", without(func(l []json.RawMessage) int { return len(l) - 1 })) }},
+	{44, "the audit log is one entry behind", forger.shortenAudit},
 	{45, "refused blocks were booked", func(f forger) { f.refuse("PUT contract") }},
 	{47, "a change is audited under another name", func(f forger) { f.copies[f.confirmed("POST tokens")[0]].As = "another" }},
+	{47, "a resumption is audited under another name", func(f forger) { f.copies[f.confirmed("DELETE devices/*/suspension")[0]].As = "another" }},
 	{48, "an audit entry is rewritten everywhere", func(f forger) {
 		for _, c := range f.confirmed("GET audit") {
 			replace(`("number":3,"time":"[^"]+","actor":")`, "${1}x")(f.copies[c])
@@ -262,8 +287,11 @@ var forgeries = []forgery{
 	{118, "a file with a bad row is booked", func(f forger) {
 		f.answer(http.StatusOK, func(c *Call) bool { return c.Path == "contract/results" && c.Tag == noEffect })
 	}},
-	{123, "a month has more energy than its statements", func(f forger) { f.edit("GET months/*", replace(`"delivered_mj":([1-9]\d*)`, `"delivered_mj":${1}0`)) }},
-	{123, "more is payable than was held", func(f forger) { f.edit("GET months/*", replace(`"payable_wh":`, `"payable_wh":99`)) }},
+	{123, "a region's month has more energy than its hours", func(f forger) { f.edit("GET months/*", replace(`("regions":.*?"delivered_mj":[1-9]\d*)`, "${1}0")) }},
+	{123, "more is payable in a month than was held", func(f forger) { f.edit("GET months/*", replace(`("regions":.*?"payable_wh":)\w+`, "${1}99999999")) }},
+	{123, "the hours and their sums have more energy than the statements", func(f forger) { f.edit("GET months/*", tenfold("delivered_mj")) }},
+	{123, "more is payable than was held, in the hours and their sums", func(f forger) { f.edit("GET months/*", tenfold("payable_wh")) }},
+	{123, "a sum has a figure, though one of its hours has none", func(f forger) { f.edit("GET months/*", replace(`("hours":.*?"sold_wh":)\d+`, "${1}null")) }},
 	{121, "no report of the release's homes is saved", func(f forger) {
 		f.editHomes(func(h *home) {
 			if h.older {

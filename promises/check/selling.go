@@ -255,6 +255,37 @@ func (r *record) productOf(name string) string {
 	return ""
 }
 
+// An account is one region's hour or month. A figure that cannot be known is nil.
+type account struct {
+	Region    string `json:"region"`
+	Sold      *int64 `json:"sold_wh"`
+	Held      int64  `json:"held_wh"`
+	Delivered *int64 `json:"delivered_mj"`
+	Payable   *int64 `json:"payable_wh"`
+}
+
+func (a account) String() string {
+	text, _ := json.Marshal(a)
+	return string(text)
+}
+
+func sumOf(region string, hours []account) account {
+	add := func(a, b *int64) *int64 {
+		if a == nil || b == nil {
+			return nil
+		}
+		sum := *a + *b
+		return &sum
+	}
+	sum := account{region, new(int64), 0, new(int64), new(int64)}
+	for _, h := range hours {
+		if h.Region == region {
+			sum = account{region, add(sum.Sold, h.Sold), sum.Held + h.Held, add(sum.Delivered, h.Delivered), add(sum.Payable, h.Payable)}
+		}
+	}
+	return sum
+}
+
 // months compares each node's month with the revisions that it names. Promise 51 fails if those could not be read.
 func (j *judge) months() {
 	energy := map[revision]float64{}
@@ -265,12 +296,8 @@ func (j *judge) months() {
 	}
 	for _, c := range j.confirmed("GET months/*") {
 		month := decode[struct {
-			Events []struct{ Event, Revision int }
-			Hours  []struct {
-				Delivered *int64 `json:"delivered_mj"`
-				Held      int64  `json:"held_wh"`
-				Payable   int64  `json:"payable_wh"`
-			}
+			Events         []struct{ Event, Revision int }
+			Regions, Hours []account
 		}](c.Answer)
 		var settled, delivered float64
 		whole, empty, read := true, false, true
@@ -278,8 +305,12 @@ func (j *judge) months() {
 			joules, known := energy[revision{e.Event, e.Revision}]
 			settled, whole, read = settled+joules, whole && e.Revision > 0, read && known
 		}
+		for _, r := range month.Regions {
+			sum := sumOf(r.Region, month.Hours)
+			j.check(123, r.String() == sum.String(), "a region's month is not the sum of its hours", "%v, of %v, in %s", r, sum, j.name(c))
+		}
 		for _, h := range month.Hours {
-			if j.check(123, h.Payable <= h.Held, "more is payable than was held", "%d Wh of %d Wh in %s", h.Payable, h.Held, j.name(c)); h.Delivered == nil {
+			if j.check(123, h.Payable == nil || *h.Payable <= h.Held, "more is payable than was held", "%v in %s", h, j.name(c)); h.Delivered == nil {
 				empty = true
 			} else {
 				delivered += float64(*h.Delivered) / 1000
