@@ -28,10 +28,10 @@ The new rule does pass up to a second that the old one failed. Seven forgeries p
 
 ## Line 14: the system was wrong
 
-The east had sold 800 kW of static, and 400 kW of droop was proposed. The API's document says that `share_w` is then the lesser of the two. Ten answers gave 400 kW.
+The east had sold 800 kW of static, and 400 kW of droop was proposed. The API's document says that `share_w` is then the lesser of the two. Eleven answers gave 400 kW.
 One gave 0, with 1.8 MW for the fleet, and a warning about "a proposed contract, of 1.800 MW". The contracts were of 2.6 and 2.2 MW.
 
-We had guessed that the lesser of two products is nothing. Those ten answers refute that. The audit log shows that the first proposal had just been given up, and the same one made again.
+We had guessed that the lesser of two products is nothing. Those eleven answers refute that. The audit log shows that the first proposal had just been given up, and the same one made again.
 By reading, the region was then turning back to static, and so could be *ordered* no droop yet. That order was shown as the contract.
 
 The fallbacks themselves, at 76.8 kW, were under a fifth of either share. But the answer said otherwise, and an operator has only the answer. So the rule stays.

@@ -166,6 +166,10 @@ var ownForgeries = map[string][]forgery{
 	},
 	"rescue": rescueForgeries,
 	"products": {
+		{140, "two regions' shares are in no contract, though their sum is", func(f forger) {
+			f.edit("GET capacity", replace(`("name":"north".*?"share_w":)800000(.*?"share_w":)1000000`, "${1}900000${2}900000"))
+		}},
+		{140, "the fleet's share is not its regions'", func(f forger) { f.edit("GET capacity", replace(`"share_w":`, `"share_w":1`)) }},
 		{133, "static plans are counted for another product", func(f forger) {
 			f.editAll("GET capacity", func(c *Call) { c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"static"`), []byte(`"nordic-ffr"`)) })
 		}},

@@ -169,6 +169,16 @@ func (j *judge) soldWhileDown(name string, c *Call) int64 {
 	return 0
 }
 
+// contracted reports whether one of the trial's contracts gives a region that share. The operators' own regions have none.
+func (j *judge) contracted(name string, share int64, c *Call) bool {
+	i := slices.IndexFunc(j.run.Regions, func(o runRegion) bool { return o.Name == name })
+	if i < 0 {
+		return share == 0
+	}
+	return share == j.run.Regions[i].Share || share == 0 && j.soldWhileDown(name, c) > 0 ||
+		slices.ContainsFunc(j.run.Changes, func(change runChange) bool { return share == change.Shares[i] })
+}
+
 type result struct {
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to"`
