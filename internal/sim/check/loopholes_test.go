@@ -128,7 +128,43 @@ func keptWaiting(s *story, homes int) {
 	}
 }
 
+// armedTogether has a liar's neighbours, whose leases ended at 45 s, all acknowledge new plans at 50.2 s. A loss of power
+// excuses the region until then. They get their replies at the given time.
+func armedTogether(s *story, liar *home, answered float64) {
+	lie(s, liar)
+	s.run.Faults = []history.Fault{{Do: "reboot_devices", From: at(-69.85), Until: at(-69)}}
+	for _, h := range s.homes[1:] {
+		short := granting(3, 20, kilowatt, 25.74)
+		short.Saved, short.Recorded = 1, 10
+		h.facts["fresh grant"] = got(19.45, short)
+		h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(50, 5, 20), got(50.1, granting(5, 30, kilowatt, 120)), holds(50.101, 30, kilowatt)
+		h.facts["acks"], h.facts["answered"] = sent(50.2, 6, 30), got(answered, checkin.Reply{Number: 6, Recorded: 30})
+	}
+	for _, call := range s.calls[45:51] {
+		call.Regions[0].Armed = 0
+	}
+}
+
 var excuses = []doctoring{
+	{"acknowledgements that are on their way need not be reported", "", "", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		s.answer(50.3, 50.5, 0)
+	}},
+	{"but must be once they are answered", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		s.answer(50.41, 50.5, 90_000)
+	}},
+	{"or after 1.5 s with no answer", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 55)
+		s.answer(51.71, 51.8, 90_000)
+	}},
+	{"a renewal that is on its way excuses nothing", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		for _, h := range s.homes[1:] {
+			h.rearm(kilowatt)
+		}
+		s.answer(50.3, 50.5, 90_000)
+	}},
 	{"a fault that slowed nothing hides no liar", "contained", "90000 W were reported", func(s *story, _ *home) { sagsInAFault(s, "kill", 40.5) }},
 	{"nor do two homes' lost packets", "contained", "90000 W were reported", func(s *story, _ *home) {
 		sagsInAFault(s, "isolate", 40.5)
