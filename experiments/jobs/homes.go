@@ -65,18 +65,18 @@ func readHomes(count int) []home {
 }
 
 // report has every home send its own form of each report. It takes their traffic keys from a node's folder, to spare the handshakes.
-func report(reports []checkin.Report) error {
+func report(homes []home, reports []checkin.Report) error {
 	secrets := must(node.ReadSecrets(vfs.Default, "c/n0/data"))
 	var all errgroup.Group
 	all.SetLimit(24)
-	for some := range slices.Chunk(readHomes(*homes), 1000) {
+	for some := range slices.Chunk(homes, 1000) {
 		all.Go(func() error {
 			conn := must(udp.Listen("127.0.0.1:0"))
 			defer conn.Close()
 			// The first request has no reports, and only learns each home's era.
-			for from := -checkin.MaxReports; from < *dips; from += checkin.MaxReports {
+			for from := -checkin.MaxReports; from < len(reports); from += checkin.MaxReports {
 				q := checkin.Request{Number: checkin.NewNumber(0, uint32(from+checkin.MaxReports+1)), AckOnly: true}
-				for dip := max(from, 0); dip < min(from+checkin.MaxReports, *dips); dip++ {
+				for dip := max(from, 0); dip < min(from+checkin.MaxReports, len(reports)); dip++ {
 					q.Reports = append(q.Reports, reports[dip])
 					q.Reports[dip-from].Number = checkin.ReportNumber(dip + 1)
 				}
@@ -107,7 +107,7 @@ func (h *home) request(q checkin.Request) []byte {
 	if len(q.Reports) == 0 {
 		return q.Append(nil)
 	}
-	return own.Sign(h.ID, q.Append(nil))
+	return own.Sign(h.ID, h.tag(q.Append(nil)))
 }
 
 // exchange returns once every home has been told that its reports are saved.

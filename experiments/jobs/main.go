@@ -3,6 +3,7 @@
 //
 //	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 7
 //	go run ./experiments/jobs -prearm ./prearm -homes 240000 -regions 5 -dips 450 -stages month,pay,forget-earnings,pay
+//	go run ./experiments/jobs -prearm ./prearm -homes 1200000 -regions 24 -cores 0-3 -stages storm,rest -storm-after 25s
 //
 // Each line has a job's seconds, and the processor seconds of the nodes and of the command.
 package main
@@ -33,6 +34,8 @@ var (
 	hurry    = flag.Bool("hurry", false, "use all cores until the homes have reported")
 	kept     = flag.String("keep", "", "the `DIR` to keep the cluster in; if it has one already, the stages go on with that")
 	profiles = flag.String("profiles", "", "the `DIR` for each node's processor profile of each stage")
+
+	stormAfter = flag.Duration("storm-after", 0, "how long the stage storm waits before it begins")
 )
 
 func must[T any](v T, err error) T {
@@ -68,14 +71,17 @@ func main() {
 		c, *stages = found(), "enrol,"+*stages
 	}
 	defer c.stop()
+	if strings.Contains(*stages, "storm") {
+		c.pairHomes()
+	}
 	if *hurry {
 		confine(allCores, c.nodes[:]...)
 	}
 	all := map[string]func(){
-		"enrol":  func() { c.job("enrol", "device enroll devices.csv --out credentials") },
-		"rest":   func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
-		"list":   func() { c.job("list devices", "device list") },
-		"roster": c.roster, "statements": c.statements, "revoke": c.revoke,
+		"enrol": func() { c.job("enrol", "device enroll devices.csv --out credentials") },
+		"rest":  func() { c.timed("until the nodes rest", c.rest) }, // so that no other job is charged for the pair keys
+		"list":  func() { c.job("list devices", "device list") },
+		"storm": c.storm, "roster": c.roster, "statements": c.statements, "revoke": c.revoke,
 		"backup": c.backup, "increment": c.increment, "restart": c.restart, "refill": c.refill, "restore": c.restore,
 		"month": c.month, "pay": c.pay, "forget-earnings": c.forgetEarnings,
 	}
@@ -118,7 +124,7 @@ func (c *cluster) dip() {
 	for i := range reports {
 		reports[i] = checkin.Report{Crossing: unit.FromTime(first.Add(time.Duration(i) * dipsApart)), Duration: 6 * time.Second}
 	}
-	c.timed("(the homes report)", func() error { return report(reports) })
+	c.timed("(the homes report)", func() error { return report(readHomes(*homes), reports) })
 	confine(*cores, c.nodes[:]...)
 	time.Sleep(time.Until(first.Add(time.Duration(*dips)*dipsApart - 4*time.Second)))
 	check(c.run("meter import trace.csv --start " + first.Add(-10*time.Second).UTC().Format(time.RFC3339)))

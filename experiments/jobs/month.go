@@ -44,7 +44,7 @@ func (c *cluster) month() {
 	check(os.WriteFile("trace.csv", trace, 0o600))
 	check(c.run("clock trust wall --authority c/operator/authority.json"))
 	check(c.run("meter import trace.csv --start " + first.Format(time.RFC3339)))
-	c.timed("(the homes report)", func() error { return report(reports) })
+	c.timed("(the homes report)", func() error { return report(readHomes(*homes), reports) })
 	c.timed("settle the month", func() error {
 		var settling errgroup.Group
 		settling.SetLimit(nodes)
