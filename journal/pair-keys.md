@@ -103,3 +103,40 @@ We went through these ways to make fewer agreements, on paper. None was built.
 
 Most would cost something in a storm, a failover or a theft, to spare work that is done once in a home's life and that no command waits for.
 **Five times faster is out of reach with any of them.** It allows 48 µs a home for everything, and two agreements take over 50.
+
+## The roofline, and the order of pairing
+
+We looked once more for a way to enrol and pair as fast as 7561ec7a enrols, with no cryptography of our own, no weaker proof and no change to the homes' protocol. **We found none.**
+
+These are the five nodes' profiles of one enrolment of 150,000 homes, at f2164a04, on four cores of a crowded EPYC:
+
+| | processor seconds | µs for each of 750,000 keys |
+|---|---|---|
+| the ladder's steps, in CIRCL's assembly | 24.2 | 32.2 |
+| the rest of X25519, nearly all of it the inversion | 3.2 | 4.3 |
+| our own part: the hash, the lock and the table | 0.4 | 0.5 |
+
+That is 37 µs a key, where one call by itself had taken 32 to 34. So there is no room in it for much repeated work, and tuning our code could gain about 1%.
+At 33 µs, the 6 million keys of 1.2 million homes fill four cores for 50 s. Enrolling takes 36 s and 7561ec7a took 59, so **to draw level a key must take about 15 µs.**
+
+| option | at best | why not |
+|---|---|---|
+| one inversion for many keys | 11% less | CIRCL exports its field arithmetic, but not its ladder's result before the inversion. We would have to write the ladder |
+| a newer CIRCL | | We have the newest, 1.7.0 |
+| another library | not timed | The ones with AVX-512 IFMA that we found are in C (wolfSSL, Firedancer) or Rust. Releases are built without cgo |
+| [fewer agreements](#circl-and-why-there-are-still-five-agreements) | 60% less | Each way changes the protocol, or costs something in a failover or a theft |
+
+### Pairing first where a node would vouch
+
+The work cannot shrink, but the time in which a storm is slower might. A storm needs the keys of two seats in five: the leader, and the seat that it asks first.
+Nodes go through their shards by number, so the last shard has no keys until nearly all the work is done.
+With `experiments/variants/on-duty.patch` a node takes first the shards in which it has one of those two duties. No key or message changes.
+
+By arithmetic, all shards are then ready after two fifths of the work. With five nodes in three zones it is three fifths, since two leaders ask the same node first.
+It could also do harm. A leader that has its keys waits only 150 ms for a seat that lacks them, and then asks the others, which derive them too.
+
+`experiments/jobs` has a stage `storm` to time this, in which every home sends one tagged report. Its homes hold no plans and see no dip, so it is not a whole storm.
+Five seconds after 160,000 homes were enrolled, it took 19.5 s without the patch and 17.7 s with it. That is one run of each on four crowded cores, and shows nothing.
+**The patch is not in the product,** since no gain had been shown.
+
+**Wrong guess:** that the 45 µs of a key in a node, against 33 for a single call, might be waste of our own.
