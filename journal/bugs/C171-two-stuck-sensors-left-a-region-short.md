@@ -23,3 +23,5 @@
   Once they pass 8% of the contract and one rating for each region, some region misses the demand under any system. The test's case is under that bound, so this does not prove it hopeless: there a fix must take its room from a sound region, as the attempt did.
 
 **Another attempt.** [A message that ends a response](../ending-responses.md) makes the region whole in the end, but weakens promise 9. It is kept as the variant `yield`.
+
+**A milder case.** Smaller false responses miss the demand too, while a large load is being replaced: [C340](C340-a-car-left-beside-false-responses.md).
