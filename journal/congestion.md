@@ -99,10 +99,27 @@ These are all the runs, in order, but one of 2b98474d that we stopped as it bega
 - **The slowest home is slower,** and misses 30 s. That is probably the price of the back-off.
 - While the site was down there were only the 47 elections that its groups needed, in every run. But so it was for 2b98474d, so these runs do not prove the cure.
 
+## The slowest home
+
+Any spread, however slight, lifts the cap on a home's wait from 7 s to 15. A home that was told 6 s then sends at 0, 6, 12 and 24 s, where it would have sent the fourth at 18. With a site lost, `busy` is just long enough to be spread.
+The variant `gradual-cap` lets a wait pass 7 s by only two thirds of the spread.
+
+We played three storms of `busy` with a site lost in virtual time, with 5,012 homes, links of 925 packets a second and a surcharge of 20%.
+
+| order | slowest home, s | with the variant | worst p99, s | with the variant |
+|---|---|---|---|---|
+| 1 | 27.6 | 22.6 | 13.4 | 13.4 |
+| 2 | 28.1 | 22.0 | 14.1 | 14.3 |
+| 3 | 18.9 | 18.9 | 13.3 | 13.3 |
+| 4 | 27.5 | 21.9 | 12.8 | 12.8 |
+
+So the cap costs the slowest home 5 to 6 s, which is about what it lost on machines. The variant changes *thousand*, *large* and *half* by 0.3 s at most.
+It is not adopted yet: no fault schedule has been played with it, and it has not run on machines.
+
 ## What remains
 
 - The first storm after ten quiet minutes is paced by the trains alone.
 - A group that loses its leader stays without one while a voter that it needs is over 1 s away. In one run of *half*, before the last change to slack, that lasted 26 s.
 - `large` and `thousand` were not played again on machines.
 - On one machine, a later commit took 3.7 to 4.4 s for a quarter of `busy`, against 3.1 to 3.2 before, though its hosts had fewer cores. One `storm-kill` of three took 2.1 s, not 0.9.
-  Neither is traced, and these changes may be the cause: a first resend can be 0.7 s later, and peers that are late for want of a processor look like a full link.
+  The second is [traced](killed-gateway.md). These changes may be the cause of the first: a first resend can be 0.7 s later, and peers that are late for want of a processor look like a full link.
