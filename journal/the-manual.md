@@ -140,3 +140,35 @@ Rules 13 to 18 of the protocol, the checker's page and the API's were recast as 
 | `promises.md` | 1,150 | 1,240 |
 
 The ten promises keep their exact words.
+
+## The third trial
+
+A model that had read only the README and the manual tried f2164a04, on two cores of a machine whose load was 20 to 54. Its findings are model-labelled, and each time is from one run.
+Processes and folders stood in for `ssh` and `systemctl`.
+
+| | result |
+|---|---|
+| The demo, with an empty build cache | Worked, in 3 min 11 s. About 2 min 37 s of that was the build |
+| `go test ./...`, straight after | Passed in **10 min 44 s**, with 20 min 12 s of CPU. The target is 10 minutes. `apiserver` took 199 s, and `virtual` 133 |
+| Both tutorials, and selling both directions | Worked as written |
+| The main commands of the other guides for a cluster, on five nodes with 1,200 simulated homes | Worked, but for the findings below |
+| 202 rewritten copies of a list of devices, an auction's results, a recording and a cluster file | 125 gave the expected result, among them those with a byte order mark, CRLF or semicolons. The other 77 were refused, nearly all with the line and the cause. None was flagged as misread |
+
+Not run: the console in a browser, sign-in, Prometheus, packages, the guide to connecting a home, a real upgrade, a split, zones, `--accept-loss`, declaring a sale, and a prequalification's tests. The thefts had no thief.
+
+| found | done |
+|---|---|
+| `contract set --overwrite`, with a file saved by `contract show`, left a region on the product that it had been given since. The file has no `products` while there are none, and what a file leaves out stays. So the guide to a stolen token did not undo that | The guide says so. **The command is not mended** |
+| A statement with 1,200 of its 1,202 records `unplaced`, and a pay factor of 0, closed with no objection. `countMissing` does not count that status. The reader had imported a recording ahead of its dip, and then widened the envelope. Which of those unplaced them was not traced. Reopened after a restore and another import, it placed them all | The guide says to look. **The rule is not mended** |
+| The loops in the guides to a restore and a disaster repeat a command that cannot succeed, if a token or a file has another name. The second never said what `audit-since-restore.jsonl` is | The guides say so |
+| A cluster that is minutes old lists a day of zeros for `availability`. `sim host` prints only "booted". `drain` says "1 seats" | Left |
+
+### The third reader's accounts
+
+These rest on the architecture page. The reader did not open the code that they describe.
+
+**A check-in.** A home tells any node what it can give, which plan it holds, and what it did in dips that are not yet saved. That node batches the request for the leader of the home's shard. Two nodes vouch for any reports. Once three disks have the entry, every replica works out the same next plan, and the home is answered. The plan counts towards the upper limit at once, and towards the reported reserve only when the home names its version.
+
+**A split.** No home moves. A region whose newest shard is full gets an empty one, which joins once all five replicas run, and takes the later homes. The region's megawatts follow in steps of 2%, each given up before it is taken.
+
+**A settlement.** The operator's meter, and not the homes, says when an event was. Each shard matches its saved reports to it, up to a fixed place in its log, and caps each by the home's rating. One node adds and scores the totals. Only those and the places are stored, so the records can be made again. Settling again gives a new revision if anything changed, until the statement is closed.
