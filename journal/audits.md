@@ -41,6 +41,17 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
 
+## The audit at f2164a04
+
+Only `deep` and `race` were run, on cores that other work shared. Both **failed**.
+
+| part | result |
+|---|---|
+| `deep` | Eight cases failed. Forgetful schedule 142, growth 36, product 8200093 and slow 134; a swap amid close dips; a survivor with a full link; and two cases of an ailing node. |
+| `race`, at 5b9443ae | No data race. The guides' real nodes starved beside the other packages, so they have been given a turn of their own. |
+
+`deep` took some 1,400 minutes of processor. A run with free goroutines kept no history, so a failure could be traced only if some fixed order brought it back.
+
 ## The audit at b3caa983
 
 It followed the fixes of C304, N302 and B302, with seed 3968200, and **did not pass**.
