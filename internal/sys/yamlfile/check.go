@@ -130,6 +130,8 @@ func misread(n ast.ScalarNode, t reflect.Type) (remedy string) {
 		return "this would be read as a number: put it in quotes"
 	case t.Kind() == reflect.String && n.Type() == ast.BoolType && fmt.Sprint(n.GetValue()) != written:
 		return "this would be read as true or false: put it in quotes"
+	case t.Kind() == reflect.String && n.Type() == ast.NullType:
+		return "this has no value: give one, in quotes if it starts with a sign such as #, or leave the key out"
 	case (whole || zero.CanFloat() || isTime || t.Kind() == reflect.Bool) && n.Type() == ast.NullType:
 		return "this has no value: give one, or leave the key out"
 	case isTime:
@@ -138,6 +140,10 @@ func misread(n ast.ScalarNode, t reflect.Type) (remedy string) {
 		}
 	case (whole || zero.CanFloat()) && commaInNumber.MatchString(written):
 		return commaRemedy
+	case t == reflect.TypeFor[time.Duration]() && n.Type() == ast.StringType:
+		if _, err := time.ParseDuration(written); err != nil {
+			return fmt.Sprintf("%q is not a duration: give a unit, as in 1.5s or 20m", written)
+		}
 	case whole && thousandsPoint.MatchString(written):
 		return "this point would be read as a decimal point: write a whole number with none, as in 96000"
 	case (whole || zero.CanFloat()) && leadingZero.MatchString(written):
