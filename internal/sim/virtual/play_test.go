@@ -68,6 +68,8 @@ func playInZones(t *testing.T, s *scenario.Scenario, zoneOf func(node int) strin
 		must(t, err)
 		defer file.Close()
 		record, logs = history.Dir(filepath.Join(dir, "history")), file
+	} else {
+		keepIfFailed(t, s, record)
 	}
 	var mishaps error
 	synctest.Test(t, func(t *testing.T) {

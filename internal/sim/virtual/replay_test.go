@@ -16,6 +16,7 @@ import (
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 // failedFolder has every schedule that has ever failed, as TEST/SEED.yaml. They are
@@ -90,19 +91,47 @@ func explainReplay(t *testing.T) {
 	})
 }
 
+// keepIfFailed has a test that fails leave its scenario and history in a new folder, since a run whose goroutines
+// ran freely may never repeat. The folder is in PREARM_FAILURES, or else among the temporary files.
+func keepIfFailed(t *testing.T, s *scenario.Scenario, record history.Folder) {
+	unplayed := *s // a brief run shortens its scenario
+	t.Cleanup(func() {
+		if !t.Failed() || known.FailureExpected() {
+			return
+		}
+		dir, err := os.MkdirTemp(os.Getenv("PREARM_FAILURES"), strings.ReplaceAll(t.Name(), "/", "-")+"-")
+		must(t, err)
+		eachFile(t, record, func(name string, from io.Reader) {
+			to, err := history.Dir(filepath.Join(dir, "history")).Create(name)
+			must(t, err)
+			_, err = io.Copy(to, from)
+			must(t, err, to.Close())
+		})
+		t.Logf("the history is kept: prearm sim check %s", dir)
+		must(t, unplayed.Save(filepath.Join(dir, "scenario.yaml")))
+	})
+}
+
+func eachFile(t *testing.T, record history.Folder, read func(name string, file io.Reader)) {
+	names, err := record.Match("*")
+	must(t, err)
+	for _, name := range names {
+		file, err := record.Open(name)
+		must(t, err)
+		read(name, file)
+		must(t, file.Close())
+	}
+}
+
 // logHash gives, under scripts/replay, a hash by which two runs can be compared.
 func logHash(t *testing.T, record history.Folder) {
 	if os.Getenv("PREARM_ORDER") == "" {
 		return
 	}
-	names, err := record.Match("*")
-	must(t, err)
 	hash := sha256.New()
-	for _, name := range names {
-		file, err := record.Open(name)
+	eachFile(t, record, func(_ string, file io.Reader) {
+		_, err := io.Copy(hash, file)
 		must(t, err)
-		_, err = io.Copy(hash, file)
-		must(t, err, file.Close())
-	}
+	})
 	t.Logf("the hash of the history is %x", hash.Sum(nil)[:8])
 }

@@ -14,6 +14,15 @@ import (
 // playing names the test that this process is to play in earnest.
 const playing = "PREARM_KNOWN"
 
+// expecting is set in a process whose tests are meant to fail.
+const expecting = "PREARM_FAILURE_EXPECTED"
+
+// ExpectFailure tells the tests that cmd runs that they are meant to fail.
+func ExpectFailure(cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), expecting+"=1") }
+
+// FailureExpected reports whether this process's tests are meant to fail, and so need leave no evidence.
+func FailureExpected() bool { return os.Getenv(expecting) != "" }
+
 // Bug marks t as showing the bug with that name in docs/known-issues.md. It comes first in the test:
 //
 //	if known.Bug(t, "N7", "still counts as a copy") {
@@ -45,6 +54,7 @@ func alone(t *testing.T) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"),
 		"-test.timeout="+flag.Lookup("test.timeout").Value.String())
 	cmd.Env = append(os.Environ(), playing+"="+t.Name())
+	ExpectFailure(cmd)
 	return cmd
 }
 

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+
+	"prearm/internal/sys/known"
 )
 
 // An Edit replaces some code in one declaration. It still fits after the
@@ -42,6 +44,7 @@ func Plant(t *testing.T, edits ...Edit) Overlay {
 // overlay's bugs in place. It returns their output, and an error if any failed.
 func (o Overlay) RunTests(t *testing.T, pattern string) (string, error) {
 	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", string(o), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
+	known.ExpectFailure(command)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
