@@ -53,6 +53,7 @@ The wait grows twice as fast as the delay, as the scatter predicts. First trains
 
 Slow links keep [their gains](congestion.md) in virtual time: *thousand* takes 9.2 and 6.3 s, *large* 43, 41 and 41, and *half* 25, 24 and 28.
 Under order 2 *large* never ends, with or without the change. In the run that we read, only 1,000 of its 6,000 homes had been enrolled when it began. That is not traced.
+`scripts/replay TestALongStormEndsThoughItsLinksAreFewerAndSlower 2` showed it.
 
 The price is that a new cluster with fewer than three trains goes by the usual rate, so on slow links its first homes would resend too soon. `storm-field` and `busy` were not timed with the change.
 

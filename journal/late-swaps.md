@@ -67,3 +67,8 @@ It now allows 2 s for an election, and only if the majority is then lost.
 - **Earlier contracts' watts for a fleet of one product.** `TestAProductComesBackWhileItsResponsesRun` broke promise 5, at 106.5%. There the least earlier total is all that guards a product's own curve.
 - **Filling the ceiling whenever a swap was late.** A region that lacked a few kilowatts planned for 104.5% of its share, which is over the buyer's tolerance.
 - **Earlier restore slots before a block,** and **larger lines for batteries that are off.** Not built. The first steepens the ramp, and suits only one spacing of dips. Few batteries could treble their shares.
+
+## A second dip in a change of product
+
+Earlier, at about 8ff9586c, a second dip came while a region was changing its product. Its valid plans fell to about 60% of the share, while its homes were still delivering.
+We have no seed for that run, and have not traced it. It stays in the known issues.
