@@ -197,7 +197,7 @@ A restore shows nothing while it checks the file's signature.
 
 ## The fourth round
 
-[The benchmarks](../docs/benchmarks.md#an-operators-jobs) have the times, on four cores with the builds in turn. **Five times faster is still missed for all three.**
+[The benchmarks' runs](benchmark-runs.md#an-operators-jobs) have the times, on four cores with the builds in turn. **Five times faster is still missed for all three.**
 A restart is 2.5 times faster than at 7561ec7a, and an exclusion 1.6 times. Parquet and settling are about level with it.
 **Enrolling still takes 1.7 times as long, with its pairing,** where the round before had twice. That is at 1.2 million homes, since six runs of the full size did not fit in the time.
 With all four cores full, the nodes spent 43 to 48 µs on each key, and not the 33 of a single call.

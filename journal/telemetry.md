@@ -49,7 +49,7 @@ We then ran `experiments/row PREARM storm-kill 4` with longer time limits, at 97
 
 The median meets the target, and the small runs' 17% did not come back. But the three pairs are −2.5%, **+7.1%** and +4.3%, and the runs without products differ by 7% among themselves. A 95% t-interval for the difference of the means is about −3% to +9%.
 
-The simulator [limits this scenario](../docs/benchmarks.md#on-one-machine), so its wait can hide a cost in the nodes. Their CPU shows none. The variant takes products off only the check-in's path and the shard's, so what they cost elsewhere is in both columns. Later commits were not compared.
+The simulator [limits this scenario](benchmark-runs.md#on-one-machine), so its wait can hide a cost in the nodes. Their CPU shows none. The variant takes products off only the check-in's path and the shard's, so what they cost elsewhere is in both columns. Later commits were not compared.
 
 ## A region that is cut off
 

@@ -1,0 +1,108 @@
+# The benchmarks' runs
+
+**Today** [the benchmarks](../docs/benchmarks.md) have only the latest figure for each row. This page has the runs beside them: the first release, 7561ec7a, and the commits since.
+[Earlier benchmarks](earlier-benchmarks.md) has those before it.
+
+The *wait* runs from the end of an event until a device knows that its report is saved and its fresh plan recorded. Waits are p99, in seconds.
+The *ideal* is the same wait against nodes that answer every packet at once and store nothing. Misses are in bold.
+
+## On one machine
+
+51bd5a66 and the first release ran in turn, three times each, with fresh seeds. The later d8417e8a ran by itself, on another machine of the same kind. Every run is shown, in order, and every one kept every promise.
+
+| | target | 7561ec7a | 51bd5a66 | d8417e8a |
+|---|---|---|---|---|
+| `storm-kill`: 240,000 homes, five nodes of 4 cores, one killed at the peak | 0.8 | 5.86, 3.15, 3.14 | **0.95, 0.89, (0.88)** | **2.08, 0.91, 0.92**
+| `storm-field`: the same homes on a poor network, five nodes of 1 core | 3.1 | 13.2, 9.3, 9.8 | **3.28, 3.40, 3.30** | **3.30, 3.23, 3.18**
+| a quarter of `busy`: 250,000 homes in 100 regions, seven nodes of 1 core; the worst of seven storms | 3 | 13.4, 9.7, 12.2 | **3.11, 3.21, 3.05** | **3.68, 4.38, 3.70**
+| its median storm | | 11.5, 9.4, 9.9 | 2.82, 2.87, 2.84 | 3.50, 3.69, 3.35
+| its last storm, over its first | 1.25 | 0.80, 1.02, 1.06 | 0.95, 0.89, 0.88 | 1.01, 0.83, 1.03
+| its seven nodes' cores in calm, together | | 4.0, 3.2, 3.3 | 1.7, 1.7, 1.5 | 1.6, 1.7, 1.7
+| all nodes' CPU for a home in the first 5 s of `storm-kill`, µs | | 215, 172, 168 | 69, 63, 61 | 60, 60, 62
+| all CPU beyond calm's for a report, with what is put off, µs: `storm-field` | 40 | not measured | **43, 62, 55** | **55, 63, 56**
+| the same, in a quarter of `busy` | 40 | not measured | **71, 63, 62** | **72, 67, 71**
+
+- `storm-kill` took 2.31, 0.89 and 1.16 s at 3217d090, and 0.88 to 1.32 in six logged runs of 4b8c9d67. 5b9443ae removes [a cause of the slow runs](killed-gateway.md). In turn, 4b8c9d67 took **0.82, 0.86, 0.93** without that change and **0.88, 0.92, 0.87** with it. The other scenarios have not been timed with it.
+- In d8417e8a's `busy` the simulator had 9 cores, where the others' had 11, and packets waited in it for up to 1.0 s. That may be why it was slower: two noisy runs [beside an earlier build](killed-gateway.md#a-quarter-of-busy) showed no slowing.
+- The wait in brackets does not count as a result. That run's [`waits_count`](../docs/checker.md) was false, which means that a region's deliverable power fell under 97%. Its signs were those of [a bug](bugs/G4-half-a-share-held-by-nobody.md) that is mended.
+- Other tenants of the host took 753, 18 and 20 core-seconds from the runs of 7561ec7a, and 52, 29 and 11 from those of 51bd5a66. So the first figures of 7561ec7a are too slow. In that `storm-field`, 7 homes had not finished by the end.
+- `storm-kill` is limited by the simulator, whose homes share 12 cores: its ideal took 0.88 s, in one run. Part of the gain in each row of waits is the newer simulator's.
+- `storm-field`'s target is 1.1 times its ideal, which took 2.79 s.
+- At 51bd5a66 the simulator took readings up to 0.08 s late, and a packet or a write waited in it for up to 0.6 s. That counts as waiting. At 7561ec7a readings were up to 0.4 s late.
+- Three [fleets that were drawn at random](a-flat-profile.md#fleets-that-nothing-was-tuned-on), with 35,000 homes for each node of 1 core, took 2.2 to 2.8 s in eight storms, and [3.8 s in one](leaders-load.md).
+
+The machine is virtual, with 32 AMD EPYC cores. Each commit used its own simulator. The first row had the machine to itself, and the other two ran side by side:
+
+```text
+experiments/row PREARM storm-kill 4
+TAIL=20 taskset -c 0-13 experiments/row PREARM storm-field 1
+taskset -c 14-31 experiments/row PREARM busy 1 --scale 0.25
+```
+
+For d8417e8a each of those two had 16 cores, with another run on the other 16.
+
+## On separate machines
+
+`busy` has a million homes in 100 regions, through seven dips. It ran on seven nodes of 4 cores at three sites, and 16 hosts, by [this procedure](../docs/simulator.md#on-many-machines).
+The machines are virtual, with an MTU of 1500, and their packets pass through a tunnel that takes half of their CPU. Their speeds vary by up to twice. Each figure is from one run, and each column from another set of machines.
+
+| | target | 7561ec7a | 476e03dd |
+|---|---|---|---|
+| p99 wait in the worst storm, s | 7.4, which is 1.3 times the ideal's 5.7 | 50 | 6.6 |
+| in the other six | | 20 to 49 | 5.6 to 6.4 |
+| the last storm, against the first | 1.25 | 0.92 | 1.04 |
+| the worst storm with a site lost at a peak, in two runs, s | 10 | not run | **12.7, 10.4** |
+| the slowest home in those, s | 30 | | **32, 36** |
+| settling and fetching the seven statements, s | 60 | 340 | 27 |
+| a node's peak memory, GB | 2 | 5.1 | 1.71; **2.05, 2.02** with a site lost |
+| a node's cores in calm | 0.3 | 0.7 to 1.0 | **0.33 to 0.56** |
+
+All three runs kept every promise, and no lease lapsed. The hosts took readings up to 0.1 s late. Packets or writes queued in them for up to 0.7 s, which counts in the waits, and for 1.6 s in the ideal's run.
+
+On the same machines 2b98474d took 6.3 s, and 11.6 and 10.6 with a site lost. The journal has [every run on them](congestion.md#the-question-for-separate-machines), and [slower ones on others](busy-on-machines.md).
+
+### Six million homes
+
+`large-site-loss` ran at 50b16309, on 15 nodes and 32 hosts of 8 cores. Its first storm is `large`'s.
+
+| | target | measured |
+|---|---|---|
+| p99 wait, s | 16.5, which is 1.3 times the ideal's 12.7 | **18.3** |
+| with a site lost at the peak, s | 15 | **42.8** |
+| the slowest home in each, s | 30 | **37, 65** |
+| promises broken | 0 | **1**: one record of 12 million was [18% too high](six-million.md#one-record-in-36-million) |
+| the fleet's least reserve; leases lapsed | 97%; 0 | 101.7%; 0 |
+| enrolling and arming; settling both events, s | | 156; 36 |
+| a node's cores in calm; in a storm | | 0.8; 2.0 |
+| a node's peak memory, GB | | 4.9 |
+
+The nodes' links were the limit. A host ran 0.8 s late, and 1.4 s in the ideal's run, which makes that target more lenient.
+Two earlier runs, on 96 hosts, kept every promise. They took 39 and 30 s, or 58 and 50 with a site lost. [The journal](six-million.md) has them all.
+
+### 500 machines
+
+`thousand` has 240,000 homes, a node that loses power, and a region that is cut off. It is meant for 1,000 machines, but only 500 were to be had. It ran at 81f9f3e4, on five nodes of 4 cores and 494 hosts.
+It kept every promise. Its three storms took **14.4, 13.7 and 12.6 s**, and the ideal's first took 3.5. [The journal](thousand-machines.md) says why. Both this run and `large` predate [pacing by what the links carry](congestion.md).
+
+## An operator's jobs
+
+Five nodes and the command shared four cores of a quiet machine, with 2.4 million homes and one event. The two builds ran in turn. Times are in seconds.
+The target for enrolling, excluding and restarting is a fifth of the first release's time.
+
+| | 7561ec7a | 32c9bbfb |
+|---|---|---|
+| enrol half as many homes | 84, 58, 59 | **42, 36, 32** |
+| the same, until their pair keys are derived too | 84, 58, 59 | **114, 101, 99** |
+| settle | 5.8, 4.2, 4.2 | 4.4, 3.5 |
+| export CSV | 7.7, 6.1, 6.0 | 2.1, 2.2 |
+| export Parquet | 7.6, 5.2, 5.3 | 4.5, 5.1 |
+| exclude one home, the median of three | 5.5, 4.7, 4.0 | **2.8, 3.0** |
+| close the statement | 7.1, 6.2, 6.3 | 4.3, 4.3 |
+| list strays | 8.4, 8.2, 7.9 | 1.7, 2.0 |
+| restart a node after those | 10.9, 10.8, 12.9 | **4.1, 4.6** |
+
+The third run of 32c9bbfb did not fit in the time that we had. Enrolling was timed apart, with `-homes 1200000 -regions 24 -cores 0-3 -stages rest`.
+
+```text
+go run ./experiments/jobs -prearm PREARM -homes 2400000 -regions 48 -cores 0-3 -hurry -stages rest,statements,restart
+```
