@@ -371,7 +371,7 @@ func TestTheAuditLogTellsARepeatedEnrolmentFromANewOne(t *testing.T) {
 	})
 }
 
-// The log was once a ring of 50,000 entries, which a thief could turn until its own were gone.
+// If the log kept only its latest 50,000 entries, a thief could flood it until its own were gone.
 func TestAFloodOfChangesDoesNotPushOutAThiefsFirst(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	const flooders, changesEach = 50, 1001
