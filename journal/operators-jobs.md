@@ -65,7 +65,7 @@ Decoding now overlaps writing, and a restore decodes each snapshot once, on ever
 A dry run checked each 10,000 devices alone, so a file of 250,001 for one shard was refused only after 240,001 had been enrolled.
 Each part's answer now says how many devices are new, and a last dry run checks their sum against the tokens' limit and the disks. A shard that fills because it cannot split still stops a list partway.
 
-## The second round
+## The second pass
 
 **Five times faster is still missed** for enrolling, a restart and excluding a home. Enrolling is no longer slower than it was.
 
@@ -99,7 +99,7 @@ The machine was starved in the slow run, and in a third of the old build, which 
 
 | change | gain |
 |---|---|
-| Parquet's row groups are made at once | with the first round's overlap, 8.1 s to 3.0 |
+| Parquet's row groups are made at once | with the first pass's overlap, 8.1 s to 3.0 |
 | a large node does up to twelve jobs at once, not three | none seen: settling took 2.5 s before and 2.6 after, and excluding 1.2 and 1.5. Five nodes on 16 cores had no core to spare. Blocks must now be unpacked, too |
 | the client decodes and checks credentials while its next requests are in flight; rosters grow to a stated size in long steps | not measured apart |
 
@@ -109,7 +109,7 @@ With 240 orders for each shard that alone is 17 s. The command itself takes 35 t
 A restart cannot take under 1.1 s, since a replica stays silent until any vote that it gave has lapsed. The rest is replaying the log, and touching 730 bytes a home for the first time. Reading the snapshots during that silence was not tried.
 Excluding a home still settles every shard.
 
-## The third round
+## The third pass
 
 **Five times faster is missed again** for enrolling, a restart and excluding a home. With its pairing, enrolling takes longer than at 7561ec7a. A restore is faster than it was there.
 
@@ -130,7 +130,7 @@ Excluding a home still settles every shard.
 | exclude one home | 4.2 | 1.4 | 3.0 |
 | backup; restore | 7.2; 6.3 | 6.8; 3.7 | 1.1; 1.7 |
 
-The restarts had no event to replay, and the machine's memory had been touched beforehand. So both builds are quicker than in the second round, whose ratios were 2.0 for enrolling and 1.1 for a restart.
+The restarts had no event to replay, and the machine's memory had been touched beforehand. So both builds are quicker than in the second pass, whose ratios were 2.0 for enrolling and 1.1 for a restart.
 
 ### Rooflines
 
@@ -153,7 +153,7 @@ Processor time is from 240,000 homes on three busy cores, one run each.
 | the register is searched by interpolation | 0.28 s, from 0.54 |
 | the client decodes long answers with segmentio's JSON | 3.8 µs a credential, from 14.8. Go's coming library took 7.3 |
 | [the disk is read during the quiet start](bugs/N281-the-quiet-start-began-late.md) | most of the restart's gain, since its processor time is the same |
-| a restore writes four groups at once, reads a frame in one piece, and decodes each history once | from 1.9 times slower than 7561ec7a in the first round to 1.7 times faster, with that round's untimed change |
+| a restore writes four groups at once, reads a frame in one piece, and decodes each history once | from 1.9 times slower than 7561ec7a in the first pass to 1.7 times faster, with that pass's untimed change |
 
 **Wrong guess:** that waiting for receipts was what kept enrolling from five times. With it gone, the cores were still two thirds busy, and the work itself was too much.
 
@@ -165,7 +165,7 @@ Processor time is from 240,000 homes on three busy cores, one run each.
 
 ## The first case again: four cores
 
-The figures that we set out to beat were from five nodes on four cores, and no later round had repeated that. Here the builds ran side by side on a quiet EPYC, with 2.4 million homes and one event.
+The figures that we set out to beat were from five nodes on four cores, and no later pass had repeated that. Here the builds ran side by side on a quiet EPYC, with 2.4 million homes and one event.
 Each had one cluster, so three figures are three tries on it. In seconds:
 
 | | first seen | 7561ec7a | now | times faster |
@@ -195,14 +195,14 @@ Parquet's rows are encoded as CBOR, sent and decoded, which costs 43 s of proces
 Enrolling, revoking, listing, a statement's CSV, `restore` and `restore-node` draw a bar. A backup, a Parquet file and retention's export count megabytes, and `pay --out` counts homes: nobody knows their totals beforehand.
 A restore shows nothing while it checks the file's signature.
 
-## The fourth round
+## The fourth pass
 
 [The benchmarks' runs](benchmark-runs.md#an-operators-jobs) have the times, on four cores with the builds in turn. **Five times faster is still missed for all three.**
 A restart is 2.5 times faster than at 7561ec7a, and an exclusion 1.6 times. Parquet and settling are about level with it.
-**Enrolling still takes 1.7 times as long, with its pairing,** where the round before had twice. That is at 1.2 million homes, since six runs of the full size did not fit in the time.
+**Enrolling still takes 1.7 times as long, with its pairing,** where the third pass had twice. That is at 1.2 million homes, since six runs of the full size did not fit in the time.
 With all four cores full, the nodes spent 43 to 48 µs on each key, and not the 33 of a single call.
 
-**The run matters as much as the build.** 7561ec7a restarted in 11 to 13 s here, and in 32 to 37 s in the round before. So this round's 4 s must not be set beside that round's 19 to 22.
+**The run matters as much as the build.** 7561ec7a restarted in 11 to 13 s here, and in 32 to 37 s in the third pass. So the 4 s here must not be set beside the 19 to 22 there.
 Here the homes reported on all 32 cores, which should make fewer and larger entries, and the builds did not run side by side.
 
 ### What each change gained

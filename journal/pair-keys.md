@@ -35,7 +35,7 @@ A state that is read from a snapshot may have other positions, so it gets a tabl
 
 ## A faster X25519, after all
 
-At 2.4 million homes, pairing takes [longer than enrolling](operators-jobs.md#the-third-round). So we built the first option, two ways.
+At 2.4 million homes, pairing takes [longer than enrolling](operators-jobs.md#the-third-pass). So we built the first option, two ways.
 
 | µs a key | the standard library | the other | |
 |---|---|---|---|
@@ -51,7 +51,7 @@ A shard in which no home holds a plan is now paired on all of a node's cores, an
 An enrolment of 2.4 million homes kept only 10 of 16 cores busy, while 12 million keys waited. **A node now pairs during an enrolment, on cores that the kernel says are idle.**
 Five times a second it takes a quarter of those, or gives a quarter back if there are none. So five nodes on one machine do not each take them all.
 
-These ran in turn, with five nodes and the command on 16 cores of a quiet EPYC. Time ran out in the third round, so **the new builds have only two runs each.** In seconds:
+These ran in turn, with five nodes and the command on 16 cores of a quiet EPYC. The third runs were cut short, so **the new builds have only two runs each.** In seconds:
 
 | | 7561ec7a | pairing afterwards | pairing on idle cores |
 |---|---|---|---|

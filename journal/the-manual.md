@@ -172,3 +172,42 @@ These rest on the architecture page. The reader did not open the code that they 
 **A split.** No home moves. A region whose newest shard is full gets an empty one, which joins once all five replicas run, and takes the later homes. The region's megawatts follow in steps of 2%, each given up before it is taken.
 
 **A settlement.** The operator's meter, and not the homes, says when an event was. Each shard matches its saved reports to it, up to a fixed place in its log, and caps each by the home's rating. One node adds and scores the totals. Only those and the places are stored, so the records can be made again. Settling again gives a new revision if anything changed, until the statement is closed.
+
+## The fourth trial
+
+A model that had not opened the source tried the parts that the third trial left out, at 9e5abcd4, on two cores of a busy machine. Its findings are model-labelled, and each is from one run.
+It had read the README and the guides. It had also seen the project's aims for the manual before the upgrade, and this page before the rest. Processes stood in for `ssh`, `apt-get` and `systemctl`.
+
+| | result |
+|---|---|
+| An upgrade from 7561ec7a, with 1,200 of its simulated homes and a settled event | Worked. A node with no bridge, and a commit with three old nodes, were refused with the cause. The commit took 3.4 s, and the old statement kept its bytes |
+| A split, with `shard_size: 200` | The region had a second shard within 12 s of its 250 homes' start. The next 151 went there, and so did 18 of its 100 kW |
+| Connecting a home, with an emulated inverter and a user with no privileges | Worked |
+| The demo's console in headless Chromium, with 6,000 homes | All eight pages opened. So did an event and a home. A dip, a killed node, acknowledging, searching, tagging, rerating, suspending and booking a block worked. No script failed |
+| A real cluster's console, with a token | When its node was killed, it had turned to another 15 s later |
+
+Not run: packages, a browser that trusts `browser-ca.pem`, OpenID Connect, taking an upgrade back, and standing down beyond its form.
+
+| found | done |
+|---|---|
+| After the split the share stopped at 18 kW, for 38% of the homes. A node had just been killed, which was our wrong first guess. By the code, a shard keeps up to 20 kW too much, and no page said so | The guide gives the margin |
+| The guide did not say how to start a second list of simulated homes | It does |
+| Straight after `commit-upgrade`, the status said `NO QUORUM` and raised a critical alarm, for about a second | The guide says to wait |
+| A home whose probe had just passed was shown as `equipment silent or slow`. Its first check-in had come while the agent waited for the probe's command to end. It then stayed on `standby` | The guide explains both. The cause's wording is left |
+| In the console `Armed` is a number of devices, and in the status it is megawatts. `Floor`, `New plan` and `Told of a dip` were in no guide | The console's guide has a table of both names |
+| Before the commit, `device list --limit 2` said "-2 more match" | Reported as a fault of the command |
+| At 1,300 pixels the demo's buttons push the clock onto a second line, and an event's last time label is clipped | Left |
+
+## The known issues and the benchmarks
+
+The known issues had begun with a bug's number, and mixed what a user would see with single runs and tests' names. Each now begins with what is noticed, in bold, and the long sections are divided by occasion.
+Every named test was already on its bug's page, but for one that we moved. That left the page about as long: 2,400 words, from 2,500.
+
+The benchmarks had four tables, with old commits beside new. We wanted one table of one commit, but the rows for separate machines cannot be measured again on one.
+
+| option | |
+|---|---|
+| Keep only the rows of one commit | It drops a million homes and six million, and most of the misses |
+| **One table, with each row's latest figure and its commit** | Chosen. The old page is [in the journal](benchmark-runs.md), whole |
+
+The old page did not say that, by our own rule, the waits of six million homes do not count, since that run broke a promise. The new one does.
