@@ -70,7 +70,21 @@ func (s *State) watch(since unit.UTC) {
 	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
 		watches[0].From = 0 // a recording may be older than the cluster
 	}
-	s.Meter.Watches, s.WatchesUndated = s.Meter.Watches.Then(watches), s.Config.Widest().Timed > 0
+	s.WatchesUndated = s.Config.Widest().Timed > 0
+	s.setWatches(s.Meter.Watches.Then(watches), since)
+}
+
+// setWatches takes watches that differ from a time on. A recording may be up to a minute ahead of that, and its events are then
+// found again. One that is further ahead shows that the time is wrong.
+func (b *Books) setWatches(watches settlement.Watches, since unit.UTC) {
+	if trace := b.Meter.Trace; len(trace) > 0 {
+		if end := trace[len(trace)-1].At; since < end && end <= since.Add(settlement.MaxAhead) {
+			excluding := b.excluding()
+			b.Meter.Rewatch(watches, settlement.Span{From: since, To: end}, nil)
+			b.carryExclusions(excluding)
+		}
+	}
+	b.Meter.Watches = watches
 }
 
 // watchesBy returns the watches, with those from a time on worked out again from the sales, as the evidence dates them.

@@ -84,7 +84,7 @@ func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) contract.Contract) W
 	return ws.Then(next)
 }
 
-// Rewatch changes the watches, and finds the events again in a span that has just been given some samples.
+// Rewatch changes the watches, and finds the events again in a span, which may just have been given some samples.
 func (m *Meter) Rewatch(watches Watches, s Span, samples Trace) {
 	if !slices.Equal(watches, m.Watches) {
 		m.Watches = watches

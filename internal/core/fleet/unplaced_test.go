@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/warrant"
+)
+
+func TestAStatementWithManyUnplacedRecordsIsClosedOnlyForAReason(t *testing.T) {
+	const fullPay, noPay = 0.01, 0.5
+	for name, c := range map[string]struct {
+		unplaced, records int
+		score             settlement.Score
+		follows, refused  bool
+	}{
+		"nearly all":                     {1200, 1202, noPay, false, true},
+		"under half, and pay is lost":    {92, 200, noPay, false, true},
+		"just over 2%":                   {21, 1000, noPay, false, true},
+		"just 2%":                        {20, 1000, noPay, false, false},
+		"one liar in a small fleet":      {1, 3, noPay, false, false},
+		"half, with full pay":            {100, 200, fullPay, false, false},
+		"most, in a dip that owed none":  {101, 200, fullPay, false, true},
+		"all ran on from the last event": {200, 200, fullPay, true, false},
+		"all, and none seems to have":    {200, 200, noPay, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := founded(t)
+			g.post(lowBetween(time.Minute, 2*time.Minute).record(0, 3*time.Minute, time.Second))
+			r := g.cut(1, 1, 1, 1)
+			if r.Score = c.score; c.follows {
+				r.Since = zero
+			}
+			r.Cuts[0].Totals.Devices[settlement.Unplaced] = c.unplaced
+			r.Cuts[1].Totals.Devices[settlement.Delivered] = c.records - c.unplaced
+			g.must(Command{Change: &Revise{Revision: *r}})
+
+			closing := *g.closing(1, 1)
+			if _, refusal := g.close(closing, g.Config.Epoch); (refusal != nil) != c.refused || g.Meter.Event(1).Closed == c.refused {
+				t.Fatalf("with no reason, closing gives %v", refusal)
+			}
+			closing.AcceptGap = "no better recording"
+			action, refusal := g.close(closing, g.Config.Epoch)
+			if refusal != nil || strings.HasSuffix(action, "records are unplaced (no better recording)") != c.refused {
+				t.Errorf("with a reason, closing gives %q, %v", action, refusal)
+			}
+		})
+	}
+}
+
+func TestAWideningReachesADipThatWasImportedAheadOfIt(t *testing.T) {
+	events := func(importFirst bool) []settlement.Event {
+		s, key := newSeller(t, 0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		s.Config.Keys.Authority = checkin.PublicKey(key.Public().(ed25519.PublicKey))
+		wider := s.Config.Schedule.Standing.Under(contract.FCRDUp).Widen(s.Config.Envelope)
+		changes := []Change{&Widen{Signed: warrant.WideningTo(wider, afterZero(30)).Sign(key)}, &Measure{Samples: traceOf(20, 70, 0)}}
+		if importFirst {
+			slices.Reverse(changes)
+		}
+		for _, change := range changes {
+			s.apply(30, change)
+		}
+		return s.Meter.Events
+	}
+	if got, want := events(true), events(false); len(want) != 1 || want[0].Band.Trigger() != 49_900 || !slices.Equal(got, want) {
+		t.Errorf("the events are %+v, and in the other order %+v", got, want)
+	}
+}
