@@ -2,12 +2,14 @@ package cli
 
 import (
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"text/tabwriter"
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sys/command"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -41,5 +43,19 @@ func TestWhatAContractFileLeavesOutStaysAsItIs(t *testing.T) {
 	want := api.Contract{Product: contract.Droop, Lease: 60, Sustain: 600, Shares: map[string]unit.Watts{"north": 2e6, "coast": 3}, BasedOn: "read", ReplaceBlocks: true}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestOverwritingWithAShownContractUndoesEveryLaterChange(t *testing.T) {
+	o := newOperator(t)
+	ours := o.types("contract show", command.ExitOK)
+	o.writes("ours.yaml", ours)
+	o.writes("theirs.yaml", "products: {north: droop}\ncover_percent: {coast: 900}\nfallback_percent: 0\ncheck_in: 1s")
+	o.types("contract set theirs.yaml --oversell", command.ExitOK)
+	o.types("contract show", command.ExitOK, "north: droop")
+	o.types("contract set ours.yaml --overwrite", command.ExitOK)
+	terms := regexp.MustCompile(`(?ms)^product:.*^based_on`)
+	if got := o.types("contract show", command.ExitOK); terms.FindString(got) != terms.FindString(ours) || !terms.MatchString(ours) {
+		t.Errorf("got\n%s\nwant\n%s", got, ours)
 	}
 }
