@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -8,17 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"prearm/internal/node/nodedir"
 )
 
 // writeWhole writes a file atomically: it appears only once all of it is synced. Only its owner can read it.
 // A file that is in the way is kept under another name, since it may be the backup from before a theft, the
 // credentials that homes hold, or the records that were invoiced.
 func (s session) writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file, and would be replaced by one: give another name", path)
-	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	path, err := outputPath(path)
+	if err != nil {
+		return err
 	}
 	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -41,6 +42,48 @@ func (s session) writeWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return folder.Sync()
+}
+
+// outputPath follows any links. It refuses a file that must keep its name, since a node or a recovery looks for it there.
+func outputPath(name string) (string, error) {
+	info, err := os.Stat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return name, nil
+	}
+	if err == nil && !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a plain file, and would be replaced by one: give another name", name)
+	}
+	path, err := filepath.EvalSymlinks(name)
+	if what := vital(path); err == nil && what != "" {
+		err = fmt.Errorf("%s is %s, so nothing was written: give another name", name, what)
+	}
+	return path, err
+}
+
+// vital says what a file is, if it is one of those. It goes by what the file holds, since operators rename them.
+func vital(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return "" // moveAside refuses it
+	}
+	defer file.Close()
+	var keys map[string]json.RawMessage
+	_ = json.NewDecoder(io.LimitReader(file, 16<<20)).Decode(&keys) // any other file has none
+	switch {
+	case keys["backup_key"] != nil:
+		return "a cluster's authority"
+	case keys["backup_recipient"] != nil:
+		return "a node's identity"
+	case keys["ca"] != nil && keys["nodes"] != nil:
+		return "a profile"
+	case keys["Digest"] != nil && keys["Keys"] != nil:
+		return "a node's ticket for a restore"
+	case keys["actor"] != nil && keys["hash"] != nil:
+		return "a copy of the audit log"
+	case nodedir.Holds(path):
+		return "a part of a node's data"
+	}
+	return ""
 }
 
 // moveAside renames the file at path, if there is one that differs from the draft. The new name has
