@@ -111,7 +111,10 @@ func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.
 	for {
 		summary, err := s.cfg.Shards.Summary(ctx, id, longSummaryTimeout)
 		if err == nil && !config.Assignment(id).Later(summary.Assignment) {
-			if !summary.Standby.Changing && !slices.ContainsFunc(lenders, summary.LagsBehind) {
+			lags := func(lender *shard.Summary) bool {
+				return summary.LagsBehind(lender) && !s.repaid(ctx, lender.Shard, id)
+			}
+			if !summary.Standby.Changing && !slices.ContainsFunc(lenders, lags) {
 				return summary, nil
 			}
 			if !clock.Sleep(ctx, recallPollInterval) {
@@ -123,4 +126,11 @@ func (s *Server) awaitShard(ctx context.Context, config *fleet.Config, id shard.
 				"Shards that are cut off may hold it all the same, until one lease after they are back: bring back their nodes, and repeat this", id)
 		}
 	}
+}
+
+// repaid asks a lender whether it has all of its loan back. The borrower's summary cannot show that: it leaves
+// out a loan that is settled, just as it does one that it has yet to hear of.
+func (s *Server) repaid(ctx context.Context, lender, borrower shard.ID) bool {
+	summary, err := s.cfg.Shards.Summary(ctx, lender, longSummaryTimeout)
+	return err == nil && !slices.Contains(borrowersOf(&summary), borrower)
 }
