@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,19 +49,43 @@ func (w *world) takeContracts() error {
 
 // changedAt returns when a change's one lease begins. Until the API confirms a contract the operator knows that it
 // is not set. Only the loss of a majority may delay that, since any three nodes must take changes. They have a
-// second to, once they have had time to replace a leader that was lost just then.
+// second to, once they have had time to replace a leader that was lost just then, and to sync on disks that are slow.
 func (w *world) changedAt(change history.Change) time.Duration {
 	const election = 2 * time.Second
+	const syncs = 10 // a change takes five commits in turn, and each may wait for a sync that has just begun
 	at, led := change.At, change.At
 	for _, fault := range w.Faults {
 		if from := w.lasting(fault).from; stopsNodes(fault) && from < change.At+time.Second {
 			led = max(led, from+election)
 		}
 	}
+	led += syncs * w.majoritySync(span{change.At, led + time.Second})
 	for at < change.Taken && w.struck(span{at - backWithin, min(max(at+1, led+time.Second), change.Taken)}) > 2 {
 		at = min(at+tickInterval, change.Taken)
 	}
 	return at
+}
+
+// majoritySync returns the longest that the fastest three nodes took to sync, at any moment of a span at which three were up.
+func (w *world) majoritySync(s span) (longest time.Duration) {
+	for t := s.from; t < s.to; t += tickInterval {
+		delays := map[int]time.Duration{}
+		for _, fault := range w.Faults {
+			for _, node := range fault.Nodes {
+				switch {
+				case !w.lasting(fault).has(t):
+				case stopsNodes(fault):
+					delays[node] = forever
+				case fault.Do == "slow_disk":
+					delays[node] = max(delays[node], fault.By)
+				}
+			}
+		}
+		if slow := slices.Sorted(maps.Values(delays)); len(slow) > 2 && slow[len(slow)-3] < forever {
+			longest = max(longest, slow[len(slow)-3])
+		}
+	}
+	return longest
 }
 
 func stopsNodes(fault history.Fault) bool {

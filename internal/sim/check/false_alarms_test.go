@@ -184,7 +184,25 @@ func lostInAnElection(s *story, lost float64) {
 	s.run.Faults = append(s.run.Faults, faultOf("kill", due-0.5, due+3, 0))
 }
 
+// lostBesideASlowDisk is lostInTheCall, with some nodes long down, and one whose syncs take 200 ms.
+func lostBesideASlowDisk(s *story, lost float64, slow int, down ...int) {
+	lostInTheCall(s, lost, 10)
+	due := s.run.Changes[0].At.Seconds()
+	s.run.Faults[0] = faultOf("kill", due+lost, due+4, 0, 1, 2)
+	disk := faultOf("slow_disk", due-3, due+3, slow)
+	disk.By = 200 * time.Millisecond
+	s.run.Faults = append(s.run.Faults, disk, faultOf("kill", due-3, due+3, down...))
+}
+
 var falseAlarms = []doctoring{
+	{"a change waits for a slow disk, and the majority is then lost", "", "", func(s *story, _ *home) { lostBesideASlowDisk(s, 2.9, 4, 0, 1) }},
+	{"or is lost only once it had time to sync", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 3.1, 4, 0, 1) }},
+	{"a slow disk that a majority can do without is no excuse", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 4, 0) }},
+	{"nor is that of a node which is down", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 1, 0, 1) }},
+	{"nor one beside which the majority lasts", "overshoot", "at 75.000 s", func(s *story, _ *home) {
+		lostBesideASlowDisk(s, 1.1, 4, 0, 1)
+		s.run.Faults = s.run.Faults[1:]
+	}},
 	{"a change waits for an election, and the majority is then lost", "", "", func(s *story, _ *home) { lostInAnElection(s, 2.4) }},
 	{"or is lost only once it had time for both", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInAnElection(s, 2.6) }},
 	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},

@@ -172,7 +172,7 @@ func (o *operator) slowDisk(n int, sync time.Duration, standing map[int]fault.Bl
 	o.machines[n].drag.Store(new(steady(sync)))
 	if sync >= 100*time.Millisecond {
 		unique := 1000 + int(time.Since(o.zero).Milliseconds()) // and clear of the scenario's own
-		standing[n] = fault.Blow{Fault: scenario.Fault{Do: "slow_disk"}, Index: unique, Node: n, At: time.Now()}
+		standing[n] = fault.Blow{Fault: scenario.Fault{Do: "slow_disk", By: sync}, Index: unique, Node: n, At: time.Now()}
 		o.note(standing[n])
 	}
 }
