@@ -165,6 +165,29 @@ var excuses = []doctoring{
 		}
 		s.answer(50.3, 50.5, 90_000)
 	}},
+	{"a raise of a watt excuses only that watt", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		less := kilowatt
+		less.Watts--
+		for _, h := range s.homes[1:] {
+			h.rearm(less)
+		}
+		s.answer(50.3, 50.5, 90_000)
+	}},
+	{"one home's acknowledgement excuses no other's", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 50.25)
+		s.homes[1].move("answered", 50.4)
+		s.answer(50.3, 50.5, 90_000)
+	}},
+	{"a long call's excuse is not that of a call within it", "contained", "90000 W were reported", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		s.answer(50.3, 50.9, 0)
+		s.answer(50.5, 50.6, 90_000)
+	}},
+	{"a raise may not be reported before its acknowledgement is sent", "capacity contained", "reported 90000 W", func(s *story, h *home) {
+		armedTogether(s, h, 50.4)
+		s.answer(50.12, 50.18, 90_000)
+	}},
 	{"a fault that slowed nothing hides no liar", "contained", "90000 W were reported", func(s *story, _ *home) { sagsInAFault(s, "kill", 40.5) }},
 	{"nor do two homes' lost packets", "contained", "90000 W were reported", func(s *story, _ *home) {
 		sagsInAFault(s, "isolate", 40.5)
