@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"prearm/api/topology"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/unit"
@@ -122,4 +124,50 @@ func TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet(t *testing.T
 	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)}); got[0].Source != settlement.Assumed {
 		t.Errorf("the half hours are %+v", got)
 	}
+}
+
+// Contracts are set, backups are made, and the group goes back to any of those, in any order. Each step has a half hour.
+// The operator follows the guide: after going back she sets the contract again, though perhaps only after going back once more.
+func TestNoShareIsStatedAsKnownUnlessItWasSold(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g, share := founded(t), unit.Watts(1000)
+		g.doAt(time.Second, Command{Change: &TrustWall{Trust: true}})
+		g.doAt(2*time.Second, selling(share))
+		backups, behind, truth := [][]byte{g.Snapshot()}, false, []unit.Watts{}
+		rest := g.Config.Schedule.Standing.Total() - share
+		for step := range 12 {
+			at := time.Duration(step)*30*time.Minute + time.Minute
+			switch do := rapid.SampledFrom([]string{"sell", "back up", "restore", "lose", "declare"}).Draw(t, "step"); do {
+			case "sell":
+				if behind {
+					g.doAt(at, selling(share))
+				}
+				share, behind = rapid.SampledFrom([]unit.Watts{700, 1000}).Draw(t, "share"), false
+				g.doAt(at+time.Second, selling(share))
+			case "back up":
+				g.doAt(at, Command{Change: &Ordering{Note: "made a backup"}})
+				backups = append(backups, g.Snapshot())
+			case "declare":
+				from := zero.Add(at - time.Minute)
+				g.doAt(at, Command{Change: &Declare{Declaration: Declaration{From: from, To: from.Add(2 * time.Hour), Share: share + rest}}})
+			default:
+				if err := g.Restore(backups[rapid.IntRange(0, len(backups)-1).Draw(t, "backup")]); err != nil {
+					t.Fatal(err)
+				}
+				c := Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}}
+				if behind = true; do == "lose" {
+					g.NoteLoss(uint64(zero.Add(at)))
+					c.Change = &Loss{Group: topology.Fleet, Number: uint64(zero.Add(at))}
+				}
+				g.doAt(at, c)
+			}
+			truth = append(truth, share+rest)
+		}
+		g.doAt(6*time.Hour+time.Minute, selling(share))
+		for i, p := range g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(6 * time.Hour)}) {
+			if p.Share != truth[i] && p.Source != settlement.Assumed {
+				t.Fatalf("%d W were sold, and half hour %d is %+v", truth[i], i+1, p)
+			}
+		}
+	})
 }
