@@ -76,9 +76,10 @@ func (e *Envelope) RestoreDelay(due, sustain time.Duration) time.Duration {
 	return due * (e.ReturnWindow(sustain) / time.Second) / (RestoreWindow / time.Second)
 }
 
-// ReturnTimeout is the longest that a stolen node can keep a home from the true cluster. A home
+// ReturnTimeout is how long a ledger allows for a stolen node to keep a home from the true cluster. A home
 // changes gateway after twice Silence. It may just have been told to stay away for one more Silence,
-// and then needs up to RequestLife to be heard.
+// and RequestLife more is allowed for it to be heard. A home whose packets are lost can take longer: each lost
+// try to leave costs up to half a Silence, and its waits. See journal/seventh-reading.md.
 func (e *Envelope) ReturnTimeout() time.Duration { return 3*e.Silence + RequestLife }
 
 // HighestVersion returns the highest version that a device may take, given the

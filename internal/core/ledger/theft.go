@@ -21,7 +21,7 @@ const forgedRequestTimeout = 2 * time.Second
 type theft struct {
 	// trustFrom is when requests are surely the homes' own again.
 	trustFrom unit.Instant
-	// until is when every home that can reach the cluster has left the stolen node.
+	// until is when every home whose packets reach the cluster has left the stolen node.
 	until unit.Instant
 }
 
