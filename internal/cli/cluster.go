@@ -234,7 +234,7 @@ If three machines are gone with their identities, see prearm recover.`,
 		return s.show(told, func(t table) {
 			t.line("Told %s. See prearm status for whether anything still waits.", strings.Join(told.Nodes, ", "))
 			if d.AcceptLoss {
-				t.line("If the fleet group has lost entries, status will say roster_unconfirmed. %s", confirmationAdvice)
+				t.line("If status then says roster_unconfirmed, run prearm device confirm. If your token is refused too, the fleet group has lost entries: first name the tokens in prearm token confirm, beginning with the meter's.")
 			}
 		})
 	})

@@ -14,6 +14,9 @@ import (
 // none raises a share until all have come within their own (promise 5). A shard whose
 // leader was outvoted is in the same position, and reports that as a loss.
 
+// leastAcceptedLoss tells the two apart. An accepted loss is numbered by the time of its decision, and an outvoted leader by its term.
+const leastAcceptedLoss = 1 << 20
+
 // A Loss begins the epoch that follows an accepted loss.
 type Loss struct {
 	Group  topology.GroupID
@@ -58,6 +61,8 @@ func (s *State) answerLoss(l *Loss) string {
 		// A node whose adding was lost still has its identity, which goes by its id.
 		next.Topology = next.Topology.SkipIDs(serialsPerLoss)
 		next.Topology.Loss = l.Number
+	} else if l.Number >= leastAcceptedLoss && l.Number != next.Losses[topology.Fleet] { // one decision needs one confirmation
+		next.RosterUnconfirmed = true // the shard may have lost a revocation whose receipt is in this log (promise 9)
 	}
 	next.Epoch++
 	next.ForgottenLease = 0
