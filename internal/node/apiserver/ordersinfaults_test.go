@@ -67,6 +67,7 @@ func (w *world) orderThroughFaults(homes []*home, seed uint64) map[string]*resum
 	random := rand.New(rand.NewPCG(seed, 9))
 	for fault := range 3 {
 		w.awaitHealth()
+		time.Sleep(2 * time.Second) // so that orders flow again
 		group := must(w.Cluster(w.ctx)).Groups[random.IntN(2)*random.IntN(4)]
 		switch fault {
 		case 1:
