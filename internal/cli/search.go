@@ -60,7 +60,10 @@ func (s session) listDevices(filter client.DeviceFilter) ([]api.Device, error) {
 		return devices, err
 	}
 	if onePage {
-		fmt.Fprintf(s.err, "%d more match: add --after %s\n", total-len(devices), page.Next)
+		if more := total - len(devices); more > 0 { // a cluster that is being upgraded does not count them
+			fmt.Fprint(s.err, more, " ")
+		}
+		fmt.Fprintf(s.err, "more match: add --after %s\n", page.Next)
 		return devices, nil
 	}
 	listed := s.bar("listed", total)
