@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/field"
 )
 
 // ShardSize is the number of devices beyond which a region is given another shard.
@@ -109,9 +110,9 @@ type Topology struct {
 // New lays out a cluster. It ignores the regions' Shards, and numbers its own.
 func New(sites []Site, regions []Region) (Topology, error) {
 	t := Topology{Groups: make([]Seats, 1)}
-	for _, r := range regions {
+	for i, r := range regions {
 		if err := t.addRegion(r.Name, r.Devices); err != nil {
-			return Topology{}, err
+			return Topology{}, field.Item("regions", i, err)
 		}
 	}
 	return t.Refound(sites)
@@ -129,15 +130,15 @@ func (t Topology) Refound(sites []Site) (Topology, error) {
 
 func (t Topology) layOut(sites []Site) (Topology, error) {
 	if len(sites) < Voters {
-		return t, fmt.Errorf("%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
+		return t, field.Errorf("nodes", "%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
 	}
 	if len(t.Regions) == 0 {
-		return t, errors.New("there are no regions: list at least one")
+		return t, field.Errorf("regions", "there are no regions: list at least one")
 	}
 	var err error
-	for _, site := range sites {
+	for i, site := range sites {
 		if t, err = t.add(site); err != nil {
-			return Topology{}, err
+			return Topology{}, field.Item("nodes", i, err)
 		}
 	}
 	return t.assignSeats()
@@ -147,7 +148,7 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 func checkName(of, name string) error {
 	if !validName.MatchString(name) {
-		return fmt.Errorf("%s name %q: use 1 to 63 letters, digits, dots, dashes and underscores", of, name)
+		return field.Errorf("name", "%s name %q: use 1 to 63 letters, digits, dots, dashes and underscores", of, name)
 	}
 	return nil
 }
@@ -161,7 +162,7 @@ func (t *Topology) addRegion(name string, devices int) error {
 	}
 	shards := (devices-1)/ShardSize + 1
 	if devices < 0 || len(t.Groups)+shards > math.MaxUint16 {
-		return fmt.Errorf("region %q cannot have %d devices: give the number that you expect to enrol, or leave it out", name, devices)
+		return field.Errorf("devices", "region %q cannot have %d devices: give the number that you expect to enrol, or leave it out", name, devices)
 	}
 	r := Region{Name: name, Devices: devices}
 	for range shards {
@@ -216,7 +217,7 @@ func (t Topology) checkSite(s Site) error {
 	}
 	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"gateway", s.Gateway}, {"api", s.API}} {
 		if err := checkAddress(a.addr); err != nil {
-			return fmt.Errorf("node %q: %s address %q: %w", s.Name, a.key, a.addr, err)
+			return field.Errorf(a.key, "node %q: %s address %q: %w", s.Name, a.key, a.addr, err)
 		}
 	}
 	if s.Mesh == s.API {

@@ -11,6 +11,7 @@ import (
 	"prearm/api"
 	"prearm/internal/agent/driver/regmap"
 	"prearm/protocol/checkin"
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -33,15 +34,15 @@ func (c *ImportConfig) check(export *ExportConfig) error {
 	switch {
 	case c == nil:
 	case c.Limit == nil || c.Load == nil:
-		return errors.New("import needs limit_w, and load_w, which is the most that the rest of the site can draw")
+		return field.Errorf("import", "import needs limit_w, and load_w, which is the most that the rest of the site can draw")
 	case !plausibleWatts(*c.Limit) || !plausibleWatts(*c.Load):
-		return errors.New("import.limit_w and import.load_w are in watts: give 0, or 100 and more")
+		return field.Errorf("import", "import.limit_w and import.load_w are in watts: give 0, or 100 and more")
 	case c.Meter == nil:
 	case export != nil && export.Meter != nil:
-		return errors.New("import and export both have a meter: give it once, and it serves both")
+		return field.Errorf("import.meter", "import and export both have a meter: give it once, and it serves both")
 	default:
 		if _, err := regmap.NewMeter(*c.Meter); err != nil {
-			return fmt.Errorf("import.meter: %w", err)
+			return field.Errorf("import.meter", "import.meter: %w", err)
 		}
 	}
 	return nil
@@ -96,9 +97,9 @@ func (c Config) checkDown() error {
 	switch {
 	case c.Down == nil:
 	case c.Battery == nil:
-		return errors.New("down is for a battery: no other equipment can be made to draw more")
+		return field.Errorf("down", "down is for a battery: no other equipment can be made to draw more")
 	case c.Down.Credential == "" || c.Down.Key == "":
-		return errors.New("down needs a credential, from the fleet that answers rises, and a key of its own")
+		return field.Errorf("down", "down needs a credential, from the fleet that answers rises, and a key of its own")
 	}
 	return nil
 }

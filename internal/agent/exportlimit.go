@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/regmap"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -29,12 +29,12 @@ func (c *ExportConfig) check() error {
 	switch {
 	case c == nil:
 	case c.Limit == nil || c.Solar == nil:
-		return errors.New("export needs limit_w, and solar_w, which is 0 if the site has no solar panels")
+		return field.Errorf("export", "export needs limit_w, and solar_w, which is 0 if the site has no solar panels")
 	case !plausibleWatts(*c.Limit) || !plausibleWatts(*c.Solar):
-		return errors.New("export.limit_w and export.solar_w are in watts: give 0, or 100 and more")
+		return field.Errorf("export", "export.limit_w and export.solar_w are in watts: give 0, or 100 and more")
 	case c.Meter != nil:
 		if _, err := regmap.NewMeter(*c.Meter); err != nil {
-			return fmt.Errorf("export.meter: %w", err)
+			return field.Errorf("export.meter", "export.meter: %w", err)
 		}
 	}
 	return nil

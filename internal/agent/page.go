@@ -20,6 +20,7 @@ import (
 
 	"prearm/api"
 	"prearm/protocol/checkin"
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -36,7 +37,7 @@ const defaultListen = "127.0.0.1:4980"
 
 func (c PageConfig) check() error {
 	if c.Listen != "" && c.Password == "" && !loopback(c.Listen) {
-		return fmt.Errorf("page.listen %q is open to the network: set page.password, or use 127.0.0.1:port", c.Listen)
+		return field.Errorf("page.listen", "page.listen %q is open to the network: set page.password, or use 127.0.0.1:port", c.Listen)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"prearm/internal/agent/driver"
+	"prearm/protocol/field"
 	"prearm/protocol/unit"
 )
 
@@ -45,7 +46,8 @@ func (c Config) blame(d Config, err error) error {
 	if err == nil || len(c.Devices) == 0 {
 		return err
 	}
-	return fmt.Errorf("device %s: %w", d.Label(), err)
+	i := slices.IndexFunc(c.Devices, func(own Config) bool { return own.Credential == d.Credential })
+	return field.Item("devices", i, fmt.Errorf("device %s: %w", d.Label(), err))
 }
 
 // checkDevices refuses a key that is on the wrong side of devices, where it would be ignored.
@@ -60,7 +62,7 @@ func (c Config) checkDevices() error {
 	for i, d := range c.Devices {
 		switch {
 		case d.Credential == "":
-			return fmt.Errorf("device %d has no credential", i+1)
+			return field.Item("devices", i, fmt.Errorf("device %d has no credential", i+1))
 		case d.hasSensor() || d.Page != (PageConfig{}) || d.Export != nil || d.Import != nil || d.FixedGateways || d.Devices != nil || d.Profile != "":
 			return c.blame(d, errors.New("a device has only a credential, a key, a state, its equipment and an owner: move the rest out of devices"))
 		case slices.ContainsFunc(each[:i], func(earlier Config) bool { return filepath.Clean(earlier.State) == filepath.Clean(each[i].State) }):

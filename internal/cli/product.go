@@ -33,7 +33,11 @@ func loadProduct(name string) (contract.Product, error) {
 	if err := yamlfile.Decode(text, &d); err != nil {
 		return contract.Product{}, fmt.Errorf("%s: %w", name, err)
 	}
-	return d.Product()
+	p, err := d.Product()
+	if err != nil {
+		return p, fmt.Errorf("%s: %w", name, yamlfile.Locate(text, err))
+	}
+	return p, nil
 }
 
 func productCommand() *cobra.Command {

@@ -2,11 +2,11 @@ package contract
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"prearm/protocol/field"
 	"prearm/protocol/unit"
 )
 
@@ -42,17 +42,17 @@ func NewTerms(product Product, lease, sustain time.Duration) Terms {
 func (t Terms) Check() error {
 	switch {
 	case t.Lease < MinLease:
-		return fmt.Errorf("a lease of %v could run out during one failover: use %v or more", t.Lease, MinLease)
+		return field.Errorf("lease_s", "a lease of %v could run out during one failover: use %v or more", t.Lease, MinLease)
 	case t.Lease > MaxLease:
-		return fmt.Errorf("a lease of %v leaves plans that cannot be recalled for too long: use %v or less", t.Lease, MaxLease)
+		return field.Errorf("lease_s", "a lease of %v leaves plans that cannot be recalled for too long: use %v or less", t.Lease, MaxLease)
 	case t.CheckIn > t.Lease/LeastCheckIns:
-		return fmt.Errorf("with a check-in every %v, a few lost packets would end a lease of %v: use %v or less", t.CheckIn, t.Lease, t.Lease/LeastCheckIns)
+		return field.Errorf("check_in_s", "with a check-in every %v, a few lost packets would end a lease of %v: use %v or less", t.CheckIn, t.Lease, t.Lease/LeastCheckIns)
 	case t.CheckIn < MinCheckIn:
-		return fmt.Errorf("a check-in every %v would be a storm that never ends: use %v or more", t.CheckIn, MinCheckIn)
+		return field.Errorf("check_in_s", "a check-in every %v would be a storm that never ends: use %v or more", t.CheckIn, MinCheckIn)
 	case t.Sustain < MinSustain || t.Sustain > MaxSustain:
-		return fmt.Errorf("a sustain time of %v is out of range: use %v to %v", t.Sustain, MinSustain, MaxSustain)
+		return field.Errorf("sustain_s", "a sustain time of %v is out of range: use %v to %v", t.Sustain, MinSustain, MaxSustain)
 	case t.Fallback < 0 || t.Fallback > FallbackPercent:
-		return fmt.Errorf("fallbacks of %d%% of a share are out of range, since nothing coordinates them: use 0 to %d", t.Fallback, FallbackPercent)
+		return field.Errorf("fallback_percent", "fallbacks of %d%% of a share are out of range, since nothing coordinates them: use 0 to %d", t.Fallback, FallbackPercent)
 	}
 	return nil
 }
@@ -64,15 +64,15 @@ func (c Contract) Check(regions []string) error {
 	}
 	for _, region := range regions {
 		if _, ok := c.Shares[region]; !ok {
-			return fmt.Errorf("region %q has no share: give it one, even if it is 0", region)
+			return field.Errorf("shares_w", "region %q has no share: give it one, even if it is 0", region)
 		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(c.Covers)) {
 		if !slices.Contains(regions, region) {
-			return fmt.Errorf("a cover is given for the unknown region %q: the regions are %q", region, regions)
+			return field.Errorf("cover_percent."+region, "a cover is given for the unknown region %q: the regions are %q", region, regions)
 		}
 		if cover := c.Covers[region]; cover < 0 || cover > MaxCover {
-			return fmt.Errorf("region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
+			return field.Errorf("cover_percent."+region, "region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
 		}
 	}
 	return cmp.Or(checkShares(c.Shares, regions), checkProducts(c.Products, regions))
@@ -81,7 +81,7 @@ func (c Contract) Check(regions []string) error {
 func checkProducts(products map[string]Product, regions []string) error {
 	for _, region := range slices.Sorted(maps.Keys(products)) {
 		if !slices.Contains(regions, region) {
-			return fmt.Errorf("a product is given for the unknown region %q: the regions are %q", region, regions)
+			return field.Errorf("products."+region, "a product is given for the unknown region %q: the regions are %q", region, regions)
 		}
 	}
 	return nil
@@ -90,10 +90,10 @@ func checkProducts(products map[string]Product, regions []string) error {
 func checkShares(shares map[string]unit.Watts, regions []string) error {
 	for _, region := range slices.Sorted(maps.Keys(shares)) {
 		if !slices.Contains(regions, region) {
-			return fmt.Errorf("unknown region %q: the regions are %q", region, regions)
+			return field.Errorf("shares_w."+region, "unknown region %q: the regions are %q", region, regions)
 		}
 		if share := shares[region]; share < 0 || share > MaxShare {
-			return fmt.Errorf("region %q has a share of %g MW: use 0 to %g", region, share.MW(), MaxShare.MW())
+			return field.Errorf("shares_w."+region, "region %q has a share of %g MW: use 0 to %g", region, share.MW(), MaxShare.MW())
 		}
 	}
 	return nil

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
 	"time"
 
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -52,7 +52,7 @@ func (d Definition) Product() (Product, error) {
 		if p.Definition() == preset.Definition() {
 			return preset, nil
 		}
-		err = errors.New("that is a preset's name, and a statement would not say which was meant: choose another")
+		err = field.Errorf("name", "that is a preset's name, and a statement would not say which was meant: choose another")
 	}
 	if err != nil {
 		return Product{}, fmt.Errorf("product %q: %w", d.Name, err)
@@ -61,9 +61,10 @@ func (d Definition) Product() (Product, error) {
 }
 
 func (d Definition) convert() (Product, error) {
-	for _, number := range []float64{d.Nominal, d.Trigger, d.Full, d.Release, d.Endurance, d.FullWithin, d.Return} {
+	names := []string{"nominal_hz", "trigger_hz", "full_hz", "release_hz", "endurance_s", "full_within_s", "return_percent_per_s"}
+	for i, number := range []float64{d.Nominal, d.Trigger, d.Full, d.Release, d.Endurance, d.FullWithin, d.Return} {
 		if !(number >= 0 && number <= 1e6) {
-			return Product{}, fmt.Errorf("%g is out of range", number)
+			return Product{}, field.Errorf(names[i], "%g is out of range", number)
 		}
 	}
 	p := Product{
@@ -76,7 +77,7 @@ func (d Definition) convert() (Product, error) {
 	}
 	err := p.Side.UnmarshalText([]byte(d.Side))
 	if err != nil {
-		return p, err
+		return p, field.Wrap("side", err)
 	}
 	p.BatteriesOnly = p.BatteriesOnly || p.Side == plan.High // a load cannot be made to want power
 	if p.Rules, err = d.rules(p.Side); err != nil {
@@ -90,14 +91,14 @@ func (d Definition) rules(side plan.Side) (plan.Rules, error) {
 	nominal, trigger, full, manner := unit.FromHz(d.Nominal), seen(d.Trigger), seen(d.Full), plan.Manner(slices.Index(mannerNames, d.Manner))
 	switch {
 	case d.Nominal != 50 && d.Nominal != 60:
-		return plan.Rules{}, fmt.Errorf("a nominal_hz of %g is no grid's: use 50 or 60", d.Nominal)
+		return plan.Rules{}, field.Errorf("nominal_hz", "a nominal_hz of %g is no grid's: use 50 or 60", d.Nominal)
 	case trigger >= nominal || trigger < nominal-plan.MaxDepth:
-		return plan.Rules{}, fmt.Errorf("a trigger_hz of %g is no %s on a %g Hz grid: put it a little under that for side low, or over it for side high",
+		return plan.Rules{}, field.Errorf("trigger_hz", "a trigger_hz of %g is no %s on a %g Hz grid: put it a little under that for side low, or over it for side high",
 			d.Trigger, [...]string{plan.Low: "dip", plan.High: "rise"}[side], d.Nominal)
 	case manner > plan.Timed:
-		return plan.Rules{}, fmt.Errorf("unknown manner %q: use follow, ease, latch or timed", d.Manner)
+		return plan.Rules{}, field.Errorf("manner", "unknown manner %q: use follow, ease, latch or timed", d.Manner)
 	case d.Full == 0 && manner < plan.Latch:
-		return plan.Rules{}, errors.New("a step that followed frequency would switch the whole fleet on and off: let it latch, or give full_hz")
+		return plan.Rules{}, field.Errorf("manner", "a step that followed frequency would switch the whole fleet on and off: let it latch, or give full_hz")
 	case d.Full == 0 && manner == plan.Latch:
 		manner = plan.Follow // as in the static product, whose step latches anyway
 	}
@@ -108,24 +109,28 @@ func (d Definition) rules(side plan.Side) (plan.Rules, error) {
 	return rules, err
 }
 
+var errTolerance = fmt.Errorf("the fleet keeps within %d%% of its share, and no closer: use tolerances of %[1]d to 100", TolerancePercent)
+
 func (p Product) checkLimits(limitsReturn bool) error {
 	switch under, over := p.Tolerance(); {
 	case !productName.MatchString(p.name):
-		return errors.New("give it a name of 1 to 40 small letters, digits and hyphens")
+		return field.Errorf("name", "give it a name of 1 to 40 small letters, digits and hyphens")
 	case p.Endurance != 0 && p.Endurance < MinSustain, p.Endurance > MaxSustain:
-		return fmt.Errorf("an endurance of %v is out of range: use %v to %v", p.Endurance, MinSustain, MaxSustain)
+		return field.Errorf("endurance_s", "an endurance of %v is out of range: use %v to %v", p.Endurance, MinSustain, MaxSustain)
 	case p.Endurance == 0 && p.Rules.Manner == plan.Timed:
-		return errors.New("a timed response lasts for its endurance: give endurance_s")
+		return field.Errorf("manner", "a timed response lasts for its endurance: give endurance_s")
 	case p.FullWithin() < leastFullWithin:
-		return fmt.Errorf("it is due in full within %v, and a home promises only %v", p.fullWithin, leastFullWithin)
+		return field.Errorf("full_within_s", "it is due in full within %v, and a home promises only %v", p.fullWithin, leastFullWithin)
 	case p.fullWithin > time.Minute:
-		return fmt.Errorf("it is due in full only within %v, which is no fast reserve: use a minute or less", p.fullWithin)
+		return field.Errorf("full_within_s", "it is due in full only within %v, which is no fast reserve: use a minute or less", p.fullWithin)
 	case limitsReturn && p.returnPerMille < leastReturnPerMille:
-		return fmt.Errorf("homes are handed back within %v, so load returns at up to %g%% of the share a second", plan.RestoreWindow, leastReturnPerMille/10.0)
+		return field.Errorf("return_percent_per_s", "homes are handed back within %v, so load returns at up to %g%% of the share a second", plan.RestoreWindow, leastReturnPerMille/10.0)
 	case limitsReturn && p.Shape == plan.Line && p.Rules.Manner == plan.Follow:
-		return errors.New("a response that follows the curve returns as fast as frequency does: to limit that, let it ease or latch")
-	case min(under, over) < TolerancePercent || max(under, over) > 100:
-		return fmt.Errorf("the fleet keeps within %d%% of its share, and no closer: use tolerances of %[1]d to 100", TolerancePercent)
+		return field.Errorf("return_percent_per_s", "a response that follows the curve returns as fast as frequency does: to limit that, let it ease or latch")
+	case under < TolerancePercent || under > 100:
+		return field.Wrap("under_percent", errTolerance)
+	case over < TolerancePercent || over > 100:
+		return field.Wrap("over_percent", errTolerance)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 )
 
@@ -35,32 +36,38 @@ func (p Product) CheckSide(fleet plan.Side) error {
 func (t Terms) CheckEnvelope(e plan.Envelope) error {
 	switch rules, nominal := t.Product.Rules, e.Band().Nominal(); {
 	case t.Product.Side != e.Side:
-		return t.Product.CheckSide(e.Side)
+		return field.Wrap("product", t.Product.CheckSide(e.Side))
 	case plan.NominalNear(rules.Trigger()) != nominal:
-		return fmt.Errorf("%v is for a grid at %g Hz, and this fleet's is at %g Hz", t.Product, plan.NominalNear(rules.Trigger()).Hz(), nominal.Hz())
+		return field.Errorf("product", "%v is for a grid at %g Hz, and this fleet's is at %g Hz", t.Product, plan.NominalNear(rules.Trigger()).Hz(), nominal.Hz())
 	case t.Product.name != "" && t.Widen(e) != e:
-		return fmt.Errorf("homes would refuse %v, which is outside their envelope: the authority can allow it, with prearm envelope widen", t.Product)
+		return field.Errorf("product", "homes would refuse %v, which is outside their envelope: the authority can allow it, with prearm envelope widen", t.Product)
 	case t.Lease > e.Lease:
-		return fmt.Errorf("homes would refuse a lease of %v, which is outside their envelope: use %v or less", t.Lease, e.Lease)
+		return field.Errorf("lease_s", "homes would refuse a lease of %v, which is outside their envelope: use %v or less", t.Lease, e.Lease)
 	case t.Sustain > e.LongestSustain():
-		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or less", t.Sustain, e.LongestSustain())
+		return field.Errorf("sustain_s", "homes would refuse a sustain time of %v, which is outside their envelope: use %v or less", t.Sustain, e.LongestSustain())
 	case t.Sustain < e.LeastSustain:
-		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or more", t.Sustain, e.LeastSustain)
+		return field.Errorf("sustain_s", "homes would refuse a sustain time of %v, which is outside their envelope: use %v or more", t.Sustain, e.LeastSustain)
 	}
 	return nil
 }
 
 // CheckEnvelope says why devices with the envelope would refuse a part of the schedule, if they would.
 func (s Schedule) CheckEnvelope(e plan.Envelope) error {
-	contracts := []Contract{s.Standing}
-	for _, block := range s.Blocks {
-		contracts = append(contracts, s.At(block.From))
+	err := s.Standing.checkEnvelope(e)
+	for i := 0; err == nil && i < len(s.Blocks); i++ {
+		err = field.Item("blocks", i, s.At(s.Blocks[i].From).checkEnvelope(e))
 	}
-	for _, c := range contracts {
-		for _, region := range slices.Sorted(maps.Keys(c.Shares)) {
-			if err := c.TermsOf(region).CheckEnvelope(e); err != nil {
-				return err
-			}
+	return err
+}
+
+func (c Contract) checkEnvelope(e plan.Envelope) error {
+	for _, region := range slices.Sorted(maps.Keys(c.Shares)) {
+		err := c.TermsOf(region).CheckEnvelope(e)
+		if _, own := c.Products[region]; own && field.Of(err) == "product" {
+			err = field.Rename("products."+region, err)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/protocol/field"
 	"prearm/protocol/unit"
 )
 
@@ -89,20 +90,28 @@ func (s Schedule) Check(regions []string) error {
 	if len(s.Blocks) > MaxBlocks {
 		return fmt.Errorf("%d blocks are too many: send at most %d, and the rest later", len(s.Blocks), MaxBlocks)
 	}
-	for i, block := range s.Blocks {
-		if block.From < 0 || block.To > unit.LastUTC {
-			return fmt.Errorf("block %d runs from %v to %v: keep it within the years 1970 to 9999", i+1, block.From, block.To)
+	for i := range s.Blocks {
+		if err := s.checkBlock(i, regions); err != nil {
+			return field.Item("blocks", i, err)
 		}
-		// A change takes up to a lease, so a shorter block might never come into force.
-		if lease := s.Standing.Lease; block.To < block.From.Add(lease) {
-			return fmt.Errorf("block %d runs from %v to %v: make it last at least one lease, %v", i+1, block.From, block.To, lease)
-		}
-		if i > 0 && block.From < s.Blocks[i-1].To {
-			return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
-		}
-		if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions)); err != nil {
-			return fmt.Errorf("block %d: %w", i+1, err)
-		}
+	}
+	return nil
+}
+
+func (s Schedule) checkBlock(i int, regions []string) error {
+	block := s.Blocks[i]
+	if block.From < 0 || block.To > unit.LastUTC {
+		return fmt.Errorf("block %d runs from %v to %v: keep it within the years 1970 to 9999", i+1, block.From, block.To)
+	}
+	// A change takes up to a lease, so a shorter block might never come into force.
+	if lease := s.Standing.Lease; block.To < block.From.Add(lease) {
+		return fmt.Errorf("block %d runs from %v to %v: make it last at least one lease, %v", i+1, block.From, block.To, lease)
+	}
+	if i > 0 && block.From < s.Blocks[i-1].To {
+		return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
+	}
+	if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions)); err != nil {
+		return fmt.Errorf("block %d: %w", i+1, err)
 	}
 	return nil
 }

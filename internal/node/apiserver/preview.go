@@ -21,6 +21,9 @@ func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkEnvelope(in.Body); err != nil {
+		return nil, err
+	}
 	next = next.Without(ended)
 	if err := next.Check(config.Regions()); err != nil {
 		return nil, invalid("with the blocks that are booked, %v", err)

@@ -37,7 +37,7 @@ func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	token := api.NewSecret()
 	config, err := spec.config(token, time.Now())
 	if err != nil {
-		return err
+		return spec.Locate(err)
 	}
 	authority, err := newAuthority()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"prearm/api/topology"
@@ -13,6 +14,7 @@ import (
 	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
 	"prearm/protocol/contract"
+	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -26,6 +28,8 @@ type Spec struct {
 	Envelope EnvelopeSpec    `yaml:"envelope"`
 	// ShardSize, unless zero, takes the place of [topology.ShardSize], so that a small trial can see a region split.
 	ShardSize int `yaml:"shard_size"`
+
+	path, text string // of its file, if it has one
 }
 
 // A RegionSpec is a region, its share, and how many devices it is expected to have, if that is known.
@@ -82,12 +86,18 @@ func (s EnvelopeSpec) apply(e plan.Envelope, sold contract.Contract, devices int
 		}
 	}
 	if e.Silence < terms.CheckIn {
-		return e, fmt.Errorf("an envelope's silence of %v is shorter than the check-in period: use %v or more", e.Silence, terms.CheckIn)
+		return e, field.Errorf("envelope.silence", "an envelope's silence of %v is shorter than the check-in period: use %v or more", e.Silence, terms.CheckIn)
 	}
 	if longest := max(e.Silence, e.Lease, e.Hold); longest > maxEnvelopeTime {
-		return e, fmt.Errorf("a time of %v in the envelope is out of range: use %v or less", longest, maxEnvelopeTime)
+		return e, field.Errorf("envelope", "a time of %v in the envelope is out of range: use %v or less", longest, maxEnvelopeTime)
 	}
-	return e, contract.Schedule{Standing: sold}.CheckEnvelope(e)
+	if err := (contract.Schedule{Standing: sold}).CheckEnvelope(e); err != nil {
+		if term, isTime := strings.CutSuffix(field.Of(err), "_s"); isTime { // by default the envelope has room for it
+			return e, field.Rename("envelope."+term, err)
+		}
+		return e, err
+	}
+	return e, nil
 }
 
 const (
@@ -109,7 +119,30 @@ func LoadSpec(path string) (Spec, error) {
 	if err != nil {
 		return Spec{}, fmt.Errorf("%s: %w; prearm init --help shows a whole file", path, err)
 	}
+	s.path, s.text = path, string(text)
 	return s, nil
+}
+
+// Locate adds the file and the line to an error that names a [field] of a spec that was loaded.
+func (s Spec) Locate(err error) error {
+	if s.path == "" || field.Of(err) == "" {
+		return err
+	}
+	return fmt.Errorf("%s: %w", s.path, yamlfile.Locate([]byte(s.text), err))
+}
+
+// inOwnTerms renames a contract's field to the one that it came from.
+func (s Spec) inOwnTerms(err error) error {
+	name, region, _ := strings.Cut(field.Of(err), ".")
+	i := slices.IndexFunc(s.Regions, func(r RegionSpec) bool { return r.Name == region })
+	switch {
+	case name == "" || name == "envelope":
+		return err
+	case i < 0, name == "cover_percent" && s.Regions[i].Cover == nil:
+		return field.Rename("contract."+strings.TrimSuffix(name, "_s"), err)
+	}
+	own := map[string]string{"shares_w": "mw", "products": "product", "cover_percent": "cover_percent"}
+	return field.Item("regions", i, field.Rename(own[name], err))
 }
 
 func parseSpec(text []byte) (s Spec, err error) {
@@ -130,9 +163,9 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts), Covers: make(map[string]int)}
 	var regions []topology.Region
 	devices := 0
-	for _, r := range s.Regions {
+	for i, r := range s.Regions {
 		if !(r.MW >= 0 && r.MW < math.MaxInt32) {
-			return nil, fmt.Errorf("region %q cannot have %v MW: give its share of the contract", r.Name, r.MW)
+			return nil, field.Item("regions", i, field.Errorf("mw", "region %q cannot have %v MW: give its share of the contract", r.Name, r.MW))
 		}
 		regions = append(regions, topology.Region{Name: r.Name, Devices: r.Devices})
 		devices += r.Devices
@@ -151,11 +184,11 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	}
 	config, err := fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
 	if err != nil {
-		return nil, err
+		return nil, s.inOwnTerms(err)
 	}
 	if config.ShardSize = s.ShardSize; s.ShardSize < 0 || s.ShardSize > topology.ShardSize {
-		return nil, fmt.Errorf("a shard_size of %d is out of range: use 1 to %d, or leave it out", s.ShardSize, topology.ShardSize)
+		return nil, field.Errorf("shard_size", "a shard_size of %d is out of range: use 1 to %d, or leave it out", s.ShardSize, topology.ShardSize)
 	}
 	config.Envelope, err = s.Envelope.apply(config.Envelope, sold, devices)
-	return config, err
+	return config, s.inOwnTerms(err)
 }

@@ -15,6 +15,7 @@ import (
 
 	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
+	"prearm/protocol/field"
 )
 
 // DataEnv names a folder in which to look for a recording that is not where
@@ -67,7 +68,7 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 	if r := s.Frequency.CSV; r != nil {
 		rows, err := openRecording(r.Path, dir)
 		if err != nil {
-			return nil, src.locate(&keyError{"frequency.csv.path", err})
+			return nil, src.locate(keyError("frequency.csv.path", err))
 		}
 		s.Frequency = Frequency{Points: r.play(rows)}
 	}
@@ -184,14 +185,8 @@ func (src source) has(key string) bool { return src.find(key) != nil }
 
 // locate adds to an error the line of the key at fault or, if the file lacks that key, of its nearest parent.
 func (src source) locate(err error) error {
-	bad, ok := errors.AsType[*keyError](err)
-	if !ok {
-		return err
-	}
-	for key := bad.key; key != ""; key = key[:max(0, strings.LastIndex(key, "."))] {
-		if node := src.find(key); node != nil {
-			return fmt.Errorf("line %d: %w", node.GetToken().Position.Line, err)
-		}
+	if at := yamlfile.Find(src.tree.Docs[0].Body, field.Of(err)); at != nil {
+		return fmt.Errorf("line %d: %w", at.Position.Line, err)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/token"
 
 	"prearm/internal/sys/timetext"
+	"prearm/protocol/field"
 )
 
 var (
@@ -55,6 +58,9 @@ func (c *checker) walk(node ast.Node, t reflect.Type) {
 		c.walk(target, t)
 		c.anchors[name] = target
 	case *ast.TagNode:
+		if token.ReservedTagKeywordMap[token.ReservedTagKeyword(n.Start.Value)] == nil {
+			c.refuse(n, "this would be read as a tag, and dropped: put text that starts with ! in quotes")
+		}
 		c.walk(n.Value, t)
 	case *ast.SequenceNode:
 		if t.Kind() == reflect.Slice || t.Kind() == reflect.Array {
@@ -92,6 +98,22 @@ func (c *checker) entry(key ast.MapKeyNode, value ast.Node, t reflect.Type) {
 	}
 	if member := memberType(t, name.Value); member != nil {
 		c.walk(value, member)
+		c.tryOwnReader(value, member)
+	}
+}
+
+// tryOwnReader places the error of a type that reads itself, which the library does not.
+func (c *checker) tryOwnReader(n ast.Node, t reflect.Type) {
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	v, reads := reflect.New(t).Interface().(yaml.InterfaceUnmarshaler)
+	if !reads || c.err != nil || len(ast.Filter(ast.AliasType, n)) > 0 {
+		return
+	}
+	c.err = yaml.NodeToValue(n, v, yaml.Strict())
+	if _, hasPlace := errors.AsType[yaml.Error](c.err); c.err != nil && !hasPlace {
+		c.err = &yaml.SyntaxError{Message: c.err.Error(), Token: cmp.Or(Find(n, field.Of(c.err)), n.GetToken())}
 	}
 }
 
@@ -109,10 +131,10 @@ func memberType(t reflect.Type, key string) reflect.Type {
 	if t.Kind() != reflect.Struct {
 		return nil
 	}
-	for _, field := range reflect.VisibleFields(t) {
-		name, _, _ := strings.Cut(cmp.Or(field.Tag.Get("yaml"), field.Tag.Get("json")), ",")
-		if cmp.Or(name, strings.ToLower(field.Name)) == key {
-			return field.Type
+	for _, f := range reflect.VisibleFields(t) {
+		name, _, _ := strings.Cut(cmp.Or(f.Tag.Get("yaml"), f.Tag.Get("json")), ",")
+		if cmp.Or(name, strings.ToLower(f.Name)) == key {
+			return f.Type
 		}
 	}
 	return nil

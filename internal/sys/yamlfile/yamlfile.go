@@ -71,8 +71,7 @@ func explain(err error) error {
 	} else if strings.Contains(message, "'\t'") {
 		message = "this is a tab: indent with spaces"
 	}
-	at := bad.GetToken().Position
-	return fmt.Errorf("[%d:%d] %s", at.Line, at.Column, message)
+	return placed(bad.GetToken(), errors.New(message))
 }
 
 func describe(t reflect.Type) string {

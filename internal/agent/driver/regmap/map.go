@@ -14,6 +14,7 @@ import (
 
 	"prearm/internal/sys/textfile"
 	"prearm/internal/sys/yamlfile"
+	"prearm/protocol/field"
 )
 
 //go:embed maps/*.yaml
@@ -90,7 +91,7 @@ func (c *Config) Load() (err error) {
 		return err
 	}
 	if c.Map, err = parse(text); err != nil {
-		return fmt.Errorf("%s: %w", c.Name+c.File, err)
+		return fmt.Errorf("%s: %w", c.Name+c.File, yamlfile.Locate(text, err))
 	}
 	c.Digest, err = digest(text)
 	return err
@@ -117,16 +118,20 @@ func parse(text []byte) (m Map, err error) {
 		m.HoldCharging = m.Hold
 	}
 	var errs []error
-	for _, r := range []*Register{m.ChargePercent, m.MaxExport, m.Hz, m.Held, m.Timer} {
+	names := []string{"charge_percent", "max_export_w", "hz", "held", "timer_s"}
+	for i, r := range []*Register{m.ChargePercent, m.MaxExport, m.Hz, m.Held, m.Timer} {
 		if r != nil {
-			errs = append(errs, r.check())
+			errs = append(errs, field.Wrap(names[i], r.check()))
 		}
 	}
-	for _, r := range m.Draw {
-		errs = append(errs, r.check())
+	for i, r := range m.Draw {
+		errs = append(errs, field.Item("draw_w", i, r.check()))
 	}
-	for _, w := range slices.Concat(m.Hold, m.HoldCharging, m.Release) {
-		errs = append(errs, w.check())
+	lists := []string{"hold", "hold_charging", "release"}
+	for list, writes := range [][]Write{m.Hold, m.HoldCharging, m.Release} {
+		for i, w := range writes {
+			errs = append(errs, field.Item(lists[list], i, w.check()))
+		}
 	}
 	sets := func(q Quantity) func(Write) bool { return func(w Write) bool { return w.Set == q } }
 	for _, hold := range [][]Write{m.Hold, m.HoldCharging} {
@@ -136,7 +141,7 @@ func parse(text []byte) (m Map, err error) {
 		}
 	}
 	if slices.ContainsFunc(m.Release, func(w Write) bool { return w.Set != "" }) {
-		return m, errors.New("a release can write only fixed values")
+		return m, field.Errorf("release", "a release can write only fixed values")
 	}
 	return m, errors.Join(errs...)
 }

@@ -54,7 +54,7 @@ async function send(method, path, seconds, body = undefined, headers = {}) {
   }
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
-  const faults = problem.errors?.map((fault) => fault.message) ?? [];
+  const faults = problem.errors?.map((fault) => fault.message).filter((message) => message !== problem.detail) ?? [];
   throw new Problem([problem.detail ?? problem.title ?? `The node answered ${response.status}.`, ...faults].join(": "), response.status);
 }
 
