@@ -78,3 +78,6 @@ require (
 	golang.org/x/exp v0.0.0-20261014143641-f0251eb4aa3e // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
 )
+
+// Spares a first build 50 s of compiling C that is never called.
+replace github.com/DataDog/zstd => ./internal/sys/gozstd

@@ -22,7 +22,7 @@ func TestAnotherModuleCanRunTheExamples(t *testing.T) {
 	for _, name := range []string{"go.mod", "go.sum"} {
 		copyFile(t, filepath.Join(root, name), filepath.Join(module, name))
 	}
-	runGo(t, module, "mod", "edit", "-module=example.com/maker", "-require=prearm@v0.0.0", "-replace=prearm="+root)
+	runGo(t, module, "mod", "edit", "-module=example.com/maker", "-require=prearm@v0.0.0", "-replace=prearm="+root, "-dropreplace=github.com/DataDog/zstd")
 
 	output := runGo(t, module, "test", "-v", "-vet=off", "./...")
 	if passed := strings.Count(output, "--- PASS: Example"); passed < len(packages) {
