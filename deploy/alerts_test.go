@@ -135,7 +135,7 @@ func TestEachTroubleFiresItsAlertsAndNoOthers(t *testing.T) {
 			fmt.Fprintf(&file, "    - {labels: '{alertname=\"Prearm%s\"}', value: 1}\n", name)
 		}
 	}
-	run(t, "promtool", "test", "rules", write(t, t.TempDir(), "tests.yml", file.String()))
+	run(t, "env", "GOGC=800", "promtool", "test", "rules", write(t, t.TempDir(), "tests.yml", file.String()))
 }
 
 func TestEveryAlertIsTriedAndHasARemedy(t *testing.T) {

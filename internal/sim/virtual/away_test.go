@@ -46,6 +46,7 @@ faults: [{at: 30s, do: kill, node: [0, 1, 2], for: 5s}]
 
 // The two that stayed up can bound the outage, so no device need be heard again.
 func TestCapacityIsBackAsSoonAsAMajorityIs(t *testing.T) {
+	t.Parallel()
 	o := play(t, parsed(t, majorityAway), powerLoss)
 	o.demandRecovery(t)
 	t.Logf("reported again after %v", o.Recoveries[0].ReportedMS)

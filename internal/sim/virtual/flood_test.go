@@ -59,6 +59,7 @@ func (d *datagrams) tap() *wiretap {
 }
 
 func TestAFloodOfGarbageAndReplaysLapsesNoLease(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Load("testdata/flood.yaml")
 	must(t, err)
 	const listen, step = 4 * time.Second, 10 * time.Millisecond
@@ -86,6 +87,7 @@ func TestAFloodOfGarbageAndReplaysLapsesNoLease(t *testing.T) {
 
 // Many homes pay for their link by the megabyte.
 func TestADeviceUsesLittleData(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Load("testdata/flood.yaml")
 	must(t, err)
 	s.Name, s.Duration, s.Contract.Lease, s.Frequency.Points = "data", 100*time.Second, 2*time.Minute, s.Frequency.Points[:1]

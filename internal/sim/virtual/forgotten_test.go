@@ -147,6 +147,7 @@ func TestHomesComeBackToARestoreThatALaterOneHasSuperseded(t *testing.T) {
 
 // The backup is taken while a share is being halved. The restored cluster cannot know that the change was finished.
 func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
+	t.Parallel()
 	s := parsed(t, `{name: restore-in-a-change, duration: 45s, contract: {lease: 12s},
   regions: [{name: north, devices: 40, mw: 0.02}, {name: south, devices: 20, mw: 0.01}], amendments: [{at: 5s, mw: {north: 0.01}}]}`)
 	o := play(t, s, powerLoss, at(5200*time.Millisecond), backUp, at(25*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
