@@ -53,8 +53,8 @@ func playAll(prearm, seedText, out string, only []string) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// A trial keeps real time, and uses about 1.3 cores, so each has 1.5.
-	room, mishaps := make(chan bool, max(runtime.NumCPU()*2/3, 1)), make([]error, len(trials))
+	room, mishaps := make(chan bool, atOnce(len(trials), runtime.NumCPU())), make([]error, len(trials))
+	fmt.Printf("%d trials, %d at a time, on %d cores\n", len(trials), cap(room), runtime.NumCPU())
 	var all sync.WaitGroup
 	for i, t := range trials {
 		room <- true
@@ -64,6 +64,17 @@ func playAll(prearm, seedText, out string, only []string) int {
 	}
 	all.Wait()
 	return judgeAll(prearm, dirs, mishaps)
+}
+
+// A trial keeps real time. It uses two cores, and a virtual machine can lose a quarter of its own to other tenants.
+// It also flushes the disk 700 times a second, which more cores do not help (journal/promise-check/starved-trials.md).
+const coresPerTrial, mostAtOnce = 3, 9
+
+// atOnce returns how many trials to play together: as few as take no more rounds than the machine must.
+func atOnce(trials, cores int) int {
+	most := min(max(cores/coresPerTrial, 1), mostAtOnce)
+	rounds := (trials + most - 1) / most
+	return (trials + rounds - 1) / rounds
 }
 
 // play has the simulator run the nodes, the homes and the faults, and sets the operators to work once the fleet is armed.
