@@ -126,6 +126,25 @@ func (j *judge) afterLoss() {
 	}
 }
 
+// resumesLostSuspension reports whether a call resumes a device whose every suspension the accepted loss may have undone:
+// one was asked for in that time, and none was confirmed or shown outside it.
+func (j *judge) resumesLostSuspension(c *Call) (lost bool) {
+	if c.route() != "DELETE devices/*/suspension" {
+		return false
+	}
+	for _, o := range j.each("PUT devices/*/suspension", "GET devices/*") {
+		suspends := o.Method == http.MethodPut && !o.void()
+		switch {
+		case o.part(1) != c.part(1):
+		case j.inLoss(o):
+			lost = lost || suspends
+		case o.ok() && (suspends || decode[device](o.Answer).State == "suspended"):
+			return false
+		}
+	}
+	return lost
+}
+
 // relearning judges what is said of the forgotten loans, and that no share rises until the time that was given.
 func (j *judge) relearning() {
 	since, until := never, never
