@@ -66,7 +66,7 @@ func (j *judge) strayPages() {
 			continue // promise 51 has that
 		}
 		for report, n := range wholes[0] {
-			j.check(95, paged[report] == n || wholes[1][report] != n, "the pages of strays differ from the whole list", "report %s is listed %d times by node %d", report, paged[report], node)
+			j.check(95, paged[report] == n || wholes[1][report] != n, "the pages of strays differ from the whole list", "report %s is listed %d times by node %d, and not %d", report, paged[report], node, n)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 package main
 
-// This file has the forgeries for the trials grow, products, site, standby and upkeep.
+// This file has the forgeries for the trials grow, links, products, site, standby and upkeep.
 
 import (
 	"bytes"
@@ -102,6 +102,15 @@ func (f forger) editRestored(route string, change func(*Call)) {
 func firstOf([]json.RawMessage) int { return 0 }
 
 var ownForgeries = map[string][]forgery{
+	"links": {
+		{141, "a slow node is called unreachable", func(f forger) {
+			f.edit("GET cluster", func(c *Call) {
+				if f.inLaterStorm(c) {
+					replace(`"reachable":true`, `"reachable":false`)(c)
+				}
+			})
+		}},
+	},
 	"grow": {
 		{108, "the region never splits", func(f forger) {
 			f.editAll("GET regions", editLayout(func(r *layout, _ []layout) { r.Shards = r.Shards[:1] }))

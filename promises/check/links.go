@@ -1,0 +1,42 @@
+package main
+
+// This file plays and judges storms on a link that is too slow for them.
+
+import "slices"
+
+// secondDipAfter is the seconds between two dips on one slow link.
+const secondDipAfter = 40
+
+// links slows one node's link just before a dip, and keeps it so through the next. It then does the same to another node. None is struck.
+func (t *trial) links() {
+	for i, node := range t.Perm(nodes)[:2] {
+		at := 12 + 88*float64(i)
+		t.fault(at-t.between(0, 2), 70, "throttle, node: %d, packets_per_s: %.0f", node, t.between(800, 1200))
+		t.dip(at, t.between(2, 5), 49.6)
+		t.dip(at+secondDipAfter, t.between(2, 5), 49.6)
+	}
+}
+
+// inLaterStorm reports whether a call was made while a link was slow, and had already carried a storm.
+func (r *record) inLaterStorm(c *Call) bool {
+	return slices.ContainsFunc(r.run.Faults, func(f fault) bool {
+		return f.Do == "throttle" && f.From+secondDipAfter*second < c.Start && c.End < f.Until
+	})
+}
+
+// fullLinks expects the nodes to go on calling each other reachable.
+func (j *judge) fullLinks() {
+	for _, c := range j.confirmed("GET cluster") {
+		if !j.inLaterStorm(c) {
+			continue
+		}
+		for _, n := range decode[struct {
+			Nodes []struct {
+				Name      string
+				Reachable bool
+			}
+		}](c.Answer).Nodes {
+			j.check(141, n.Reachable, "a node behind a full link is taken for dead", "%s, in %s", n.Name, j.name(c))
+		}
+	}
+}
