@@ -52,40 +52,53 @@ func (w *world) takeContracts() error {
 // second to, once they have had time to replace a leader that was lost just then, and to sync on disks that are slow.
 func (w *world) changedAt(change history.Change) time.Duration {
 	const election = 2 * time.Second
-	const syncs = 10 // a change takes five commits in turn, and each may wait for a sync that has just begun
-	at, led := change.At, change.At
+	led := change.At
 	for _, fault := range w.Faults {
 		if from := w.lasting(fault).from; stopsNodes(fault) && from < change.At+time.Second {
 			led = max(led, from+election)
 		}
 	}
-	led += syncs * w.majoritySync(span{change.At, led + time.Second})
+	at := w.majorityLost(change, led+time.Second)
 	for at < change.Taken && w.struck(span{at - backWithin, min(max(at+1, led+time.Second), change.Taken)}) > 2 {
 		at = min(at+tickInterval, change.Taken)
 	}
 	return at
 }
 
-// majoritySync returns the longest that the fastest three nodes took to sync, at any moment of a span at which three were up.
-func (w *world) majoritySync(s span) (longest time.Duration) {
-	for t := s.from; t < s.to; t += tickInterval {
-		delays := map[int]time.Duration{}
-		for _, fault := range w.Faults {
-			for _, node := range fault.Nodes {
-				switch {
-				case !w.lasting(fault).has(t):
-				case stopsNodes(fault):
-					delays[node] = forever
-				case fault.Do == "slow_disk":
-					delays[node] = max(delays[node], fault.By)
-				}
-			}
-		}
-		if slow := slices.Sorted(maps.Values(delays)); len(slow) > 2 && slow[len(slow)-3] < forever {
-			longest = max(longest, slow[len(slow)-3])
+// majorityLost returns when three nodes were first down at once, before a change was due to be taken; or else when the call began.
+// The time for which every majority has a slow disk is not counted, until that has made the syncs that a change needs.
+func (w *world) majorityLost(change history.Change, due time.Duration) time.Duration {
+	syncs := 10.0 // a change takes five commits in turn, and each may wait for a sync that has just begun
+	for t := change.At; t < min(due, change.Taken); t += tickInterval {
+		switch sync := w.majoritySync(t); {
+		case sync == forever:
+			return t
+		case sync > 0 && syncs > 0:
+			syncs -= float64(tickInterval) / float64(sync)
+			due += tickInterval
 		}
 	}
-	return longest
+	return change.At
+}
+
+// majoritySync returns how long the fastest three nodes take to sync at t. That is forever if three are down.
+func (w *world) majoritySync(t time.Duration) time.Duration {
+	delays := map[int]time.Duration{}
+	for _, fault := range w.Faults {
+		for _, node := range fault.Nodes {
+			switch {
+			case !w.lasting(fault).has(t):
+			case stopsNodes(fault):
+				delays[node] = forever
+			case fault.Do == "slow_disk":
+				delays[node] = max(delays[node], fault.By)
+			}
+		}
+	}
+	if slow := slices.Sorted(maps.Values(delays)); len(slow) > 2 {
+		return slow[len(slow)-3]
+	}
+	return 0
 }
 
 func stopsNodes(fault history.Fault) bool {

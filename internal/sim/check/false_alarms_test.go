@@ -203,6 +203,13 @@ var falseAlarms = []doctoring{
 		lostBesideASlowDisk(s, 1.1, 4, 0, 1)
 		s.run.Faults = s.run.Faults[1:]
 	}},
+	{"nor one that the majority soon does without", "overshoot", "at 75.000 s", func(s *story, _ *home) {
+		lostInTheCall(s, 0, 10)
+		due := s.run.Changes[0].At.Seconds()
+		disk := faultOf("slow_disk", due-3, due+0.2, 4)
+		disk.By = 1550 * time.Millisecond
+		s.run.Faults = []history.Fault{disk, faultOf("kill", due-3, due+0.2, 0, 1), faultOf("kill", due+9.5, due+9.6, 2)}
+	}},
 	{"a change waits for an election, and the majority is then lost", "", "", func(s *story, _ *home) { lostInAnElection(s, 2.4) }},
 	{"or is lost only once it had time for both", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInAnElection(s, 2.6) }},
 	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},
