@@ -11,6 +11,7 @@ import (
 	"prearm/api"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -186,20 +187,35 @@ func TestClockSchedules(t *testing.T) {
 func TestRebootSchedules(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
-		s := parsed(t, clockSchedule(seed))
-		s.Name = fmt.Sprint("reboots-", seed)
-		s.Fleet.Stuck.Share = 0.1
-		random := rand.New(rand.NewPCG(seed, 6))
-		upTo := func(ms int) time.Duration { return time.Duration(random.IntN(ms)) * time.Millisecond }
-		for at := upTo(85_000); at < 85*time.Second; at += upTo(90_000) {
-			dead := min(upTo([]int{2000, 30_000}[random.IntN(2)]), 86*time.Second-at)
-			s.Faults = append(s.Faults, scenario.Fault{At: at, Do: scenario.RebootMeter, For: &dead})
-			at += dead
-		}
-		o := play(t, keptOr(t, s), powerLoss)
+		o := play(t, keptOr(t, rebootSchedule(t, seed)), powerLoss)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
+}
+
+func rebootSchedule(t *testing.T, seed uint64) *scenario.Scenario {
+	s := parsed(t, clockSchedule(seed))
+	s.Name = fmt.Sprint("reboots-", seed)
+	s.Fleet.Stuck.Share = 0.1
+	random := rand.New(rand.NewPCG(seed, 6))
+	upTo := func(ms int) time.Duration { return time.Duration(random.IntN(ms)) * time.Millisecond }
+	for at := upTo(85_000); at < 85*time.Second; at += upTo(90_000) {
+		dead := min(upTo([]int{2000, 30_000}[random.IntN(2)]), 86*time.Second-at)
+		s.Faults = append(s.Faults, scenario.Fault{At: at, Do: scenario.RebootMeter, For: &dead})
+		at += dead
+	}
+	return s
+}
+
+// An import replaces all that the meter's first boot posted, and every node reboots while the meter is off. Sensors that read
+// low must be paid all the same. Two that stuck in the first dip are not, and the checker holds that the clocks dated them.
+func TestFaultySensorsArePaidThoughNoClockConnectsTheMetersBoots(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	if known.Bug(t, "B271", "broken: [settlement]") {
+		return
+	}
+	o := play(t, rebootSchedule(t, 5200032), powerLoss)
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }
 
 // The meter is 8 s fast for a moment, and homes with faulty sensors lose power just before a dip. An error
