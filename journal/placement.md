@@ -38,7 +38,7 @@ to about 1 s, and on a slow one it is as loose as it must be. A report's *option
 known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
 
 A faulty sensor can make one dip look like another, so times come before shapes. An undated report must leave room for the later ones whose gaps are known, even those that fit nothing.
-If a known gap contradicts two reports' options, those without a good date lose all of theirs, but for a whole dip whose date allows one event, and the passes are made again. A faulty sensor whose story contradicts nothing is believed.
+If a known gap contradicts two reports' options, those without a good date lose all of theirs, but for a whole dip whose date allows one event, and the passes are made again. A faulty sensor whose story contradicts nothing is believed, unless a well-dated report has [shown its error](bugs/B271-scored-outside-its-own-date.md).
 
 A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that the ties leave over 0.4 s wide needs the shape to fit, or else must lie wholly in one event.
 A date that misses an imported event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
