@@ -2,7 +2,6 @@ package topology
 
 import (
 	"cmp"
-	"encoding/base64"
 	"math"
 	"slices"
 
@@ -107,23 +106,19 @@ func (rs Routes) ShardOf(id checkin.DeviceID) checkin.ShardID {
 
 // MarshalText writes them compactly.
 func (rs Routes) MarshalText() ([]byte, error) {
-	return base64.StdEncoding.AppendEncode(nil, wire.List(nil, rs, func(b []byte, r Route) []byte {
+	return wire.Text(wire.List(nil, rs, func(b []byte, r Route) []byte {
 		return wire.Flags(wire.List(wire.Uint(wire.Uint(wire.Fixed(b, r.Device), r.At), r.To), r.Shards, wire.Uint), r.Packed)
 	})), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
 func (rs *Routes) UnmarshalText(text []byte) error {
-	b, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return err
-	}
-	shard := func(r *wire.Reader) checkin.ShardID { return checkin.ShardID(r.UpTo(math.MaxUint16)) }
-	r := wire.NewReader(b)
-	*rs = wire.ReadList(&r, func(r *wire.Reader) Route {
-		route := Route{Device: checkin.DeviceID(r.Fixed()), At: shard(r), To: shard(r), Shards: wire.ReadList(r, shard)}
-		r.Flags(&route.Packed)
-		return route
+	return wire.ReadText(text, func(r *wire.Reader) {
+		shard := func(r *wire.Reader) checkin.ShardID { return checkin.ShardID(r.UpTo(math.MaxUint16)) }
+		*rs = wire.ReadList(r, func(r *wire.Reader) Route {
+			route := Route{Device: checkin.DeviceID(r.Fixed()), At: shard(r), To: shard(r), Shards: wire.ReadList(r, shard)}
+			r.Flags(&route.Packed)
+			return route
+		})
 	})
-	return r.End()
 }

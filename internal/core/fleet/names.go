@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -101,24 +100,20 @@ func (k NameKeys) MarshalText() ([]byte, error) {
 		b = wire.Uint(b, key-last)
 		last = key
 	}
-	return base64.StdEncoding.AppendEncode(nil, b), nil
+	return wire.Text(b), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
 func (k *NameKeys) UnmarshalText(text []byte) error {
-	b, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return err
-	}
-	*k = nil
-	r := wire.NewReader(b)
-	for last := NameKey(0); r.More(); {
-		key := last + NameKey(r.Uint())
-		if key <= last {
-			r.Fail()
+	return wire.ReadText(text, func(r *wire.Reader) {
+		*k = nil
+		for last := NameKey(0); r.More(); {
+			key := last + NameKey(r.Uint())
+			if key <= last {
+				r.Fail()
+			}
+			*k = append(*k, key)
+			last = key
 		}
-		*k = append(*k, key)
-		last = key
-	}
-	return r.End()
+	})
 }

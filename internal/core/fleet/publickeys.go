@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"encoding/base64"
 	"slices"
 
 	"prearm/protocol/checkin"
@@ -52,24 +51,20 @@ func (owners KeyOwners) MarshalText() ([]byte, error) {
 		b = wire.Fixed(wire.Uint(b, owner.PublicKey-last), owner.Name)
 		last = owner.PublicKey
 	}
-	return base64.StdEncoding.AppendEncode(nil, b), nil
+	return wire.Text(b), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
 func (owners *KeyOwners) UnmarshalText(text []byte) error {
-	b, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return err
-	}
-	*owners = nil
-	r := wire.NewReader(b)
-	for last := NameKey(0); r.More(); {
-		owner := KeyOwner{PublicKey: last + NameKey(r.Uint()), Name: NameKey(r.Fixed())}
-		if owner.PublicKey < last {
-			r.Fail()
+	return wire.ReadText(text, func(r *wire.Reader) {
+		*owners = nil
+		for last := NameKey(0); r.More(); {
+			owner := KeyOwner{PublicKey: last + NameKey(r.Uint()), Name: NameKey(r.Fixed())}
+			if owner.PublicKey < last {
+				r.Fail()
+			}
+			*owners = append(*owners, owner)
+			last = owner.PublicKey
 		}
-		*owners = append(*owners, owner)
-		last = owner.PublicKey
-	}
-	return r.End()
+	})
 }

@@ -4,7 +4,6 @@ package trend
 
 import (
 	"cmp"
-	"encoding/base64"
 	"slices"
 	"time"
 
@@ -111,25 +110,21 @@ func (t Trend) MarshalText() ([]byte, error) {
 			return wire.Int(wire.Int(b, bucket.Mean(0)-bucket.Lowest), bucket.Highest-bucket.Mean(0))
 		})
 	}
-	return base64.StdEncoding.AppendEncode(nil, b), nil
+	return wire.Text(b), nil
 }
 
 // UnmarshalText reads what MarshalText wrote.
 func (t *Trend) UnmarshalText(text []byte) error {
-	b, err := base64.StdEncoding.AppendDecode(nil, text)
-	if err != nil {
-		return err
-	}
-	r := wire.NewReader(b)
-	for n := range t {
-		var last unit.UTC
-		t[n] = wire.ReadList(&r, func(r *wire.Reader) Bucket {
-			last += unit.UTC(r.Int() * tiers[n].Step.Milliseconds())
-			b := Bucket{From: last, Readings: r.Int(), Sums: [3]int64{r.Int(), r.Int(), r.Int()}}
-			b.Lowest = b.Mean(0) - r.Int()
-			b.Highest = b.Mean(0) + r.Int()
-			return b
-		})
-	}
-	return r.End()
+	return wire.ReadText(text, func(r *wire.Reader) {
+		for n := range t {
+			var last unit.UTC
+			t[n] = wire.ReadList(r, func(r *wire.Reader) Bucket {
+				last += unit.UTC(r.Int() * tiers[n].Step.Milliseconds())
+				b := Bucket{From: last, Readings: r.Int(), Sums: [3]int64{r.Int(), r.Int(), r.Int()}}
+				b.Lowest = b.Mean(0) - r.Int()
+				b.Highest = b.Mean(0) + r.Int()
+				return b
+			})
+		}
+	})
 }
