@@ -46,20 +46,6 @@ func union(spans []Span, gap time.Duration) []Span {
 	return joined
 }
 
-// without returns what is left of a union outside the gap.
-func without(spans []Span, gap Span) []Span {
-	var left []Span
-	for _, s := range spans {
-		if s.From < gap.From {
-			left = append(left, Span{s.From, min(s.To, gap.From-1)})
-		}
-		if s.To > gap.To {
-			left = append(left, Span{max(s.From, gap.To+1), s.To})
-		}
-	}
-	return left
-}
-
 // outside returns what is left of one union outside another.
 func outside(spans, gaps []Span) (left []Span) {
 	for _, s := range spans {
