@@ -1,4 +1,9 @@
 package shard
 
+import "prearm/internal/core/piecewise"
+
 // Accounts returns the shard's loans, the repaid ones too.
 func (s *Shard) Accounts() []Loan { return s.loans.accounts }
+
+// Restore returns the shard that a snapshot was taken of.
+func Restore(snapshot []byte) (*Shard, error) { return RestoreFrom(piecewise.Of(snapshot), nil) }
