@@ -15,6 +15,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
+	"prearm/internal/sys/clock"
 )
 
 // followFleetConfig opens and drops seats, so that this node has just those that the fleet config
@@ -154,15 +155,8 @@ const (
 // moveSeats takes the topology's next steps, while this node leads the fleet
 // group. It remembers nothing, so the next leader carries on where it stops.
 func (n *Node) moveSeats() {
-	ticker := time.NewTicker(moveInterval)
-	defer ticker.Stop()
 	var atRest *fleet.Config
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Ticks(n.ctx, moveInterval) {
 		c := n.fleetConfig.Load()
 		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
 			continue

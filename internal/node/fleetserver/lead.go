@@ -10,6 +10,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
 )
 
 const (
@@ -21,14 +22,7 @@ const (
 )
 
 func (s *Server) whileLeading(ctx context.Context, every time.Duration, step func(context.Context) error) {
-	ticker := time.NewTicker(every)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Ticks(ctx, every) {
 		if s.leading() == nil {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
 )
 
 // A Note is a line for the audit log about something that the authority told each node directly,
@@ -72,14 +73,7 @@ func (s *Server) commitNotes(notes []Note) error {
 
 // offerNotes offers the waiting notes to the leader, until ctx ends.
 func (s *Server) offerNotes(ctx context.Context) {
-	ticker := time.NewTicker(offerNotesInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Ticks(ctx, offerNotesInterval) {
 		if notes := s.waitingNotes(); len(notes) > 0 {
 			committed, _ := notesCall.Ask(ctx, s.cfg.Host, topology.Fleet, notes) // after an error, they are offered again
 			s.forget(func(n Note) bool { return slices.Contains(committed, n) })

@@ -49,3 +49,21 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// Ticks yields once in each period, until ctx ends. Unlike a loop round [Sleep], it keeps its pace however long a turn takes.
+func Ticks(ctx context.Context, period time.Duration) func(yield func() bool) {
+	return func(yield func() bool) {
+		ticker := time.NewTicker(period)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+			if !yield() {
+				return
+			}
+		}
+	}
+}
