@@ -1,0 +1,267 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/core/handover"
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/standby"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// This file decides what a shard lends, recalls and returns. loans.go keeps the accounts.
+
+// handover returns the shard as the policy for hand-overs sees it.
+func (s *Shard) handover() handover.Shard {
+	l := &s.ledger
+	return handover.Shard{
+		Share: s.assignment.Share, Cover: s.assignment.Cover, Fillable: l.Fillable, Overdue: l.Overdue, Retired: l.Retired,
+		Largest: s.roster.largest, Silent: s.silent(), Returning: l.Now.Slow < s.calm.returnBy,
+	}
+}
+
+// handingOver reports whether a hand-over is under way in this shard.
+func (s *Shard) handingOver() bool { return handover.UnderWay(s.ledger.Overdue, s.assignment.Share) }
+
+// trade updates the loans from the neighbours' summaries, and then returns, recalls and lends budget
+// so that it is where devices can fill it.
+func (s *Shard) trade(neighbours []Neighbour, lapses []standby.Lapse) {
+	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.assignment.Epoch })
+	usable := s.loans.borrowed().outstanding
+	for _, n := range neighbours {
+		for _, theirs := range n.Loans {
+			ours := s.loans.account(theirs.Lender, theirs.Borrower)
+			if theirs.Lender == s.id {
+				ours.Returned = max(ours.Returned, theirs.Returned)
+				if theirs.Lent >= ours.Lent {
+					ours.Share = theirs.Share
+				}
+			} else {
+				if !n.Unheard || theirs.Lent > ours.Lent {
+					ours.Share = n.Share
+					ours.OtherProduct = n.Product != s.assignment.Terms.Product
+				}
+				ours.Lent = max(ours.Lent, theirs.Lent)
+				ours.Recalled = max(ours.Recalled, theirs.Recalled)
+				ours.Returned = max(ours.Returned, theirs.Returned)
+			}
+			// Only forged news makes a lender hear of more returned than either knows of. The two copies then go on from that total.
+			ours.Lent = max(ours.Lent, ours.Returned)
+		}
+		for i := range s.loans.accounts {
+			if l := &s.loans.accounts[i]; l.Lender == n.Shard {
+				l.follow(&n)
+			}
+		}
+	}
+	s.endLoansAcrossProducts(neighbours)
+	fleet := s.survey(neighbours)
+	s.loans.fleetHandingOver = handover.UnderWay(fleet.overdue, fleet.shares)
+	s.returnLoans(usable)
+	s.recallFillable(neighbours, fleet)
+	s.lendUnfillable(neighbours)
+	for i := range lapses {
+		s.takeOver(&lapses[i], neighbours)
+	}
+}
+
+// A survey sums this shard and its neighbours.
+type survey struct {
+	shares, overdue unit.Watts
+	lendersShares   unit.Watts // counting this shard as a lender
+}
+
+func (s *Shard) survey(neighbours []Neighbour) survey {
+	sum := survey{shares: s.assignment.Share, overdue: s.ledger.Overdue, lendersShares: s.assignment.Share}
+	for _, n := range neighbours {
+		sum.shares += n.Share
+		sum.overdue += n.Overdue
+		if n.Lending {
+			sum.lendersShares += n.Share
+		}
+	}
+	return sum
+}
+
+// returnLoans returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
+// shrunk to allow it. usable is what was borrowed before this entry: no plan can depend on more.
+func (s *Shard) returnLoans(usable unit.Watts) {
+	// A share that has grown since is no room for the earlier product's curves: that product may come back, with its old shares.
+	needed := max(s.mustKeep()-s.ownBudget(), s.leftovers()-s.loans.earlierShare)
+	keep := max(s.borrowing(), min(usable, needed))
+	excess := s.loans.borrowed().outstanding - keep
+	for _, recalledOnly := range []bool{true, false} {
+		for i := range s.loans.accounts {
+			l := &s.loans.accounts[i]
+			if l.Borrower != s.id {
+				continue
+			}
+			back := min(excess, l.Outstanding())
+			if recalledOnly {
+				back = min(back, l.Recalled-l.Returned)
+			}
+			l.Returned += max(0, back)
+			excess -= max(0, back)
+		}
+	}
+}
+
+// untilRestored returns how soon a home that has been released will have its load back, by the calm that its request
+// states. It is a whole lease if that moment is well past.
+func (s *Shard) untilRestored(a *ledger.Account) time.Duration {
+	left := a.RestoredBy().Start() // the reply takes about a slot to reach it
+	if s.assignment.SlowRestore {
+		left = left * (plan.ReturnWindow / time.Second) / (plan.RestoreWindow / time.Second)
+	}
+	switch q := &s.request; {
+	case q.Calm > 0:
+		if left -= q.Calm - plan.ReleaseDwell; left < -recallDelay || q.Calm >= plan.QuietAfter {
+			return s.assignment.Terms.Lease
+		}
+		return max(left, plan.SlotLength).Truncate(time.Millisecond)
+	case len(q.Reports) == 0: // the calm is still too short to state
+		left -= plan.ReleasedAfter - plan.ReleaseDwell
+	}
+	return max(left, recallDelay).Truncate(time.Millisecond)
+}
+
+// lendUnfillable lends a gap that has lasted long enough, as fast as the ceiling frees the budget.
+func (s *Shard) lendUnfillable(neighbours []Neighbour) {
+	policy, now := s.handover(), s.ledger.Now.Slow
+	if policy.Ignores(policy.Gap()) {
+		s.loans.shortSince = 0
+		return
+	}
+	if s.loans.shortSince == 0 || policy.Closing(s.loans.widestGap) {
+		s.loans.shortSince, s.loans.widestGap = now, 0
+	}
+	s.loans.widestGap = max(s.loans.widestGap, policy.Gap())
+	unlent := policy.Gap() - s.loans.lent().notRecalled
+	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
+		// Lend only budget that no device of this shard can be using (promise 5).
+		free := s.ownBudget() - s.mustKeep() - policy.SensorMargin(true)
+		free = min(free, s.assignment.Share-s.loans.claims(s.assignment.Share), s.ownBudget()-s.holder.AtStake)
+		s.lend(min(unlent, free), neighbours)
+	}
+}
+
+// mayLend reports whether the shard may lend. A borrower may not. Nor may a new shard, whose gap only
+// means that its devices have yet to check in.
+func (s *Shard) mayLend() bool {
+	firstLeaseEnds := s.roster.openedAt.Add(handover.LeastLeaseLeft(s.assignment.Terms, s.assignment.Staggered) - handover.LendDelay)
+	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
+}
+
+// lend shares out an amount in proportion to the neighbours' spare cover.
+func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
+	var total unit.Watts
+	for _, n := range neighbours {
+		total += s.spareCoverOf(n)
+	}
+	if amount <= 0 || total == 0 {
+		return
+	}
+	for _, n := range neighbours {
+		if watts := handover.Portion(min(amount, total), s.spareCoverOf(n), total); watts > 0 {
+			l := s.loans.account(s.id, n.Shard)
+			if l.Outstanding() == 0 || l.Share > s.assignment.Share {
+				l.Share = s.assignment.Share
+			}
+			l.Lent += watts
+		}
+	}
+}
+
+// spareCoverOf returns a neighbour's spare cover, less the loans from this shard that it has not heard of yet.
+func (s *Shard) spareCoverOf(n Neighbour) unit.Watts {
+	if s.sellsOther(n) {
+		return 0
+	}
+	account := func(accounts []Loan) Loan {
+		for _, l := range accounts {
+			if l.Lender == s.id && l.Borrower == n.Shard {
+				return l
+			}
+		}
+		return Loan{}
+	}
+	ours := account(s.loans.accounts)
+	return max(0, n.SpareCover-max(0, ours.Lent-max(ours.Returned, account(n.Loans).Lent)))
+}
+
+// recallFillable recalls the lent budget that the shard's devices could fill, but only as fast as they do fill
+// it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other. What a
+// borrower has yet to fill is recalled at once: a response that began under it would hold it until its load was back.
+func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
+	policy, lent := s.handover(), s.loans.lent()
+	wanted := lent.notRecalled - policy.Gap()
+	s.loans.recalling = !policy.Ignores(wanted) || lent.outstanding-lent.notRecalled > policy.Step()
+	if policy.Ignores(wanted) {
+		return
+	}
+	transit := policy.Transit(fleet.shares, fleet.lendersShares)
+	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
+
+	weight := func(l *Loan) unit.Watts {
+		if l.Lender != s.id || l.unrecalled() == 0 {
+			return 0
+		}
+		if i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower }); i >= 0 {
+			return max(1, neighbours[i].Share)
+		}
+		return 1
+	}
+	var weights unit.Watts
+	for i := range s.loans.accounts {
+		weights += weight(&s.loans.accounts[i])
+	}
+	for i := range s.loans.accounts {
+		l := &s.loans.accounts[i]
+		if weight(l) == 0 {
+			continue
+		}
+		awaited := l.Outstanding() - l.unrecalled()
+		allowed := handover.Portion(max(0, transit), weight(l), weights) - awaited
+		back := min(wanted, l.unrecalled(), max(allowed, unfilledOf(l, neighbours)))
+		l.Recalled = max(l.Recalled, l.Returned) + back
+		wanted -= back
+	}
+}
+
+// unfilledOf returns how much of a loan its borrower has yet to fill, counting the loans and recalls that it has not heard of.
+func unfilledOf(l *Loan, neighbours []Neighbour) unit.Watts {
+	i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower })
+	if i < 0 {
+		return 0
+	}
+	unfilled := neighbours[i].Unfilled + l.unrecalled()
+	for _, theirs := range neighbours[i].Loans {
+		if theirs.Lender == l.Lender {
+			unfilled -= theirs.unrecalled()
+		}
+	}
+	return unfilled
+}
+
+// unfilled returns how much of what the shard means to borrow is in no plan yet.
+func (s *Shard) unfilled() unit.Watts {
+	return min(s.borrowing(), max(0, s.ownBudget()+s.borrowing()-s.ledger.Planned.Total))
+}
+
+// ownBudget is the share, less what others may be using of it.
+func (s *Shard) ownBudget() unit.Watts { return max(0, s.assignment.Share-s.away()) }
+
+// borrowing is how much of others' budget the shard means to fill.
+func (s *Shard) borrowing() unit.Watts {
+	return min(s.loans.borrowed().notRecalled, s.handover().Coverable())
+}
+
+// spareCover returns how much more the shard could borrow.
+func (s *Shard) spareCover() unit.Watts {
+	if s.learning() || s.away() > 0 {
+		return 0
+	}
+	return max(0, s.handover().Coverable()-s.loans.borrowed().outstanding)
+}
