@@ -6,6 +6,27 @@
 The *wait* runs from the end of an event until a device knows that its report is saved and its fresh plan recorded. Waits are p99, in seconds.
 The *ideal* is the same wait against nodes that answer every packet at once and store nothing. Misses are in bold.
 
+## 9e5abcd4 against the first release
+
+They ran in turn, three times each, by the commands in the next section. Each used its own simulator. Every run that ended kept every promise, and its waits count.
+
+| | target | 7561ec7a | 9e5abcd4 |
+|---|---|---|---|
+| `storm-kill` | 0.8 | 3.28, 3.29, 7.21 | **1.80, 0.84, 1.16** |
+| its nodes' CPU for a home in the first 5 s, µs | | 178, 176, 181 | 81, 60, 80 |
+| `storm-field` | 3.1 | 10.42, 9.49, 15.68 | **3.45, 3.38, 3.88** |
+| a quarter of `busy`, the worst storm | 3 | 11.58, 11.41, none | 2.95, **5.37, 3.47** |
+| its median storm | | 9.41, 9.57, none | 2.83, 2.80, 2.61 |
+| its last storm, over its first | 1.25 | 0.92, 0.86, none | 1.08, **1.80**, 0.81 |
+| its nodes' cores in calm | | 3.27, 3.27, none | 1.26, 1.55, 1.90 |
+| core-seconds that other tenants took from each set of runs | | 357, 20, 1,450 | 418, 110, 215 |
+
+- The third `busy` of 7561ec7a was stopped after 520 s, with no figures. In its third `storm-field`, 33 homes had not finished.
+- The simulator took readings up to 0.47 s late at 7561ec7a, and 0.10 s at 9e5abcd4.
+- The slow storms cost more CPU for the same work. In `busy`, those of 5.37 and 3.47 s took 102 and 83 µs a home, and the others in those runs 63 to 72. Its other 19 storms took 2.52 to 2.99 s.
+  We do not know when in each set the other tenants took their time, so it is not shown that they were the cause.
+- 9e5abcd4's seeds were 964023, 608612 and 704861 for `storm-kill`; 839306, 471219 and 478225 for `storm-field`; and 788635, 160934 and 841511 for `busy`.
+
 ## On one machine
 
 51bd5a66 and the first release ran in turn, three times each, with fresh seeds. The later d8417e8a ran by itself, on another machine of the same kind. Every run is shown, in order, and every one kept every promise.

@@ -1,6 +1,6 @@
 # Why some storms with a killed node take twice as long
 
-**Today** a node lends its peers no rate that rests on fewer than three trains. That removes [the cause that we logged](#one-train-lent-to-all), but too few runs have been timed to show that the slow ones are gone.
+**Today** a node lends its peers no rate that rests on fewer than three trains. That removes [the cause that we logged](#one-train-lent-to-all), but slow runs remain: [at 9e5abcd4](benchmark-runs.md#9e5abcd4-against-the-first-release) it took 1.80, 0.84 and 1.16 s.
 
 **Problem.** `storm-kill` mostly takes 0.9 s, but of six runs at d8417e8a and 3217d090, three took 1.16, 2.08 and 2.31 s. Ten at 9d69552d took at most 1.20.
 
