@@ -44,6 +44,9 @@ const (
 	// longer. So that is how soon after an outage the cluster hears from every device.
 	maxBackoffFactor = 4
 	outageInterval   = 1600 * time.Millisecond
+	// Nothing has paced a device that has never held a plan, and no reserve counts on it. So its later waits are doubled
+	// too, up to maxJoinDelay. Otherwise a fleet that joins at once can keep the links so full that none of it is answered.
+	maxJoinDelay = 15 * time.Second
 
 	// newsInterval is the least time after a request before another is sent only to report a changed
 	// offer. An offer that no longer covers the share is reported at once.
@@ -195,15 +198,17 @@ func (d *Device) reportsInAWave() bool {
 // turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. In a storm
 // that gateway is more likely slow than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are long
 // it gets only one. In a wave that is resend 3, since many homes may have lost it with its site, and then a packet too.
+// If waits are quick it gets only resend 2: by resend 4 a gateway that could serve the storm would have done so.
 func (d *Device) turnOf(try int) int {
 	if !d.exchange.rearming {
 		return try
 	}
 	homeward := []int{2, 4}
-	if d.retry.first > longWait {
-		if homeward = []int{2}; d.reportsInAWave() {
-			homeward = []int{3}
-		}
+	switch first := d.retry.first; {
+	case first > longWait && d.reportsInAWave():
+		homeward = []int{3}
+	case first > longWait, first <= quickWait:
+		homeward = []int{2}
 	}
 	before, found := slices.BinarySearch(homeward, try)
 	if found {
@@ -228,6 +233,9 @@ func (d *Device) resendLimit(now unit.Instant, try int) time.Duration {
 	limit := first
 	for range min(try, 10) {
 		limit += limit / 3
+	}
+	if d.disk.Version == 0 {
+		return min(limit<<min(max(try+1-steadyResends, 0), 10), max(d.plan.Lease/8, first), maxJoinDelay)
 	}
 	return min(limit, most, maxResendDelay)
 }

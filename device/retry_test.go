@@ -30,12 +30,43 @@ func sendsAfterARelease(seed uint64, resend time.Duration) (times []time.Duratio
 
 func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	for seed := range uint64(20) {
-		_, gateways := sendsAfterARelease(seed, 300*time.Millisecond)
+		_, gateways := sendsAfterARelease(seed, 650*time.Millisecond)
 		home := []int{gateways[0], gateways[2], gateways[4], gateways[7]}
 		others := []int{gateways[1], gateways[3], gateways[5], gateways[6]}
 		slices.Sort(others)
 		if slices.Max(home) != 0 || !slices.Equal(others, []int{1, 2, 3, 4}) {
 			t.Errorf("it went to the gateways %v", gateways[:8])
+		}
+	}
+}
+
+// Two gateways may be cut off from the shard's leader, and the fifth resend is over two seconds away (N351).
+func TestInASmallStormFourResendsReachThreeOtherGateways(t *testing.T) {
+	for seed := range uint64(20) {
+		_, gateways := sendsAfterARelease(seed, 300*time.Millisecond)
+		home := []int{gateways[0], gateways[2], gateways[6]}
+		others := []int{gateways[1], gateways[3], gateways[4], gateways[5]}
+		slices.Sort(others)
+		if slices.Max(home) != 0 || !slices.Equal(others, []int{1, 2, 3, 4}) {
+			t.Errorf("it went to the gateways %v", gateways[:7])
+		}
+	}
+}
+
+// A fleet that joins at once must leave the nodes room to answer it (N350).
+func TestADeviceThatHasNeverHeldAPlanBacksOffFurther(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(seed)
+		r.boot()
+		sends, last := 0, r.now
+		r.sent = func(Send, int) {
+			if gap := r.now.Sub(last); gap > 15*time.Second+SamplePeriod || sends < 4 && gap > 2*time.Second {
+				t.Errorf("send %d came after %v", sends, gap)
+			}
+			sends, last = sends+1, r.now
+		}
+		if r.run(time.Minute, plan.Nominal); sends < 8 || sends > 10 {
+			t.Errorf("%d sends in a minute", sends)
 		}
 	}
 }
