@@ -19,3 +19,10 @@ func TestOnlyACrowdThatFillsTheLinkEarnsSlack(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatIsNotMeasuredIsTakenToBeSlow(t *testing.T) {
+	now := unit.Instant(time.Hour)
+	if got := (Node{}).LinkClear(0, 1000, now).Sub(now); got != maxSlack {
+		t.Errorf("a thousand homes that join give a slack of %v", got)
+	}
+}
