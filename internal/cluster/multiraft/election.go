@@ -24,17 +24,19 @@ func (e *elector) runElection() {
 	lastResort := rep.nextResort()
 	var backOffUntil time.Time
 	var surveyedTerm uint64 // the highest that any replica had before our last campaign
-	backOff := yieldDelay
+	backOff, latest := yieldDelay, sighting{term: rep.term()}
 	for pause := probeInterval / 10; e.needsLeader(); pause = min(pause*3/2, probeInterval) {
 		e.reviewBarrier()
 		overdue, timeout := time.Now().After(lastResort), min(surveyTimeout+rep.slack(), voteTimeout)
 		if overdue {
 			lastResort, timeout = rep.nextResort(), voteTimeout
 		}
+		asked := time.Now()
 		s := e.surveyPeers(timeout, func(survey) bool { return false })
+		underWay := latest.age(max(s.voteBarrier().term, rep.term()), asked) < min(rep.slack(), voteTimeout)
 		early := time.Since(began) < yieldDelay
 		due := time.Since(backOffUntil) >= rep.electionTime() || early && e.lostToRival(s, surveyedTerm)
-		if (s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) || overdue && s.couldWin()) && e.needsLeader() && due && !e.yields() {
+		if (s.shouldCampaign(ranks(rep.host.Topology(), rep.id), early) || overdue && s.couldWin()) && e.needsLeader() && due && !underWay && !e.yields() {
 			surveyedTerm = s.voteBarrier().term
 			rep.campaign(surveyedTerm)
 			backOffUntil = time.Now().Add(backOff)
@@ -44,6 +46,21 @@ func (e *elector) runElection() {
 			return
 		}
 	}
+}
+
+// A sighting is the highest term that a replica has seen, and when. While links are full, the votes of a
+// new term may still be on their way. To spoil that election is costly, since the next may not get through at all.
+type sighting struct {
+	term uint64
+	at   time.Time
+}
+
+// age notes a term, and returns how long ago the highest was first seen.
+func (s *sighting) age(term uint64, now time.Time) time.Duration {
+	if term > s.term {
+		*s = sighting{term, now}
+	}
+	return now.Sub(s.at)
 }
 
 // slack returns the longest that full links may hold up another seat's answer.
@@ -56,7 +73,7 @@ func (rep *Replica) slack() (most time.Duration) {
 
 // nextResort returns when the replica will campaign, if nobody has been elected, though it is not the best placed.
 func (rep *Replica) nextResort() time.Time {
-	return time.Now().Add(leaderTimeout + rand.N(leaderTimeout) + 2*rep.electionTime())
+	return time.Now().Add(leaderTimeout + rand.N(leaderTimeout) + 2*rep.electionTime() + rep.slack())
 }
 
 // couldWin reports whether nobody leads, and a majority would vote for the asker.

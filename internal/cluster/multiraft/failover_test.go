@@ -87,6 +87,24 @@ func TestAWinnerThatALateRivalDeposesCampaignsAgainAtOnce(t *testing.T) {
 	})
 }
 
+func TestVotesOnFullLinksAreWaitedFor(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		time.Sleep(time.Second) // for all the logs to be equal
+		c.slack.Store(int64(4 * time.Second))
+		c.net.hold(func(m message) bool { return m.method == methodVote })
+		c.kill(leader)
+		c.first(f, func(s Status) bool { return s.Term > term })
+		time.Sleep(voteTimeout * 8 / 10)
+		c.net.heal()
+		c.first(f, func(s Status) bool { return s.Phase == Leader })
+		if won := c.status(f[0]).Term; won != term+1 {
+			t.Errorf("it took %d elections:%s", won-term, c)
+		}
+	})
+}
+
 // first waits until one of the nodes is as wanted, and moves it to the front.
 func (c *cluster) first(ids []NodeID, wanted func(Status) bool) {
 	for ; ; time.Sleep(time.Millisecond) {
