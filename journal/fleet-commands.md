@@ -35,4 +35,4 @@ The recorded cluster of format 2 replayed to the same states. Format 1's entries
 The released scenario format documents that fault, eight kept schedules that once failed have it, and it is the only way to play a rolling upgrade and its commit in virtual time.
 
 The cores were to end smaller than they began, and did not. Without tests they had 15,491 lines at 7561ec7a, and have about 26,700; `device` had 3,020, and has about 3,560.
-Of the cores' growth, 3,700 lines are ten new packages, and most of the rest is in `fleet`, `shard` and `settlement`.
+Of the cores' growth, 3,700 lines are ten new packages, and most of the rest is in `fleet`, `shard` and `settlement`. [A later count](size-of-the-cores.md) has more.
