@@ -158,8 +158,8 @@ Not run: the console in a browser, sign-in, Prometheus, packages, the guide to c
 
 | found | done |
 |---|---|
-| `contract set --overwrite`, with a file saved by `contract show`, left a region on the product that it had been given since. The file has no `products` while there are none, and what a file leaves out stays. So the guide to a stolen token did not undo that | The guide says so. **The command is not mended** |
-| A statement with 1,200 of its 1,202 records `unplaced`, and a pay factor of 0, closed with no objection. `countMissing` does not count that status. The reader had imported a recording ahead of its dip, and then widened the envelope. Which of those unplaced them was not traced. Reopened after a restore and another import, it placed them all | The guide says to look. **The rule is not mended** |
+| `contract set --overwrite`, with a file saved by `contract show`, left a region on the product that it had been given since. The file has no `products` while there are none, and what a file leaves out stays. So the guide to a stolen token did not undo that | [Mended since](trying-the-new-rows.md#fixed) |
+| A statement with 1,200 of its 1,202 records `unplaced`, and a pay factor of 0, closed with no objection. `countMissing` does not count that status. The reader had imported a recording ahead of its dip, and then widened the envelope. Which of those unplaced them was not traced. Reopened after a restore and another import, it placed them all | [Traced and mended since](closing-unplaced.md) |
 | The loops in the guides to a restore and a disaster repeat a command that cannot succeed, if a token or a file has another name. The second never said what `audit-since-restore.jsonl` is | The guides say so |
 | A cluster that is minutes old lists a day of zeros for `availability`. `sim host` prints only "booted". `drain` says "1 seats" | Left |
 
