@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -54,6 +57,12 @@ func TestARevokedTokenIsNotHonouredAtTheMomentOfCatchingUp(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		stolen := w.with(w.loseARevocation())
 		w.stop(4, 5)
+		w.bench.View = errorfs.Wrap(w.bench.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRename && strings.Contains(op.Path, "fleet-config.json") {
+				time.Sleep(300 * time.Millisecond) // so a node knows of the newer config before it holds it
+			}
+			return nil
+		}))
 		others := []topology.NodeID{1, 2, 4, 5}
 		for _, id := range others {
 			w.bench.Net.SetDistance(3, id, time.Duration(id)*30*time.Millisecond)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -11,88 +13,93 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
 )
 
-// Three tokens suspend and resume the same homes, while nodes are cut off, paused, and restarted on old disks. One token is revoked meanwhile.
+// Three tokens suspend and resume the same homes through a series of faults, and one token is revoked meanwhile.
+// They move on to other homes every second, so that no later order hides one that was lost.
 func TestTheRosterFollowsTheAuditLogThroughFaults(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	for seed := range depth.Choose[uint64](1, 1, 12) {
+	for seed := range depth.Choose[uint64](2, 2, 12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			inWorld(t, 7, func(w *world) {
+			inWorld(t, 9, func(w *world) {
+				homes, random := append(w.homes("north", 200), w.homes("coast", 200)...), rand.New(rand.NewPCG(seed, 9))
+				homes, spare := homes[:399], homes[399]
+				random.Shuffle(len(homes), reflect.Swapper(homes))
 				w.bench.Net.SetDelay(20 * time.Millisecond)
-				homes := append(w.homes("north", 4), w.homes("coast", 2)...)
-				for round := range uint64(3) {
-					tallies := w.orderThroughFaults(homes, seed*10+round)
-					w.awaitHealth()
-					time.Sleep(15 * time.Second)
-					w.compareWithAudit(homes, tallies)
+				ctx, stop := context.WithCancel(w.ctx)
+				var operators sync.WaitGroup
+				var confirmed [3][]string
+				began := time.Now()
+				for i := range uint64(3) {
+					c := w.with(must(w.CreateToken(w.ctx, fmt.Sprint("op-", i), "operate")).Secret)
+					operators.Go(func() { confirmed[i] = suspendAndResume(ctx, c, homes, began, rand.New(rand.NewPCG(seed, i))) })
 				}
+				for n, fault := range random.Perm(4) {
+					time.Sleep(2 * time.Second)
+					if n == 3 {
+						operators.Go(func() { _ = w.RevokeToken(ctx, "op-0") }) // the audit log says what came of it
+					}
+					w.strike(fault, spare, random)
+					w.awaitHealth()
+				}
+				stop()
+				operators.Wait()
+				time.Sleep(15 * time.Second)
+				w.compareWithAudit(slices.Concat(confirmed[:]...))
 			})
 		})
 	}
 }
 
-// A resumeTally counts a token's requests to resume all devices, which are audited even if they change nothing.
-type resumeTally struct{ asked, confirmed, audited int }
-
-func (w *world) orderThroughFaults(homes []*home, seed uint64) map[string]*resumeTally {
-	ctx, stop := context.WithCancel(w.ctx)
-	var operators sync.WaitGroup
-	tallies := map[string]*resumeTally{}
-	for i := range uint64(3) {
-		name, tally, random := fmt.Sprintf("op-%d-%d", seed, i), new(resumeTally), rand.New(rand.NewPCG(seed, i))
-		tallies[name] = tally
-		c := w.with(must(w.CreateToken(w.ctx, name, "operate")).Secret)
-		operators.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond) {
-				c.Prefer(random.IntN(7))
-				switch id, choice := homes[random.IntN(len(homes))].ID, random.IntN(8); {
-				case choice < 5:
-					_ = c.Suspend(ctx, id) // the audit log says what came of it
-				case choice < 7:
-					_ = c.Resume(ctx, id)
-				default:
-					if tally.asked++; c.ResumeAll(ctx) == nil {
-						tally.confirmed++
-					}
-				}
-			}
-		})
-	}
-	random := rand.New(rand.NewPCG(seed, 9))
-	for fault := range 3 {
-		w.awaitHealth()
-		time.Sleep(2 * time.Second) // so that orders flow again
-		group := must(w.Cluster(w.ctx)).Groups[random.IntN(2)*random.IntN(4)]
-		switch fault {
-		case 1:
-			operators.Go(func() { _ = w.RevokeToken(ctx, fmt.Sprintf("op-%d-0", seed)) })
-		case 2:
-			time.AfterFunc(500*time.Millisecond, stop) // so that no later order hides one that is lost
+// suspendAndResume returns the names of the homes whose suspension was confirmed. It gives each request up after 2 s.
+func suspendAndResume(ctx context.Context, c *client.Client, homes []*home, began time.Time, random *rand.Rand) (confirmed []string) {
+	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond) {
+		c.Prefer(random.IntN(9))
+		h := homes[(int(time.Since(began)/time.Second)+random.IntN(2))%len(homes)]
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		if random.IntN(3) == 0 {
+			_ = c.Resume(brief, h.ID)
+		} else if c.Suspend(brief, h.ID) == nil {
+			confirmed = append(confirmed, h.Name)
 		}
-		if group.Leader != nil {
-			w.strike(topology.NodeID(*group.Leader), random)
-		}
+		cancel()
 	}
-	stop()
-	operators.Wait()
-	return tallies
+	return confirmed
 }
 
-// strike pauses a node, cuts what it hears, or stops it and takes its disk back by a restart.
-func (w *world) strike(id topology.NodeID, random *rand.Rand) {
-	length := time.Duration(1000+random.IntN(4000)) * time.Millisecond
-	switch random.IntN(3) {
+// strike pauses the fleet group's leader, cuts what it hears, stops a shard for longer than an order is tried, or takes that leader's disk back.
+func (w *world) strike(fault int, spare *home, random *rand.Rand) {
+	id, length := topology.NodeID(*must(w.Cluster(w.ctx)).Groups[0].Leader), time.Duration(1000+random.IntN(4000))*time.Millisecond
+	switch fault {
 	case 0:
 		w.bench.Net.Pause(id)
 	case 1:
 		for other := range w.nodes {
 			w.bench.Net.Cut(other, id)
+		}
+	case 2:
+		majority, _ := w.coastsMajority()
+		for _, node := range majority {
+			for other := range w.nodes { // so that an order is still on its way when it is seen in the audit log
+				w.bench.Net.SetDistance(other, node, 120*time.Millisecond)
+			}
+		}
+		go w.Suspend(w.ctx, spare.ID) //nolint:errcheck // the audit log says what came of it
+		for log := []api.AuditEntry(nil); !slices.ContainsFunc(log, func(e api.AuditEntry) bool { return strings.Contains(e.Action, `suspended device "`+spare.Name) }); {
+			time.Sleep(5 * time.Millisecond)
+			w.ok(w.At(int(id)-1).Call(w.ctx, http.MethodGet, "/v1/audit?newest=20", nil, &log))
+		}
+		w.stop(majority...)
+		time.Sleep(12 * time.Second)
+		for _, node := range majority {
+			w.start(node)
 		}
 	default:
 		data := nodedir.DataPath(folder, fmt.Sprint("n", id))
@@ -110,39 +117,30 @@ func (w *world) strike(id topology.NodeID, random *rand.Rand) {
 	w.bench.Net.Heal()
 }
 
-func (w *world) compareWithAudit(homes []*home, tallies map[string]*resumeTally) {
-	suspended, revoked := map[string]bool{}, map[string]bool{}
-	orders := 0
+func (w *world) compareWithAudit(confirmed []string) {
+	audited, everSuspended, revoked := map[string]bool{}, map[string]bool{}, false
 	for _, e := range must(w.Audit(w.ctx, 0)) {
-		words := strings.Fields(strings.ReplaceAll(e.Action, `"`, ""))
-		if words[0] == "revoked" {
-			revoked[words[2]] = true
-		}
-		if tallies[e.Actor] == nil {
-			continue
-		}
-		if orders++; revoked[e.Actor] {
+		if revoked && e.Actor == "op-0" {
 			w.Errorf("%+v follows its token's revocation", e)
 		}
-		if words[1] == "every" {
-			tallies[e.Actor].audited++
-			clear(suspended)
-		} else {
-			suspended[words[2]] = words[0] == "suspended"
+		switch words := strings.Fields(strings.ReplaceAll(e.Action, `"`, "")); words[0] {
+		case "revoked":
+			revoked = true
+		case "suspended":
+			audited[words[2]], everSuspended[words[2]] = true, true
+		case "resumed":
+			delete(audited, words[2])
 		}
 	}
-	if orders < 5 {
-		w.Errorf("only %d orders were audited", orders)
+	if len(confirmed) == 0 || slices.ContainsFunc(confirmed, func(name string) bool { return !everSuspended[name] }) {
+		w.Errorf("the suspensions of %v were confirmed, and the audit log has %v", confirmed, everSuspended)
 	}
-	for name, n := range tallies {
-		if n.audited < n.confirmed || n.audited > n.asked {
-			w.Errorf("%s's resumptions of all devices are %+v", name, *n)
-		}
+	roster := map[string]bool{}
+	for _, d := range must(w.Suspects(w.ctx)) {
+		roster[d.Name] = true
 	}
-	for _, h := range homes {
-		if d := must(w.Device(w.ctx, h.ID)); (d.State == "suspended") != suspended[h.Name] {
-			w.Errorf("%s is %s, and by the audit log it is suspended: %t", h.Name, d.State, suspended[h.Name])
-		}
+	if diff := cmp.Diff(audited, roster); diff != "" {
+		w.Errorf("the suspended homes differ (-audit log +roster):\n%s", diff)
 	}
 }
 
