@@ -170,7 +170,7 @@ func (r *resumption) overdue(now unit.Instant) bool {
 // mayHaveResumed reports whether a battery's last reading fell between its least lag
 // and its lag. That draw may be the response's own, or what the home now wants.
 func (r *resumption) mayHaveResumed() bool {
-	return r.handedBack() && !r.done && !r.rising && !r.timing && r.commands[1] > 0 && r.read.Sub(r.commanded) > r.leastLag+SamplePeriod/2
+	return r.handedBack() && !r.done && !r.rising && !r.timing && r.commands[1] > 0 && r.read.Sub(r.commanded) > r.leastLag
 }
 
 // hadTimeToObey reports whether the newest command is older than the equipment's lag, plus 25 ms for
