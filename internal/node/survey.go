@@ -16,7 +16,7 @@ import (
 
 var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 
-// askTimeout is how long askEach waits for a slow node.
+// askTimeout is how long askEach waits for a slow node, beyond the time for which a full link may hold up its answer.
 const askTimeout = time.Second
 
 // A status is what one node says of itself.
@@ -38,13 +38,13 @@ func (n *Node) reachable() []mesh.NodeID {
 
 // askEach puts a question to several nodes at once, and returns the answers that came.
 func askEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, method rpc.Method[Q, A], question Q) map[mesh.NodeID]A {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	answers := make(map[mesh.NodeID]A)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, id := range nodes {
 		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout+m.Slack(id))
+			defer cancel()
 			if answer, err := method.Call(ctx, m.Peer(id), question); err == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -61,8 +61,6 @@ func (s *Server) ready(ctx context.Context) bool {
 }
 
 func (s *Server) cluster(ctx context.Context) api.Cluster {
-	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
-	defer cancel()
 	statuses := s.cfg.Survey(ctx)
 	config := s.cfg.FleetConfig()
 	c := api.Cluster{
