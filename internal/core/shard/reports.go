@@ -91,6 +91,9 @@ func datedStubOf(r *checkin.Report) datedStub { return datedStub{stubOf(r), r.Da
 // Redates reports whether r is an earlier report again, with a date that contradicts it. A reader must take only one.
 func Redates(r, earlier *checkin.Report) bool { return datedStubOf(earlier).redatedBy(r) }
 
+// Fingerprint tells apart those of a device's reports that a reader takes, even if they have one number.
+func Fingerprint(r *checkin.Report) uint64 { return stubOf(r).fingerprint() }
+
 // fingerprint is a hash that no thief can match with another stub.
 func (s stub) fingerprint() uint64 {
 	sum := sha256.Sum256(appendStub(make([]byte, 0, 4*binary.MaxVarintLen64), s))

@@ -32,6 +32,6 @@ func TestPagesOfStraysListEachOnceThoughMoreArrive(t *testing.T) {
 		if len(all) != 2*len(homes) || len(all) <= 3 || !slices.Equal(paged, all) {
 			w.Errorf("of %d homes, the strays are %+v, and in pages %+v", len(homes), all, paged)
 		}
-		w.refused(w.Call(w.ctx, http.MethodGet, "/v1/strays?after=1-2-3z", nil, nil), 422, "the next of the page before")
+		w.refused(w.Call(w.ctx, http.MethodGet, "/v1/strays?after=1-2-3-4z", nil, nil), 422, "the next of the page before")
 	})
 }
