@@ -35,7 +35,7 @@ const (
 	// from a span of up to maxScatter, unless a wait of quickWait or less says that the links have room. See journal/congestion.md.
 	quickWait, maxScatter = 300 * time.Millisecond, time.Second
 
-	// maxResendDelay caps a wait, so that a device sends twice in the first 15 s after a long network cut has healed.
+	// maxResendDelay caps a wait, so that a device that has held a plan sends twice in the first 15 s after a long network cut has healed.
 	// A large fleet can fill its links even at that rate. So in a storm that is spread it may wait longer, if sparedWaits as long
 	// fit in its lease, and in the longest stay with one gateway. A stolen one can name any spread (promise 9).
 	maxResendDelay = 7 * time.Second

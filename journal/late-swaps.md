@@ -11,7 +11,7 @@ The east leaves 0.8 MW of static, and the south is due 1 MW. The two may have 1,
 
 They stood at 276 kW for half a minute. A load that was off was always renewed, since turning it frees nothing. But those are the loads with the latest slots, and under its old plan each dip kept one off for as long again.
 
-1. **Loads turn while they are off,** the latest first. Those that come back first hold what must be kept, so homes at rest still have room to turn. A dip that asks as much under the new plan ends the old response.
+1. **Loads turn while they are off,** the latest first. Those that come back first hold what must be kept, so homes at rest still have [room to turn](bugs/N353-a-swap-stood-still.md). A dip that asks as much under the new plan ends the old response.
 2. **The latest loads get the shallowest steps,** so that a shallow dip does that too.
 3. **A late region fills its ceiling,** and the last orders are up to four times finer. With 62 kW still responding the south could have had 988 kW, and had 947.
 4. **Regions that take no part give up their surplus.** The north sells 1.6 MW of static, and plans for 102% under a ceiling of 105%. Three quarters of a lease into a swap that is still short, it is ordered 2.5% less, and fills that ceiling.

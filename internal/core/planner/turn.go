@@ -10,6 +10,10 @@ import (
 // The rest of the ceiling is the room by which regions pass their products to each other. See journal/swapping-products.md.
 const swapAim = 99
 
+// passingRoom, a percentage of the target, is left by loads that are off to homes at rest. Only those free
+// the earlier product as they turn, so without it a swap can stand still. See journal/bugs/N353-a-swap-stood-still.md.
+const passingRoom = 3
+
 // Turn is [Decide] for a device whose plan is of an earlier product, and may be renewed. The device keeps that
 // until it can be spared, or there is room for it in the present product.
 func Turn(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
@@ -39,7 +43,7 @@ func Turn(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now un
 // as long again. So the loads that come back first hold what must be kept, and the rest turn.
 func (d *decision) turnWhileOff() plan.Curve {
 	backSooner := d.others.Responses.Total - d.others.ResponsesOutlasting(d.a)
-	if d.a.Frozen || d.a.Deaf() || backSooner < d.Kept-d.Target.Percent(Aim-swapAim) {
+	if d.a.Frozen || d.a.Deaf() || backSooner < d.Kept+d.Target.Percent(passingRoom) {
 		return plan.Curve{}
 	}
 	if c := d.fit(d.keep.Watts); c.Watts == d.keep.Watts {
