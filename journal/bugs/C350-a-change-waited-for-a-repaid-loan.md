@@ -17,5 +17,5 @@
 - **Fix.** While a borrower seems to lag, the node also asks the lender whether it has been repaid.
 - **Not chosen.** To compare each of the borrower's summaries with a new one of the lender's: while the lender goes on recalling, the borrower could always be a step behind.
   Or to keep settled loans in summaries, which would make every summary larger for good.
-- **Run again.** Order 18 passes, as do 23 new ones.
+- **Run again.** Order 18 passes, as do 23 new ones and 30 free runs.
 - **Test.** `apiserver.TestAChangeWaitsForALoanOnlyUntilItIsRepaid`. The schedule was already kept.

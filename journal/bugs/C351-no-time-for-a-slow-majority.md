@@ -16,5 +16,5 @@
   | **prolong that second while every majority is slow, by ten syncs at most. Three nodes must then be down at once** | chosen |
 
   Ten is for five commits, each of which may wait for a sync that has just begun. A slow disk alone excuses nothing.
-- **Tests.** Five doctored histories with a slow disk still break `overshoot`, and one must not. The schedule is kept, and passes under orders 1 to 5.
+- **Tests.** Five doctored histories with a slow disk still break `overshoot`, and one must not. The schedule is kept, and passes under orders 1 to 5, and in 18 free runs.
 - **What is left,** by reading. A majority that stays this slow for a whole lease could miss the checker's limit with no node lost. No schedule has shown that.
