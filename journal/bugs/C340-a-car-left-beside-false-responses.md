@@ -3,7 +3,7 @@
 - **Status.** Open. Its cause is [C171](C171-two-stuck-sensors-left-a-region-short.md). No promise's check fails, and the shortfall is reported.
 - **Found by** the audit at f2164a04, with goroutines running freely.
 - **Symptom.** `TestForgetfulSchedules/142` ended with the north, of 50 kW, reported at 79.8%. The test demands 97% less one car: 82.3%.
-  At a1a689d4 it fails under 6 of the orders 1 to 30: 9, 10, 11, 22, 24 and 28, with 77.8 to 81.2%.
+  At a1a689d4 it fails under 6 of the orders 1 to 30: 9, 10, 11, 22, 24 and 28, with 77.8 to 81.2%. At 4ddd7c0a it fails under 4: 13, 17, 26 and 28.
 - **Cause.** This is order 11. The last row is from a play that went on for 20 s more, with the sensors failing at the same times.
 
   | time | what happens | reported |

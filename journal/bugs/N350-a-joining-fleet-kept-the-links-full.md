@@ -15,7 +15,7 @@
   | slack alone | 1. Under order 2 the first leader held on for 3 s longer |
   | slack and back-off | 6 |
 
-  We expected the slack to be the cure, but no patience empties a queue that is filled faster than it drains. The back-off was not played by itself.
+  We expected the slack to be the cure, but no patience empties a queue that is filled faster than it drains. The back-off was not played by itself. At 4ddd7c0a, orders 2 to 13 all pass.
 - **What it costs.** A new home that could reach no node for a while may join up to 15 s after it can, and not 4, or 30 s if it then loses a packet. So may one whose disk is blank.
 - **What is left.** Homes that reboot together also forget their pacing, and still resend every 4 s, since the reserve waits for them. We have not played that on links so slow. Agents of 7561ec7a join as they did.
 - **Tests.** `device.TestADeviceThatHasNeverHeldAPlanBacksOffFurther` and `storm.TestALinkThatIsNotMeasuredIsTakenToBeSlow`.

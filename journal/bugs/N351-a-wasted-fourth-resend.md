@@ -21,6 +21,6 @@
   | before | 2.96 to 3.32 s | 1.84 to 2.18 s | 16 of 20 |
   | after | 2.24 to 2.68 s | 1.80 to 2.00 s | 0 of 18 |
 
-  The second row also has [N350](N350-a-joining-fleet-kept-the-links-full.md)'s slack.
+  The second row also has [N350](N350-a-joining-fleet-kept-the-links-full.md)'s slack. At 4ddd7c0a, orders 19 to 30 all pass.
 - **Not built.** The same for longer waits: in a large storm other gateways defer a copy, so the home's own is the better bet. And a leader that makes way sooner, which would bring back needless elections.
 - **Test.** `device.TestInASmallStormFourResendsReachThreeOtherGateways`.
