@@ -24,6 +24,8 @@ The lost run had about 1,000 changes in doubt in each trial, so it was much like
 | 26, `meter` | yes: 3.5% low | slowness of the simulated homes | Their host stalled for 2 s at the release, so they were activated long after the event. 96 records were rightly capped at rating times the event's length, which is all of the 270 kJ |
 | 62 and others, `bridge` | yes | slowness | The nodes did not switch within the minute allowed, so old answers were judged by new rules |
 
+The first was mended at d6559854, and the second at 59e98ac5.
+
 **The baseline.** A battery was settled against -1,090 W, where it drew -2,500 W. With this seed, a battery with that baseline is handed back 0.2 s before a dip is seen, and its home by then wants all of its 2,500 W. So its draw does not move as it resumes.
 The device waits for a new reading if the last one may have come after the battery resumed. But it took the battery to need 25 ms more than the last reading at which it had once not yet obeyed.
 That is harmless if readings are 50 ms apart, as on an idle machine, and wrong if they are uneven. The test gives the old baseline if that reading came 1 or 10 ms before the battery obeyed. The record does say `unsettled_baseline`.
@@ -41,7 +43,7 @@ The check gave each trial 1.5 cores, for a use of 1.3. Four trials on ten cores 
 | | measured | for 16 trials |
 |---|---|---|
 | cores that a trial uses, while its operators work | 1.9 to 2.0, a third of it in the kernel | 31, of 32 |
-| time that other tenants took from the virtual machine | 2 to 25%, over 10 s | up to 8 cores |
+| time that other tenants took from the virtual machine | 2 to 25%, over 10 s. A later run saw 37% | up to 8 cores, or 12 |
 | flushes of the disk | 450 to 860 a second for each trial | about 11,000. With 80 writers, a script got 14,400 syncs |
 
 So 16 trials needed the whole machine, and whether they got it was up to its other tenants. That they held at efc37eed was luck. Nothing recorded which limit the lost run met.
@@ -62,3 +64,14 @@ Line 141 had never been played. The trial `links` slows one node to about 1,000 
 
 **141 broke with all three.** For 1 to 3 s of a storm the other nodes showed the slow one as unreachable, and it showed them so. Those answers took 0.8 s, and the link's queue can hold 2 s. In the first storm it also lost the groups that it led.
 The rule leaves out each link's first storm, as the line does. No answer shows the pace that homes are given, so that half of the line is not checked.
+
+At 6d396c42 a node waits for another's answer for 1 s plus the slack for a full link. The cases fell from 29, 47 and 52 to 25, 7 and 12, so **141 still breaks**. The failing answers that we read took 1.0 s, so they had almost no slack.
+By reading, the slack is taken once, as the call begins, and may be reckoned at the rate from before the link slowed.
+
+## Line 15 in blocks
+
+A block moved 200 kW from the south to the east at 60.6 s, in a dip. The south was cut off from 33.7 s to 86.0 s, so its leases were ending just as that dip began.
+The east owed its new share from 84.6 s. It stayed at 89% until the south was heard, and was whole 0.6 s after that. The API showed the shortfall.
+
+The south's responses were under its new share, so the line excuses nothing. But a cluster that hears none of those homes cannot know how many had a lease at the crossing. That looks like [C24](../bugs/C24-refill-waits-for-a-cut-off-region.md), and was not traced in the code.
+Other tenants took up to 37% of the cores in that run, but the timing points to the cut.
