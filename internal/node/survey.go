@@ -16,8 +16,12 @@ import (
 
 var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 
-// askTimeout is how long askEach waits for a slow node, beyond the time for which a full link may hold up its answer.
+// askTimeout is how long askEach waits for a slow node.
 const askTimeout = time.Second
+
+// surveyTimeout is how long an operator's survey waits for a node that is still heard, as one behind a full link is.
+// The mesh gives up much sooner on one that is silent.
+const surveyTimeout = 5 * time.Second
 
 // A status is what one node says of itself.
 type status struct {
@@ -38,13 +42,18 @@ func (n *Node) reachable() []mesh.NodeID {
 
 // askEach puts a question to several nodes at once, and returns the answers that came.
 func askEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, method rpc.Method[Q, A], question Q) map[mesh.NodeID]A {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return callEach(ctx, m, nodes, method, question)
+}
+
+// callEach is askEach with no deadline of its own.
+func callEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, method rpc.Method[Q, A], question Q) map[mesh.NodeID]A {
 	answers := make(map[mesh.NodeID]A)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, id := range nodes {
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, askTimeout+m.Slack(id))
-			defer cancel()
 			if answer, err := method.Call(ctx, m.Peer(id), question); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -57,8 +66,10 @@ func askEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, m
 }
 
 func (n *Node) survey(ctx context.Context) map[mesh.NodeID]apiserver.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
 	survey := make(map[mesh.NodeID]apiserver.NodeStatus)
-	for id, r := range n.statuses(ctx) {
+	for id, r := range callEach(ctx, n.mesh, n.reachable(), surveyMethod, struct{}{}) {
 		survey[id] = r.NodeStatus
 	}
 	return survey

@@ -6,8 +6,10 @@ All three are fixed. [The trials](../promise-check/starved-trials.md) has how ea
 |---|---|---|---|
 | A page of `strays` could skip a report | Its key was device, log entry and number, which a liar's reports can share | The key ends with the report's fingerprint | `TestPagesOfStraysListReportsThatShareANumberAndAnEntry` |
 | A battery was paid against its old baseline | The device took it to need 25 ms more than its least lag. With uneven readings it need not | It may have resumed at any time after its least lag | `TestABatteryThatIsReadUnevenlyHasItsNewBaseline` |
-| `cluster` showed a node with a full link as unreachable | It waited 0.8 s for each node, though the mesh allows for a link's queue | It waits a second, plus that allowance | the promise check's `links` |
+| `cluster` showed a node with a full link as unreachable | It waited 0.8 s for each node, though the mesh still heard it | It waits until the mesh gives up on the node, or for 5 s | the promise check's `links` |
 
 For the key, a report's place among its entry's was the other option. A long period is read a stretch at a time, so two reports could each come first in their own stretch.
+
+For `cluster` we first waited a second, plus the mesh's allowance for a full link. Three seeds of `links` went from 29, 47 and 52 breaches to 25, 7 and 12. The allowance is still nothing as a storm begins.
 
 The costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take as long to answer as the slowest link's queue.
