@@ -1,6 +1,6 @@
 # B350: three wrong answers that the promise check found on slow machines and links
 
-All three are fixed. [The trials](../promise-check/starved-trials.md) has how each was traced.
+Two are fixed, and the third in part. [The trials](../promise-check/starved-trials.md) has how each was traced.
 
 | what was wrong | cause | fix | test |
 |---|---|---|---|
@@ -11,5 +11,8 @@ All three are fixed. [The trials](../promise-check/starved-trials.md) has how ea
 For the key, a report's place among its entry's was the other option. A long period is read a stretch at a time, so two reports could each come first in their own stretch.
 
 For `cluster` we first waited a second, plus the mesh's allowance for a full link. Three seeds of `links` went from 29, 47 and 52 breaches to 25, 7 and 12. The allowance is still nothing as a storm begins.
+
+With the present rule the same seeds have 40, 0 and 2, and **that much is open**. In the first, the mesh itself gave up after 1.2 s of silence. The node still took its link to carry 60,000 packets a second, a minute after it had slowed to 1,000, so it asked for no allowance.
+The other slowed node had measured 786. What is left to mend is how soon a node learns that its link has slowed.
 
 The costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take as long to answer as the slowest link's queue.
