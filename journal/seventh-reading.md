@@ -86,3 +86,7 @@ That time is now assumed. The cost is a longer declaration for an operator who r
 | 6b859c0c, 3c9f652f | a faulty sensor's error places its other reports; one way to cut spans | Sound. A correction only adds options |
 | 4ab94640, c2f522da, 9b6c2eea | resends, slack and elections on full links | Safe. A home that has never held a plan can wait 15 s, so after a cut one lost packet can use up the 30 s. We did not play that |
 | 33e2017a, fd6516ac | routes are built when first called; quicker tests | Sound |
+| 96483695 | batteries give way to a load that holds a loan | Sound. It only lowers shares, but aims at just 97% |
+| 4ddd7c0a | homes at rest have room to turn in a swap | Sound. It only withholds turns. That commit has no test |
+| 59e98ac5, d6559854, d8139e8a | a battery's least lag; the key of strays; one description of the API | Sound |
+| 353f4d6f, c63c2ebc | a survey waits for a node behind a full link | Safe. One node that is heard and does not answer can hold up each survey for 5 s |
