@@ -20,8 +20,8 @@ var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 const askTimeout = time.Second
 
 // surveyTimeout is how long an operator's survey waits for a node that is still heard, as one behind a full link is.
-// The mesh gives up much sooner on one that is silent.
-const surveyTimeout = 5 * time.Second
+// The mesh gives up sooner on one that is silent. The whole answer must come within the 3 s that a client waits.
+const surveyTimeout = 2 * time.Second
 
 // A status is what one node says of itself.
 type status struct {
