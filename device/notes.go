@@ -31,6 +31,7 @@ func (d *Device) measure(now unit.Instant, setpoint unit.Watts) {
 	a.measure(now, d.delivered(now), setpoint)
 	a.assumedWatts = d.assumedWatts()
 	if d.setpoint > 0 {
+		a.commanded = true
 		a.unsettled = a.unsettled || d.start.unsettled
 		a.unmeasured.set(now, d.equipment.Unread)
 	}

@@ -78,3 +78,29 @@ func TestABatteryWhoseRoomRunsOutAsItIsHandedBackIsPaidUntilItObeys(t *testing.T
 		}
 	}
 }
+
+// Promise 10. A second dip finds the battery still giving, but with no share. By the time that its lease ends, the home takes all its power.
+func TestAResponseThatCommandsNothingLeavesTheReportsBaseline(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 2000})
+	drew := r.natural.Draw
+	r.run(3*time.Second, 49_600)
+	r.run(1200*time.Millisecond, plan.Nominal)
+	grant := usualPlan(2)
+	grant.Curve = plan.Curve{}
+	r.answer(checkin.Reply{Plan: grant})
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, 49_600)
+	}
+	r.run(10*time.Second, 49_600)
+	r.natural.Draw = r.natural.Least
+	r.observe()
+	r.run(r.config.Lease, 49_600)
+	if !r.Answered() || r.Setpoint() > 0 {
+		t.Fatalf("its fallback should have begun, with nothing to give: answered %v, at %d W", r.Answered(), r.Setpoint())
+	}
+	r.run(2*time.Second, plan.Nominal)
+	reports := r.stored().Reports
+	if got := reports[len(reports)-1]; got.Energy == 0 || got.Baseline != drew {
+		t.Errorf("it reports %v J against a baseline of %d W, and drew %d W before its only command", got.Energy, got.Baseline, drew)
+	}
+}

@@ -1,0 +1,36 @@
+# B351: a response that commanded nothing replaced its report's baseline
+
+Fixed. The audit at c63c2ebc failed `TestHandOverSchedules/1265950`, with goroutines running freely: a home "is settled against a baseline of -2500 W, but drew -1050 W just before it responded".
+
+| time | what the battery, rated at 2,500 W, did |
+|---|---|
+| 42.7 s | It was exporting 1,050 W, and gave 1,450 W more for the first dip |
+| 57.5 s | The second dip found it still giving, though its share was by then zero. A new report began |
+| 59.8 s | It was handed back |
+| by 82.7 s | Its home took all of its 2,500 W |
+| 93.4 s | It was cut off and its lease ended, so its fallback began a response. It had nothing to give, so no command went out |
+
+`startResponse` always put the present baseline in the report. So the record had the energy of the first 2.3 s, measured against -1,050 W, beside a `baseline_w` of -2,500 W. The manual says that this is the baseline at the first command. The energy was right.
+
+We first suspected [B350](B350-three-from-starved-trials.md)'s change to when a battery may have resumed, which had just landed. But the unit test fails in the same way without it, and the line is in the first release.
+
+## The fix
+
+- **Delete the line,** since a command sets the report's baseline too. That fails `TestABatteryOnAStepResumesThoughItsDrawStaysTheSame`: a report with no command at all would keep a baseline from before the last dip.
+- **Leave the baseline once a command has been in force in the activation,** even the last dip's. We chose this.
+
+The test is `TestAResponseThatCommandsNothingLeavesTheReportsBaseline`. Without the fix the schedule passes orders 1 to 17, and fails order 18 with the audit's message. With it, orders 1 to 3 and 18 pass. It is kept.
+
+A report has only one baseline. If the later response does command, the report states that command's, and the last dip's remainder was still measured against the earlier one. The checker accepts either.
+
+## Another failure of the same audit
+
+This one is open. In `TestSlowSchedules/1265921` every promise was kept, but one of 320 homes had not finished re-arming when the run ended.
+
+That home, whose share was zero, rebooted at 12.2 s. At 16.4 s its report was saved and it held a fresh plan. It sent its acknowledgement at 16.4, 20.1 and 24.8 s with no reply, and again at 30.5 s. The run ended at 31 s, of a possible 73.
+
+A home that reboots forgets that it was re-arming, so `awaitEnd` cannot see it wait, and allows a fixed 15 s. Three unanswered sends outlast that. The schedule loses 8% of packets, which would explain them, but the history does not say where they went.
+
+Of orders 1 to 6, orders 2 and 3 fail alike. Only to see what happens next, we let those two run on: their last homes finished at 32.2 and 31.4 s, each at its fourth send. So the homes are slow, and not stuck. Their resends come 4 to 7 s apart.
+
+The test is unchanged. Either it should end by what the checker counts as re-armed, which needs a second reader, or homes should resend sooner after an outage. The schedule is not kept.
