@@ -23,14 +23,4 @@ The test is `TestAResponseThatCommandsNothingLeavesTheReportsBaseline`. Without 
 
 A report has only one baseline. If the later response does command, the report states that command's, and the last dip's remainder was still measured against the earlier one. The checker accepts either.
 
-## Another failure of the same audit
-
-This one is open. In `TestSlowSchedules/1265921` every promise was kept, but one of 320 homes had not finished re-arming when the run ended.
-
-That home, whose share was zero, rebooted at 12.2 s. At 16.4 s its report was saved and it held a fresh plan. It sent its acknowledgement at 16.4, 20.1 and 24.8 s with no reply, and again at 30.5 s. The run ended at 31 s, of a possible 73.
-
-A home that reboots forgets that it was re-arming, so `awaitEnd` cannot see it wait, and allows a fixed 15 s. Three unanswered sends outlast that. The schedule loses 8% of packets, which would explain them, but the history does not say where they went.
-
-Of orders 1 to 6, orders 2 and 3 fail alike. Only to see what happens next, we let those two run on: their last homes finished at 32.2 and 31.4 s, each at its fourth send. So the homes are slow, and not stuck. Their resends come 4 to 7 s apart.
-
-The test is unchanged. Either it should end by what the checker counts as re-armed, which needs a second reader, or homes should resend sooner after an outage. The schedule is not kept.
+The same audit had one other failure, [N354](N354-a-run-ended-while-a-home-resent.md).
