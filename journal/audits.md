@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-[The last audit](#the-audit-at-b3caa983) was not run whole, and failed: C321.
+[The last audit](#the-audit-at-c63c2ebc) was not run whole, and two of its schedules failed. Both are mended.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
 
@@ -41,6 +41,18 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
 
+## The audit at c63c2ebc
+
+With seed 1265900, 1,498 of the 1,500 `schedules` passed, so it **did not pass**. They took some 450 minutes of processor.
+
+| failure | cause |
+|---|---|
+| hand-over 1265950 | A report had the wrong baseline, though the right energy: [B351](bugs/B351-an-empty-response-replaced-the-baseline.md). The first release has that too |
+| slow 1265921 | The test ended its run while a home was still resending: [N354](bugs/N354-a-run-ended-while-a-home-resent.md) |
+
+Both were traced within minutes, from the histories that a failing run now keeps. No new seeds have been played since the fixes.
+A second reader found both fixes sound. N354's is looser in one way: such a home has the promised 30 s after its power is back, where the early end had given it about 18.
+
 ## The audit at f2164a04
 
 Only `deep` and `race` were run, on cores that other work shared. Both **failed**.
@@ -51,6 +63,7 @@ Only `deep` and `race` were run, on cores that other work shared. Both **failed*
 | `race`, at 5b9443ae | No data race. The guides' real nodes starved beside the other packages, so they have been given a turn of their own. |
 
 `deep` took some 1,400 minutes of processor. A run with free goroutines kept no history, so a failure could be traced only if some fixed order brought it back.
+Seven have since been mended, as C264, C350, C351 and N351 to N353. Forgetful 142 is [C340](bugs/README.md), and still fails under 4 orders of 30.
 
 ## The audit at b3caa983
 
