@@ -53,6 +53,9 @@ With seed 1265900, 1,498 of the 1,500 `schedules` passed, so it **did not pass**
 Both were traced within minutes, from the histories that a failing run now keeps. No new seeds have been played since the fixes.
 A second reader found both fixes sound. N354's is looser in one way: such a home has the promised 30 s after its power is back, where the early end had given it about 18.
 
+After those fixes, at c43460d0, the `trials` passed with seed 1527600. So did one free run of the four tests of N350 to N353, and a sound fleet was paid in full 20 times of 20.
+The rest of `deep`, and `race`, were not run again.
+
 ## The audit at f2164a04
 
 Only `deep` and `race` were run, on cores that other work shared. Both **failed**.
