@@ -11,7 +11,7 @@ import (
 func TestABadContractIsRefusedWithItsLine(t *testing.T) {
 	const block = "blocks:\n- from: 2130-01-01T00:00Z\n  to: 2130-01-01T04:00Z\n"
 	o := newOperator(t)
-	before := o.types("audit", command.ExitOK)
+	o.awaits("the founding is in the audit log", func() bool { return strings.Contains(o.types("audit", command.ExitOK), "founded cluster") })
 	for text, want := range map[string]string{
 		block + "shares_mw: {north: 5}":                     "[4:1] shares_mw may have lost its indent",
 		block + "  shares_mw: {north: 5}\nproduct: droop":   "[5:1] product may have lost its indent",
@@ -32,7 +32,7 @@ func TestABadContractIsRefusedWithItsLine(t *testing.T) {
 		o.types("contract set c.yaml --dry-run", command.ExitFailed, "c.yaml: "+want)
 		o.types("contract set c.yaml --oversell", command.ExitFailed, "c.yaml: "+want)
 	}
-	if after := o.types("audit", command.ExitOK); after != before {
+	if after := o.types("audit", command.ExitOK); !strings.HasSuffix(strings.TrimSpace(after), `founded cluster "prearm"`) {
 		t.Errorf("something was changed:\n%s", after)
 	}
 	for _, text := range []string{
