@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-[The last audit](#the-audit-at-c63c2ebc) was not run whole, and two of its schedules failed. Both are mended.
+[The last audit](#the-audit-at-c63c2ebc) was not run whole, and two of its schedules failed. One is mended.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
 
@@ -50,8 +50,8 @@ With seed 1265900, 1,498 of the 1,500 `schedules` passed, so it **did not pass**
 | hand-over 1265950 | A report had the wrong baseline, though the right energy: [B351](bugs/B351-an-empty-response-replaced-the-baseline.md). The first release has that too |
 | slow 1265921 | The test ended its run while a home was still resending: [N354](bugs/N354-a-run-ended-while-a-home-resent.md) |
 
-Both were traced within minutes, from the histories that a failing run now keeps. No new seeds have been played since the fixes.
-A second reader found both fixes sound. N354's is looser in one way: such a home has the promised 30 s after its power is back, where the early end had given it about 18.
+Both were traced within minutes, from the histories that a failing run now keeps. Of 1,110 later seeds, product 1604303 and hand-over 1604330 failed, and are not traced.
+A second reader found both fixes sound. N354's is looser in one way: such a home has the promised 30 s after its power is back, where the early end had given it about 18. So it was taken back.
 
 After those fixes, at c43460d0, the `trials` passed with seed 1527600. So did one free run of the four tests of N350 to N353, and a sound fleet was paid in full 20 times of 20.
 The rest of `deep`, and `race`, were not run again.

@@ -1,5 +1,7 @@
 # N354: a run was ended while a home still resent
 
+**The change below, 6a4b60dc, is taken back.** It gave such a home 30 s where it had about 18, so it was not as strict. The schedule fails again under some orders, and is not kept.
+
 - **Status.** The harness is fixed. The slow resends that showed the fault are open, and cost only time.
 - **Symptom.** In the audit at c63c2ebc, `virtual.TestSlowSchedules/1265921` kept every promise, but one home of 320 never finished re-arming.
 - **What happened.** All nodes are killed at the release, at 11 s, and all homes lose power until 12.2 s. The home's report was saved at 16.4 s, and it took a fresh plan.

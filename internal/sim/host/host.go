@@ -249,8 +249,6 @@ type Stats struct {
 	// Planned devices have taken a plan since they last booted.
 	Planned, Activated, Rearming int
 	Delivered                    unit.Watts
-	// Interrupted devices lost power while re-arming, and so forgot that they were. They have yet to be told that a fresh plan is recorded.
-	Interrupted int
 	// Sent and Received count datagrams. Shed counts those dropped because the network model was full.
 	Sent, Received, Shed uint64
 	// Hellos counts the handshake messages that devices sent.
@@ -271,7 +269,6 @@ func (h *Host) Stats() (total Stats) {
 		total.Planned += s.Planned
 		total.Activated += s.Activated
 		total.Rearming += s.Rearming
-		total.Interrupted += s.Interrupted
 		total.Delivered += s.Delivered
 		total.Sent += s.Sent
 		total.Received += s.Received

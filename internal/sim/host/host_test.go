@@ -255,25 +255,6 @@ func TestReportsSurviveALossOfPower(t *testing.T) {
 	})
 }
 
-func TestAHomeThatLosesPowerWhileRearmingIsCountedUntilItIsDone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, cut, dark := dip(), 15*time.Second, time.Second
-		s.Faults = []scenario.Fault{
-			{At: 15 * time.Second, Do: scenario.CutRegion, Region: "coast", For: &cut},
-			{At: 22 * time.Second, Do: scenario.RebootDevices, Share: 1, For: &dark},
-			{At: 25 * time.Second, Do: scenario.RebootDevices, Share: 1, For: &dark},
-		}
-		r := start(t, s)
-		if got := r.at(29 * time.Second); got.Rearming != 0 || got.Interrupted != 400 {
-			t.Errorf("during the cut: %+v, want the coast's 400 interrupted", got)
-		}
-		if got := r.at(s.Duration); got.Interrupted != 0 {
-			t.Errorf("at the end: %+v, want none interrupted", got)
-		}
-		r.finish(func(*history.Life) {})
-	})
-}
-
 func TestAnActivationCutShortIsReportedUpToItsCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, dark := dip(), 10*time.Second

@@ -219,8 +219,6 @@ func (l *lane) deliver(f flight) {
 	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)
-		s.newest = held.Version
 	}
-	count(&l.stats.Interrupted, &s.interrupted, s.interrupted && l.reply.Recorded <= s.stale)
 	l.serve(s)
 }

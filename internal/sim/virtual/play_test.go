@@ -31,9 +31,6 @@ import (
 // settleTimeout is how long a cluster with no fault may take to form or to settle.
 const settleTimeout = 20 * time.Second
 
-// longestWait is how long a home that can be reached may take to re-arm.
-const longestWait = 30 * time.Second
-
 // firstDay is when every run begins. Virtual time starts in 2000, before which
 // the API takes no date, so clocks and recordings could not be far behind.
 var firstDay = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -178,7 +175,7 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 		devices.Wait(ctx)
 		return
 	}
-	var last, powerBack time.Duration
+	var last time.Duration
 	for _, dip := range s.Dips() {
 		last = max(last, dip.Release+3*time.Second)
 	}
@@ -189,8 +186,8 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	for _, f := range s.Faults {
 		last = max(last, f.Until())
 		if f.Do.CutsPower() {
-			powerBack = max(powerBack, f.Until())
-			last = max(last, powerBack+15*time.Second) // nothing shows when the reports on their disks are saved
+			// A device forgets that it was re-arming, so nothing shows when it is done.
+			last = max(last, f.Until()+15*time.Second)
 		}
 	}
 	time.Sleep(time.Until(zero.Add(min(last, s.Duration))))
@@ -202,9 +199,6 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 			whole = 0
 		}
 		if whole > 3 {
-			for devices.Stats().Interrupted > 0 && time.Since(zero) < min(powerBack+longestWait, s.Duration) {
-				time.Sleep(10 * time.Millisecond)
-			}
 			s.Duration = min(s.Duration, time.Since(zero))
 			break
 		}
