@@ -41,8 +41,8 @@ type Log struct {
 	LastID uint64  `json:",omitempty"`
 }
 
-// Record takes in a watcher's changes. Taking them in again changes nothing.
-func (l *Log) Record(changes []Alarm) {
+// Record takes in a watcher's changes, and returns the ids of the alarms that got worse. Taking them in again changes nothing.
+func (l *Log) Record(changes []Alarm) (worse []uint64) {
 	for _, change := range changes {
 		i := slices.IndexFunc(l.Alarms, func(a Alarm) bool {
 			return a.Key == change.Key && (a.Ended == 0 || a.Began == change.Began)
@@ -57,6 +57,7 @@ func (l *Log) Record(changes []Alarm) {
 		if change.Severity > a.Severity {
 			// What was acknowledged was a lesser trouble.
 			*a = Alarm{ID: a.ID, Key: a.Key, Severity: change.Severity, Message: change.Message, Began: a.Began}
+			worse = append(worse, a.ID)
 		}
 		a.Ended = change.Ended
 	}
@@ -68,6 +69,7 @@ func (l *Log) Record(changes []Alarm) {
 		excess--
 		return true
 	})
+	return worse
 }
 
 // Find returns the alarm with an id, or nil.

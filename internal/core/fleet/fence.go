@@ -62,6 +62,8 @@ func tokenSubject(name string) string {
 	return "tokens/" + name + "/"
 }
 
+func alarmSubject(id uint64) string { return fmt.Sprintf("alarms/%d/", id) }
+
 // passFence refuses a command that a later one has overtaken, and otherwise marks it. One that then
 // changes nothing, or is refused, is marked too: its sender has been told how things stand.
 func (s *State) passFence(c *Command) *Refusal {

@@ -2,8 +2,10 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"prearm/internal/core/alarm"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -35,6 +37,10 @@ func TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority(t *testin
 		"another device":        {suspend(8), suspend(7), "ann", false},
 		"a reopening":           {Command{Change: &Close{Event: 1}}, Command{Change: &Reopen{Event: 1}}, AuthorityActor, true},
 		"another event":         {Command{Change: &Close{Event: 1}}, Command{Change: &Reopen{Event: 11}}, AuthorityActor, false},
+		"sign-in, since off":    {Command{Change: &Provider{Issuer: "https://id.example.com"}}, Command{Change: &Provider{}}, AuthorityActor, true},
+		"a later time zone":     {Command{Change: &TimeZone{Name: "UTC"}}, Command{Change: &TimeZone{Name: "Europe/Oslo"}}, "ann", true},
+		"a later test":          {Command{Change: &StopTest{}}, Command{Change: &Test{Region: "north"}}, AuthorityActor, true},
+		"a test, since stopped": {Command{Change: &Test{Region: "north"}}, Command{Change: &StopTest{}}, "ann", true},
 		"the meter's next post": {post, post, "ann", false},
 	} {
 		g := founded(t)
@@ -45,6 +51,45 @@ func TestALateCommandIsRefusedOnlyIfItWouldUndoItsSenderOrTheAuthority(t *testin
 		if g.overtaken("ann", g.Turn(), c.late) {
 			t.Errorf("%s: it is refused when it is sent again", name)
 		}
+	}
+}
+
+func TestOnlyChangesThatHaveNoOppositePassTheFenceUnjudged(t *testing.T) {
+	var unfenced []string
+	for _, k := range kinds {
+		x := k.empty()
+		switch x := x.(type) { // these are about what they name
+		case *Grant:
+			x.Token.Name = "x"
+		case *Withdraw:
+			x.Name = "x"
+		case *Ordering:
+			*x = *suspend(7).Change.(*Ordering)
+		case *Extension:
+			*x = *everyField()["Extension.Regions"].(*Extension)
+		}
+		if k.subject(x) == "" {
+			unfenced = append(unfenced, nameOf(x))
+		}
+	}
+	if slices.Sort(unfenced); !slices.Equal(unfenced, []string{"Expire", "Publish", "Rekey", "Retract", "Revise", "SignIn", "Upgrade"}) {
+		t.Errorf("these have no fence: %v", unfenced)
+	}
+}
+
+func TestALateAcknowledgementDoesNotMuteAnAlarmThatHasGotWorse(t *testing.T) {
+	g := founded(t)
+	see := func(severity alarm.Severity) {
+		g.must(Command{Change: &Seen{Alarms: []alarm.Alarm{{Key: alarm.Key{Code: "trouble"}, Severity: severity, Began: zero}}}})
+	}
+	see(1)
+	sent, seen := g.Turn(), Command{Change: &Acknowledge{Alarm: 1}}
+	if see(2); !g.overtaken("ann", sent, seen) || g.Alarms.Find(1).AcknowledgedBy != "" {
+		t.Errorf("the alarm is %+v", g.Alarms.Find(1))
+	}
+	sent = g.Turn()
+	if see(2); g.overtaken("ann", sent, seen) || g.Alarms.Find(1).AcknowledgedBy != "ann" {
+		t.Errorf("once it has been seen again, the alarm is %+v", g.Alarms.Find(1))
 	}
 }
 

@@ -19,9 +19,12 @@ type kind[T any] struct {
 	roleFor func(*T) Role
 	// config says that it asks for a change of the fleet config, and not only of the books.
 	config bool
-	// about, or else aboutFor, is what it touches, as a path that covers all those below it. With neither it can undo no other command.
+	// about, or else aboutFor, is what it touches, as a path that covers all those below it. With neither it touches
+	// what others of its kind do, so a new kind is fenced by default.
 	about    string
 	aboutFor func(*T) string
+	// anyOrder says that it can undo no other command, however late it comes.
+	anyOrder bool
 	// do returns its line for the audit log, if it has one.
 	do func(*State, *T, *Command) (string, *Refusal)
 }
@@ -88,10 +91,13 @@ func (k kind[T]) needs(x Change) Role {
 func (k kind[T]) changesConfig() bool { return k.config }
 
 func (k kind[T]) subject(x Change) string {
-	if k.aboutFor != nil {
+	switch {
+	case k.anyOrder:
+		return ""
+	case k.aboutFor != nil:
 		return k.aboutFor(any(x).(*T))
 	}
-	return k.about
+	return cmp.Or(k.about, k.under+k.begins+"/")
 }
 
 func (k kind[T]) apply(s *State, c *Command) (string, *Refusal) {

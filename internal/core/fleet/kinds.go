@@ -20,14 +20,14 @@ var kinds = []anyKind{
 		return "", nil
 	}},
 	kind[Rebalance]{begins: "Balance", config: true, do: quietly((*State).rebalance)},
-	kind[Upgrade]{begins: "Upgrade", config: true, do: plainly(func(s *State, x *Upgrade) (string, *Refusal) { return s.upgrade(x.To) })},
+	kind[Upgrade]{begins: "Upgrade", config: true, anyOrder: true, do: plainly(func(s *State, x *Upgrade) (string, *Refusal) { return s.upgrade(x.To) })},
 
 	// The contract
 	kind[Propose]{
 		begins: "Propose", role: Operate, config: true, about: "contract/",
 		do: func(s *State, x *Propose, c *Command) (string, *Refusal) { return "", s.propose(x, c) },
 	},
-	kind[Retract]{begins: "Retract", role: Operate, config: true, do: (*State).retractIfProposed},
+	kind[Retract]{begins: "Retract", role: Operate, config: true, anyOrder: true, do: (*State).retractIfProposed},
 	kind[Amend]{
 		begins: "Amend", role: Operate, config: true, about: "contract/",
 		do: func(s *State, x *Amend, c *Command) (string, *Refusal) {
@@ -41,8 +41,8 @@ var kinds = []anyKind{
 	kind[NoBlock]{under: "NoBlock", role: Operate, config: true, about: "contract/", do: plainly((*State).findNoBlock)},
 	kind[Advance]{under: "Advance", do: func(s *State, x *Advance, c *Command) (string, *Refusal) { return s.advance(x, s.now(c)), nil }},
 	kind[Widen]{begins: "Widen", config: true, do: plainly(func(s *State, x *Widen) (string, *Refusal) { return s.widen(x.Signed) })},
-	kind[Test]{under: "Test", config: true, do: plainly(func(s *State, x *Test) (string, *Refusal) { return s.orderTest(x.Signed, x.Region) })},
-	kind[StopTest]{under: "StopTest", role: Operate, config: true, do: surely(func(s *State, _ *StopTest) string { return s.stopTest() })},
+	kind[Test]{under: "Test", config: true, about: "test/", do: plainly(func(s *State, x *Test) (string, *Refusal) { return s.orderTest(x.Signed, x.Region) })},
+	kind[StopTest]{under: "StopTest", role: Operate, config: true, about: "test/", do: surely(func(s *State, _ *StopTest) string { return s.stopTest() })},
 
 	// Access, and keys
 	kind[Grant]{
@@ -60,12 +60,12 @@ var kinds = []anyKind{
 		do: surely(func(s *State, x *ResetTokens) string { return s.resetTokens(x.Token) }),
 	},
 	kind[Provider]{under: "Provider", config: true, do: plainly((*State).setProvider)},
-	kind[SignIn]{under: "SignIn", config: true, do: plainly((*State).signIn)},
+	kind[SignIn]{under: "SignIn", config: true, anyOrder: true, do: plainly((*State).signIn)},
 	kind[Confirmation]{under: "Confirm", config: true, do: plainly((*State).confirm)},
-	kind[Rekey]{under: "Rekey", role: Administer, config: true, do: surely(func(s *State, x *Rekey) string { return s.rekey(*x) })},
+	kind[Rekey]{under: "Rekey", role: Administer, config: true, anyOrder: true, do: surely(func(s *State, x *Rekey) string { return s.rekey(*x) })},
 	kind[Rotate]{under: "Rotate", config: true, do: plainly(func(s *State, x *Rotate) (string, *Refusal) { return s.rotate(*x) })},
 	kind[Publish]{
-		begins: "Publish", config: true,
+		begins: "Publish", config: true, anyOrder: true,
 		do: plainly(func(s *State, x *Publish) (string, *Refusal) { return s.publish(x.Directory, x.Follows) }),
 	},
 
@@ -77,7 +77,8 @@ var kinds = []anyKind{
 	kind[Seen]{under: "Seen", do: quietly((*State).recordSeen)},
 	kind[Acknowledge]{
 		begins: "Acknowledge", role: Operate,
-		do: func(s *State, x *Acknowledge, c *Command) (string, *Refusal) { return s.acknowledge(x.Alarm, c.Actor) },
+		aboutFor: func(x *Acknowledge) string { return alarmSubject(x.Alarm) },
+		do:       func(s *State, x *Acknowledge, c *Command) (string, *Refusal) { return s.acknowledge(x.Alarm, c.Actor) },
 	},
 
 	// The books
@@ -94,7 +95,7 @@ var kinds = []anyKind{
 	},
 	kind[Armed]{under: "Armed", do: plainly(func(s *State, x *Armed) (string, *Refusal) { return "", s.recordArmed(x) })},
 	kind[Shelving]{under: "Shelve", do: plainly(func(s *State, x *Shelving) (string, *Refusal) { return "", s.shelve(x) })},
-	kind[Revise]{begins: "Revise", role: Operate, do: (*State).reviseIfKept},
+	kind[Revise]{begins: "Revise", role: Operate, anyOrder: true, do: (*State).reviseIfKept},
 	kind[Exclude]{
 		under: "Exclude", role: Operate,
 		aboutFor: func(x *Exclude) string { return fmt.Sprintf("exclusions/%d/%v/", x.Event, x.Device) },
@@ -114,7 +115,7 @@ var kinds = []anyKind{
 		begins: "Retain", config: true, about: "retention/",
 		do: plainly(func(s *State, x *Retain) (string, *Refusal) { return s.retain(x.Period) }),
 	},
-	kind[Expire]{under: "Expire", config: true, do: plainly((*State).expire)},
+	kind[Expire]{under: "Expire", config: true, anyOrder: true, do: plainly((*State).expire)},
 
 	// Devices
 	kind[Bar]{

@@ -35,24 +35,26 @@ type Seen struct {
 	Minute *Minute       `json:",omitempty"`
 }
 
-func (b *Books) recordSeen(seen *Seen) {
-	b.Alarms.Record(seen.Alarms)
+func (s *State) recordSeen(seen *Seen) {
+	for _, id := range s.Alarms.Record(seen.Alarms) {
+		s.Fence.mark(alarmSubject(id), AuthorityActor) // an acknowledgement that is on its way is of the lesser trouble
+	}
 	if seen.Minute == nil {
 		return
 	}
-	if b.History == nil {
-		b.History = new(History)
+	if s.History == nil {
+		s.History = new(History)
 	}
 	for region, readings := range seen.Minute.Reserve {
-		if b.History.Reserve == nil {
-			b.History.Reserve = make(map[string]trend.Trend)
+		if s.History.Reserve == nil {
+			s.History.Reserve = make(map[string]trend.Trend)
 		}
-		own := b.History.Reserve[region]
+		own := s.History.Reserve[region]
 		own.Add(readings)
-		b.History.Reserve[region] = own
+		s.History.Reserve[region] = own
 	}
 	if seen.Minute.Frequency.Readings > 0 {
-		b.History.Frequency.Add(seen.Minute.Frequency)
+		s.History.Frequency.Add(seen.Minute.Frequency)
 	}
 }
 
