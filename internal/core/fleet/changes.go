@@ -184,4 +184,6 @@ type Ordering struct {
 	Orders []Order `json:",omitempty"`
 	// AlreadySo says that the shards were as the Orders want them. Unless another order has come between, the Note is left out.
 	AlreadySo bool `json:",omitempty"`
+	// AsSeen says that the Orders are right only for the shards as they were read. They are refused if another has come between.
+	AsSeen bool `json:",omitempty"`
 }

@@ -147,3 +147,11 @@ func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatRestsOnAReadingIsRefusedIfAnotherCameBetween(t *testing.T) {
+	g := founded(t)
+	x := suspend(7).Change.(*Ordering)
+	x.AsSeen = true
+	g.must(Command{Change: x})
+	g.refuses(Command{Change: x}, "may have come first")
+}

@@ -42,7 +42,7 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	edit := shard.Edit{Rating: in.Rating, MayRaise: caller(ctx).Role == fleet.Authority}
 	var given []string
 	if edit.Retag = in.Tags != nil; edit.Retag {
-		if edit.Tags = strings.ToLower(strings.Join(*in.Tags, " ")); len(edit.Tags) > shard.MaxTagBytes {
+		if edit.Tags = storedTags(*in.Tags); len(edit.Tags) > shard.MaxTagBytes {
 			return nil, invalid("the tags take %d bytes, with a space between each two: use %d at most", len(edit.Tags), shard.MaxTagBytes)
 		}
 		given = append(given, "new tags") // not the tags themselves, which could then never be forgotten
@@ -71,13 +71,40 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	if more := len(in.Devices) - 1; more > 0 {
 		x.Note += fmt.Sprintf(" and %d more", more)
 	}
+	var progress map[shard.ID]fleet.Progress
+	if x.AsSeen = in.TagsWere != nil; x.AsSeen {
+		if progress, err = s.checkTags(ctx, in, edit); err != nil {
+			return nil, err
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(devices)) {
 		own := edit
 		own.Devices = devices[id]
-		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Edit: &own}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Seen: progress[id].Orders, Order: shard.Order{Edit: &own}})
 	}
 	return nil, s.order(ctx, changeID(ctx, in), x)
 }
+
+// checkTags refuses an edit that would replace tags which its sender has not seen. It returns how far the shards had got before they were read.
+func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit shard.Edit) (map[shard.ID]fleet.Progress, error) {
+	progress, err := s.cfg.Fleet.Progress(ctx)
+	if err != nil {
+		return nil, err
+	}
+	seen, err := s.served(ctx, in.Devices...)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range in.Devices {
+		d := seen[id]
+		if repeat := edit.Retag && d.Tags == edit.Tags; !repeat && d.Tags != storedTags(*in.TagsWere) {
+			return nil, conflict("the tags of %q have changed since you read them, and are now %q: start again from those", d.Name, d.Tags)
+		}
+	}
+	return progress, nil
+}
+
+func storedTags(tags []string) string { return strings.ToLower(strings.Join(tags, " ")) }
 
 // checkRating gives the reason why a shard would pass over a new rating, or why it would not be true.
 func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit shard.Edit) error {

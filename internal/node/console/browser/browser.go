@@ -124,6 +124,30 @@ func (tab *Tab) Click(selector string) {
 	tab.poll("click "+selector, click, selector)
 }
 
+// DoubleClick presses the mouse twice in the middle of what the selector picks, and calls between in between.
+func (tab *Tab) DoubleClick(selector string, between func()) {
+	tab.t.Helper()
+	x, y := tab.place(selector, 0.5)
+	tab.must("click "+selector, chromedp.Do(tab.ctx, chromedp.MouseClickXY(x, y)))
+	between()
+	tab.must("click again", chromedp.Do(tab.ctx, chromedp.MouseClickXY(x, y, chromedp.ClickCount(2))))
+}
+
+// Hover moves the mouse to the given part of the way across what the selector picks.
+func (tab *Tab) Hover(selector string, across float64) {
+	tab.t.Helper()
+	x, y := tab.place(selector, across)
+	tab.must("hover over "+selector, chromedp.Do(tab.ctx, chromedp.MouseEvent("mouseMoved", x, y)))
+}
+
+func (tab *Tab) place(selector string, across float64) (x, y float64) {
+	tab.t.Helper()
+	tab.Await(selector, "")
+	var box struct{ X, Y, Width, Height float64 }
+	tab.must("find "+selector, json.Unmarshal([]byte(tab.Eval(fmt.Sprintf("JSON.stringify(document.querySelector(%q).getBoundingClientRect())", selector))), &box))
+	return box.X + across*box.Width, box.Y + box.Height/2
+}
+
 // poll calls a function in the page until it returns a list of one string. An
 // error is not the end, since the page may be reloading.
 func (tab *Tab) poll(what, function string, args ...string) string {

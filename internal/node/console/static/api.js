@@ -1,6 +1,7 @@
 // Calls to the node that served this page or, once that has died, to another. The token lives as long as the tab.
 
 const TOKEN = "prearm.token";
+const ENDED = "prearm.ended";
 const PROBE_SECONDS = 3;
 
 // base is the node in use: empty for the one that served this page. others are all the nodes.
@@ -23,7 +24,13 @@ export const session = {
   held: () => sessionStorage.getItem(TOKEN) != null,
   holds: (token) => sessionStorage.getItem(TOKEN) === token,
   begin: (token) => sessionStorage.setItem(TOKEN, token),
-  end() {
+  whyEnded() {
+    const why = sessionStorage.getItem(ENDED);
+    sessionStorage.removeItem(ENDED);
+    return new Error(why ?? "");
+  },
+  end(why = "") {
+    if (session.held()) sessionStorage.setItem(ENDED, why);
     sessionStorage.removeItem(TOKEN);
     if (base) location.assign(base + location.hash);
     else location.reload();
@@ -38,18 +45,32 @@ export class Problem extends Error {
   }
 }
 
-async function send(method, path, seconds, body = undefined, headers = {}) {
+// page ends the reads of the page that is shown. A browser keeps only six connections to a node, and unanswered reads would hold them all.
+let page = new AbortController();
+
+// leavePage drops those reads, and returns the signal that ends the next page.
+export function leavePage() {
+  page.abort();
+  return (page = new AbortController()).signal;
+}
+
+async function send(method, path, seconds, { body = undefined, headers = {}, unwanted = undefined } = {}) {
   const ofAnyNode = path.startsWith("v1/") || path === "healthz";
+  const token = sessionStorage.getItem(TOKEN);
+  if (/[^ -~]/.test(token)) {
+    sessionStorage.removeItem(TOKEN);
+    throw new Problem("That token has a character that no token has, such as a curly quote.", 401);
+  }
   let response;
   try {
     response = await fetch((ofAnyNode ? base : "") + path, {
       method,
-      headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
+      headers: { ...headers, Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
-      signal: AbortSignal.timeout(1000 * seconds),
+      signal: AbortSignal.any([AbortSignal.timeout(1000 * seconds), unwanted].filter(Boolean)),
     });
   } catch {
-    if (ofAnyNode) moving ??= moveOn().finally(() => (moving = undefined));
+    if (ofAnyNode && !unwanted?.aborted) moving ??= moveOn().finally(() => (moving = undefined));
     throw new Problem(method === "GET" ? "This node does not answer." : "This node did not answer. Look whether the change was made, and if not try again.");
   }
   if (response.ok) return response;
@@ -58,13 +79,19 @@ async function send(method, path, seconds, body = undefined, headers = {}) {
   throw new Problem([problem.detail ?? problem.title ?? `The node answered ${response.status}.`, ...faults].join(": "), response.status);
 }
 
+// get reads for the page that is shown.
 export async function get(path, seconds = 30) {
-  return (await send("GET", path, seconds)).json();
+  return (await send("GET", path, seconds, { unwanted: page.signal })).json();
+}
+
+// poll reads what every page follows.
+export async function poll(path) {
+  return (await send("GET", path, 5)).json();
 }
 
 // ask puts a question that has a body, and changes nothing.
 export async function ask(path, body) {
-  return (await send("POST", path, 30, body)).json();
+  return (await send("POST", path, 30, { body })).json();
 }
 
 // press presses one of the demo's buttons, which must work with every node down.
@@ -72,15 +99,27 @@ export async function press(path) {
   await send("POST", path, 120);
 }
 
+// health asks the node in use for its clock and its turn, or if that is silent, the node that takes its place.
+const health = () => send("GET", "healthz", 5).catch(async () => {
+  await moving;
+  return send("GET", "healthz", 30);
+});
+
+// These count the changes that this tab has begun, and name the latest that it has sent.
+let begun = 0;
+let latestSent = 0;
+
 // A change is sent with a deadline and a turn, so that if it is held up on its way it undoes no later one.
 const change = (method) => async (path, body = undefined) => {
-  const SECONDS = 120, TRIES = 3;
+  const SECONDS = 120, TRIES = 3, number = ++begun;
   for (let tried = 1; ; tried++) {
-    const { headers } = await send("GET", "healthz", 30);
+    const { headers } = await health();
+    if (latestSent > number) throw new Problem("You have since made another change, so this one was dropped.");
+    latestSent = number;
     const [clock, now] = headers.get("Prearm-Now").split(" ");
     const deadline = BigInt(now) + BigInt(0.95e9 * SECONDS);
     try {
-      await send(method, path, SECONDS, body, { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") });
+      await send(method, path, SECONDS, { body, headers: { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") } });
       return;
     } catch (problem) {
       if (problem.status !== 412 || tried === TRIES) throw problem;

@@ -4,7 +4,8 @@ import { calendar, envelope } from "./axes.js";
 import { dialog, field, select } from "./dialog.js";
 import { el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
-import { duration, fixed, powerScale, productName, productNames, UNKNOWN } from "./format.js";
+import { exactDuration, exactScale, fixed, powerScale, productName, productNames, UNKNOWN } from "./format.js";
+import { numberField } from "./number.js";
 import { covering, plot } from "./plot.js";
 import { ahead, fromInput, minute, toInput, zone } from "./time.js";
 import { seconds } from "./watch.js";
@@ -39,7 +40,7 @@ export function contractPage({ watch, user, follow }) {
   ];
 
   function drawStanding({ contract, changing, unconfirmed, stood_down = [] }) {
-    const [whole, power] = [total(contract.shares_w), Math.max(...Object.values(contract.shares_w))].map(powerScale);
+    const [whole, power] = [[total(contract.shares_w)], Object.values(contract.shares_w)].map(exactScale);
     const offer = (name) => {
       const region = watch.capacity.value?.regions.find((r) => r.name === name);
       return !region || region.unknown_shards || watch.capacity.old ? el("span.stale", UNKNOWN) : power.text(region.offered_w);
@@ -47,8 +48,8 @@ export function contractPage({ watch, user, follow }) {
     return [
       unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
       figures([
-        ["Sold", whole.text(total(contract.shares_w)), whole.unit], ["Product", productsIn(contract, contract)], ["Lease", duration(contract.lease_s)],
-        ["Check-in", duration(contract.check_in_s)], ["Default sustain", duration(contract.sustain_s)],
+        ["Sold", whole.text(total(contract.shares_w)), whole.unit], ["Product", productsIn(contract, contract)], ["Lease", exactDuration(contract.lease_s)],
+        ["Check-in", exactDuration(contract.check_in_s)], ["Default sustain", exactDuration(contract.sustain_s)],
       ]),
       changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
       table(["Region", "<Product", `Share, ${power.unit}`, "On offer now", "May cover"], regionsOf(contract).map((name) =>
@@ -60,7 +61,7 @@ export function contractPage({ watch, user, follow }) {
   function drawBlocks({ contract }) {
     const booked = contract.blocks?.filter((block) => seconds(block.to) > watch.now) ?? [];
     if (booked.length === 0) return el("p.quiet", "None: the standing contract applies.");
-    const power = powerScale(total(contract.shares_w));
+    const power = exactScale(booked.map((block) => total(sharesIn(contract, block))));
     const cancel = (block) => el("button", { "data-block": `${block.from} of ${contract.based_on}`, onclick: () => cancelBlock(status, block, watch.capacity.value) }, "Cancel…");
     return table(["From", "<To", "<Product", power.unit, ""], booked.map((block) =>
       [minute(block.from), minute(block.to), productsIn(contract, block), power.text(total(sharesIn(contract, block))), may ? cancel(block) : ""]));
@@ -103,7 +104,7 @@ function soldPanel(watch, status) {
       .map((shares) => (region ? shares[region] : total(shares)));
     const reserve = region ? watch.capacity.value?.regions.find(({ name }) => name === region) : watch.capacity.value?.fleet;
     const offer = reserve?.unknown_shards === 0 ? reserve.offered_w : null;
-    power = powerScale(Math.max(offer, ...due));
+    power = exactScale(due);
     date(node, status, `${power.unit}, by ${zone()} time`);
     sold.draw([times, times.map(() => power.of(offer)), due.map(power.of)]);
   }
@@ -116,29 +117,26 @@ function saleFields(contract) {
   const products = new Map([...envelope.presets, ...regions.map((name) => productIn(contract, name))].map((product) => [productName(product), product]));
   const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, [...products.keys()], productName(productIn(contract, name))));
   const all = select({ id: "product", onchange: () => all.value && chosen.forEach((one) => (one.value = all.value)) }, ["", ...products.keys()]);
-  const shares = regions.map((name) => el("input", { type: "number", min: 0, step: "any", value: contract.shares_w[name] / 1e6, "data-share": name }));
+  const shares = regions.map((name) => numberField(`The share of ${name}`, contract.shares_w[name], 6, { "data-share": name }));
   const byRegion = (read) => Object.fromEntries(regions.map((name, i) => [name, read(i)]));
-  function share(i) {
-    if (shares[i].value === "") throw new Error(`Give ${regions[i]} a share.`);
-    return Math.round(1e6 * shares[i].value);
-  }
   function read() {
     const sold = byRegion((i) => products.get(chosen[i].value));
     const kept = chosen.some((one) => one.value === productName(contract.product));
-    return { product: kept ? contract.product : sold[regions[0]], products: sold, shares_w: byRegion(share) };
+    return { product: kept ? contract.product : sold[regions[0]], products: sold, shares_w: byRegion((i) => shares[i].read()) };
   }
-  return { nodes: [field("One product for all", all), el("div.fields", regions.map((name, i) => field(`${name}, MW`, [shares[i], chosen[i]])))], read };
+  return { nodes: [field("One product for all", all), el("div.fields", regions.map((name, i) => field(`${name}, MW`, [shares[i].node, chosen[i]])))], read };
 }
 
 // A form sends back the contract that it was opened on, so it cannot undo a change that was made meanwhile.
 function editStanding(status) {
   const contract = { ...status.value.contract, blocks: undefined };
   const sale = saleFields(contract);
-  const [lease, checkIn, sustain] = ["lease", "check_in", "sustain"].map((id) => el("input", { id, type: "number", value: contract[`${id}_s`] }));
-  dialog("Change the standing contract", [el("div.fields", field("Lease, s", lease), field("Check-in, s", checkIn), field("Sustain, s", sustain)), sale.nodes], {
+  const terms = [["lease", "Lease"], ["check_in", "Check-in"], ["sustain", "Sustain"]]
+    .map(([id, name]) => ({ id, name, ...numberField(name, Math.round(1000 * contract[`${id}_s`]), 3, { id }) }));
+  dialog("Change the standing contract", [el("div.fields", terms.map(({ name, node }) => field(`${name}, s`, node))), sale.nodes], {
     label: "Preview",
     stays: true,
-    run: (close) => preview(status, close, { ...contract, ...sale.read(), lease_s: Number(lease.value), check_in_s: Number(checkIn.value), sustain_s: Number(sustain.value) }),
+    run: (close) => preview(status, close, { ...contract, ...sale.read(), ...Object.fromEntries(terms.map(({ id, read }) => [`${id}_s`, read() / 1000])) }),
   });
 }
 
@@ -155,7 +153,7 @@ function editBlock(status, now) {
 }
 
 function changeTable(regions) {
-  const power = powerScale(Math.max(...regions.map((r) => r.after_w)));
+  const power = exactScale(regions.flatMap((r) => [r.before_w, r.after_w]));
   const same = (r) => Number(r.after_w === r.before_w);
   return table(["Region", "<Product", `Before, ${power.unit}`, "After", "On offer now"], regions.toSorted((a, b) => same(a) - same(b)).map((r) => [
     r.region, r.product, power.text(r.before_w), el(r.after_w === r.before_w ? "span.quiet" : "b", power.text(r.after_w)),

@@ -1,13 +1,13 @@
 // Buttons that break things. Only the demo answers at /demo; a node has no such
 // routes, so there is nothing to hide.
 import { action } from "./action.js";
-import { get, press } from "./api.js";
+import { poll, press } from "./api.js";
 import { el, fill } from "./dom.js";
 import { Feed } from "./feed.js";
 
 export function demoControls(node) {
   const stop = new AbortController();
-  const world = new Feed(() => get("demo", 5), 1, stop.signal);
+  const world = new Feed(() => poll("demo"), 1, stop.signal);
   const [buttons, outcome] = [el("span.buttons"), el("span.alarm", { role: "alert" })];
   node.append(buttons, outcome);
 
@@ -20,7 +20,7 @@ export function demoControls(node) {
   ];
   const button = (id, label, paths) => action(label, outcome, async () => {
     await Promise.all(paths().map((path) => press(`demo/${path}`)));
-    world.value = await get("demo", 5);
+    world.value = await poll("demo");
     update();
   }, { id });
   const controls = [

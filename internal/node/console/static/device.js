@@ -65,12 +65,14 @@ function deviceOrders(device) {
   const edit = (id, label, prompt, now, read) => el("button", {
     id,
     onclick() {
-      const input = el("input", { id: "value", value: now(device.value) });
-      dialog(`${label} ${nameOf(device.value)}`, field(prompt, input),
-        { label, run: () => post("v1/devices/edits", { devices: [device.value.id], ...read(input.value.trim()) }).then(() => device.refresh()) });
+      const shown = device.value;
+      const input = el("input", { id: "value", value: now(shown) });
+      dialog(`${label} ${nameOf(shown)}`, field(prompt, input),
+        { label, run: () => post("v1/devices/edits", { devices: [shown.id], ...read(input.value.trim(), shown) }).then(() => device.refresh()) });
     },
   }, `${label}…`);
-  const tag = edit("tag", "Tag", "Its tags, with spaces between them", (d) => d.tags?.join(" "), (text) => ({ tags: text.split(/\s+/).filter(Boolean) }));
+  const tag = edit("tag", "Tag", "Its tags, with spaces between them", (d) => d.tags?.join(" "),
+    (text, d) => ({ tags: text.split(/\s+/).filter(Boolean), tags_were: d.tags ?? [] }));
   const rerate = edit("rerate", "Rerate", "The most that it may be asked for, in watts", (d) => d.rating_w, (text) => {
     if (!/^\d+$/.test(text)) throw new Error("Give whole watts.");
     return { rating_w: Number(text) };

@@ -41,7 +41,7 @@ export class Feed {
       try {
         [this.value, this.error, this.#asked] = [await ask(this.value), undefined, asked];
       } catch (error) {
-        if (error.status === 401) session.end();
+        if (error.status === 401) session.end(`You were signed out: ${error.message}`);
         this.error = error;
       }
       dispatchEvent(new Event("news"));

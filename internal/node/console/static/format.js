@@ -18,9 +18,13 @@ export function percent(part, whole = 1) {
 }
 
 // powerScale picks one unit and precision for every power shown beside this one.
-export function powerScale(watts) {
+export const powerScale = (watts) => scale(watts, []);
+// exactScale picks one that rounds none of these. What is sold is shown to the watt.
+export const exactScale = (powers) => scale(Math.max(...powers), powers);
+
+function scale(watts, exact) {
   const [unit, per] = watts >= 1e6 ? ["MW", 1e6] : ["kW", 1e3];
-  const digits = watts / per >= 100 ? 1 : 2;
+  const digits = [1, 2, 3, 4, 5, 6].slice(watts / per >= 100 ? 0 : 1).find((n) => exact.every((w) => (w * 10 ** n) % per === 0));
   const of = (w) => (w == null ? null : w / per);
   return { unit, digits, of, text: (w) => fixed(of(w), digits), full: (w) => `${fixed(of(w), digits)} ${unit}` };
 }
@@ -30,6 +34,12 @@ export function duration(seconds) {
   if (seconds < 120) return `${fixed(seconds)} s`;
   if (seconds < 7200) return `${fixed(seconds / 60)} min`;
   return seconds < 172800 ? `${fixed(seconds / 3600)} h` : `${fixed(seconds / 86400)} days`;
+}
+
+// exactDuration uses the largest unit that needs no rounding.
+export function exactDuration(seconds) {
+  if (seconds >= 7200 && seconds % 3600 === 0) return `${seconds / 3600} h`;
+  return seconds >= 120 && seconds % 60 === 0 ? `${seconds / 60} min` : `${seconds} s`;
 }
 
 // A product is a preset's name, or a definition that has a name.

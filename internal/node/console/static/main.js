@@ -3,8 +3,9 @@
 // A page is a function from a context to {node, update}. Its update redraws it
 // from its feeds, and is called on any news and at least once a second, so a
 // figure turns old even when nothing arrives to say so.
+import { leftBehind } from "./action.js";
 import { alarmBar, alarmsPage } from "./alarms.js";
-import { get, session } from "./api.js";
+import { get, leavePage, Problem, session } from "./api.js";
 import { rises } from "./axes.js";
 import { booksPage } from "./books.js";
 import { contractPage } from "./contract.js";
@@ -49,7 +50,9 @@ async function showLogin(error) {
 // A new session takes a moment to reach every node, so its first refusals are not believed.
 async function signIn(patience = 0) {
   try {
-    open(await get("v1/whoami", 5));
+    const user = await get("v1/whoami", 5);
+    if (user.role === "meter") throw new Problem("That is a meter's token, which may read nothing here.", 401);
+    open(user);
   } catch (error) {
     if (patience > 0) return setTimeout(signIn, 300, patience - 1);
     showLogin(error);
@@ -65,13 +68,12 @@ function open(user) {
   const demo = demoControls(byID("demo"));
   const bar = alarmBar(byID("alarms"), { watch, user });
   const setting = () => `${zone()} ${rises()}`; // a page's headings depend on these
-  let page, leaving, shownSetting;
+  let page, shownSetting;
 
   function route() {
-    leaving?.abort();
     shownSetting = setting();
     for (const open of document.querySelectorAll("dialog")) open.close();
-    const { signal } = (leaving = new AbortController());
+    const signal = leavePage();
     const [pattern, make] = routes.find(([pattern]) => pattern.test(location.hash));
     const follow = (ask, seconds) => new Feed(ask, seconds, signal);
     page = make({ watch, user, follow, argument: location.hash.match(pattern)[1] });
@@ -86,6 +88,7 @@ function open(user) {
     if (shownSetting !== setting()) return route();
     updateTop(watch, user);
     fill(byID("event"), responseLink(watch));
+    fill(byID("left-behind"), leftBehind());
     bar.update();
     demo.update();
     page.update();
@@ -121,7 +124,7 @@ function agreesToSwitch() {
 
 let retry;
 
-byID("leave").addEventListener("click", session.end);
+byID("leave").addEventListener("click", () => session.end());
 byID("provider").addEventListener("click", () => beginSignIn().catch(showLogin));
 byID("login").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -141,7 +144,7 @@ try {
   const secret = await finishSignIn();
   if (secret) session.begin(secret);
   if (session.held()) signIn(secret ? 10 : 0);
-  else showLogin();
+  else showLogin(session.whyEnded());
 } catch (error) {
   showLogin(error);
 }

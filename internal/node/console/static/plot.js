@@ -5,7 +5,8 @@ import { fixed } from "./format.js";
 const rootStyle = () => getComputedStyle(document.documentElement);
 const colour = (tone) => rootStyle().getPropertyValue(`--${tone}`).trim();
 const rem = () => parseFloat(rootStyle().fontSize);
-const font = (scale = 1) => `${0.8125 * rem() * scale}px ${rootStyle().fontFamily}`;
+// uPlot scales a font for the screen only if its size is whole.
+const font = (scale = 1) => `${Math.round(0.8125 * rem()) * scale}px ${rootStyle().fontFamily}`;
 
 // plot returns the nodes of a plot and its key, and a way to draw in it.
 //
@@ -23,7 +24,9 @@ export function plot({ title, lines, x, y, sync = undefined, onSelect = undefine
   let chart, columns = [[], ...lines.map(() => [])], marks = {};
 
   function read(u) {
-    const at = u.cursor.idx;
+    // uPlot gives the nearest point, but a step holds until the next one begins.
+    const early = lines.some((line) => line.stepped) && u.cursor.idx > 0 && u.posToVal(u.cursor.left, "x") < u.data[0][u.cursor.idx];
+    const at = early ? u.cursor.idx - 1 : u.cursor.idx;
     lines.forEach((_, i) => (readings[i].textContent = at == null ? "" : y.text(u.data[i + 1][at])));
     readings.at(-1).textContent = at == null ? "" : `at ${x.text(u.data[0][at])}`;
   }

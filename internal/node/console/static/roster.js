@@ -65,8 +65,8 @@ export function rosterPage({ watch, follow, argument }) {
     ];
   }
 
-  function drawPages({ asked, devices, next, matches, skipped }) {
-    const turn = (id, label, possible, onclick) => el("button", { id, onclick, disabled: (!possible || asked !== `${query}`) && "" }, label);
+  function drawPages({ devices, next, matches, skipped }) {
+    const turn = (id, label, possible, onclick) => el("button", { id, onclick, disabled: !possible && "" }, label);
     return [
       turn("previous", earlier.length || !skipped ? "Previous" : "First", skipped > 0, () => change({ after: earlier.at(-1) }, earlier.slice(0, -1))),
       turn("next", "Next", next, () => change({ after: roster.value.next }, [...earlier, query.get("after")])),
@@ -78,9 +78,11 @@ export function rosterPage({ watch, follow, argument }) {
     date(list, roster, roster.error ? el("span.stale", roster.error.message) : "");
     date(side, roster);
     fill(regions, watch.capacity.value?.regions.map(({ name }) => choice("region", name, name)));
-    show(body, roster, drawList);
-    show(facets, roster, drawFacets);
-    fill(pages, roster.value && drawPages(roster.value));
+    // An answer to an earlier query must not stand under this one's name.
+    const answer = roster.value?.asked === `${query}` ? roster : { value: undefined, error: roster.error };
+    show(body, answer, drawList);
+    show(facets, answer, drawFacets);
+    fill(pages, answer.value && drawPages(answer.value));
   }
   return { node: el("div.roster", list, side), update };
 }

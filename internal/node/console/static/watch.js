@@ -1,5 +1,5 @@
 // What the console follows on every page, and remembers while it is open.
-import { get, knowNodes } from "./api.js";
+import { knowNodes, poll } from "./api.js";
 import { envelope } from "./axes.js";
 import { Feed } from "./feed.js";
 import { useZone } from "./time.js";
@@ -22,11 +22,11 @@ export class Watch {
   responses = [];
 
   // These take the readings that a node makes once a second for all who ask, so one more console costs the cluster nothing.
-  capacity = new Feed(async () => this.#remember(await get("v1/capacity?shared=true", 5)), 1);
+  capacity = new Feed(async () => this.#remember(await poll("v1/capacity?shared=true")), 1);
   cluster = new Feed(readCluster, 1);
-  alarms = new Feed(() => get("v1/alarms?shared=true", 5), 1);
-  response = new Feed(async () => this.#rememberResponse(await get("v1/response", 5)), 1);
-  envelope = new Feed(async () => Object.assign(envelope, await get("v1/envelope", 5)), 10);
+  alarms = new Feed(() => poll("v1/alarms?shared=true"), 1);
+  response = new Feed(async () => this.#rememberResponse(await poll("v1/response")), 1);
+  envelope = new Feed(async () => Object.assign(envelope, await poll("v1/envelope")), 10);
   meter = new Feed((trace) => this.#extendTrace(trace), 1);
 
   // now is the cluster's time in seconds, so that a wrong clock on the wall
@@ -49,7 +49,7 @@ export class Watch {
   // A meter that was briefly fast leaves samples in the future. They wait for their time, or they would hide all before them.
   async #extendTrace(trace = []) {
     const last = trace.at(-1);
-    const { samples } = await get(last ? `v1/frequency?after=${encodeURIComponent(last.t)}` : "v1/frequency", 5);
+    const { samples } = await poll(last ? `v1/frequency?after=${encodeURIComponent(last.t)}` : "v1/frequency");
     const fresh = samples.map((s) => ({ ...s, at: seconds(s.t) })).filter((s) => !last || s.at > last.at);
     const all = trace.concat(fresh);
     const leap = all.findIndex((s, i) => s.at > this.now && s.at - all[i - 1]?.at > LEAP);
@@ -64,7 +64,7 @@ function keep(list, item) {
 }
 
 async function readCluster() {
-  const cluster = await get("v1/cluster?shared=true", 5);
+  const cluster = await poll("v1/cluster?shared=true");
   // A page that came through a proxy leaves it to that to find a node.
   const addresses = cluster.nodes.map((node) => node.api);
   if (addresses.some((address) => new URL(`https://${address}`).origin === location.origin)) knowNodes(addresses);

@@ -1,0 +1,144 @@
+package console_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"prearm/api"
+	"prearm/internal/sys/depth"
+)
+
+func TestTheConsoleChangesOnlyWhatWasMeant(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := newShift(t, 1000)
+	s.refuseTokensThatCannotWork()
+	s.Visit(s.demo.URL + "/?again#token=" + s.demo.Token)
+	s.Click(`nav a[href="#/contract"]`)
+	s.sellNumbersAsPeopleTypeThem()
+	s.readTheStepUnderThePointer()
+	s.goBackWhileAChangeIsOnItsWay()
+	s.leavePagesThatAreNotAnswered()
+
+	var devices []api.Device
+	if err := json.Unmarshal([]byte(s.run("device", "list", "--limit", "1", "--json")), &devices); err != nil {
+		t.Fatal(err)
+	}
+	s.Eval(fmt.Sprintf(`location.hash = "#/devices/%v"`, devices[0].ID))
+	s.tagBesideAnotherOperator(devices[0].Name)
+	s.suspendByADoubleClick()
+}
+
+func (s shift) refuseTokensThatCannotWork() {
+	s.Visit(s.demo.URL)
+	s.Await("#login", "Token")
+	s.Eval(`document.getElementById("token").value = "“` + s.demo.Token + `”"`)
+	s.Click("#enter")
+	s.Await("#refusal", "curly quote")
+}
+
+func (s shift) sellNumbersAsPeopleTypeThem() {
+	s.Click("#edit")
+	for typed, refusal := range map[string]string{
+		"1,004": "could mean 1.004 or 1004", "1 500": "not a number", "1.000,5": "not a number", "-1": "not a number", "3kW": "not a number", ",": "not a number",
+		"0.0000001": "decimal places",
+	} {
+		s.Type(`[data-share="north"]`, typed)
+		s.Click(".onward")
+		s.Await("dialog .alarm", "north: “"+typed+"”.*"+refusal)
+	}
+	s.Type(`[data-share="north"]`, "0,3")
+	s.Type(`[data-share="south"]`, "1.004")
+	s.Type(`[data-share="coast"]`, " 0,018750 ")
+	s.Type("#sustain", "990,5")
+	s.Click(".onward")
+	s.Await("#preview", `to 990\.5 s`)
+	for _, row := range []string{`^north.*\s0\.30000\s`, `^south.*\s1\.00400\s`, `^coast.*\s0\.01875\s`} {
+		s.Await("#preview tr", row)
+	}
+	s.Click(".confirm")
+	s.Await(".standing tr", `^north\s+static\s+0\.30000\s`)
+	s.Await(".standing dd", `^990\.5 s$`)
+}
+
+// With no block, what is sold is one step, from now until the end of tomorrow.
+func (s shift) readTheStepUnderThePointer() {
+	s.Hover(".ahead .u-over", 0.1)
+	left := s.Await(".ahead .key > b", "^at ")
+	s.Hover("nav", 0.5)
+	s.Hover(".ahead .u-over", 0.9)
+	right := s.Await(".ahead .key > b", "^at ")
+	s.Hover("nav", 0.5)
+	s.Hover(".ahead .u-over", 0.1)
+	if later := s.Await(".ahead .key > b", "^at "); right != left && right != later {
+		s.Errorf("a step that begins %s reads as the one %s", left, right)
+	}
+}
+
+// holdRequests has the page's requests for a path wait, as behind a stalled proxy, until it calls letGo. It lists them in held.
+func (s shift) holdRequests(path string) {
+	s.Eval(`(() => {
+		const plain = fetch, gate = Promise.withResolvers();
+		window.held = [];
+		window.fetch = (url, options) => url.includes("` + path + `") ? (held.push(options), gate.promise.then(() => plain(url, options))) : plain(url, options);
+		window.holdNoMore = () => (window.fetch = plain);
+		window.letGo = () => (holdNoMore(), gate.resolve());
+	})()`)
+}
+
+func (s shift) goBackWhileAChangeIsOnItsWay() {
+	confirm := func(button string) {
+		s.Click(button)
+		s.Eval(`document.getElementById("where").value = "coast"`)
+		s.Click(".confirm")
+	}
+	standDownAndGoBack := func() {
+		s.holdRequests("arming")
+		confirm("#disarm")
+		s.Click(".dismiss")
+		s.Await("#left-behind", "Stand down.*may yet take effect")
+	}
+	standDownAndGoBack()
+	s.Eval("letGo()")
+	s.Await("#left-behind", "Stand down.*done")
+	s.Await(".standing tbody th", "^coast stood down$")
+	s.Click("#left-behind button")
+
+	standDownAndGoBack()
+	s.Eval("holdNoMore()")
+	confirm("#arm")
+	s.Await(".standing tbody th", "^coast$")
+	s.Eval("letGo()")
+	s.Await("#left-behind", "Stand down.*dropped")
+}
+
+func (s shift) leavePagesThatAreNotAnswered() {
+	s.Click(`nav a[href="#/devices"]`)
+	s.Await("#roster td", "")
+	s.holdRequests("v1/devices")
+	s.Click(`[data-choice="region=coast"]`)
+	s.Await("#roster", "^Asking")
+	s.Click(`nav a[href="#/"]`)
+	s.Await("#verdict", "")
+	s.want("reads that outlast their page", s.Eval("held.length > 0 && held.filter((request) => !request.signal.aborted).length"), "0")
+	s.Eval("letGo()")
+}
+
+func (s shift) tagBesideAnotherOperator(name string) {
+	s.Click("#tag")
+	s.run("device", "tag", name, "theirs")
+	s.Type("#value", "mine")
+	s.Click(".confirm")
+	s.Await("dialog .alarm", `have changed since.*"theirs"`)
+	s.Click(".dismiss")
+	s.Await(".tags", "^theirs$")
+}
+
+func (s shift) suspendByADoubleClick() {
+	s.DoubleClick("#suspend", func() {
+		s.Await("#resume", "")
+		s.holdRequests("suspension")
+	})
+	s.want("resuming", s.Eval(`document.getElementById("resume").ariaBusy`), "null")
+}
