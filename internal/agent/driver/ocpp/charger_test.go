@@ -157,3 +157,16 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyInHexadecimalMayComeAsItsBytes(t *testing.T) {
+	for _, c := range []struct {
+		password, given string
+		admitted        bool
+	}{{"00ff3a", "00ff3a", true}, {"00ff3a", "\x00\xff:", true}, {"00ff3a", "\x00\xff", false}, {"secret", "", false}, {"41zz", "A", false}} {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "/garage", nil)
+		r.SetBasicAuth("garage", c.given)
+		if why := (&Charger{config: Config{Identity: "garage", Password: c.password}}).flaw(r); (why == "") != c.admitted {
+			t.Errorf("%q, given for %q: %s", c.given, c.password, why)
+		}
+	}
+}

@@ -97,12 +97,14 @@ func (c *connector) lastNews() time.Time {
 	return c.news
 }
 
+func (c *connector) isVacant() bool { return c.stopped || slices.Contains(vacant, c.status) }
+
 // complete adds to a sample what the earlier messages say, and reports whether it tells the car's power.
 func (c *connector) complete(s *sample) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.power == nil && !s.at.IsZero() && c.status == "SuspendedEVSE" {
-		s.power = new(unit.Watts) // a charger that has paused the car need not send its power
+	if s.power == nil && !s.at.IsZero() && (c.status == "SuspendedEVSE" || c.isVacant()) {
+		s.power = new(unit.Watts) // a charger that has paused the car, or has none, need not send its power
 	}
 	if s.power == nil {
 		return false
@@ -128,7 +130,7 @@ func (c *connector) complete(s *sample) bool {
 	}
 	s.status = c.status
 	c.chargerDown = c.chargerDown && (*s.power <= chargingAbove || time.Since(c.downSince) < windDown)
-	s.vacant = c.stopped || slices.Contains(vacant, c.status)
+	s.vacant = c.isVacant()
 	s.unused = s.vacant || c.chargerDown || slices.Contains(outOfOrder, c.status)
 	return true
 }

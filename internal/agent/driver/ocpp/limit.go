@@ -35,3 +35,9 @@ func (m sample) wattsPerAmp() float64 {
 	}
 	return 0
 }
+
+// phases returns how many a car uses, by the power of an ampere.
+func phases(wattsPerAmp float64) int {
+	const volts = 230
+	return min(max(int(math.Round(wattsPerAmp/volts)), 1), 3)
+}

@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,4 +46,19 @@ func TestACarThatHasOutgrownItsPlanIsTurnedDownByThePlansWatts(t *testing.T) {
 		t.Fatal(err)
 	}
 	peer.Await(7000, 7000, 5*time.Second)
+}
+
+// Promise 5. A charger divides watts among three phases unless it is told otherwise.
+func TestALimitInWattsNamesTheCarsPhases(t *testing.T) {
+	for wattsPerAmp, want := range map[float64]string{120: "1", 230: "1", 460: "2", 690: "3"} {
+		central, charger := plugIn(t, true)
+		charger.with(func() { charger.onlyWatts = true })
+		central.wattsPerAmp = wattsPerAmp
+		err := central.Hold(t.Context(), 4200, time.Minute)
+		charger.with(func() {
+			if err != nil || !strings.Contains(charger.lastRequest, `"numberPhases":`+want) {
+				t.Errorf("at %v W an ampere: %v, %s", wattsPerAmp, err, charger.lastRequest)
+			}
+		})
+	}
 }

@@ -153,7 +153,7 @@ func (v sampledValue) of(measurand string) (float64, bool) {
 	switch {
 	case cmp.Or(v.Measurand, measureEnergy) != measurand, v.Format == "SignedData", err != nil, math.IsNaN(x):
 		return 0, false
-	case measurand == measurePower && strings.HasPrefix(v.Context, "Transaction."):
+	case strings.HasPrefix(v.Context, "Transaction."):
 		return 0, false // it is from the session's start or end
 	case strings.HasPrefix(strings.ToLower(v.Unit), "k"):
 		x *= 1000

@@ -142,3 +142,23 @@ func TestTheInstallerIsToldWhyAChargerWasTurnedAway(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueFromASessionsStartHidesNoLiveOne(t *testing.T) {
+	entries := []object{entry(0, "7000")}
+	for _, measurand := range []string{measureEnergy, measureCurrent} {
+		entries = append(entries, entry(0, "30", "measurand", measurand), entry(0, "6", "measurand", measurand, "context", "Transaction.Begin"))
+	}
+	message, _ := json.Marshal(object{"connectorId": 1, "meterValue": entries})
+	if s, err := parseSample(message, 1); err != nil || *s.energy != 30*3600 || s.amps != 30 {
+		t.Errorf("read %d J and %v A, %v", *s.energy, s.amps, err)
+	}
+}
+
+func TestAChargerWithNoCarNeedNotSendItsPower(t *testing.T) {
+	for status, want := range map[string]bool{"Available": true, "Finishing": true, "Charging": false} {
+		s := sample{at: time.Now()}
+		if told := (&connector{status: status}).complete(&s); told != want || told && (*s.power != 0 || !s.vacant) {
+			t.Errorf("when it is %s, the sample is %+v", status, s)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type scriptedCharger struct {
 
 	mu          sync.Mutex
 	calls       int
+	lastRequest string
 	transaction int
 	wattHours   int
 	pausedUntil time.Time
@@ -119,6 +120,7 @@ func (c *scriptedCharger) serve() {
 				if json.Unmarshal(frame[3], &request) == nil {
 					c.validTo = request.CsChargingProfiles.ValidTo
 				}
+				c.lastRequest = string(text)
 				c.obey(frame[1], string(frame[2]))
 				return
 			}

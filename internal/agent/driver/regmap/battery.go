@@ -30,6 +30,11 @@ type Battery struct {
 	server
 	pace driver.Pace
 	hold setpoint.Hold
+	// untaken says that we have switched a setpoint on, and the inverter has yet to show our timer.
+	untaken bool
+
+	limits     limits
+	limitsRead time.Time
 }
 
 // New checks the address, but does not connect.
@@ -77,12 +82,17 @@ func (b *Battery) shown(v *view) (s setpoint.Shown) {
 	}
 	if v.err == nil {
 		b.hold.Note(s)
+		b.untaken = b.untaken && !b.hold.Owns(s) && (s.Enabled || b.hold.Running())
+	}
+	if b.untaken { // it may have ignored our values, and started again on its old ones: that is ours to end (promise 7)
+		s.Timer, s.RevertIn = 0, 0
 	}
 	return s
 }
 
-// Read returns the battery's power, its charge and the state of its setpoint.
+// Read returns the battery's power, its charge, its limits and the state of its setpoint.
 func (b *Battery) Read(context.Context) (s driver.State, err error) {
+	var l limits
 	err = b.look(func(v *view) error {
 		draw, shown := v.sum(b.Map.Draw), b.shown(v)
 		charge, capacity := v.read(*b.Map.ChargePercent)/100, b.CapacityKWh*1000*float64(driver.WattHour)
@@ -90,14 +100,19 @@ func (b *Battery) Read(context.Context) (s driver.State, err error) {
 			Draw: watts(draw), Held: shown.Enabled, Replaced: b.hold.Replaced(shown), RevertIn: shown.RevertIn,
 			Stored: unit.Joules(math.Round(charge * capacity)), Capacity: unit.Joules(capacity),
 		}
-		if b.Map.MaxExport != nil {
-			s.MaxExport = new(watts(v.read(*b.Map.MaxExport)))
+		if l = b.readLimits(v); b.Map.MaxExport != nil {
+			l.discharge = min(l.discharge, v.read(*b.Map.MaxExport))
 		}
+		s.Floor = unit.Joules(math.Round(min(l.floorPercent, 100) / 100 * capacity))
+		s.MaxExport, s.MaxImport = l.beside(b.panels(v))
 		if charge < 0 || charge > 1.01 {
 			return fmt.Errorf("the charge reads %.0f%%: check the map against the inverter's manual", 100*charge)
 		}
 		return nil
 	})
+	if err == nil && l.unfit {
+		err = sunspec.ErrUnfit
+	}
 	return s, err
 }
 
@@ -116,6 +131,7 @@ func (b *Battery) Hold(ctx context.Context, draw unit.Watts, revert time.Duratio
 		if err != nil {
 			return err
 		}
+		b.untaken = b.untaken || !shown.Enabled
 		return v.write(writes, map[Quantity]float64{Draw: float64(draw), Timer: float64(seconds)})
 	})
 }

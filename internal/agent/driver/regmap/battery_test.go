@@ -41,8 +41,11 @@ func TestEveryMapAgainstPymodbus(t *testing.T) {
 				peer.Await(draw, draw, 5*time.Second)
 				want := driver.State{Draw: draw, Held: revert > 0, RevertIn: revert, Stored: 10_800 * driver.WattHour, Capacity: 13_500 * driver.WattHour}
 				got, err := b.Read(t.Context())
-				if got.MaxExport != nil && *got.MaxExport == 5000 {
-					got.MaxExport = nil
+				if got.MaxExport != nil && *got.MaxExport == 5000 && *got.MaxImport == 5000 {
+					got.MaxExport, got.MaxImport = nil, nil
+				}
+				if name == "alpha-ess-smile" {
+					want.Floor = want.Capacity / 10
 				}
 				if err != nil || got != want {
 					t.Fatalf("read %+v, %v; want %+v", got, err, want)
@@ -99,8 +102,8 @@ func (b *bank) Write(address uint16, _ ...uint16) error {
 
 func TestNoSetpointIsWrittenUnlessItsTimerWas(t *testing.T) {
 	link := &bank{}
-	err := (&Battery{Config: loaded(t, "alpha-ess-smile"), server: server{link: link}}).Hold(t.Context(), -1000, time.Second)
-	if err == nil || len(link.written) != 1 || link.written[0] != 0x887 {
+	err := (&Battery{Config: loaded(t, "foxess-kh"), server: server{link: link}}).Hold(t.Context(), -1000, time.Second)
+	if err == nil || len(link.written) != 1 || link.written[0] != 44001 {
 		t.Errorf("wrote at %v, with error %v", link.written, err)
 	}
 }

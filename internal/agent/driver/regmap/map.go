@@ -36,9 +36,12 @@ type Map struct {
 	// Draw is the sum of these, in watts taken from the grid.
 	Draw          []Register `yaml:"draw_w"`
 	ChargePercent *Register  `yaml:"charge_percent"`
-	// These two may be left out.
-	MaxExport *Register `yaml:"max_export_w"`
-	Hz        *Register `yaml:"hz"`
+	// These five may be left out. StopsAtPercent is the charge at which the map's own command ends a discharge.
+	MaxExport      *Register `yaml:"max_export_w"`
+	MaxImport      *Register `yaml:"max_import_w"`
+	FloorPercent   *Register `yaml:"floor_percent"`
+	StopsAtPercent float64   `yaml:"stops_at_percent"`
+	Hz             *Register `yaml:"hz"`
 	// Held is not zero while a command is in force, and Timer is then its revert timer in seconds.
 	Held  *Register `yaml:"held"`
 	Timer *Register `yaml:"timer_s"`
@@ -54,6 +57,22 @@ type Write struct {
 	Register `yaml:",inline"`
 	Value    *float64 `yaml:"value"`
 	Set      Quantity `yaml:"set"`
+	// Alone gives it a request of its own.
+	Alone bool `yaml:"alone"`
+}
+
+// joins reports whether it goes in one request with the write before it, so that the inverter never sees half of a pair.
+func (w Write) joins(before Write) bool {
+	return !w.Alone && !before.Alone && slices.Equal(w.Model, before.Model) && w.At == before.At+before.format().words
+}
+
+func isOneRequest(writes []Write) bool {
+	for i := 1; i < len(writes); i++ {
+		if !writes[i].joins(writes[i-1]) {
+			return false
+		}
+	}
+	return true
 }
 
 // A Quantity is a part of a command.
@@ -93,8 +112,19 @@ func (c *Config) Load() (err error) {
 	if c.Map, err = parse(text); err != nil {
 		return fmt.Errorf("%s: %w", c.Name+c.File, yamlfile.Locate(text, err))
 	}
-	c.Digest, err = digest(text)
+	if c.Digest = shippedDigests[c.Name]; c.Digest == "" {
+		c.Digest, err = digest(text)
+	}
 	return err
+}
+
+// shippedDigests are those that homes' probes have recorded. A shipped map keeps its digest when it is mended, or an
+// upgraded agent would not run until someone had probed again. One that drove the equipment otherwise would need a new name.
+var shippedDigests = map[string]string{
+	"alpha-ess-smile": "bc09aee89c3e0a7d012e3c07ea0c233fa0f314c19b74ac062dc2cb6dcec3c2eb",
+	"foxess-kh":       "76634198cf724d376df314568c80afc9e8814b5e6c713cba02da93367a37b2ed",
+	"fronius-gen24":   "c343dc9666f6c259741759040afda6de74d6f80b726ba7809f66e3172ef2e1cd",
+	"sunspec-124":     "3cac7fe3f62c21423ae23e62c7469f6edbe2a0b08dccdef03b3028bbb25d37f3",
 }
 
 // digest hashes the file's own values, and not the Map, so that a new key asks for no new probe.
@@ -118,8 +148,11 @@ func parse(text []byte) (m Map, err error) {
 		m.HoldCharging = m.Hold
 	}
 	var errs []error
-	names := []string{"charge_percent", "max_export_w", "hz", "held", "timer_s"}
-	for i, r := range []*Register{m.ChargePercent, m.MaxExport, m.Hz, m.Held, m.Timer} {
+	if !(m.StopsAtPercent >= 0 && m.StopsAtPercent <= 100) {
+		errs = append(errs, field.Errorf("stops_at_percent", "stops_at_percent %g: use 0 to 100", m.StopsAtPercent))
+	}
+	names := []string{"charge_percent", "max_export_w", "max_import_w", "floor_percent", "hz", "held", "timer_s"}
+	for i, r := range []*Register{m.ChargePercent, m.MaxExport, m.MaxImport, m.FloorPercent, m.Hz, m.Held, m.Timer} {
 		if r != nil {
 			errs = append(errs, field.Wrap(names[i], r.check()))
 		}
@@ -136,8 +169,8 @@ func parse(text []byte) (m Map, err error) {
 	sets := func(q Quantity) func(Write) bool { return func(w Write) bool { return w.Set == q } }
 	for _, hold := range [][]Write{m.Hold, m.HoldCharging} {
 		// If the agent dies between two writes, it must not leave a command that has no timer (promise 7).
-		if slices.IndexFunc(hold, sets(Timer)) != 0 || !slices.ContainsFunc(hold, sets(Draw)) {
-			return m, errors.New("a hold must set timer_s first, and draw_w later: an inverter with no revert timer cannot take part")
+		if timer := slices.IndexFunc(hold, sets(Timer)); timer < 0 || timer > 0 && !isOneRequest(hold) || !slices.ContainsFunc(hold, sets(Draw)) {
+			return m, errors.New("a hold must set timer_s first, and draw_w later, or both in its only request: an inverter with no revert timer cannot take part")
 		}
 	}
 	if slices.ContainsFunc(m.Release, func(w Write) bool { return w.Set != "" }) {

@@ -77,7 +77,7 @@ func (r Register) table() modbus.Table {
 // inRange refuses a raw number that the register cannot hold. A setpoint that wrapped round would change its sign.
 func (r Register) inRange(raw float64) error {
 	if f := r.format(); !(f.lowest <= raw && raw <= f.highest) {
-		return fmt.Errorf("register %d: %v is not a usable value: check the map against the inverter's manual", r.At, raw)
+		return absent{fmt.Errorf("register %d: %v is not a usable value: check the map against the inverter's manual", r.At, raw)}
 	}
 	return nil
 }

@@ -2,10 +2,12 @@ package regmap
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
+	"prearm/internal/agent/driver/modbus"
 	"prearm/internal/agent/driver/sunspec"
 )
 
@@ -19,6 +21,9 @@ type view struct {
 	// err is the first error, after which nothing is read.
 	err error
 }
+
+// An absent error says that the inverter answered, but does not implement a register.
+type absent struct{ error }
 
 // A block is the registers of one request.
 type block struct {
@@ -57,7 +62,7 @@ func (v *view) model(r Register) sunspec.Span {
 			return model
 		}
 	}
-	v.err = fmt.Errorf("the inverter has no SunSpec model %v that reaches offset %d: it needs another map", r.Model, end-1)
+	v.err = absent{fmt.Errorf("the inverter has no SunSpec model %v that reaches offset %d: it needs another map", r.Model, end-1)}
 	return sunspec.Span{}
 }
 
@@ -95,7 +100,7 @@ func (v *view) step(r Register) float64 {
 	if r.Exponent != nil {
 		exponent := v.raw(v.fetch(r), Register{At: *r.Exponent, Format: "int16"})
 		if math.Abs(exponent) > 10 {
-			v.err = fmt.Errorf("register %d: %v is not a scale factor", *r.Exponent, exponent)
+			v.err = absent{fmt.Errorf("register %d: %v is not a scale factor", *r.Exponent, exponent)}
 		}
 		step *= math.Pow10(int(exponent))
 	}
@@ -107,6 +112,27 @@ func (v *view) step(r Register) float64 {
 
 func (v *view) read(r Register) float64 { return (v.raw(v.fetch(r), r) - r.Zero) * v.step(r) }
 
+// readOr reads a register that the inverter need not have.
+func (v *view) readOr(r Register, otherwise float64) float64 {
+	if v.err != nil {
+		return otherwise
+	}
+	x := v.read(r)
+	if errors.As(v.err, new(absent)) || modbus.NoSuchRegister(v.err) {
+		x, v.err = otherwise, nil
+	}
+	return x
+}
+
+// least returns the least of those registers that the inverter has, or infinity.
+func (v *view) least(registers ...Register) float64 {
+	least := math.Inf(1)
+	for _, r := range registers {
+		least = min(least, v.readOr(r, least))
+	}
+	return least
+}
+
 func (v *view) sum(registers []Register) (sum float64) {
 	for _, r := range registers {
 		sum += v.read(r)
@@ -114,21 +140,24 @@ func (v *view) sum(registers []Register) (sum float64) {
 	return sum
 }
 
-// write works out every register before it writes any, and stops at the first error. Registers that follow
-// each other in the list and in the inverter go in one request, so that it never sees half of a pair.
+// write works out every register before it writes any, and stops at the first error.
 func (v *view) write(writes []Write, quantities map[Quantity]float64) error {
 	var requests []block
-	for _, w := range writes {
+	for i, w := range writes {
 		quantity := quantities[w.Set]
 		if w.Value != nil {
 			quantity = *w.Value
+		}
+		if w.PercentOf != nil { // that may have fallen since it was last read
+			whole := math.Abs(v.read(*w.PercentOf))
+			quantity = min(max(quantity, -whole), whole)
 		}
 		at := int(v.model(w.Register).At) + int(w.At)
 		words, err := w.encode(quantity/v.step(w.Register) + w.Zero)
 		if err := cmp.Or(v.err, err); err != nil {
 			return err
 		}
-		if n := len(requests) - 1; n >= 0 && requests[n].at+len(requests[n].words) == at {
+		if n := len(requests) - 1; i > 0 && w.joins(writes[i-1]) {
 			requests[n].words = append(requests[n].words, words...)
 		} else {
 			requests = append(requests, block{at: at, words: words})

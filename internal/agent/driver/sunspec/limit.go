@@ -7,8 +7,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// capacityLife is how long a reading of model 702 stands. It costs a request, and its settings seldom change.
-const capacityLife = 2500 * time.Millisecond
+// LimitsLife is how long a reading of an inverter's settings stands. It costs a request, and they seldom change.
+const LimitsLife = 2500 * time.Millisecond
 
 // maxExport returns the least of the inverter's limits on its power and on the battery's discharge, or nil if it shows none.
 func (v *Inverter) maxExport(l *layout, c control) (most *unit.Watts, err error) {
@@ -50,7 +50,7 @@ func (v *Inverter) maxImport(l *layout) (most *unit.Watts) {
 }
 
 func (v *Inverter) readCapacity(l *layout) error {
-	if time.Since(v.capacityRead) < capacityLife {
+	if time.Since(v.capacityRead) < LimitsLife {
 		return nil
 	}
 	capacity, err := readPoints(v.link, l.capacity, capWMaxRtg, capWSF)

@@ -14,4 +14,8 @@ hold:
   - {model: [124], at: 12, format: int16, exponent_at: 25, scale: -1, set: draw_w, percent_of: {model: [124], at: 2, exponent_at: 18}}
   - {model: [124], at: 13, format: int16, exponent_at: 25, set: draw_w, percent_of: {model: [124], at: 2, exponent_at: 18}}
   - {model: [124], at: 5, value: 3}
-release: [{model: [124], at: 5, value: 0}]
+release:
+  - {model: [124], at: 5, value: 0}
+  # Or whoever next turns a limit on would force our last power.
+  - {model: [124], at: 12, format: int16, exponent_at: 25, value: 100}
+  - {model: [124], at: 13, format: int16, exponent_at: 25, value: 100}

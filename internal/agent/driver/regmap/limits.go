@@ -1,0 +1,115 @@
+package regmap
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/agent/driver/sunspec"
+	"prearm/protocol/unit"
+)
+
+// limits are what an inverter says that it can do (promise 2). One that it does not show is infinite.
+type limits struct {
+	// discharge and charge are the battery's watts, and output those of the stage that it shares with any panels.
+	discharge, charge, output float64
+	floorPercent              float64
+	chargesOnlyFromPanels     bool
+	unfit                     bool
+}
+
+// The SunSpec models of the 100 series. Any map that commands the last is bounded by them all.
+const (
+	modelNameplate = 120
+	modelSettings  = 121
+	modelControls  = 123
+	modelStorage   = 124
+	modelModules   = 160
+)
+
+// A point is a SunSpec register, by its offset and that of its scale factor, if it has one.
+func point(model, at uint16, exponent ...uint16) Register {
+	r := Register{Model: []uint16{model}, At: at}
+	if len(exponent) > 0 {
+		r.Exponent = &exponent[0]
+	}
+	return r
+}
+
+// readLimits costs several requests, so a reading stands for a while.
+func (b *Battery) readLimits(v *view) limits {
+	if time.Since(b.limitsRead) < sunspec.LimitsLife {
+		return b.limits
+	}
+	l := limits{discharge: math.Inf(1), charge: math.Inf(1), output: math.Inf(1), floorPercent: b.Map.StopsAtPercent}
+	if b.Map.MaxImport != nil {
+		l.charge = v.least(*b.Map.MaxImport)
+	}
+	if b.Map.FloorPercent != nil {
+		l.floorPercent = max(l.floorPercent, v.readOr(*b.Map.FloorPercent, 0))
+	}
+	if slices.Contains(b.Map.Held.Model, modelStorage) {
+		l.readSunSpec(v)
+	}
+	if v.err == nil {
+		b.limits, b.limitsRead = l, time.Now()
+	}
+	return l
+}
+
+func (l *limits) readSunSpec(v *view) {
+	const (
+		off, shuttingDown, fault = 1, 6, 7 // St
+		empty, full              = 2, 5    // ChaSt
+	)
+	l.discharge = v.least(point(modelStorage, 2, 18), point(modelNameplate, 25, 26))             // WChaMax, MaxDisChaRte
+	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18), point(modelNameplate, 23, 24))) // WChaMax, MaxChaRte
+	l.output = v.least(point(modelNameplate, 3, 4), point(modelSettings, 2, 22))                 // WRtg, WMax
+	l.floorPercent = max(l.floorPercent, v.readOr(point(modelStorage, 7, 21), 0))                // MinRsvPct
+	l.chargesOnlyFromPanels = v.readOr(point(modelStorage, 17), 1) == 0                          // ChaGriSet
+
+	if percent := v.readOr(point(modelControls, 5, 23), 100); percent < 100 && v.readOr(point(modelControls, 9), 0) == 1 { // WMaxLimPct, WMaxLim_Ena
+		if math.IsInf(l.output, 1) { // a part of what is not known leaves nothing
+			l.output = 0
+		}
+		l.output *= percent / 100
+	}
+	switch v.readOr(point(modelStorage, 11), 0) {
+	case empty:
+		l.discharge = 0
+	case full:
+		l.charge = 0
+	}
+	state := v.least(Register{Model: []uint16{101, 102, 103}, At: 38}, Register{Model: []uint16{111, 112, 113}, At: 48})
+	l.unfit = state == off || state == shuttingDown || state == fault || v.readOr(point(modelControls, 4), 1) == 0 // Conn
+}
+
+// panels returns the power of the inverter's other modules, if the map finds the battery among them. It comes in the
+// same request as the battery's. The output less the battery would not, and so would leap as a response begins.
+func (b *Battery) panels(v *view) (w float64) {
+	const first, apart, exponent = 21, 20, 4 // DCW, DCW_SF
+	if !slices.Contains(b.Map.Draw[0].Model, modelModules) {
+		return 0
+	}
+	for at, end := first, int(v.model(b.Map.Draw[0]).Length)+2; at < end; at += apart {
+		if !slices.ContainsFunc(b.Map.Draw, func(r Register) bool { return int(r.At) == at }) {
+			w += v.readOr(point(modelModules, uint16(at), exponent), 0)
+		}
+	}
+	return w
+}
+
+// beside returns the most that the battery can give and take while the panels give so much.
+func (l limits) beside(panels float64) (export, charge *unit.Watts) {
+	if l.chargesOnlyFromPanels {
+		l.charge = min(l.charge, panels)
+	}
+	return bound(min(l.discharge, l.output-panels)), bound(l.charge)
+}
+
+func bound(w float64) *unit.Watts {
+	if math.IsInf(w, 1) {
+		return nil
+	}
+	return new(watts(min(max(w, 0), float64(unit.Megawatt))))
+}

@@ -1,0 +1,34 @@
+# H400, H402, H404 and H405: a register map offered what the inverter said it could not give
+
+Fixed. A tester of the connectors wrote mock inverters from the makers' tables. In each case the cluster reported 5,000 W.
+
+| id | the inverter said | a dip got |
+|---|---|---|
+| H400 | its panels used 5.5 kW of its 6 | 500 W |
+| H402 | it was at its own reserve of 50% | 0 W |
+| H404 | it could charge at only 2,560 W. The agent wrote a rate of 195% | 2,560 W |
+| H405 | it was at 10%, where our own command tells it to stop | 0 W |
+
+## The cause
+
+A map could name one limit, on export, and a reading had no place for a floor.
+
+## The fix
+
+A reading has a `Floor`, and the greater of that and the owner's reserve counts. For any map that commands SunSpec model 124, the driver reads every limit, reserve and fault of the 100 series itself.
+Other maps can name `max_import_w`, `floor_percent` and `stops_at_percent`. No percentage is written beyond 100, and a release puts both rates back.
+
+| option | why not |
+|---|---|
+| put the SunSpec points in the shipped maps | the manual tells people to copy a map, and every copy would have kept the bug |
+| take the panels' power as the AC output less the battery's | those come in two requests. If the battery steps between them, the panels seem to leap by 5 kW, and the response is cut. The panels' modules come in the battery's own request, and DC errs on the safe side |
+| read all of it every time | four more requests for each reading of a response. Settings stand for 2.5 s, as in the 700 series' driver |
+| let the mended maps get new digests | the probe's record has the digest, so every upgraded agent would have waited for a visit. Shipped maps keep theirs |
+
+The tests are `TestEveryLimitThatAnInverterPublishesIsRead`, `TestARateIsNeverOverItsWholeNorLeftBehind`, `TestAMapsOwnFloorIsRead` and a row of `TestTheOwnersLimits`.
+
+## The cost
+
+About 170 lines, and up to four more requests every 2.5 s. A hybrid inverter sells less in sunshine, and one that may not charge from the grid sells little for rises.
+
+The AlphaESS and FoxESS maps still read no fault or derating, and AlphaESS no reserve of its own. We could not confirm those registers from a source, and a wrong one would take every such home out. None of this has met real equipment.
