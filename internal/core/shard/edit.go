@@ -13,7 +13,7 @@ import (
 
 // about is what a contact holds for the operator. It goes wherever the contact goes.
 type about struct {
-	// limit, unless zero, is the rating that the operator has given the device since. It is below the member's, and bounds only the offer.
+	// limit, unless zero, is the rating that the operator has given the device since. It is below the member's, and bounds only new grants.
 	limit  unit.Watts
 	reason checkin.Reason
 	// unsuited says that its last whole request showed that it cannot serve the product.
@@ -32,18 +32,6 @@ func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 	if q.Status.Program != "" {
 		l.program = q.Status.Program
 	}
-}
-
-// allowed returns how much of an offer may be planned. A switched load can shed only all that it draws (promise 5).
-func (a *about) allowed(offer unit.Watts, switched bool) unit.Watts {
-	switch {
-	case a.limit == 0 || offer <= a.limit:
-		return offer
-	case switched:
-		a.reason = checkin.Reason(CauseOverRating)
-		return 0
-	}
-	return a.limit
 }
 
 func (a *about) append(b []byte, l *label) []byte {

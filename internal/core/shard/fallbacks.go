@@ -101,10 +101,10 @@ func (s *Shard) grantFallback(position int) {
 // nextFallback returns the watts that bring a device's fallback into line with the fleet as it is, within the given room.
 func (s *Shard) nextFallback(c *contact, switched bool, room unit.Watts) unit.Watts {
 	f, allowance := &c.fallbacks, s.assignment.fallbackBudget()/unit.Watts(s.enrolled())
-	limit := unit.Watts(f.limit)
-	if limit == 0 {
+	if f.limit == 0 {
 		return unit.Watts(f.enrolled)
 	}
+	limit := c.rated(switched).of(unit.Watts(f.limit))
 	if switched {
 		if limit > min(room, allowance*unit.Watts(s.roster.pooled.loads+1)-s.roster.pooled.sent) {
 			return 0
