@@ -74,7 +74,7 @@ func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 
 		q := claiming(l.held, l.Rating)
 		q.Frozen, q.Holding, q.Reports = true, q.Curve, []checkin.Report{{Number: 1}}
-		if reply, _ := l.ask(q); reply.Plan.Version != 0 || reply.Saved != 1 {
+		if reply, _ := l.ask(q); reply.Plan.Version == 0 || reply.Plan.Curve.Watts != 0 || reply.Saved != 1 {
 			t.Errorf("frozen, and with a report, it got %+v", reply)
 		}
 		if reply, _ := l.ask(claiming(l.held, l.Rating)); reply.Plan.Version == 0 || reply.Plan.Curve.Watts != 0 {
