@@ -32,6 +32,7 @@ type world struct {
 	activating []demand
 	demands    map[rules]*[deepest + 1][]demand
 	forms      []curveForm // of the products that are ever sold
+	shorter    []product   // see findEndurances
 	events     []span
 	// unsettled are the times in which a reading may be under the release level.
 	unsettled []span
