@@ -62,7 +62,7 @@ type Reserve struct {
 	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
 	Overdue   unit.Watts `json:"overdue_w" doc:"The part of the ceiling that is with devices which have missed two check-ins."`
 
-	ArmedEarlier   unit.Watts `json:"armed_earlier_w,omitempty" doc:"During a change of product, what is surely armed by the earlier one's plans. It is no part of armed_w."`
+	ArmedEarlier   unit.Watts `json:"armed_earlier_w,omitempty" doc:"During a change of product, or to a longer sustain time, what is surely armed by earlier plans. It is no part of armed_w."`
 	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty" doc:"The part of offered_w that is not from batteries."`
 
 	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz. Under another product, the 31 levels run from its own trigger to its full power."`

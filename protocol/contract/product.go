@@ -103,8 +103,11 @@ func (p *Product) UnmarshalText(text []byte) (err error) {
 // Equal reports whether two products are the same in every way.
 func (p Product) Equal(other Product) bool { return p == other }
 
-// Has reports whether a curve was granted under the product, or under one that asks the same of a home.
-func (p Product) Has(c plan.Curve) bool { return c.Rules == p.Rules && c.Sums() == p.Shape }
+// GrantedRules returns the rules of the product's curves in a cluster's ledgers: its own, marked with its endurance.
+func (p Product) GrantedRules() plan.Rules { return p.Rules.Lasting(p.Endurance) }
+
+// Has reports whether a ledger's curve was granted under the product, or under one that asks the same of a home.
+func (p Product) Has(c plan.Curve) bool { return c.Rules == p.GrantedRules() && c.Sums() == p.Shape }
 
 // Full returns the highest frequency at which the whole share is owed.
 func (p Product) Full() unit.Millihertz {
@@ -115,7 +118,11 @@ func (p Product) Full() unit.Millihertz {
 }
 
 // Below reports whether the product is another than the one given, and asks for no more at any frequency.
+// Of two with the same rules, it must also last no longer.
 func (p Product) Below(other Product) bool {
+	if p.Rules == other.Rules && p.Endurance > other.Endurance {
+		return false
+	}
 	return p != other && p.Rules.Trigger() <= other.Rules.Trigger() && p.Full() <= other.Full()
 }
 

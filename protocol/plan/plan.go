@@ -81,6 +81,12 @@ func (c Curve) WithWatts(w unit.Watts) Curve {
 	return c
 }
 
+// Lasting returns the curve with its rules marked by [Rules.Lasting].
+func (c Curve) Lasting(endurance time.Duration) Curve {
+	c.Rules = c.Rules.Lasting(endurance)
+	return c.WithWatts(c.Watts)
+}
+
 // Threshold returns the highest frequency at which the curve owes anything.
 func (c Curve) Threshold() unit.Millihertz { return c.Rules.Frequency(c.Level) }
 

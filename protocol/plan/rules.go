@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"time"
 
 	"prearm/protocol/unit"
 )
@@ -10,11 +11,15 @@ import (
 // its response ends. Every curve carries its own, so it always means what it did when it was granted.
 // The zero Rules are those of the products static and droop.
 type Rules struct {
-	// Each is the difference from its usual value, in millihertz. They are this small to fit in a Curve's padding.
-	trigger, span int16
-	hysteresis    uint8
-	Manner        Manner
+	// The frequencies are differences from their usual values, in millihertz.
+	depths
+	enduranceMillis uint32
+	hysteresis      uint8
+	Manner          Manner
 }
+
+// depths are one field, since the compiler keeps no struct of over four in registers.
+type depths struct{ trigger, span int16 }
 
 // A Manner is what a response does as frequency recovers.
 type Manner uint8
@@ -60,7 +65,7 @@ func NewRules(trigger, full, release unit.Millihertz, manner Manner) (Rules, err
 	case manner > Timed:
 		return Rules{}, fmt.Errorf("unknown manner %d", manner)
 	}
-	return Rules{int16(trigger - Trigger), int16(trigger - full - (Trigger - Full)), uint8(release - trigger - LeastHysteresis), manner}, nil
+	return Rules{depths{int16(trigger - Trigger), int16(trigger - full - (Trigger - Full))}, 0, uint8(release - trigger - LeastHysteresis), manner}, nil
 }
 
 // MarshalText writes the trigger, full power and the release in millihertz, and the manner's number.
@@ -96,6 +101,16 @@ func (r *Rules) UnmarshalBinary(b []byte) error {
 
 // Equal reports whether two sets of rules are the same.
 func (r Rules) Equal(other Rules) bool { return r == other }
+
+// Lasting returns the rules, marked with a product's endurance. By that a cluster tells apart products that are otherwise
+// alike. No encoding of rules has it: a device goes by its plan's sustain time.
+func (r Rules) Lasting(endurance time.Duration) Rules {
+	r.enduranceMillis = uint32(endurance.Milliseconds())
+	return r
+}
+
+// Endurance returns what [Rules.Lasting] was given, or zero.
+func (r Rules) Endurance() time.Duration { return time.Duration(r.enduranceMillis) * time.Millisecond }
 
 // Trigger returns the frequency below which level 0 begins.
 func (r Rules) Trigger() unit.Millihertz { return Trigger + unit.Millihertz(r.trigger) }
@@ -151,6 +166,6 @@ func (b Band) Nominal() unit.Millihertz { return NominalNear(b.Trigger()) }
 
 // Fallback puts a fallback as far under the grid's nominal frequency as it is written under 50 Hz.
 func (b Band) Fallback(c Curve) Curve {
-	c.Rules = Rules{trigger: int16(b.Nominal() - Nominal)}
+	c.Rules = Rules{depths: depths{trigger: int16(b.Nominal() - Nominal)}}
 	return c.WithWatts(c.Watts)
 }

@@ -14,13 +14,13 @@ import (
 // Where regions sell different products, a change can move a product between them and leave every region's watts
 // as they were. So a region gains a product only as others let go of it (promise 5). See journal/swapping-products.md.
 
-// A form is what products have in common whose curves a home cannot tell apart.
+// A form is what products have in common whose plans a home cannot tell apart.
 type form struct {
 	shape plan.Shape
 	rules plan.Rules
 }
 
-func formOf(p contract.Product) form { return form{p.Shape, p.Rules} }
+func formOf(p contract.Product) form { return form{p.Shape, p.GrantedRules()} }
 
 // byForm sums a contract's shares.
 func byForm(c contract.Contract) map[form]unit.Watts {

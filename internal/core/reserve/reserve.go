@@ -52,7 +52,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	for i := range readings {
 		r := &readings[i]
 		var own api.Reserve
-		addReading(&own, r, rollout.Due.ProductOf(r.Region), now)
+		addReading(&own, r, rollout.Due.TermsOf(r.Region), now)
 		c.Shards = append(c.Shards, api.ShardReading{
 			ID: r.Shard, Region: r.Region, Heard: r.Heard, Learning: r.Learning, Ordered: config.Assignment(r.Shard).Share,
 			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
@@ -81,7 +81,7 @@ func reserve(config *fleet.Config, regions []string, readings []Reading, now uni
 	}
 	for i := range readings {
 		if in(readings[i].Region) {
-			addReading(&sum, &readings[i], config.Rollout.Due.ProductOf(readings[i].Region), now)
+			addReading(&sum, &readings[i], config.Rollout.Due.TermsOf(readings[i].Region), now)
 		}
 	}
 	for _, loan := range loans {
@@ -99,8 +99,8 @@ func reserve(config *fleet.Config, regions []string, readings []Reading, now uni
 	return sum
 }
 
-func addReading(sum *api.Reserve, r *Reading, sold contract.Product, now unit.UTC) {
-	floor := r.FloorUnder(sold)
+func addReading(sum *api.Reserve, r *Reading, terms contract.Terms, now unit.UTC) {
+	sold, floor := terms.Product, r.FloorUnder(terms)
 	if !r.Heard {
 		sum.Unknown++
 		if r.Known {

@@ -20,7 +20,7 @@ func Telemetry(region string, sold contract.Contract, owing settlement.Owing, re
 	var ages time.Duration
 	for i := range readings {
 		r, m := &readings[i], &readings[i].Metered
-		t.Held += shard.Armed(r.FloorUnder(terms.Product), terms.Product)
+		t.Held += shard.Armed(r.FloorUnder(terms), terms.Product)
 		t.Baseline -= m.Draw + m.Delivered
 		t.Activated += m.Delivered
 		t.Metered += m.Homes

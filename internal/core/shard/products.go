@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"cmp"
+	"time"
+
 	"prearm/internal/core/ledger"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 	"prearm/protocol/wire"
@@ -17,25 +21,41 @@ type Widening struct {
 	Needed bool
 	// MovesBand says that such a home sleeps through the fleet's shallowest dips.
 	MovesBand bool
+	// Sustain, unless zero, is the sustain time nearest to the terms' that such a home would take.
+	Sustain time.Duration
 }
 
 func (w Widening) append(b []byte) []byte {
 	if b = wire.Uint(b, w.Issued); w.Issued == 0 {
 		return b
 	}
-	return wire.Flags(wire.Bytes(b, w.Signed), w.Needed, w.MovesBand)
+	if b = wire.Flags(wire.Bytes(b, w.Signed), w.Needed, w.MovesBand, w.Sustain != 0); w.Sustain == 0 {
+		return b
+	}
+	return wire.Millis(b, w.Sustain)
 }
 
 func readWidening(r *wire.Reader) (w Widening) {
 	if w.Issued = unit.UTC(r.Uint()); w.Issued != 0 {
 		w.Signed = warrant.Signed(r.Bytes())
-		r.Flags(&w.Needed, &w.MovesBand)
+		var hasSustain bool
+		if r.Flags(&w.Needed, &w.MovesBand, &hasSustain); hasSustain {
+			w.Sustain = r.Millis()
+		}
 	}
 	return w
 }
 
 func (s *Shard) lacksWidening(q *checkin.Request) bool {
 	return q.Telemetry.Widened < s.assignment.Widening.Issued
+}
+
+// sustain returns the sustain time of a plan that answers the request.
+func (s *Shard) sustain(c plan.Curve) time.Duration {
+	if w := &s.assignment.Widening; w.Sustain != 0 && s.lacksWidening(&s.request) {
+		return w.Sustain // it has no share, but would refuse even that plan
+	}
+	return cmp.Or(c.Rules.Endurance(), s.assignment.Terms.Sustain)
 }
 
 // mayServe reports whether a device can hold a share of the shard's product. If not, its offer counts as zero.
@@ -93,9 +113,10 @@ func (s *Shard) endLoansAcrossProducts(neighbours []Neighbour) {
 	}
 }
 
-// FloorUnder returns the floor by a product's levels. It is empty if the shard has yet to turn to that product's rules.
-func (m *Summary) FloorUnder(sold contract.Product) Profile {
-	if m.Assignment.Terms.Product.Rules != sold.Rules {
+// FloorUnder returns the floor by the levels of some terms' product. It is empty if the shard counts plans that would not meet those terms.
+func (m *Summary) FloorUnder(sold contract.Terms) Profile {
+	own := &m.Assignment.Terms
+	if own.Product.GrantedRules() != sold.Product.GrantedRules() || own.Sustain < sold.Sustain || sold.Product.BatteriesOnly && !own.Product.BatteriesOnly {
 		return Profile{}
 	}
 	return m.Floor
