@@ -106,8 +106,11 @@ func (p Product) Equal(other Product) bool { return p == other }
 // GrantedRules returns the rules of the product's curves in a cluster's ledgers: its own, marked with its endurance.
 func (p Product) GrantedRules() plan.Rules { return p.Rules.Lasting(p.Endurance) }
 
-// Has reports whether a ledger's curve was granted under the product, or under one that asks the same of a home.
-func (p Product) Has(c plan.Curve) bool { return c.Rules == p.GrantedRules() && c.Sums() == p.Shape }
+// Has reports whether a device's curve has the product's shape and rules.
+func (p Product) Has(c plan.Curve) bool { return p.Granted(c.Lasting(p.Endurance)) }
+
+// Granted reports whether a ledger's curve was granted under the product, or under one that asks the same of a home.
+func (p Product) Granted(c plan.Curve) bool { return c.Rules == p.GrantedRules() && c.Sums() == p.Shape }
 
 // Full returns the highest frequency at which the whole share is owed.
 func (p Product) Full() unit.Millihertz {

@@ -72,7 +72,7 @@ func (s *Shard) swapIsLate() bool {
 
 // keepsEarlier reports whether a curve is of the product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
-	return s.swap.ends > s.age && c.Watts > 0 && s.swap.from.Has(c) && !s.assignment.Terms.Product.Has(c)
+	return s.swap.ends > s.age && c.Watts > 0 && s.swap.from.Granted(c) && !s.assignment.Terms.Product.Granted(c)
 }
 
 // renewableFor returns how much longer plans of the earlier product are renewed. That stops while their homes
