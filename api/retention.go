@@ -26,9 +26,10 @@ type Export struct {
 
 // An ExportPlan says exactly what an export holds. The same plan gives the same bytes on any node.
 type ExportPlan struct {
-	Since  time.Time  `json:"since,omitzero" required:"false" doc:"Where the last export ended."`
-	Before time.Time  `json:"before"`
-	Shards []ShardCut `json:"shards"`
+	Since   time.Time  `json:"since,omitzero" required:"false" doc:"Where the last export ended."`
+	Before  time.Time  `json:"before"`
+	Shards  []ShardCut `json:"shards"`
+	Abandon time.Time  `json:"abandon_until,omitzero" required:"false" doc:"Missed dips up to this time are given up."`
 }
 
 // A ShardCut is the index of the last entry in a shard's log that an export covers.

@@ -89,5 +89,6 @@ func ReadAudit(copied io.Reader, visit func(api.AuditEntry)) (whole int64, err e
 // beginsAudit reports whether a crash can have left this of a copy's first line. A disk may show zeros for what it lost.
 func beginsAudit(part []byte) bool {
 	const opening = `{"number":1,`
-	return strings.HasPrefix(opening, strings.TrimRight(string(part[:min(len(part), len(opening))]), "\x00"))
+	kept := strings.TrimRight(string(part), "\x00")
+	return strings.HasPrefix(opening, kept) || strings.HasPrefix(kept, opening)
 }

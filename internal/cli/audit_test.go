@@ -42,8 +42,10 @@ func TestACopyOfTheAuditLogOverwritesNoOtherFile(t *testing.T) {
 	if got := o.reads("other.json"); got != other {
 		t.Errorf("the file now holds %q", got)
 	}
-	o.writes("binary.key", "\x00the only copy")
-	o.types("audit copy binary.key", command.ExitBroken, "at line 1")
+	for _, zeros := range []int{1, 12, 5000} {
+		o.writes("binary.key", strings.Repeat("\x00", zeros)+"the only copy")
+		o.types("audit copy binary.key", command.ExitBroken, "at line 1")
+	}
 	o.writes("zeros.jsonl", `{"num`+strings.Repeat("\x00", 100))
 	o.types("audit copy zeros.jsonl", command.ExitOK)
 	o.writes("torn.jsonl", `{"number":1,"ti`)

@@ -7,6 +7,8 @@
 - **Fix.** Zeros excuse a file only if they fill the rest of the first entry's opening, which is 12 bytes.
 - **Test.** `cli.TestACopyOfTheAuditLogOverwritesNoOtherFile` has that case.
 - **Run again.** On real nodes the file was refused, and left as it was.
-- **Cost.** None. A file with no newline that begins with 12 zeros is still taken for a torn copy.
+- **Cost.** None.
 - **Attacked.** On real nodes, with seven files. Those with 1 or 11 zeros and then other bytes, with zeros inside the opening, or with 4,096 zeros and then two lines, were refused and left as they were.
-  A torn opening and a file of zeros were replaced. So was a file of 12 zeros and then other bytes, as said above.
+  A torn opening and a file of zeros were replaced. So was a file of 12 zeros and then other bytes.
+- **The rest.** That last case was shown again by a tester of the suspected bugs, and is fixed: zeros now excuse a file only if nothing follows them. The same test has it.
+  A first line whose start was lost, and whose end was not, is now refused. It holds no entry, so delete it.

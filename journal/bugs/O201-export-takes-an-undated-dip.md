@@ -20,6 +20,6 @@
 - **Cost.** Such reports hold an export up from earlier, and undated false trips of enough homes now count together if their times overlap at all.
   The time that the command names can be long, and to abandon it gives up every missed dip in it. Planning keeps one span for each such home.
 - **Limits.** An export knows only of reports that have come. One that comes after its time was exported is past the retention period, whether it has a date or not.
-  Dated reports and those of this rule are counted apart, so a dip with too few of either is taken for false trips.
+  Dated reports and those of this rule were first counted apart, and [now count together](O168-export-takes-a-dip-that-is-no-event.md#the-rest).
 
 The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

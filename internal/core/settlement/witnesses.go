@@ -11,13 +11,13 @@ import (
 
 const (
 	// Reports that fit no event tell of a dip if they are from leastWitnesses homes, and from one in every homesPerWitness.
-	// Fewer are taken for false trips, which never become events.
+	// Half of a fleet are always enough. Fewer are taken for false trips, which never become events.
 	leastWitnesses, homesPerWitness = 3, 1000
 	// Homes are counted in two steps at a time, so that crossings which are within one of each other always count together.
 	witnessStep = time.Minute
 )
 
-func witnessesIn(fleet int) int { return max(leastWitnesses, fleet/homesPerWitness) }
+func witnessesIn(fleet int) int { return max(min(leastWitnesses, (fleet+1)/2), fleet/homesPerWitness) }
 
 // A MissedDip is a time at which many homes reported a dip that is no event.
 type MissedDip struct {
@@ -46,9 +46,13 @@ func (m MissedDips) Note(home checkin.DeviceID, crossing unit.UTC) {
 	}
 }
 
-// First returns the earliest, in a fleet of so many homes.
-func (m MissedDips) First(fleet int) (first MissedDip, ok bool) {
+// First returns the earliest, in a fleet of so many homes. A home whose undated report can be of the same time is a witness too.
+func (m MissedDips) First(fleet int, undated UndatedDips) (first MissedDip, ok bool) {
+	starts, ends := undated.edges()
 	for _, dip := range m {
+		begun, _ := slices.BinarySearch(starts, dip.To+1)
+		ended, _ := slices.BinarySearch(ends, dip.From)
+		dip.Homes += begun - ended
 		if dip.Homes < witnessesIn(fleet) {
 			continue
 		}
@@ -85,18 +89,22 @@ func (u UndatedDips) Note(around Surroundings, x *shard.Extract, span Span) {
 
 // First returns the earliest, in a fleet of so many homes. It lasts until the latest that any of its reports can have been.
 func (u UndatedDips) First(fleet int) (first MissedDip, ok bool) {
-	var starts, ends []unit.UTC
-	for _, when := range u {
-		starts, ends = append(starts, when.From), append(ends, when.To)
-	}
-	slices.Sort(starts)
-	slices.Sort(ends)
+	starts, ends := u.edges()
 	for i, at := range starts {
 		if ended, _ := slices.BinarySearch(ends, at); i+1-ended >= witnessesIn(fleet) {
 			return u.beginningAt(at), true
 		}
 	}
 	return first, false
+}
+
+func (u UndatedDips) edges() (starts, ends []unit.UTC) {
+	for _, when := range u {
+		starts, ends = append(starts, when.From), append(ends, when.To)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	return starts, ends
 }
 
 // beginningAt returns the dip of the homes whose reports can be of a time, and of all whose reports can be of the same time as one of those.

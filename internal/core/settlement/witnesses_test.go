@@ -18,6 +18,8 @@ func TestOnlyManyHomesTogetherTellOfAMissedDip(t *testing.T) {
 		"three homes, across a minute's end": {3, 1, 9, time.Second, true},
 		"two homes that keep tripping":       {2, 50, 9, 0, false},
 		"homes that trip minutes apart":      {9, 1, 9, 2 * time.Minute, false},
+		"a fleet of two":                     {2, 1, 2, 0, true},
+		"one home of three":                  {1, 1, 3, 0, false},
 		"a street in a large fleet":          {239, 1, 240_000, 0, false},
 		"a town in a large fleet":            {240, 1, 240_000, 0, true},
 	} {
@@ -27,8 +29,19 @@ func TestOnlyManyHomesTogetherTellOfAMissedDip(t *testing.T) {
 				dips.Note(checkin.DeviceID(home+1), began.Add(time.Duration(home)*c.apart+time.Duration(trip)*time.Second))
 			}
 		}
-		if dip, ok := dips.First(c.fleet); ok != c.want || ok && (dip.From != began || dip.Homes != c.homes) {
+		if dip, ok := dips.First(c.fleet, nil); ok != c.want || ok && (dip.From != began || dip.Homes != c.homes) {
 			t.Errorf("%s: got %+v, %v", name, dip, ok)
+		}
+	}
+}
+
+func TestDatedAndUndatedReportsTellOfADipTogether(t *testing.T) {
+	dated := MissedDips{}
+	dated.Note(1, 500)
+	dated.Note(2, 510)
+	for when, want := range map[Span]bool{{10, 499}: false, {10, 500}: true, {510, 900}: true, {511, 900}: false} {
+		if dip, ok := dated.First(9, UndatedDips{3: when}); ok != want {
+			t.Errorf("with a third home at %v: got %+v, %v", when, dip, ok)
 		}
 	}
 }
