@@ -85,6 +85,7 @@ func (d *Device) stopTest(now unit.Instant) {
 		// Other homes are still restoring their load, so the calm begins only now.
 		d.meter.lastLowOrUnknown = now
 		d.notCalm = true
+		d.restartWatch(d.watch.band)
 	}
 	d.hasTest = false
 	d.test = nil

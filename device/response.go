@@ -29,6 +29,10 @@ type response struct {
 	curve   plan.Curve
 	ending
 	released bool
+	// dipOver is set from each release until frequency crosses the curve's trigger again.
+	// lastLow is when frequency was last at or below that release, or was not being read.
+	dipOver bool
+	lastLow unit.Instant
 	// slot is its place in plan.RestoreWindow.
 	slot time.Duration
 	// firstRamp is when the responses that began at the crossing reach their sustain time, and window how long they take to end.
@@ -38,13 +42,11 @@ type response struct {
 	watts   unit.Watts
 	earlier remainder
 
-	followed unit.Millihertz // the frequency that a battery's power was last set for
-	wanted   unit.Instant    // when frequency last called for all of watts
-	// ownRelease says that the curve's release is below the band's, and so may come long before the activation's end.
-	ownRelease bool
-	sheds      int
-	dwell      time.Duration
-	shedUntil  unit.Instant // a load on the staircase stays off until then
+	followed  unit.Millihertz // the frequency that a battery's power was last set for
+	wanted    unit.Instant    // when frequency last called for all of watts
+	sheds     int
+	dwell     time.Duration
+	shedUntil unit.Instant // a load on the staircase stays off until then
 }
 
 // An ending says when a response hands the equipment back.
@@ -92,10 +94,7 @@ func (r *response) approach(now unit.Instant, f unit.Millihertz) {
 	case plan.Ease:
 		wait = r.restoreDelay
 	case plan.Latch, plan.Timed:
-		wait = plan.ReleaseDwell + r.restoreDelay
-		if f <= r.curve.Rules.Release() || !r.ownRelease || r.curve.Manner() == plan.Timed {
-			r.wanted = now
-		}
+		owed = max(owed, r.watts)
 	}
 	if owed >= r.watts || now.Sub(r.wanted) >= wait {
 		r.watts, r.wanted = owed, now
@@ -154,7 +153,10 @@ func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 
 // release holds the response at its power until its restore slot.
 func (r *response) release(now unit.Instant) {
-	r.released = true
+	if r.dipOver {
+		return
+	}
+	r.released, r.dipOver = true, true
 	r.ending.release(now)
 	r.earlier.release(now)
 	if now <= r.sustained {

@@ -233,7 +233,7 @@ func (d *Device) WantsReading() bool {
 // reading, or first for the hand-back to be overdue.
 func (d *Device) awaitsBaseline(now unit.Instant) bool {
 	inDoubt := d.WantsReading() || d.isBattery() && d.resumption.mayHaveResumed()
-	return inDoubt && d.activation.age(now) < d.maxBaselineWait()
+	return inDoubt && now.Sub(d.activation.fell) < d.maxBaselineWait()
 }
 
 func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

@@ -23,6 +23,7 @@ type activation struct {
 	started, acted, excused, lostOut bool
 	kept                             span // in which its response must be whole, whatever its curve asks
 	gave                             []given
+	startedAt, letGo                 int64 // when its last response began to ask for power, and when one was last released by its own product
 	// Its report.
 	until                   int64 // its end, by the release or a loss of power
 	heardBefore, heardAfter int64 // the replies around it that the device can remember
@@ -229,6 +230,9 @@ func (w *world) replay(records []record, host hostFile) {
 			} else if asked > 0 && !overheld && open != nil && open.curve.form().manner == timed && open.started && t-78*second-w.lag > max(open.kept.to, w.lastLow(t)) {
 				overheld = true
 				fail("handback", "still gives a timed response 75 s after its time")
+			} else if asked > 0 && !overheld && open != nil && !open.started && open.letGo != 0 && t-handBack-w.lag > open.letGo && eye.lowest(w, open.letGo, t)-2*w.margin > float64(running.rules().trigger)/1000 {
+				overheld = true
+				fail("handback", fmt.Sprintf("still asks for power %.0f s after its product's release", seconds(handBack)))
 			}
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
@@ -396,12 +400,25 @@ func (w *world) replay(records []record, host hostFile) {
 				}
 			}
 			open, late, released = nil, false, now
+		case ownRelease: // the next crossing is a new one
+			if open == nil || !open.started || eye.failed == never && now < open.kept.to {
+				fail("manner", "released a response too soon")
+				break
+			}
+			if open.curve.form().manner == timed {
+				handBack = 76 * second
+			}
+			open.started, open.excused, open.kept, open.letGo, onSince = false, false, span{}, now, now
+			open.version, open.curve = held.version, held.curve
 		case power:
 			if f[0] > rating {
 				fail("envelope", "asks for more than its rating")
 			}
 			if f[0] > asked && (open == nil || float64(f[0]) > open.curve.owed(eye.lowest(w, open.began-second, now)-2*w.margin-0.002)+1) {
 				fail("lease", "raised its setpoint outside an activation, or past its curve")
+			}
+			if open != nil && f[0] > asked && open.kept.to != 0 && eye.failed == never && w.releasedBetween(open.curve, max(open.startedAt, open.kept.to), now) {
+				fail("lease", "answered a new crossing with a response whose release had come")
 			}
 			if open != nil && !open.started && f[0] > asked {
 				if open.started = true; open.version != 0 && held.expires < now-100*ms {
@@ -410,7 +427,7 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			if f[0] > asked && open != nil {
 				if open.kept.to == 0 && eye.failed == never {
-					open.kept = span{now + second, w.keptUntil(open.curve, now)}
+					open.startedAt, open.kept = now, span{now + second, w.keptUntil(open.curve, now)}
 				}
 				if asked == 0 {
 					handBack = w.restoreWithin()

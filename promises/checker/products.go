@@ -170,6 +170,15 @@ func (w *world) keptUntil(c curve, began int64) int64 {
 	return int64(i-1) * tick
 }
 
+// releasedBetween reports whether any sound sensor must have read a curve's own release between two times.
+func (w *world) releasedBetween(c curve, from, to int64) bool {
+	f, high := c.form(), int64(0)
+	for i := w.ticks(from); i < w.ticks(to) && high < 2*second; i++ {
+		high = (high + tick) * count(w.hz[i] > float64(f.trigger+f.rise)/1000+2*w.margin)
+	}
+	return high >= 2*second
+}
+
 // timedStays returns, for each fall through the trigger of a timed product while that is sold, the time for which it must be given.
 func (w *world) timedStays() (stays []span) {
 	for f, endurance := range w.endurance {

@@ -53,6 +53,24 @@ var productForgeries = []forgery{
 		f.handBack(func(f form) bool { return f == static }, 85*second)
 	}},
 	{"a latched response lets go", "act:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 3*second) }},
+	{"a static response lasts through its own release, and answers the next crossing", "lease:", func(f forger) {
+		f.run(func(r *runFile) {
+			rest := slices.Clone(r.Frequency[1:5])
+			for i, hz := range []float64{r.Frequency[2].Hz, 49.93, 49.93, r.Frequency[2].Hz} {
+				rest[i].At, rest[i].Hz = r.Frequency[2].At+[]int64{500, 600, 3000, 3100}[i]*ms, hz
+			}
+			r.Frequency = slices.Insert(r.Frequency, 3, rest...)
+			f.home(func(r record) bool {
+				return r.kind == began && curve(r.f[1]).watts() > 0 && curve(r.f[1]).form() == static
+			}, func(own []record) {
+				gave := slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[1] > 0 })
+				asked := slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[0] > 0 })
+				own[asked].f[0]--
+				own[gave].at += 3200 * ms
+				slices.SortStableFunc(own, func(a, b record) int { return int(a.at - b.at) })
+			})
+		})
+	}},
 	{"FCR-D does not answer a dip to 49.85 Hz", "act:", func(f forger) {
 		f.run(func(r *runFile) {
 			shallow := slices.Clone(r.Frequency[1:5])

@@ -30,7 +30,7 @@ const (
 // Append appends the encoded request to b.
 func (q *Request) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), q.Number)
-	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Unanswered, q.CanDateAgain)
+	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Unanswered, q.CanDateAgain, q.OwnRelease, q.Shallow)
 	b = wire.Uint(b, q.Offer)
 	b = wire.Uint(b, q.Version)
 	b = AppendCurve(b, q.Curve)
@@ -50,7 +50,7 @@ func (q *Request) Decode(body []byte) error {
 		r.Fail()
 	}
 	q.Number = readNumber(&r)
-	r.Flags(&q.AckOnly, &q.Frozen, &q.Unanswered, &q.CanDateAgain)
+	r.Flags(&q.AckOnly, &q.Frozen, &q.Unanswered, &q.CanDateAgain, &q.OwnRelease, &q.Shallow)
 	q.Offer = unit.Watts(r.UpTo(uint64(MaxWatts)))
 	q.Version = plan.Version(r.UpTo(maxCount))
 	q.Curve = ReadCurve(&r)

@@ -15,6 +15,7 @@ const (
 	optionWidening  optionTag = 16 // of a reply, like the rest
 	optionTest      optionTag = 17
 	optionStopTest  optionTag = 18
+	optionWatch     optionTag = 19
 )
 
 // ownRules, added to a curve's form, says that its rules follow.
@@ -66,7 +67,19 @@ func (a *Reply) appendWarrants(b []byte) []byte {
 	if a.StopTest {
 		b = appendOption(b, optionStopTest, nil)
 	}
+	if a.Watch != 0 {
+		b = appendOption(b, optionWatch, wire.Uint(make([]byte, 0, 4), a.Watch))
+	}
 	return b
+}
+
+// readTrigger reads the trigger of a band.
+func readTrigger(r *wire.Reader) unit.Millihertz {
+	trigger := unit.Millihertz(r.UpTo(math.MaxUint16))
+	if trigger < plan.Nominal-plan.MaxDepth {
+		r.Fail()
+	}
+	return trigger
 }
 
 // AppendRules appends r to b.

@@ -134,6 +134,9 @@ func (r Rules) Frequency(l Level) unit.Millihertz {
 // Reach returns the lowest trigger of an envelope whose [Band] takes in the rules.
 func (r Rules) Reach() unit.Millihertz { return r.Release() - LeastHysteresis }
 
+// Band returns the lowest band that takes in the rules. Calm there shows that no response by them is running.
+func (r Rules) Band() Band { return BandAt(r.Reach()) }
+
 // NominalNear returns the nominal frequency, 50 or 60 Hz, of the grid on which f could be read.
 func NominalNear(f unit.Millihertz) unit.Millihertz {
 	if f > 55_000 {
@@ -144,8 +147,14 @@ func NominalNear(f unit.Millihertz) unit.Millihertz {
 
 // A Band says at which frequencies a fleet's activations begin and end, as their distance above [Trigger] and [Release].
 // All homes share it, whatever products they hold, so they agree on what is a dip and what is calm.
-// A product that begins deeper waits within the activation, as a step deep in the staircase does.
+// A product that begins deeper has dips of its own within the activation, from its trigger to its release.
 type Band int16
+
+// UsualBand is that of static and droop, and the only one that a device with the basic protocol knows.
+const UsualBand Band = 0
+
+// BandAt returns the band with the given trigger.
+func BandAt(trigger unit.Millihertz) Band { return Band(trigger - Trigger) }
 
 // BandOf returns the band of a fleet whose envelope has the given trigger.
 func BandOf(trigger unit.Millihertz) Band {

@@ -35,7 +35,7 @@ func (c *Config) wideningFor(terms contract.Terms) shard.Widening {
 	if c.Widening == nil {
 		return shard.Widening{}
 	}
-	w := shard.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope, MovesBand: c.Band() != c.Envelope.Band()}
+	w := shard.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope}
 	if nearest := min(max(terms.Sustain, c.Envelope.LeastSustain), c.Envelope.LongestSustain()); nearest != terms.Sustain {
 		w.Sustain = nearest
 	}

@@ -43,18 +43,21 @@ const (
 type poll struct {
 	opened  unit.Instant
 	against int
-	// For each vote for calm: the earliest moment at which it can have been cast, and how long the
-	// calm had lasted.
+	// For each vote for calm: the earliest moment at which it can have been cast, how long the
+	// calm had lasted, and in which band.
 	moments []unit.Instant
 	lengths []time.Duration
+	bands   []plan.Band
 }
 
 // A calm is what a shard's own devices have said of the grid.
 type calm struct {
-	poll poll
-	// The last poll that found calm: the grid had been calm for length at the moment until, on the fast clock.
+	poll    poll
+	watches []watch // one for each band, at most
+	// The last poll that found calm: the grid had been calm in band for length at the moment until, on the fast clock.
 	until  unit.Instant
 	length time.Duration
+	band   plan.Band
 
 	// alarms counts the votes against calm since alarmsSince. disturbed is when that count last
 	// reached a quarter of the devices. Both times are on the slow clock.
@@ -95,16 +98,17 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 		c.votesSince = s.ledger.Now.Slow
 		c.heard = c.votesSince
 	}
-	switch {
+	switch band, looked := s.calmBand(q); {
 	case !votesCalm:
 		c.poll.against++
 		c.alarms++
-	case a.HeldSince() != 0 && s.sharesBand(q):
+	case a.HeldSince() != 0 && looked && band >= s.band():
 		// Date the vote from when the device's plan was sent, so that a delayed request cannot seem
 		// fresher than it is.
 		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))
 		c.poll.moments = append(c.poll.moments, min(moment, now))
 		c.poll.lengths = append(c.poll.lengths, q.Calm)
+		c.poll.bands = append(c.poll.bands, band)
 	}
 }
 
@@ -152,9 +156,10 @@ func (s *Shard) closePoll() {
 	if p.against < quorum && s.enoughVoters() {
 		slices.Sort(p.moments)
 		slices.Sort(p.lengths)
+		slices.Sort(p.bands)
 		rank := quorum - p.against - 1
 		c.until = p.moments[rank].Add(-noticeDelay)
-		c.length = p.lengths[rank]
+		c.length, c.band = p.lengths[rank], p.bands[rank]
 		sinceAlarm := now.Slow.Sub(c.disturbed)
 		if sinceAlarm < period {
 			// Count no calm from before the last disturbance. Just after a storm the honest homes have
@@ -164,7 +169,7 @@ func (s *Shard) closePoll() {
 		s.noteCalm(s.ownCalm())
 	}
 	surplus := min(max(p.against-quorum, 0), maxSurplus)
-	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0]}
+	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0], bands: p.bands[:0]}
 }
 
 // enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
@@ -180,12 +185,15 @@ func (s *Shard) ownCalm() ledger.Calm {
 	if !known || s.calm.length < plan.ReleasedAfter {
 		return ledger.Calm{}
 	}
-	return ledger.Calm{Age: age, For: s.calm.length}
+	return ledger.Calm{Age: age, For: s.calm.length, Band: s.calm.band}
 }
 
 // noteCalm passes evidence of calm to the ledger. In a hand-over it sweeps at once, so that expired
 // plans leave the ceiling sooner.
 func (s *Shard) noteCalm(word ledger.Calm) {
+	if word.Band < s.band() {
+		return
+	}
 	news := s.ledger.NoteCalm(word, s.assignment.SlowRestore)
 	if news && s.handingOver() {
 		s.ledger.Sweep()
@@ -225,7 +233,16 @@ func (c *calm) append(b []byte) []byte {
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.poll.against), c.alarms), c.votes)
 	b = wire.List(wire.List(b, c.poll.moments, wire.Int), c.poll.lengths, wire.Int)
-	return wire.Int(b, c.length)
+	b = appendBand(wire.Int(b, c.length), c.band)
+	return wire.List(wire.List(b, c.poll.bands, appendBand), c.watches, appendWatch)
+}
+
+// readBands follows read.
+func (c *calm) readBands(r *wire.Reader) {
+	c.band, c.poll.bands, c.watches = readBand(r), wire.ReadList(r, readBand), wire.ReadList(r, readWatch)
+	if len(c.poll.bands) != len(c.poll.moments) {
+		r.Fail()
+	}
 }
 
 func (c *calm) read(r *wire.Reader) {

@@ -19,8 +19,6 @@ type Widening struct {
 	Issued unit.UTC
 	// Needed says that a home which lacks it would refuse the assignment's terms.
 	Needed bool
-	// MovesBand says that such a home sleeps through the fleet's shallowest dips.
-	MovesBand bool
 	// Sustain, unless zero, is the sustain time nearest to the terms' that such a home would take.
 	Sustain time.Duration
 }
@@ -29,7 +27,7 @@ func (w Widening) append(b []byte) []byte {
 	if b = wire.Uint(b, w.Issued); w.Issued == 0 {
 		return b
 	}
-	if b = wire.Flags(wire.Bytes(b, w.Signed), w.Needed, w.MovesBand, w.Sustain != 0); w.Sustain == 0 {
+	if b = wire.Flags(wire.Bytes(b, w.Signed), w.Needed, false, w.Sustain != 0); w.Sustain == 0 {
 		return b
 	}
 	return wire.Millis(b, w.Sustain)
@@ -39,7 +37,7 @@ func readWidening(r *wire.Reader) (w Widening) {
 	if w.Issued = unit.UTC(r.Uint()); w.Issued != 0 {
 		w.Signed = warrant.Signed(r.Bytes())
 		var hasSustain bool
-		if r.Flags(&w.Needed, &w.MovesBand, &hasSustain); hasSustain {
+		if r.Flags(&w.Needed, new(bool), &hasSustain); hasSustain { // the second flag may be set in the previous format
 			w.Sustain = r.Millis()
 		}
 	}
@@ -70,11 +68,6 @@ func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
 	default:
 		return q.Telemetry.Given && q.Telemetry.Side == product.Side && (!s.assignment.Widening.Needed || !s.lacksWidening(q))
 	}
-}
-
-// sharesBand reports whether a device that says that the grid is calm would have seen any dip that other homes did.
-func (s *Shard) sharesBand(q *checkin.Request) bool {
-	return !s.assignment.Widening.MovesBand || !s.lacksWidening(q)
 }
 
 // addWarrants adds to a reply what the authority has signed, and the device lacks.

@@ -79,7 +79,8 @@ type home struct {
 	void, dark     bool
 	deaf           bool // no reply reaches it
 	lying          bool
-	stuck          plan.Curve // the response that its stuck sensor keeps going
+	stuck          plan.Curve             // the response that its stuck sensor keeps going
+	speaks         func(*checkin.Request) // unless nil, completes each request
 	open           []byte
 	opened, next   time.Duration
 	confirm        bool
@@ -240,6 +241,9 @@ func (w *world) live(r *region, h *home) {
 		}
 		if h.stuck.Watts > 0 {
 			q.Frozen, q.Holding, q.Calm = true, h.stuck, 0
+		}
+		if h.speaks != nil {
+			h.speaks(&q)
 		}
 		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
 	}

@@ -167,14 +167,14 @@ func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(
 func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	p.server.news.dropRemoved(p.server.cfg.Topology())
 	fleet := p.server.news.overview(now)
-	e.Calm = fleet.calmAt(now)
+	own, _ := p.server.news.of(p.id)
+	e.Calm = fleet.calmAt(now, own.Band)
 	interval := newsInterval * 3 / 4 // which is every second beat
 	if p.server.handingOver() {
 		interval = handOverInterval / 2
 	}
 	if now.Sub(p.neighboursSentAt) >= interval {
 		p.neighboursSentAt = now
-		own, _ := p.server.news.of(p.id)
 		own.Shard = p.id // even before its first summary
 		if fleet.trades(&own.Summary) || len(e.Standby.Lapses) > 0 {
 			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment, e.Standby.Lapses...)

@@ -9,14 +9,12 @@ import (
 	"prearm/protocol/unit"
 )
 
-// calm returns the freshest evidence of calm that enough of the fleet confirms. Frequency is the same across
+// calm returns the freshest evidence of calm in a band that enough of the fleet confirms. Frequency is the same across
 // the grid, so a shard that cannot hear its own devices can still learn that their responses have ended.
 //
 // Liars may control a small shard. So the evidence must come from shards that together have over a
-// quarter of the devices being heard, and a tenth of all that are enrolled.
-func (n *news) calm(now unit.Instant) ledger.Calm {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// quarter of the devices being heard, and a tenth of all that are enrolled. The caller holds n.mu.
+func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 	type word struct {
 		ledger.Calm
 		devices int
@@ -30,7 +28,7 @@ func (n *news) calm(now unit.Instant) ledger.Calm {
 			continue
 		}
 		heard += b.Present
-		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter {
+		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter && b.Calm.Band >= band {
 			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, b.Present})
 		}
 	}
@@ -40,7 +38,7 @@ func (n *news) calm(now unit.Instant) ledger.Calm {
 		behind += w.devices
 		length = min(length, w.For)
 		if 4*behind > heard && 10*behind >= enrolled {
-			return ledger.Calm{Age: w.Age, For: length}
+			return ledger.Calm{Age: w.Age, For: length, Band: band}
 		}
 	}
 	return ledger.Calm{}

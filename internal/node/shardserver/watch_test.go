@@ -40,7 +40,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 			summary.Shard, summary.Index = shard.ID(i+1), 1
 			n.note(summary, start, 1)
 		}
-		got := n.calm(start.Add(c.after))
+		got := n.calm(start.Add(c.after), plan.UsualBand)
 		if got.For != c.want.For || got.Age < c.want.Age || got.Age > c.want.Age+time.Millisecond {
 			t.Errorf("%s: the word is %+v, want %+v", name, got, c.want)
 		}

@@ -59,5 +59,5 @@ func (d *device) oldestResponse(m *moment) (history.Curve, time.Duration) {
 	if curves[2].Watts > 0 || curves[1].Watts == 0 {
 		return curves[2], m.carriedFrom
 	}
-	return curves[1], d.activations[m.activation].sustainedFrom()
+	return curves[1], d.turns[m.turn].sustainedFrom()
 }

@@ -51,10 +51,10 @@ func (d *device) checkPowerFits(r *history.Record) {
 // checkHolds checks that no response held the equipment for longer than the envelope allows.
 func (d *device) checkHolds() {
 	limit := d.life.Envelope.Hold
-	for i, a := range d.activations {
+	for i, a := range d.turns {
 		for _, m := range d.during(span{a.responded, forever}) {
-			// The next activation takes over a load that is still off, once it responds itself.
-			if m.activation > i && d.activations[m.activation].responded <= m.from || m.asked == 0 && m.from >= a.to {
+			// The next turn takes over a load that is still off, once it responds itself.
+			if m.turn > i && d.turns[m.turn].responded <= m.from || m.asked == 0 && m.from >= a.to {
 				break
 			}
 			if due := a.responded + withTolerance(limit); m.asked > 0 && m.to > due {

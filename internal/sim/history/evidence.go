@@ -8,12 +8,15 @@ import (
 )
 
 // Responds records that the device read the crossing of its curve's own
-// threshold, and so started the one response of this activation.
+// threshold, and so started a response.
 func (l *Lane) Responds(at Time, i int) { l.write(Responds, at, i) }
 
 // Stops records that the activation's response has ended for good, before the
 // release: the device has handed its equipment back, and may not ask for more.
 func (l *Lane) Stops(at Time, i int) { l.write(Stops, at, i) }
+
+// Released records that the device read the release of its response's own product, in an activation that goes on.
+func (l *Lane) Released(at Time, i int) { l.write(Released, at, i) }
 
 // Said records how long ago a reply with a new "saved" reached the host's socket, by when it had
 // surely left the cluster. It comes straight before that reply's Got.

@@ -119,7 +119,7 @@ func (l *Life) unpack(packed []byte) {
 			l.Charger = kind == checkin.EVCharger
 			l.Rating, l.Fallback, l.DriftPPM, l.Chatty = unit.Watts(f.next()), unpackCurve(f.next()), int(f.next()), f.next() != 0
 			continue
-		case closed, Ended, Off, On, Responds, Stops: // have no fields
+		case closed, Ended, Off, On, Responds, Stops, Released: // have no fields
 		case Sent:
 			r.Request, r.Version = f.uint(), f.uint()
 		case Reported:

@@ -1,0 +1,82 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+)
+
+// high is static with the release of FCR-D, since a world is audited at the usual levels.
+var (
+	high, _ = contract.Definition{Name: "high", Nominal: 50, Trigger: 49.8, Manner: "latch", Release: 49.95}.Product()
+	wide    = high.Rules.Band()
+)
+
+// basic, bandOnly and watching make a home's requests those of three kinds of device.
+func basic(*checkin.Request) {}
+
+func bandOnly(q *checkin.Request) { q.Telemetry.Given = !q.AckOnly }
+
+func watching(band plan.Band) func(*checkin.Request) {
+	return func(q *checkin.Request) { q.Telemetry.Given, q.OwnRelease, q.CalmBand = !q.AckOnly, true, band }
+}
+
+// firstHomeLeaves returns a region of a fleet with the wide band, once its only home with a share has fallen silent.
+func firstHomeLeaves(t *testing.T, sold contract.Product, first, others func(*checkin.Request)) (*world, *region) {
+	w := newWorld(t, 1, static.Under(sold), 40)
+	r := w.regions[0]
+	w.reorder(r, func(a *shard.Assignment) { a.Band, a.FirstBand = wide, wide })
+	for _, h := range r.homes {
+		h.offer, h.speaks = 0, others
+	}
+	r.homes[0].offer, r.homes[0].speaks = 4000, first
+	if w.run(30 * time.Second); r.Summary().Ceiling[plan.Deepest] == 0 {
+		t.Fatal("it was given no share")
+	}
+	r.homes[0].dark = true
+	return w, r
+}
+
+// Promise 5.
+func TestCalmIsEvidenceOnlyOfTheBandInWhichItWasSeen(t *testing.T) {
+	for name, c := range map[string]struct {
+		sold           contract.Product
+		silent, voters func(*checkin.Request)
+		freed          bool
+	}{
+		"basic devices cannot see a dip of a higher product": {high, watching(wide), basic, false},
+		"nor can those that watch a lower band":              {high, watching(wide), watching(0), false},
+		"those that watch its own can":                       {high, watching(wide), watching(wide), true},
+		"as can those that know only the fleet's":            {high, watching(wide), bandOnly, true},
+		"basic devices see every dip of static":              {contract.Static, basic, basic, true},
+		"calm over its release is enough":                    {contract.Static, watching(0), watching(0), true},
+		"unless the home responds until the fleet's":         {contract.Static, bandOnly, watching(0), false},
+		"for which calm in the fleet's band is necessary":    {contract.Static, bandOnly, watching(wide), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, r := firstHomeLeaves(t, c.sold, c.silent, c.voters)
+			w.run(2 * static.Lease)
+			if counted := r.Summary().Ceiling[plan.Deepest]; (counted == 0) != c.freed {
+				t.Errorf("a lease after its own ended, the ceiling counts %d W", counted)
+			}
+		})
+	}
+}
+
+func TestAnEarlierProductsBandIsWatchedUntilItsPlansAreOver(t *testing.T) {
+	w, r := firstHomeLeaves(t, high, watching(0), watching(0))
+	w.reorder(r, func(a *shard.Assignment) { a.Terms = static })
+	if w.run(2 * static.Lease); r.Summary().Ceiling[plan.Deepest] == 0 {
+		t.Error("calm over 49.85 Hz has ended a response of a higher product")
+	}
+	for _, h := range r.homes {
+		h.speaks = watching(wide)
+	}
+	if w.run(static.Lease); r.Summary().Ceiling[plan.Deepest] > 0 || r.Summary().Band != plan.UsualBand {
+		t.Errorf("after calm in the fleet's band it counts %d W, and watches %v", r.Summary().Ceiling[plan.Deepest], r.Summary().Band.Trigger())
+	}
+}
