@@ -19,9 +19,9 @@ func TestOnlyARunningTimedResponseExcusesAnUnplacedRecord(t *testing.T) {
 		"it is not timed":                       {0, 90 * s, 74 * s, true, false},
 		"its report is in no record":            {timed, 90 * s, 74 * s, false, false},
 	} {
-		a := activation{span: span{60 * s, c.ends}, responded: 60 * s, leastSustain: 30 * s, mostSustain: 30 * s}
+		a := turn{span: span{60 * s, c.ends}, responded: 60 * s, leastSustain: 30 * s, mostSustain: 30 * s}
 		a.answer.Rules.Trigger, a.answer.Rules.Manner = 49_700, c.manner
-		d := device{world: &world{}, activations: []activation{a}}
+		d := device{world: &world{}, activations: []activation{{span: a.span}}, turns: []turn{a}}
 		d.misreadsFrom = forever
 		r := report{placement: placement{placed: c.placed}}
 		if got := d.runsInto(&r, span{c.next, c.next + 5*s}); got != c.excuse {
