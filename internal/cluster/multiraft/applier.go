@@ -24,7 +24,7 @@ func (rep *Replica) applyNext() bool {
 	}
 	defer func() { <-rep.applying }()
 	next := rep.delivered + 1
-	if rep.ctx.Err() != nil || next > rep.consensus.commit.Load() {
+	if rep.ctx.Err() != nil || !rep.refilled() || next > rep.consensus.commit.Load() {
 		return false
 	}
 	entry, err := rep.entry(next)
@@ -38,6 +38,15 @@ func (rep *Replica) applyNext() bool {
 	rep.delivered = next
 	rep.store.Log.Release(next)
 	return next < rep.consensus.commit.Load()
+}
+
+// refilled reports whether the log reaches the barrier, and so has all that the seat acknowledged before this start. Until
+// then a disk that was empty or damaged counts as lost (promise 6). Nor is anything applied, since the seat may have forgotten a hold.
+func (rep *Replica) refilled() bool {
+	if rep.store.Last().Before(rep.elector.barrier.Load().last) {
+		return false
+	}
+	return rep.store.Whole() || rep.store.Log.Unsynced().Wait(rep.ctx) == nil && rep.store.SetWhole(true) == nil
 }
 
 func (rep *Replica) entry(index uint64) (entry *logEntry, err error) {

@@ -165,6 +165,7 @@ type peerStatus struct {
 	seats             topology.Seats // as it knows them
 	move              uint64         // the id of the group's move, as far as it knows
 	leaver            NodeID         // of that move
+	whole             bool           // its disk is not known to lack anything that the seat has acknowledged
 	passedCensus      bool           // past its own census
 	leading           bool
 	resigned          bool   // it leads only until another can
@@ -181,7 +182,7 @@ func (s peerStatus) encode() []byte {
 		b = wire.Uint(b, node)
 	}
 	b = wire.Uint(wire.Uint(b, s.move), s.leaver)
-	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected)
+	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected, s.whole)
 }
 
 func decodePeerStatus(b []byte) (peerStatus, error) {
@@ -191,7 +192,7 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
 	s.move, s.leaver = r.Uint(), NodeID(r.UpTo(math.MaxUint16))
-	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected)
+	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected, &s.whole)
 	return s, r.End()
 }
 

@@ -104,10 +104,10 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 func (e *elector) ownStatus() peerStatus {
 	rep := e.rep
 	move := rep.host.Topology().SeatMove(rep.id)
-	copying := rep.store.LacksEstate()
+	copying, whole := rep.store.LacksEstate(), rep.store.Whole()
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
-	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss()}
+	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss(), whole: whole}
 	if copying { // half a copy must not pass for a whole disk (promise 6)
 		s.last = position{}
 	}

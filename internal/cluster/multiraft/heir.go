@@ -145,7 +145,10 @@ func (rep *Replica) adopt(e estate) error {
 	if err := rep.store.Log.Unsynced().Wait(rep.ctx); err != nil {
 		return err
 	}
-	if e.log.term > rep.term() { // it comes last, since it shows that the copy is whole
+	if err := rep.store.SetWhole(e.whole); err != nil {
+		return err
+	}
+	if e.log.term > rep.term() { // it comes last, since it shows that the copy is complete
 		rep.store.Log.SetVote(raftstore.Vote{Term: e.log.term})
 	}
 	return rep.store.Log.Unsynced().Wait(rep.ctx)

@@ -45,11 +45,12 @@ type estate struct {
 	required position      // by its own barrier
 	log      appendRequest // its term, and the entries after its snapshot
 	snapshot []byte
+	whole    bool
 }
 
 // encode adds a checksum, since the parts of a disk may come from two runs of the leaver.
 func (e estate) encode() []byte {
-	return raftstore.WithChecksum(wire.Bytes(e.log.append(e.required.Append(e.loss.Append(nil))), e.snapshot))
+	return raftstore.WithChecksum(wire.Flags(wire.Bytes(e.log.append(e.required.Append(e.loss.Append(nil))), e.snapshot), e.whole))
 }
 
 func decodeEstate(b []byte) (estate, error) {
@@ -58,7 +59,8 @@ func decodeEstate(b []byte) (estate, error) {
 		return estate{}, err
 	}
 	r := wire.NewReader(b)
-	e := estate{raftstore.ReadLoss(&r), raftstore.ReadPosition(&r), readAppendRequest(&r), r.Bytes()}
+	e := estate{raftstore.ReadLoss(&r), raftstore.ReadPosition(&r), readAppendRequest(&r), r.Bytes(), false}
+	r.Flags(&e.whole)
 	return e, r.End()
 }
 
@@ -132,7 +134,7 @@ func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, err
 			return nil, err
 		}
 		log := appendRequest{term: rep.term(), after: at, entries: entries}
-		w.estate = estate{rep.store.Loss(), cmp.Or(rep.elector.barrier.Load(), new(voteBarrier)).last, log, state}.encode()
+		w.estate = estate{rep.store.Loss(), cmp.Or(rep.elector.barrier.Load(), new(voteBarrier)).last, log, state, rep.store.Whole()}.encode()
 	}
 	return rep.host.limits.partOf(w.estate, int(min(q.from, uint64(len(w.estate))))).append(nil), nil
 }

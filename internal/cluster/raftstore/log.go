@@ -56,7 +56,7 @@ type slot struct {
 }
 
 // openLog returns a group's log, which goes on from its snapshot. That takes the entries of which each
-// names the term of the one before. Others were overruled or follow a damaged one, and without them the disk is merely old.
+// names the term of the one before. Others were overruled or follow a damaged one.
 func (w *WAL) openLog(group topology.GroupID, o origin, snapshot Position) (l *Log, dropped uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -33,6 +33,9 @@ func (w *WAL) runUpkeep(number uint64) {
 			r.full.file = nil
 			w.sealed = append(w.sealed, r.full)
 			w.mu.Unlock()
+			if w.guard.Background("closing a file of the log", w.saveManifest) != nil {
+				return
+			}
 		case <-w.ctx.Done():
 			return
 		}
@@ -74,6 +77,9 @@ func (w *WAL) reclaim() error {
 	}
 	w.sealed = slices.DeleteFunc(w.sealed, func(s *segment) bool { return slices.Contains(victims, s) })
 	w.mu.Unlock()
+	if err := w.guard.Background("cutting the log", w.saveManifest); err != nil {
+		return err
+	}
 	for _, s := range victims { // with no sync: a file that comes back holds nothing that counts
 		if err := w.guard.Background("cutting the log", func() error { return w.folder.FS.Remove(w.folder.path(s.name())) }); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -49,4 +50,31 @@ func readRecord(b []byte) (rec record, size int, err error) {
 	rec.Index, rec.Term, rec.link = r.Uint(), r.Uint(), r.Uint()
 	rec.Data = r.Take(r.Len())
 	return rec, size, r.End()
+}
+
+// sector is the least that a disk writes whole or not at all.
+const sector = 512
+
+// isTorn reports whether a power cut can explain a bad record in a file: the file ends
+// inside it, or a sector of it was never written. Any other has changed since it was written.
+func isTorn(file []byte, offset, size int) bool {
+	for at := offset; at < offset+size; at += sector - at%sector {
+		if len(bytes.TrimLeft(file[at:min(at+sector-at%sector, len(file))], "\x00")) == 0 {
+			return true
+		}
+	}
+	b := file[offset:]
+	if len(b) < recordHeader {
+		return true
+	}
+	if int64(binary.BigEndian.Uint32(b)) <= int64(len(b)-recordHeader) {
+		return false
+	}
+	var sum uint32
+	for i := recordHeader; i < len(b); i++ {
+		if sum = extend(sum, b[i:i+1]); sum == binary.BigEndian.Uint32(b[4:]) {
+			return false // all of it is there, and its length is wrong
+		}
+	}
+	return true
 }

@@ -3,6 +3,7 @@ package raftstore
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -13,9 +14,10 @@ const segmentName = "%012d.wal"
 
 // A segment is one file of the [WAL]. Only the process that made it writes to it.
 type segment struct {
-	number uint64
-	size   int
-	file   vfs.File // while it is written
+	number  uint64
+	size    int
+	unsound int      // bytes that the start passed over
+	file    vfs.File // while it is written
 }
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number) }
@@ -38,6 +40,10 @@ func (w *WAL) scan() error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	owed, err := w.readExtents()
+	if err != nil {
+		return err
+	}
 	slices.Sort(names)
 	for _, name := range names {
 		s := new(segment)
@@ -46,26 +52,38 @@ func (w *WAL) scan() error {
 		}
 		b, err := w.folder.readRaw(name)
 		if err == nil {
-			err = w.scanSegment(s, b)
+			err = w.scanSegment(s, b, owed[s.number])
 		}
 		if err != nil {
 			return fmt.Errorf("reading %s of the log: %w", name, err)
 		}
 		w.sealed = append(w.sealed, s)
+		delete(owed, s.number)
+	}
+	if w.Damaged = w.Damaged || len(owed) > 0; w.Damaged {
+		w.era = rand.Uint64()
 	}
 	return nil
 }
 
-func (w *WAL) scanSegment(s *segment, b []byte) error {
+func (w *WAL) scanSegment(s *segment, b []byte, owed extent) error {
+	torn := false // if so, nothing from there on was acknowledged
 	for whole := (&Batch{segment: s}); s.size < len(b); {
 		r, size, err := readRecord(b[s.size:])
 		at := place{whole, s.size, size}
 		s.size += size
 		if errors.Is(err, errCorrupt) {
-			w.Damaged++
+			s.unsound += size
+			if at.offset >= owed.size && !torn {
+				torn = isTorn(b, at.offset, size)
+				w.Damaged = w.Damaged || !torn
+			}
 			continue
 		} else if err != nil {
 			return err
+		}
+		if s.size <= owed.size {
+			owed.sound -= size
 		}
 		if w.unopened[r.group] == nil {
 			w.unopened[r.group] = map[uint64]scanned{}
@@ -76,6 +94,7 @@ func (w *WAL) scanSegment(s *segment, b []byte) error {
 		}
 		lives[r.life][r.Index] = scannedRecord{at, r.Term, r.link, len(r.Data)}
 	}
+	w.Damaged = w.Damaged || owed.sound > 0
 	return nil
 }
 
@@ -97,8 +116,16 @@ func (w *WAL) resume() (err error) {
 			return err
 		}
 	}
-	w.current, err = w.createSegment(last + 1)
-	return err
+	if w.current, err = w.createSegment(last + 1); err != nil {
+		return err
+	}
+	if err = w.saveManifest(); err == nil {
+		w.tip, err = w.folder.FS.Create(w.folder.path(tipFile), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return errors.Join(err, w.current.file.Close())
+	}
+	return nil
 }
 
 func (w *WAL) createSegment(number uint64) (s *segment, err error) {

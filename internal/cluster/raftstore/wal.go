@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/api/topology"
 	"prearm/internal/sys/overlap"
 )
@@ -24,8 +26,11 @@ var errClosed = errors.New("the log is closed")
 // A WAL is a node's write-ahead log: one series of files for the entries and votes of all
 // its groups, so that one sync serves them all. Each group sees its own part as a [Log].
 type WAL struct {
-	// Damaged is how many records were passed over at the start. A power cut can leave some.
-	Damaged int
+	// Damaged says that this start found records to be bad or gone that may have been acknowledged.
+	Damaged bool
+
+	era uint64   // is drawn again whenever that happens
+	tip vfs.File // see tipFile
 
 	folder      Folder
 	guard       WALGuard
@@ -109,7 +114,7 @@ func (w *WAL) readOnly() bool { return w.ctx == nil }
 func (w *WAL) Close() error {
 	w.stop()
 	w.work.Wait()
-	err := w.current.file.Close()
+	err := errors.Join(w.current.file.Close(), w.tip.Close())
 	select {
 	case s := <-w.spare:
 		return errors.Join(err, s.file.Close())
@@ -175,6 +180,9 @@ func (w *WAL) save(b, before *Batch) {
 		// The kernel reports a lost page to one sync only, so no batch counts after one has failed.
 		<-before.done
 		b.err = cmp.Or(before.err, b.err)
+	}
+	if b.err == nil {
+		b.err = w.guard.Background("writing the log", func() error { return w.saveTip(b) })
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
