@@ -147,6 +147,22 @@ func TestADeadNodeCanBeDrainedAndRemoved(t *testing.T) {
 	checkEven(t, must(top.Remove("node2")))
 }
 
+// A leaver deletes its disk once the move has ended.
+func TestAMoveOutlastsALeaverThatIsDownUntilTheHeirHasCaughtUp(t *testing.T) {
+	top := must(must(cluster(5, 1).Add(site(6))).Drain("node5"))
+	for range 2 {
+		top = must(top.Take(top.Steps(healthy(top))...))
+	}
+	behind := healthy(top, 5)
+	behind[6] = nil
+	if steps := top.Steps(behind); len(steps) > 0 {
+		t.Errorf("the heir has nothing, yet: %v", steps)
+	}
+	if len(top.Steps(healthy(top, 5))) != 2 || len(must(top.Replace("node5", site(7))).Steps(behind)) != 2 {
+		t.Error("the moves do not end once the heir has caught up, or the leaver is gone for good")
+	}
+}
+
 func TestAReplacementWaitsUntilEveryHolderKnowsOfTheVacancy(t *testing.T) {
 	top := must(cluster(5, 2).Replace("node1", site(1)))
 	if steps := top.Steps(healthy(top, 3)); len(steps) > 0 {

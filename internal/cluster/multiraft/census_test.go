@@ -22,7 +22,7 @@ func (c *cluster) waitsFor(id NodeID, words string, nodes ...NodeID) {
 }
 
 func (c *cluster) decide(d Decision) {
-	for _, id := range everyone {
+	for _, id := range append(except(), 6) {
 		if p := c.node(id); p != nil {
 			p.Decide(d)
 		}

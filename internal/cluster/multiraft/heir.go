@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // that lost two nodes meanwhile would stop. So the heir of a [topology.SeatMove] takes over the leaver's memory.
 //
 //  1. It copies the leaver's history, while the leaver still serves.
-//  2. Once the other four know of the move, none will vouch for the leaver in a census. So its present run is its last.
+//  2. Once the other four know of the move, a leaver that restarts hears of it in its census, and must ask the heir's consent.
 //     The leaver then promises its estate to one run of the heir, and only after that does the seat pass.
 //  3. The leaver, which has now stopped for good, gives that run its vote, snapshot and log.
 //
@@ -29,7 +30,7 @@ func (e *elector) inherit() *voteBarrier {
 	for again := true; again; again = clock.Sleep(rep.ctx, censusRetryDelay) {
 		layout := rep.host.Topology()
 		switch move, holds := layout.SeatMove(rep.id), layout.Seats(rep.id)[rep.seat] == rep.host.self; {
-		case move.Heir != rep.host.self && holds:
+		case holds && (move.Heir != rep.host.self || rep.store.HasSucceeded(move.ID)):
 			return nil
 		case move.Heir != rep.host.self: // it is about to be dropped
 		case !holds:
@@ -39,7 +40,7 @@ func (e *elector) inherit() *voteBarrier {
 			}
 		default:
 			e.waiting.Store(&waitReason{"it is taking over from the seat's last holder", []NodeID{move.Leaver}})
-			if barrier, err := rep.takeOver(move); err == nil || e.allAnswer() {
+			if barrier, err := rep.takeOver(move); err == nil || e.isShutOut(move.Leaver) {
 				return barrier
 			}
 		}
@@ -47,10 +48,40 @@ func (e *elector) inherit() *voteBarrier {
 	return nil
 }
 
-// allAnswer reports whether the other four take this node for the seat's holder, and so shut out the last.
-func (e *elector) allAnswer() bool {
-	s := e.surveyPeers(censusTimeout, func(survey) bool { return false })
-	return !slices.Contains(s.answers[:], nil)
+// isShutOut reports whether a leaver that does not answer can do no more: it is not running, or the other holders take
+// this node for the seat's. Of one that has been removed, and so cannot be declared stopped, only those that run must.
+func (e *elector) isShutOut(leaver NodeID) bool {
+	stopped := e.decision().Stopped
+	if slices.Contains(stopped, leaver) {
+		return true
+	}
+	if !e.rep.host.isRemoved(leaver) {
+		stopped = nil
+	}
+	return len(e.surveyPeers(censusTimeout, func(survey) bool { return false }).silent(stopped)) == 0
+}
+
+// noteSuccession is called before a replica takes part. A move can stay open for as long as
+// a node is down, and an heir that restarts meanwhile must not wait for its leaver again.
+func (rep *Replica) noteSuccession() error {
+	if move := rep.host.Topology().SeatMove(rep.id); move.Heir == rep.host.self && !rep.store.HasSucceeded(move.ID) {
+		return rep.store.MarkSucceeded(move.ID)
+	}
+	return nil
+}
+
+// serveConsent tells a leaver that has restarted that this heir has not taken the seat. It can
+// then do so only by stopping that new run, or by seeing it shut out. So it needs a new promise.
+func (h *Host) serveConsent(_ context.Context, node NodeID, request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	id, asked := readGroup(&r), r.Uint()
+	layout, rep := h.Topology(), h.Replica(id)
+	move := layout.SeatMove(id)
+	if r.End() != nil || uint64(move.ID) != asked || move.Heir != h.self || layout.Seats(id)[move.Seat] != node || rep == nil || rep.elector.quiet() {
+		return nil, errNotReady
+	}
+	rep.preparedFor.Store(0)
+	return nil, nil
 }
 
 func (rep *Replica) askLeaver(move topology.SeatMove, q heirsRequest) (wire.Reader, error) {

@@ -96,6 +96,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.Mesh.OnReset(h.probeNow)
 	h.Mesh.Handle(methodAppend, h.serveAppends)
 	h.Mesh.Handle(methodInherit, h.serveHeir)
+	h.Mesh.Handle(methodConsent, h.serveConsent)
 	h.serve(methodVote, (*Replica).serveVote)
 	h.serve(methodInstall, (*Replica).serveInstall)
 	h.serve(methodHistory, (*Replica).serveHistory)

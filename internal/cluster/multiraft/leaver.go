@@ -15,7 +15,10 @@ import (
 
 // This is the leaver's side of a move. See heir.go.
 
-const methodInherit = "replica.inherit"
+const (
+	methodInherit = "replica.inherit"
+	methodConsent = "replica.consent"
+)
 
 // What an heir asks for.
 const (
@@ -139,9 +142,47 @@ func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, err
 	return rep.host.limits.partOf(w.estate, int(min(q.from, uint64(len(w.estate))))).append(nil), nil
 }
 
-// isLeaving reports whether anyone who answered knows the asker to be the leaver of a move.
-func (s survey) isLeaving(self NodeID) bool {
-	return slices.ContainsFunc(s.answers[:], func(a *peerStatus) bool { return a != nil && a.leaver == self })
+// isLeaving reports whether anyone who answered knows the asker to be the leaver of a move, other than the given one.
+func (s survey) isLeaving(self NodeID, but int) bool {
+	return slices.ContainsFunc(s.answers[:], func(a *peerStatus) bool { return a != nil && a.leaver == self && a.move != uint64(but) })
+}
+
+// heirConsents reports whether this is a leaver in its census, whose heir says that it has not taken the seat.
+// It must be asked before the peers are, so that they know of all that an earlier run of the heir did.
+func (rep *Replica) heirConsents(move topology.SeatMove) bool {
+	if rep.started() || move.Leaver != rep.host.self || !rep.host.reaches(move.Heir) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(rep.ctx, callTimeout)
+	defer cancel()
+	_, err := rep.host.Mesh.Call(ctx, move.Heir, methodConsent, wire.Uint(wire.Uint(nil, rep.id), move.ID))
+	return err == nil
+}
+
+// holdLeaver returns why a replica that has restarted while its seat was moving may not take it up again, or nil. The
+// heir may have the seat, and only one process may. A group that has a leader can wait for the move to be called off.
+// One that has none may be the very group that must do that.
+func (e *elector) holdLeaver(s survey, move topology.SeatMove, consent bool, d Decision) *waitReason {
+	h := e.rep.host
+	switch {
+	case e.rep.started() || !s.isLeaving(h.self, 0):
+		return nil
+	case s.hasCurrentLeader() || s.isLeaving(h.self, move.ID) || s.answers[s.self].seats[s.self] != h.self:
+		return &waitReason{reason: "it has restarted while its seat was moving, and waits for that move to end"}
+	case consent:
+		return nil
+	case (slices.Contains(d.Stopped, move.Heir) || h.isRemoved(move.Heir)) && s.answered() == maxFaults+1: // no majority without it
+		s.answers[s.self].whole = false // the seat's newest disk may be the heir's
+		return nil
+	}
+	return &waitReason{"it has restarted while its seat was moving, and the node that was to take it may have done so; " +
+		"start that node, or declare it stopped", []NodeID{move.Heir}}
+}
+
+// missesHeir reports whether the replica is a leaver that could not get consent, if it restarted now.
+func (rep *Replica) missesHeir() bool {
+	move := rep.host.Topology().SeatMove(rep.id)
+	return move.Leaver == rep.host.self && !rep.host.reaches(move.Heir)
 }
 
 // checkLeavers empties, at every tick, any replica that has left its seat and is given it again: by a

@@ -103,8 +103,7 @@ func (s survey) acceptedLoss(d Decision) (raftstore.Loss, bool) {
 	if known.Number != 0 && known.Decided == uint64(d.Time) && !kept.Before(known.Kept) {
 		return known, true
 	}
-	answered := slices.DeleteFunc(slices.Clone(s.answers[:]), func(a *peerStatus) bool { return a == nil })
-	if len(answered) <= maxFaults || slices.ContainsFunc(answered, func(a *peerStatus) bool { return a.leading }) {
+	if s.answered() <= maxFaults || slices.ContainsFunc(s.answers[:], func(a *peerStatus) bool { return a != nil && a.leading }) {
 		return raftstore.Loss{}, false
 	}
 	l := raftstore.Loss{Decided: uint64(d.Time), Kept: kept, Previous: known.Previous}

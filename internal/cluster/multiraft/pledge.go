@@ -100,7 +100,7 @@ func (rep *Replica) keepPledge(b *bond) {
 	b.void.Store(false) // a witness that was declared stopped may have started since, and been given the pledge again
 	forgets := func(witness NodeID) bool {
 		_, _, err := rep.tellWitness(witness, 0, pledge{})
-		return err == nil
+		return err == nil || rep.host.isRemoved(witness) // which is as good as declared stopped, and can no longer be
 	}
 	for !b.void.Load() && !slices.ContainsFunc(b.witnesses, forgets) {
 		if !clock.Sleep(rep.ctx, probeInterval) {

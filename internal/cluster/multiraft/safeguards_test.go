@@ -28,6 +28,8 @@ func without(name, test string, edits ...mutant.Edit) safeguard { return safegua
 
 var leaderCountsUnsynced = here("Replica.routeResponses", "if unsynced.Wait(rep.ctx) == nil {", "go unsynced.Wait(rep.ctx)\nif true {")
 
+var appliesBeforeTheBarrier = here("Replica.refilled", "if rep.store.Last()", "if false && rep.store.Last()")
+
 var safeguards = []safeguard{
 	without("the census", "TestAWipedVoterWaits", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
 	without("the census, under random faults", "TestRandomFaultsLoseNothing/^..?$", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
@@ -39,9 +41,9 @@ var safeguards = []safeguard{
 	without("the limit on a round", "TestACensusThatSpans", here("elector.censusRound", "> voteTimeout", "< 0")),
 	without("the limit on empty disks", "TestThreeEmptyDisks", here("survey.missingDisks", "> maxFaults", "> 5")),
 	without("counting a damaged disk as lost", "TestADamagedLogCounts", here("survey.missingDisks", " || !a.whole", "")),
-	without("the same, for one that is half refilled", "TestADiskThatIsHalf", here("Replica.refilled", "return false", "")),
+	without("the same, for one that is half refilled", "TestADiskThatIsHalf", appliesBeforeTheBarrier),
 	without("the same, for an heir's copy", "TestACopyOfADamaged", here("Replica.adopt", "(e.whole)", "(true)")),
-	without("applying nothing before the barrier", "TestAHeldSeatThatLoses", here("Replica.refilled", "return false", "")),
+	without("applying nothing before the barrier", "TestAHeldSeatThatLoses", appliesBeforeTheBarrier),
 	without("the second census", "TestABarrierThatNoLogPasses", here("elector.reviewBarrier", "!= nil {", "!= nil && false {")),
 	without("shunning others while pledged", "TestAPledgedSeat", here("Replica.checkFence", "rep.bond.Load().shuns(node)", "false")),
 	without("both witnesses", "TestAPledgeThatHasEnded/taken", here("survey.pledgedBarrier", "== maxFaults", "== 1")),
@@ -50,9 +52,11 @@ var safeguards = []safeguard{
 	without("the log in a pledge", "TestAPledgeTells", here("survey.pledgedBarrier", "a.pledge.barrier.last", "b.last")),
 	without("the token of a pledge", "TestAPledgeThatComesLate", here("Replica.servePledge", " || token != t.seats[from].token", "")),
 	without("barring a leaver's census", "TestALeaverThatIsRolledBack", here("survey.isLeaving", "a.leaver == self", "false")),
+	without("the heir's consent", "TestALeaverNeverServesBeside", here("Host.serveConsent", " || layout.Seats(id)[move.Seat] != node", "")),
+	without("counting a stopped heir's disk", "TestALeaverNeverServesBeside", here("elector.holdLeaver", "s.answers[s.self].whole = false", "")),
 	without("one run to inherit", "TestAnEstateIsGiven", here("Replica.giveEstate", " && p.run == q.run", "")),
 	without("counting half a copy as none", "TestHalfACopy", here("elector.ownStatus", "s.last = position{}", "")),
-	without("the heir's wait for a fence", "TestAnHeirTakesNoCensus", here("elector.inherit", "e.allAnswer()", "true")),
+	without("the heir's wait for a fence", "TestAnHeirTakesNoCensus", here("elector.inherit", "e.isShutOut(move.Leaver)", "true")),
 	without("the leaver's last entries", "TestTwoNodesMayDieJust", here("Replica.adopt", "rep.appendToLog(e.log.entries)", "")),
 	without("the fence", "TestASeatsFormerHolder", here("Replica.checkFence", " || seats[seat] != node", "")),
 	without("history before a snapshot", "TestAWipedNodeGetsAll",

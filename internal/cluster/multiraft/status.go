@@ -17,7 +17,7 @@ func (rep *Replica) Status() Status {
 	s.SnapshotBytes = rep.store.SnapshotBytes()
 	s.Leader, _ = rep.host.Leader(rep.id)
 	if b := rep.bond.Load(); b != nil {
-		s.Pledged = b.held.Load()
+		s.Pledged = b.held.Load() && !rep.missesHeir()
 	}
 	if rep.seats()[rep.seat] != rep.host.self {
 		s.ReadyFor = int(rep.preparedFor.Load())

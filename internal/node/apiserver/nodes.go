@@ -144,9 +144,25 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
 		return nil, nil
 	}
-	_, err := s.reshape(ctx, 0, fmt.Sprintf("removed node %q", in.Name),
-		func(t topology.Topology) (topology.Topology, error) { return t.Remove(in.Name) })
+	_, err := s.reshape(ctx, 0, fmt.Sprintf("removed node %q", in.Name), func(t topology.Topology) (topology.Topology, error) {
+		next, err := t.Remove(in.Name)
+		return next, cmp.Or(err, s.checkHandedOver(ctx, t, in.Name))
+	})
 	return nil, err
+}
+
+// checkHandedOver fails while a node has the only disk of a seat that has passed to another.
+func (s *Server) checkHandedOver(ctx context.Context, t topology.Topology, name string) error {
+	for _, move := range t.SeatMoves {
+		taken := func(g api.Group) bool {
+			return g.ID == int(move.Group) && slices.ContainsFunc(g.Seats, func(seat api.Seat) bool { return seat.Node == int(move.Heir) && seat.CaughtUp() })
+		}
+		if leaver, _ := t.Node(move.Leaver); leaver.Name == name && !slices.ContainsFunc(s.cluster(ctx).Groups, taken) {
+			heir, _ := t.Node(move.Heir)
+			return fmt.Errorf("node %q is still handing its seat of %v to %q: wait for that, or replace whichever is dead", name, move.Group, heir.Name)
+		}
+	}
+	return nil
 }
 
 func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.DecisionResult], error) {
