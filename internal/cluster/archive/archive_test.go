@@ -185,3 +185,40 @@ func TestPutSkipsOnlyWhatTheStoredMarkCovers(t *testing.T) {
 		t.Errorf("got deposits %v, want 1 and 4", got)
 	}
 }
+
+func TestAScrubLeavesNoDepositInALogThatItDoesNotRead(t *testing.T) {
+	disk := vfs.NewMem()
+	a, _ := open(t, disk, "history")
+	check(t, errors.Join(a.Shelf(1).Put(1, deposit(1), []int64{7}), a.Shelf(1).Sync(1)))
+	names, _ := disk.List("history")
+	check(t, disk.Remove("history/"+names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })]))
+	_, err := a.Shelf(1).Scrub(nil, 1<<20)
+	check(t, errors.Join(err, a.Close()))
+	if a, _ = open(t, disk, "history"); len(scan(t, a.Shelf(1), 7, 7, 1)) != 1 {
+		t.Error("the scrub passed, and the deposit is not on the disk")
+	}
+}
+
+// The disk fills at each write of a start in turn, while that has tables to compact.
+func TestAStartOnAFullDiskGivesTheRemedy(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	for index := range uint64(5) {
+		a, _ := open(t, disk, "history")
+		check(t, errors.Join(a.Shelf(1).Put(index+1, deposit(index+1), []int64{7}), a.Shelf(1).Sync(index+1), a.Close()))
+		for room, opened := int64(0), false; !opened; room++ {
+			var left atomic.Int64
+			left.Store(room)
+			a, err := Open(errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpRename) && left.Add(-1) < 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), "history", func(error) {})
+			if opened = err == nil; opened {
+				_ = a.Close() // the disk may fill meanwhile
+			} else if !strings.Contains(err.Error(), "make room") {
+				t.Fatalf("with room for %d writes: %v", room, err)
+			}
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 // the start for nil. It returns nil at the end. Pebble checks all that it reads, so damage breaks the archive.
 func (s *Shelf) Scrub(from []byte, size int) (next []byte, err error) {
 	if from == nil {
+		if err := s.archive.use(s.archive.flush); err != nil {
+			return nil, err
+		}
 		from = s.key(kindDeposit)
 	}
 	err = s.archive.use(func(db *pebble.DB) error {
@@ -32,4 +35,17 @@ func (s *Shelf) Scrub(from []byte, size int) (next []byte, err error) {
 		return it.Close()
 	})
 	return next, err
+}
+
+// flush moves the newest deposits into files that a scrub reads. Until then Pebble answers from memory, and never reads their log.
+func (a *Archive) flush(db *pebble.DB) error {
+	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-a.broke: // Pebble would try for ever
+	}
+	return nil
 }

@@ -68,8 +68,21 @@ func (fs shieldedFS) Remove(name string) error {
 	return fs.FS.Remove(name)
 }
 
+// optionsDraft ends the name of the last file that Pebble writes as it opens. If
+// told that this has failed, it would close what a compaction is already using.
+const optionsDraft = ".dbtmp"
+
+func (fs shieldedFS) Rename(old, name string) error {
+	rename := func() error { return fs.FS.Rename(old, name) }
+	if !strings.HasSuffix(old, optionsDraft) {
+		return rename()
+	}
+	shieldedFile{archive: fs.archive}.try(rename)
+	return nil
+}
+
 func (fs shieldedFS) shield(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	if !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".blob") {
+	if !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".blob") && !strings.HasSuffix(name, optionsDraft) {
 		if err := fs.archive.failure(); err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"prearm/internal/cluster/archive"
@@ -133,15 +134,36 @@ func (rep *Replica) historyHeld() (uint64, error) {
 	return max(applied, synced), err
 }
 
-// scrubHistories reads every shelf through, slowly and again and again. A comparison reads only the
+// scrubHistories reads every snapshot, log and shelf through, slowly and again and again. A comparison reads only the
 // hashes that were stored with the deposits, and a follower's deposits may not be needed for years. So
 // without this a replica would count as a copy of reports that had rotted. Damage stops the node.
 func (h *Host) scrubHistories() {
 	for pause := firstScrubDelay; clock.Sleep(h.ctx, pause); pause = scrubInterval {
 		for _, rep := range h.openReplicas() {
+			rep.scrubStore()
 			rep.scrubHistory()
 		}
 	}
+}
+
+// scrubStore reads the snapshot and the log. The store's guard hears of any failure.
+func (rep *Replica) scrubStore() {
+	if rep.store.SnapshotPosition().Index > 0 {
+		snapshot, err := rep.store.OpenSnapshot()
+		if err != nil {
+			return
+		}
+		for err == nil && clock.Sleep(rep.ctx, scrubStepDelay) {
+			_, err = io.CopyN(io.Discard, snapshot, scrubStep)
+		}
+		snapshot.Close()
+	}
+	read := 0
+	_ = rep.store.EachEntry(func(e *logEntry) { // it ends early if a new snapshot cuts the log
+		for read += len(e.Data); read >= scrubStep; read -= scrubStep {
+			clock.Sleep(rep.ctx, scrubStepDelay)
+		}
+	})
 }
 
 func (rep *Replica) scrubHistory() {

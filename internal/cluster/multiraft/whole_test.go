@@ -143,3 +143,19 @@ func TestAHeldSeatThatLosesItsDiskStaysHeld(t *testing.T) {
 		c.recover()
 	})
 }
+
+// A follower may not read its log or its snapshot for months.
+func TestALogOrSnapshotThatRotsStopsItsNode(t *testing.T) {
+	for file, text := range map[string]string{".wal": "report 20", snapshotFile: ""} {
+		t.Run(file, func(t *testing.T) {
+			inCluster(t, map[string]limits{".wal": roomy, snapshotFile: tiny}[file], func(c *cluster) {
+				c.mustSave(1, 30)
+				c.settle()
+				c.kill(except(1)...) // so that the wait costs little
+				time.Sleep(time.Minute)
+				c.corrupt(1, file, text)
+				c.stops(1, firstScrubDelay, "empty data folder")
+			})
+		})
+	}
+}
