@@ -340,3 +340,27 @@ func TestAnyTwoNodesMayFailWhileASeatMoves(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaverIsNotRemovedWhileItsHeirTakesOver(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.startWatched("a b c d e f", func(_ string, op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "succeeded") {
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})
+		_, authority := b.clients()
+		b.must(authority.DrainNode(b.Context(), "e"))
+		for end := time.Now().Add(10 * time.Second); len(nodes[0].Topology().Held(nodes[4].Self().ID)) > 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				b.Fatal("its seats do not move")
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if err := authority.RemoveNode(b.Context(), "e"); err == nil || !strings.Contains(err.Error(), "still handing its seat") {
+			b.Fatalf("removing it gave %v", err)
+		}
+		time.Sleep(5 * time.Second)
+		b.must(authority.RemoveNode(b.Context(), "e"))
+	})
+}

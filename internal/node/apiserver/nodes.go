@@ -151,15 +151,18 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 	return nil, err
 }
 
-// checkHandedOver fails while a node has the only disk of a seat that has passed to another.
+// checkHandedOver fails while an heir is taking a seat over from a node. One that is down
+// already counts as a failed seat, and the others refill it when it returns.
 func (s *Server) checkHandedOver(ctx context.Context, t topology.Topology, name string) error {
 	for _, move := range t.SeatMoves {
-		taken := func(g api.Group) bool {
-			return g.ID == int(move.Group) && slices.ContainsFunc(g.Seats, func(seat api.Seat) bool { return seat.Node == int(move.Heir) && seat.CaughtUp() })
+		taking := func(g api.Group) bool {
+			return g.ID == int(move.Group) && slices.ContainsFunc(g.Seats, func(seat api.Seat) bool {
+				return seat.Node == int(move.Heir) && seat.State != api.SeatUnknown && !seat.CaughtUp()
+			})
 		}
-		if leaver, _ := t.Node(move.Leaver); leaver.Name == name && !slices.ContainsFunc(s.cluster(ctx).Groups, taken) {
+		if leaver, _ := t.Node(move.Leaver); leaver.Name == name && slices.ContainsFunc(s.cluster(ctx).Groups, taking) {
 			heir, _ := t.Node(move.Heir)
-			return fmt.Errorf("node %q is still handing its seat of %v to %q: wait for that, or replace whichever is dead", name, move.Group, heir.Name)
+			return fmt.Errorf("node %q is still handing its seat of %v to %q: wait for that, or replace it if it is dead", name, move.Group, heir.Name)
 		}
 	}
 	return nil
