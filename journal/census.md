@@ -22,7 +22,7 @@ libraries that we tried lost 240,000 of 240,000 saved records that way (`experim
 1. For 1.1 s after starting, a seat says nothing at all. The time to read the disk [counts](bugs/N281-the-quiet-start-began-late.md).
 2. It asks the other four for their term and the end of their log, until one round, of under a second, is either
    - *warm:* three seats that are past their own census answer, and one leads in the highest term among them; or
-   - *cold:* all four answer, and at most two of the five disks are empty.
+   - *cold:* all four answer, and at most two of the five disks are empty, damaged or not yet refilled.
 3. It raises its term to the highest heard. It neither gives nor seeks a vote in that term or below, or for a log behind the best heard of.
 4. A candidate counts votes only together: all asked for, and given, within one second. It asks again for one that [a slow disk](slow-disks.md) has made late.
 5. Only `init` and `restore` write a first entry. Five empty disks wait for ever.
@@ -53,12 +53,12 @@ only a cut, since virtual time cannot stop goroutines; real pauses belong to `pr
 - *A vote barrier can outlive its log.* The barrier is the term and the end of the log that rule 3 sets. In a cold start four seats may take their barrier from an entry that only the fifth holds, and that was never
   committed. If that disk then dies, no log reaches the barrier. A seat with no leader and a log below its barrier now takes the census again.
 - *A power cut while a seat is moving* would wait for a seat that nobody holds. A seat that all who answer know to be vacant counts as an empty disk.
-- *A damaged log* is cut at the first bad entry at start. That makes it an old disk, which needs no further rule.
+- *A damaged log* is cut at the first bad entry at start. It then [counts as an empty disk](bugs/N400-a-damaged-log-counted-as-whole.md) until it reaches its barrier, across restarts.
 
 **What it costs.** Every start takes 1.1 s. After a total power cut all five must return. One dead node and two that restart together
 wait for the dead one, where plain Raft would go on: that cannot be told from two old disks with the only good copy away.
 A waiting seat's status names the node and the reason. The operator may declare a node stopped (safe while stopped and damaged number
 two at most) or accept a loss. No timer does so, because a paused leader may still hold old acknowledgements.
 
-**Not covered.** Three damaged disks, of which some are old rather than empty, can lose data unnoticed. We assume honest syncs, clock
+**Not covered.** Three lost disks, of which some are old copies that show no damage, can lose data unnoticed. We assume honest syncs, clock
 rates within a tenth of each other, and one process for each node.

@@ -65,14 +65,14 @@ under drawn kills, pauses and partitions broke no promise.
 
 A move is three changes to the topology (`api/topology/moves.go`; `heir.go` and `leaver.go` in `multiraft`).
 
-1. **Begin** names an heir, which copies the leaver's history. The leaver serves on. A peer that knows of the move says so in its answers, and a leaver that hears that fails its census.
-   When all four peers know, the leaver's present run is therefore its last. It then promises its *estate* to the first run of the heir that asks.
+1. **Begin** names an heir, which copies the leaver's history. The leaver serves on. A peer that knows of the move says so in its answers, and a leaver that hears that in its census [needs its heir's consent](bugs/N420-a-restarted-leaver-stops-its-group.md).
+   When all four peers know, no later run of the leaver can therefore serve beside the heir. It then promises its *estate* to the first run of the heir that asks.
 2. **Pass** gives the heir the seat, only after that promise. The leaver stops for good, and sends its term, barrier, snapshot and log. The heir votes as soon as they are synced.
-3. **End** lets the leaver delete its files. It waits until the other four know of the pass. Before a pass, it calls the move off.
+3. **End** lets the leaver delete its files. It waits until the other four know of the pass, and the heir has caught up. Before a pass, it calls the move off.
 
 **Why it holds.** The withdrawn design failed if the leaver was rolled back and passed a census among peers that had not heard. Here they have all heard *before* the seat passes, while the group is whole, so the fence costs no gap.
 It also failed if a stale hand-over reached an heir that had already served and been rolled back. Here the estate goes to one run, chosen before any heir could serve.
-If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped or the other four have shut it out. It first [copies the leaver's disk](bugs/N302-a-broken-move-and-two-wiped-disks.md). If it cannot, that counts as one of the two failures.
+If either process restarts, the heir takes an ordinary census, once the leaver says that it has stopped, the operator says so, or the other four have shut it out. It first [copies the leaver's disk](bugs/N302-a-broken-move-and-two-wiped-disks.md). If it cannot, that counts as one of the two failures.
 
 **What it costs.** A third commit for each move, so about half a second more for each round. The seat is silent while the snapshot and the log are copied, but needs no third node to come back.
 

@@ -1,6 +1,9 @@
 # A restart in a seat's move, and two wiped disks, stop a group
 
-- **Status.** Fixed, while the heir can reach the leaver. It cost time, and no answer was wrong.
+Fixed.
+
+It cost time, and no answer was wrong.
+
 - **Found by** the audit's depth of `multiraft.TestRandomFaultsWhileASeatMovesLoseNothing`: seeds 83, 190, 292, 660, 731 and 815 of 1,000, with goroutines running freely.
 - **Symptom.** The group elects nobody, and says that three of its five disks are empty or given up.
 - **Cause.** In all six, the heir or the leaver restarted just as the seat passed, and two other nodes were wiped within 3 s of that.
@@ -14,4 +17,7 @@
   We had seen that gap, and wrongly written that it cost only time. The term is now saved last, and a marked heir with no term says that it is empty, and copies again. (`TestHalfACopyElectsNoShorterLog`, `TestAnHeirThatLosesPowerCopiesAgain`)
   The reader broke that too: it held only until the move ended, which a restart of the leaver can bring about. It now holds for a move that has ended.
   A wiped heir with a stale config could also be marked anew. A leaver that has left now refuses that. (`TestAWipedHeirIsNotMarkedAgain`)
-- **Left.** A leaver that is down or cut off as the seat passes is one of the group's two failures, until its heir has been refilled.
+- **A leaver that was down as the seat passed** still lost its disk. The move ended because it was down, so it deleted the seat when it came back, and the heir had nothing to copy.
+  A move now ends only once the heir has caught up, or the leaver has been removed or replaced (`topology.TestAMoveOutlastsALeaverThatIsDownUntilTheHeirHasCaughtUp`, which fails without that; `multiraft.TestALeaverThatComesBackLateStillGivesItsDisk`).
+  The first draft had no such exception, and would have made a ring: a vacant seat waits for the move, the move for the heir, and the heir for an answer from the vacant seat (`TestAnHeirWaitsForNoVacantSeat`).
+- **Cost.** While the leaver is away, its heir needs an answer from every other holder, or the operator's word that the leaver is stopped.
