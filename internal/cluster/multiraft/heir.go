@@ -81,6 +81,7 @@ func (h *Host) serveConsent(_ context.Context, node NodeID, request []byte) ([]b
 		return nil, errNotReady
 	}
 	rep.preparedFor.Store(0)
+	rep.elector.decided.Store(nil) // which may say that the leaver is stopped
 	return nil, nil
 }
 

@@ -78,3 +78,12 @@ func TestAStoreThatLacksAFileIsNotWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatWasFoundEmptyIsWholeOnceItIsFounded(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	check(t, errors.Join(mustOpen(t, disk).Close(), Fill(1, Folder{disk, "group-1"}, Folder{disk, "log"}, nil, (*Store).Seed)))
+	n := mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	if check(t, n.Close()); !n.busy.Whole() || n.idle.Whole() {
+		t.Errorf("the founded store is whole: %v; the empty one: %v", n.busy.Whole(), n.idle.Whole())
+	}
+}
