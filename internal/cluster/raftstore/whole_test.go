@@ -59,13 +59,12 @@ func TestAStoreThatLacksAFileIsNotWhole(t *testing.T) {
 		check(t, Fill(1, Folder{disk, "group-1"}, Folder{disk, "log"}, nil, (*Store).Seed))
 		n := mustOpen(t, disk)
 		n.churn(func(uint64) {})
-		segments := n.sealed
 		check(t, n.Close())
 		if !wholeWith(t, disk, "log/"+tipFile, nil) {
 			t.Error("it is not whole with all of its records")
 		}
 		paths := []string{"log/" + manifestFile, "log/" + n.current.name(), "group-1/" + originFile, "group-1/" + snapshotFile}
-		for _, s := range segments {
+		for _, s := range n.sealed {
 			paths = append(paths, "log/"+s.name())
 			if wholeWith(t, disk, "log/"+s.name(), []byte{}) {
 				t.Errorf("it is whole with %s emptied", s.name())
