@@ -18,4 +18,5 @@ Fixed.
 - **Beyond it.** Two seats may still have applied a skipped entry, and are rewound or refilled.
 - **A held seat that lost its disk** forgot the hold, and could become a third, if it was sent the entry ahead of the hold. Its census already tells it how far the log goes, and the hold is committed by then.
   So a seat now applies nothing until its log reaches its barrier (`Replica.refilled`; `TestAHeldSeatThatLosesItsDiskStaysHeld` applied the entry without that). A seat that is behind therefore fetches its log first, and applies it afterwards.
+  A seat that restarts then no longer shows that a skipped entry is taken back, so `TestASeatThatIsSentAnEntryAheadOfItsSkipTakesItBack` does.
 - **Attacked.** Only by reading the hold, its release and its end with a term, and by running the package at the usual depth. Nothing came of it. No skip was tried on real processes.

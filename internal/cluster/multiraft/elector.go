@@ -104,13 +104,10 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 func (e *elector) ownStatus() peerStatus {
 	rep := e.rep
 	move := rep.host.Topology().SeatMove(rep.id)
-	copying, whole := rep.store.LacksEstate(), rep.store.Whole()
+	whole := !rep.store.LacksEstate() && rep.store.Whole() // half a copy must not pass for a whole disk (promise 6)
 	// The leadership is read before and after the log, so that a leader's answer is of one term.
 	lead := rep.leadership.Load()
 	s := peerStatus{last: rep.store.Last(), term: rep.term(), seats: rep.seats(), loss: rep.store.Loss(), whole: whole}
-	if copying { // half a copy must not pass for a whole disk (promise 6)
-		s.last = position{}
-	}
 	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.standsAside()
 	s.move, s.leaver = uint64(move.ID), move.Leaver
 	s.resigned = rep.replaceable()

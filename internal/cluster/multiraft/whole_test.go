@@ -91,9 +91,14 @@ func (c *cluster) refillInPart(id, leader NodeID, through uint64) {
 	c.wipe(id)
 	c.start(id)
 	c.await("the census", 3*time.Second, func() bool { return c.status(id).Phase == Follower })
-	from, to := c.node(leader).Replica(group), c.node(id).Replica(group)
-	entries, err := raftLog{from.store}.Entries(1, through+1, maxAppend)
-	to.follow(from.seat, appendRequest{term: from.term(), commit: through, entries: entries})
+	c.sendLog(c.node(leader).Replica(group), c.node(id).Replica(group), through)
+}
+
+func (c *cluster) sendLog(from, to *Replica, through uint64) {
+	c.t.Helper()
+	after := to.store.Last()
+	entries, err := raftLog{from.store}.Entries(after.Index+1, through+1, maxAppend)
+	to.follow(from.seat, appendRequest{term: from.term(), after: after, commit: through, entries: entries})
 	c.must(errors.Join(err, to.store.Log.Unsynced().Wait(c.t.Context())))
 	time.Sleep(probeInterval)
 }
@@ -158,4 +163,26 @@ func TestALogOrSnapshotThatRotsStopsItsNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The seat has not restarted, so no barrier tells it that more is to come.
+func TestASeatThatIsSentAnEntryAheadOfItsSkipTakesItBack(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		late, others := c.node(f[0]).Replica(group), except(f[0])
+		c.net.split(f[0])
+		c.plant(panics, others...)
+		_ = c.poison(leader)
+		halt := c.awaitHalt(others...)
+		c.must(c.skip(halt.Index))
+		c.mustSave(leader, 1)
+		c.sendLog(c.node(c.status(leader).Leader).Replica(group), late, halt.Index)
+		if !among(f[0], c.poisoned()...) {
+			t.Fatal("it has not applied the entry")
+		}
+		c.recover()
+		if ids := c.poisoned(); len(ids) > 0 {
+			t.Errorf("nodes %v hold the poison", ids)
+		}
+	})
 }
