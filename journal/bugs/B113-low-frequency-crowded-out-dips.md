@@ -11,4 +11,6 @@
 - **One unbroken stay** below 49.85 Hz still counted in full, and took the room of dips if it lasted for over 80 minutes, or 25 on disk. When the stays are too long, their time above 49.8 Hz is now kept at one reading a second, so it takes a twentieth of the room.
   `refmeter.TestOneLongStayJustBelowTheReleaseCrowdsOutNoDip`, of four hours, fails without that. By arithmetic, the disk now holds about 8 hours of such a stay, and memory 27.
 - **Attacked,** the first part by reading, and the second by test. Four hours at 49.85 Hz itself, with noise of 3 mHz, still crowded out dips, since each crossing of that level was kept.
-  Such noise is now thinned too. `refmeter.TestOneLongStayAtTheVeryReleaseCrowdsOutNoDip` fails without that. Nine levels and noises from 49.82 to 49.858 Hz kept both dips. Hours at 49.8 Hz itself count as one long dip, and still fill the room.
+  Such noise is now thinned too. `refmeter.TestOneLongStayAtTheVeryReleaseCrowdsOutNoDip` fails without that. Nine levels and noises from 49.82 to 49.858 Hz kept both dips.
+- **The rest,** found by reading: hours at or below 49.8 Hz counted as one long dip, and still filled the room. After a minute there, noise is now thinned too. `refmeter.TestHoursAtTheTriggerCrowdOutNoDip` fails without that.
+  We first counted that minute from the stay's first dip, and an older test showed that a later short dip was then thinned. It costs detail of under 10 mHz, and only once the room is short.

@@ -21,6 +21,6 @@
 - **Measured,** in virtual time only. Of 150 random mixes of dips and a spare on a slow line, 15 were wrong before, 4 with the parts joined, and 1 once a full post did not wait. Of 300, only that one is wrong.
   It is wrong on a fast line too, as it was before, with an error and a recording: a slow spare leaves it no room ([B124](B124-slow-spare-leaves-no-room.md)). A dip of 87 minutes was played once, and is right only with the fix.
 - **Cost.** A new field in the fleet group's snapshot, of up to 200,000 samples, which stay if the meter never ends that dip. Until the last part comes the event can be wrong, and an event that the first parts made can be withdrawn.
-  If the last part is still refused, the meter's recording lacks the parts that were taken. Only one dip is kept so: a second meter's long post takes its place.
+  If the last part was still refused, the meter's recording lacked the parts that were taken. The meter now keeps those in memory until the stay ends, up to 200,000 samples, and records the whole: `refmeter.TestARefusedDipIsRecordedWholeInAnyBand`. Only one dip is kept so: a second meter's long post takes its place.
 
 The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.

@@ -2,29 +2,80 @@ package refmeter
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/durable"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
-const bandInterval = 30 * time.Second
+const (
+	bandInterval = 30 * time.Second
+	// widestPreset is the band of FCR-D. A meter that has yet to hear its fleet's keeps all that this one needs.
+	widestPreset plan.Band = 100
+)
 
-// usualBand returns the band of a fleet that has never been widened, on the grid where f was read.
-func usualBand(f unit.Millihertz) plan.Band { return plan.Band(plan.NominalNear(f) - plan.Nominal) }
+// A bandFile keeps the fleet's band, for a start in an outage.
+type bandFile struct {
+	Trigger unit.Millihertz `json:"trigger_mhz"`
+}
+
+func (m *Meter) bandPath() string { return filepath.Join(m.State, "band.json") }
+
+func (m *Meter) restoreBand() error {
+	m.backlog.guess = widestPreset
+	text, err := os.ReadFile(m.bandPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var kept bandFile
+	if err := errors.Join(err, json.Unmarshal(text, &kept)); err != nil {
+		return err
+	}
+	m.backlog.levels = levels{band: plan.BandOf(kept.Trigger), told: true}
+	return nil
+}
 
 // followBand keeps to the fleet's band, which says what is worth keeping. Posting logs a cluster that does not answer.
 func (m *Meter) followBand(ctx context.Context) {
-	for ok := true; ok; ok = clock.Sleep(ctx, bandInterval) {
-		if band, err := m.Band(ctx); err == nil {
-			m.with(func(b *backlog) { b.band = band })
+	saved, disk := m.levels(), m.fault("disk")
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
+		band, err := m.Band(ctx)
+		if wait = bandInterval; err != nil {
+			wait = postInterval
+			continue
+		}
+		told := levels{band: band, told: true}
+		m.with(func(b *backlog) { b.levels = told })
+		if told != saved {
+			text, _ := json.Marshal(bandFile{band.Trigger()}) // it is a number
+			if err = durable.Replace(durable.OS, m.bandPath(), text); err == nil {
+				saved = told
+			}
+			disk(err)
 		}
 	}
 }
 
 // levels are the frequencies by which samples are kept.
-type levels struct{ band plan.Band }
+type levels struct {
+	band plan.Band
+	// told says that the band is the fleet's own. If not it is guess, moved to the grid of the latest sample.
+	told  bool
+	guess plan.Band
+}
+
+func (b *levels) follow(s sample) {
+	if !b.told {
+		b.band = b.guess + plan.Band(plan.NominalNear(s.f)-plan.Nominal)
+	}
+}
 
 func (b levels) isDip(s sample) bool { return s.f < b.band.Trigger() }
 

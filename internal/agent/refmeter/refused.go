@@ -36,7 +36,7 @@ func (m *Meter) setAside(runs int) (unrecorded []sample) {
 	m.with(func(b *backlog) {
 		waiting := byRun(b.samples)
 		for _, s := range waiting[:min(runs, len(waiting))] {
-			refused = append(refused, stretch{samples: (&backlog{samples: s.samples}).dips(maxSamples)})
+			refused = append(refused, stretch{samples: b.dipsIn(s.samples)})
 		}
 	})
 	for _, s := range refused {
@@ -48,17 +48,28 @@ func (m *Meter) setAside(runs int) (unrecorded []sample) {
 	return unrecorded
 }
 
+func (b levels) dipsIn(samples []sample) []sample {
+	return (&backlog{levels: b, samples: samples}).dips(maxSamples)
+}
+
 // keepRefused records a stretch, and says so, if it has a dip. It reports whether the stretch may be forgotten.
 func (m *Meter) keepRefused(s stretch) bool {
 	first := slices.IndexFunc(s.samples, m.levels().isDip)
 	if first < 0 {
 		return true
 	}
+	date := s.samples[first].at.Time()
+	m.with(func(b *backlog) { // a recording has the whole of a dip, though its start was taken
+		if n := len(b.begun); n > 0 && b.begun[n-1].run == s.run() && b.begun[n-1].at < s.samples[0].at {
+			runs := byRun(b.begun)
+			s.samples = slices.Concat(runs[len(runs)-1].samples, s.samples)
+		}
+	})
 	path, err := m.record(s)
 	if err == nil || !m.unrecorded {
 		lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
 		m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
-			"refused_date", s.samples[first].at.Time(), "lowest_hz", m.Side.Hz(lowest.f), "recording", path, "error", err)
+			"refused_date", date, "lowest_hz", m.Side.Hz(lowest.f), "recording", path, "error", err)
 	}
 	m.unrecorded = err != nil
 	return err == nil
@@ -95,7 +106,7 @@ func (m *Meter) clearFirstDip(ctx context.Context, batch stretch) {
 	switch err := m.send(ctx, alone); {
 	case err == nil:
 		m.with(func(b *backlog) { b.posted(alone) })
-	case repeats(err) && m.keepRefused(stretch{samples: (&backlog{samples: head}).dips(maxSamples)}):
+	case repeats(err) && m.keepRefused(stretch{samples: m.levels().dipsIn(head)}):
 		m.with(func(b *backlog) { b.posted(stretch{samples: head}) })
 	}
 }

@@ -125,6 +125,8 @@ type Measure struct {
 	HoldsRefused bool `json:",omitempty"`
 	// MustAgree refuses samples that contradict the trace.
 	MustAgree bool `json:",omitempty"`
+	// DryRun takes nothing, but is refused as a recording would be.
+	DryRun bool `json:",omitempty"`
 }
 
 // TrustWall gives the operator's word on whether the wall clocks are right.

@@ -83,7 +83,7 @@ var kinds = []anyKind{
 
 	// The books
 	kind[Measure]{
-		begins: "Measure Run Trips HoldsRefused MustAgree", roleFor: (*Measure).needs, about: "meter/",
+		begins: "Measure Run Trips HoldsRefused MustAgree DryRun", roleFor: (*Measure).needs, about: "meter/",
 		do: plainly(func(s *State, x *Measure) (string, *Refusal) { return s.measure(x, s.Time, s.Config.Envelope.Side) }),
 	},
 	kind[Replace]{under: "Replace", about: "meter/", do: plainly((*State).replaceTrace)},
