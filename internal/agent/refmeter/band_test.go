@@ -108,3 +108,13 @@ func TestARefusedDipIsRecordedWholeInAnyBand(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDiskKeepsTheCalmBeforeADip(t *testing.T) {
+	var b backlog
+	for i := range unit.UTC(2000) {
+		b.add(sample{runID{boot: 1}, 50 * (i + 1), 50_000 - unit.Millihertz(i/700%2*400)})
+	}
+	if first := b.worthSaving()[0].samples[0]; first.at > 30_000 {
+		t.Errorf("a dip at 35 s is kept from %d ms", first.at)
+	}
+}
