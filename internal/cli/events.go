@@ -100,13 +100,11 @@ func replacementFlags(cmd *cobra.Command, r *api.Recording) {
 }
 
 func (s session) importSamples(samples []api.Sample) error {
-	done, posted := 0, s.progress("posted %d of %d samples")
-	for chunk := range slices.Chunk(samples, api.MaxSamples) {
-		if err := s.ImportMeter(s.ctx, chunk); err != nil {
-			return err
-		}
-		done += len(chunk)
-		posted(done, len(samples))
+	if len(samples) > api.MaxSamples {
+		fmt.Fprintf(s.err, "checking and then posting %d samples\n", len(samples))
+	}
+	if err := s.ImportMeter(s.ctx, samples); err != nil {
+		return err
 	}
 	events, err := s.EventsDuring(s.ctx, samples[0].Time, samples[len(samples)-1].Time)
 	if err != nil {

@@ -13,7 +13,7 @@ Fixed. A tester of the books found the first two, and a tester of the suspected 
 The tolerance had two jobs: to tell the operator of a wrong file, and to keep the trace safe. No tolerance does the second, since any difference can straddle a trigger, and a tight one refuses true meters in a steep fall.
 So now a recording *adds only what the trace lacks*, whatever it says. The check is left with the first job. It runs both ways, and also refuses a file that disagrees by over 10 mHz on whether there was a dip.
 
-An import first sends every part as a dry run. Staging the parts in the fleet group would have been atomic through a crash too, but needs a store with its own bound and expiry. An import that is cut short says so, and can be repeated.
+An import first sends every part as a dry run. The first case still failed after that, since the command line cut the file into parts a second time, for its progress line. That copy is gone. Staging the parts in the fleet group would have been atomic through a crash too, but needs a store with its own bound and expiry. An import that is cut short says so, and can be repeated.
 
 The tests are `TestARecordingChangesNoEventOfATimeThatWasMeasured`, `TestTwoMetersMustAgreeOnWhetherThereWasADip` and `TestARefusedImportChangesNothingHoweverLongItIs`.
 `TestTheLifeOfAStatement` changed a trace by just such an outvoting sample, and now uses a replacement.

@@ -10,6 +10,7 @@ import (
 
 func TestARefusedImportChangesNothingHoweverLongItIs(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
+		w.skipTo(time.Now().Add(time.Hour))
 		hz := slices.Repeat([]float64{50}, api.MaxSamples+100)
 		copy(hz[100:], slices.Repeat([]float64{49.6}, 100))
 		long := recording(time.Now().Add(-time.Hour), hz...)
