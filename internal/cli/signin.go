@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,7 +28,7 @@ func signInCommand() *cobra.Command {
 }
 
 func signInSetCommand() *cobra.Command {
-	var p api.Provider
+	p := api.Provider{Roles: map[string]string{}}
 	cmd := byAuthority(&cobra.Command{
 		Use:   "set ISSUER --client-id ID --role GROUP=ROLE",
 		Short: "Set the provider and each group's role, and end every session",
@@ -42,11 +44,28 @@ put that in each node's environment, as PREARM_OIDC_CLIENT_SECRET.`,
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&p.ClientID, "client-id", "", "the console's `ID` at the provider")
-	flags.StringToStringVar(&p.Roles, "role", nil, "give a group the role read, operate or administer: `GROUP=ROLE`")
+	flags.Func("role", "give a group the role read, operate or administer: `GROUP=ROLE`", func(list string) error { return addRoles(p.Roles, list) })
 	flags.StringVar(&p.GroupsClaim, "groups-claim", "groups", "the `CLAIM` that lists a person's groups")
 	flags.StringSliceVar(&p.Scopes, "scope", []string{"email", "groups"}, "the scopes to ask for, besides openid")
 	return command.MustGive(cmd, "client-id", "role")
 }
+
+// firstRole ends only at a role, since a group's name may have commas and equals signs of its own.
+var firstRole = regexp.MustCompile(`^"?(.+?)=(read|operate|administer)"?(?:,|$)`)
+
+func addRoles(roles map[string]string, list string) error {
+	for list != "" {
+		pair := firstRole.FindStringSubmatch(list)
+		if pair == nil || strings.Contains(pair[1], ",") && !distinguishedName.MatchString(pair[1]) && list[0] != '"' {
+			return fmt.Errorf("%q: give GROUP=read, GROUP=operate or GROUP=administer", list)
+		}
+		roles[pair[1]], list = pair[2], list[len(pair[0]):]
+	}
+	return nil
+}
+
+// distinguishedName tells a directory's group from a list with a misspelt role.
+var distinguishedName = regexp.MustCompile(`,\s*\w+=[^,]+$`)
 
 func (s session) setProvider(p api.Provider) error {
 	if err := s.SetProvider(s.ctx, p); err != nil {

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"fmt"
 	"testing"
 
 	"prearm/api"
@@ -81,6 +82,19 @@ func TestAnAlarmEndsAtTheFirstLookThatMissesItsWarning(t *testing.T) {
 		}
 		if len(l.Alarms) != 1 || l.Alarms[0].Began != 4000 || l.Alarms[0].Ended != ended {
 			t.Errorf("after %q the log is %+v, and should end at %d", looks, l, ended)
+		}
+	}
+}
+
+func TestEveryStandingWarningIsRecordedHoweverManyStand(t *testing.T) {
+	var w Watcher
+	var l Log
+	for _, now := range []unit.UTC{2000, 4000, 60_000} {
+		for i := range maxSightings + 20 {
+			w.See(now, Key{Code: fmt.Sprint(i, now > 4000)}, 1, "")
+		}
+		if l.Record(w.Changes(now, nil)); now == 4000 && len(l.Alarms) != maxSightings+20 || len(w.sightings) > maxSightings+20 {
+			t.Errorf("at %d, %d alarms are recorded and %d remembered", now, len(l.Alarms), len(w.sightings))
 		}
 	}
 }

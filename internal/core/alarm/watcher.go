@@ -13,7 +13,7 @@ const (
 	recordAfter = 1500 * time.Millisecond
 	// endAfter is how long a warning must be gone for its alarm to end, so that one that flickers is one alarm.
 	endAfter = 10 * time.Second
-	// maxSightings bounds what a watcher remembers while nothing can be recorded. The oldest go first.
+	// maxSightings bounds what a watcher remembers while nothing can be recorded, unless more than that stand. The oldest that have gone go first.
 	maxSightings = 500
 )
 
@@ -33,7 +33,9 @@ type sighting struct {
 func (w *Watcher) See(now unit.UTC, key Key, severity Severity, message string) (began unit.UTC) {
 	i := slices.IndexFunc(w.sightings, func(s sighting) bool { return s.Key == key && !s.over(now) })
 	if i < 0 {
-		w.sightings = w.sightings[max(len(w.sightings)+1-maxSightings, 0):]
+		if gone := slices.IndexFunc(w.sightings, func(s sighting) bool { return s.over(now) }); gone >= 0 && len(w.sightings) >= maxSightings {
+			w.sightings = slices.Delete(w.sightings, gone, gone+1)
+		}
 		w.sightings = append(w.sightings, sighting{Alarm: Alarm{Key: key, Severity: severity, Message: message, Began: now}})
 		i = len(w.sightings) - 1
 	}

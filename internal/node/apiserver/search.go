@@ -149,9 +149,27 @@ func countersOf(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
 	return counts
 }
 
+// endPage ends a page in the first shard that has more matches than it listed, and returns the cursor there.
+// Matches come and go between counting and listing, and a page that went on would pass over some for good.
+func endPage(ids []shard.ID, found []shard.Found) (next string) {
+	ended := false
+	for i := range found {
+		switch f := &found[i]; {
+		case ended:
+			f.Devices = nil
+		case len(f.Devices) > 0:
+			next, ended = fmt.Sprintf(cursorFormat, ids[i], f.Next), len(f.Devices) < f.Onward
+		case f.Onward > 0:
+			next, ended = cmp.Or(next, fmt.Sprintf(cursorFormat, ids[i], 0)), true
+		}
+	}
+	return next
+}
+
 // pageOf joins the shards' answers. The page begins in the shard at index first.
 func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
 	page := api.DevicePage{Devices: []api.Device{}}
+	page.Next = endPage(ids[first:], found[first:])
 	var tally shard.Tally
 	for i := range found {
 		if errs[i] != nil {
@@ -171,9 +189,6 @@ func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first
 				seen = sighting{d, region.Name}
 			}
 			page.Devices = append(page.Devices, s.deviceOf(seen.Device, seen.region))
-		}
-		if len(f.Devices) > 0 {
-			page.Next = fmt.Sprintf(cursorFormat, ids[i], f.Next)
 		}
 	}
 	if page.Skipped+len(page.Devices) >= page.Matches && page.Unknown == 0 {

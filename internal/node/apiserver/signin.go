@@ -110,7 +110,9 @@ func (s *Server) provider() (*fleet.Provider, error) {
 func (s *Server) discover(ctx context.Context, p *fleet.Provider) (*oidc.Provider, error) {
 	return s.discoveries.get(ctx, p.Issuer, discoveryLife, func(ctx context.Context) (*oidc.Provider, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), p.Issuer)
-		if err != nil {
+		if other, ok := errors.AsType[*oidc.IssuerMismatchError](err); ok {
+			return nil, huma.Error503ServiceUnavailable(fmt.Sprintf("the sign-in provider gives its issuer as %.200q: give prearm sign-in set exactly that", other.Discovered))
+		} else if err != nil {
 			s.cfg.Log.Warn("asking the OpenID Connect provider", "error", err)
 			return nil, huma.Error503ServiceUnavailable("the sign-in provider does not answer: tokens still work")
 		}
@@ -169,16 +171,26 @@ func (s *Server) redeem(ctx context.Context, _ topology.GroupID, in redemption) 
 	}
 	secret := api.NewSecret()
 	signIn := &fleet.SignIn{Issuer: p.Issuer, Name: fleet.SessionName(personOf(claims)), Hash: fleet.HashSecret(secret)}
-	groups, _ := claims[p.GroupsClaim].([]any)
-	for _, group := range append(groups, claims[p.GroupsClaim]) { // some providers give a lone group as a string
-		if name, ok := group.(string); ok && p.Roles[name] != 0 && !slices.Contains(signIn.Groups, name) {
-			signIn.Groups = append(signIn.Groups, name)
-		}
+	if signIn.Groups, err = groupsWithRoles(p, claims); err != nil {
+		return "", err
 	}
 	if err := s.cfg.Fleet.Do(ctx, signIn.Name, fleet.Command{Change: signIn}); err != nil {
 		return "", problem(err)
 	}
 	return secret, nil
+}
+
+func groupsWithRoles(p *fleet.Provider, claims map[string]any) (named []string, _ error) {
+	if claims[p.GroupsClaim] == nil {
+		return nil, huma.Error403Forbidden(fmt.Sprintf("the provider's token lists no groups: have it send the claim %q, with only the groups that have roles here if people are in many", p.GroupsClaim))
+	}
+	groups, _ := claims[p.GroupsClaim].([]any)
+	for _, group := range append(groups, claims[p.GroupsClaim]) { // some providers give a lone group as a string
+		if name, ok := group.(string); ok && p.Roles[name] != 0 && !slices.Contains(named, name) {
+			named = append(named, name)
+		}
+	}
+	return named, nil
 }
 
 // claims redeems a code, and returns the claims of its ID token once that has been verified.
@@ -208,7 +220,7 @@ func (s *Server) claims(ctx context.Context, p *oidc.Provider, clientID string, 
 // personOf names a person by their address if the provider has verified it, and otherwise by its own id for them.
 // People can often choose their other names, and so could pass for each other in the audit log.
 func personOf(claims map[string]any) string {
-	if email, _ := claims["email"].(string); email != "" && claims["email_verified"] == true {
+	if email, _ := claims["email"].(string); email != "" && (claims["email_verified"] == true || claims["email_verified"] == "true") {
 		return email
 	}
 	subject, _ := claims["sub"].(string)
