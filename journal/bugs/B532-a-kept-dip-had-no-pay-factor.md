@@ -4,5 +4,5 @@ Fixed. A tester of the clients restarted a meter that had measured a whole dip, 
 
 A score needs the trace for 5 s before an event. The meter's disk had those only when it was short of room, and otherwise one sample: the rule was written twice. Both now use `leadUpTo`.
 
-The test is `TestTheDiskKeepsTheCalmBeforeADip`. It costs six samples a dip.
+The test is `TestTheDiskKeepsTheCalmBeforeADip`. It costs up to seven samples a dip.
 Two tests that counted the kept samples now count those too.
