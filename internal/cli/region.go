@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -42,7 +45,7 @@ func regionListCommand() *cobra.Command {
 }
 
 func regionAddCommand() *cobra.Command {
-	var shard uint16
+	var shard shardFlag
 	cmd := byAuthority(&cobra.Command{
 		Use:   "add NAME...",
 		Short: "Add regions, each with a share of 0 MW",
@@ -58,8 +61,37 @@ Enrol those, and then give each region its share with prearm contract set.`,
 			t.line("%s can take devices. Enrol them, and then sell their power with: prearm contract set", strings.Join(names, ", "))
 		})
 	})
-	cmd.Flags().Uint16Var(&shard, "shard", 0, "for a region that a restore forgot: the `NUMBER` of its first shard")
+	cmd.Flags().Var(&shard, "shard", "for a region that a restore forgot: the `ID` of one of its first devices, or the first four digits of that")
 	return cmd
+}
+
+// A shardFlag is a shard's number as a device's id has it, in four hex digits. A shorter one is decimal, as region list shows it.
+type shardFlag checkin.ShardID
+
+func (f *shardFlag) Type() string   { return "shard" }
+func (f *shardFlag) String() string { return fmt.Sprint(uint16(*f)) }
+
+func (f *shardFlag) Set(text string) error {
+	const shardDigits = 4
+	digits, isHex := strings.CutPrefix(text, "0x")
+	if _, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == checkin.IDDigits {
+		digits, isHex = text[:shardDigits], true
+	}
+	inHex, notHex := strconv.ParseUint(digits, 16, 16)
+	number, err := strconv.ParseUint(digits, 10, 16)
+	switch {
+	case !isHex && len(digits) == shardDigits && err == nil && digits[0] != '0':
+		return fmt.Errorf("that could be shard %d or, in hex, %d: give a whole id of one of its devices", number, inHex)
+	case isHex || len(digits) == shardDigits:
+		number, err = inHex, notHex
+	case strings.HasPrefix(digits, "0"):
+		number = 0
+	}
+	if err != nil || number == 0 {
+		return errors.New("give the id of one of the shard's devices, or its first four digits")
+	}
+	*f = shardFlag(number)
+	return nil
 }
 
 func regionRetireCommand() *cobra.Command {

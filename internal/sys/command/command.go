@@ -54,6 +54,7 @@ func Main(root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 // Execute is Main under the caller's context.
 func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	explainMistakes(root)
+	readDecimals(root)
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
