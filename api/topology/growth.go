@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,14 +15,64 @@ import (
 const (
 	// MaxRegions bounds the regions that may be added, counting those retired.
 	MaxRegions = 1000
-	// maxSkipped bounds the spares that are made only to reach a reserved number.
-	maxSkipped = 500
+	// maxForgotten is how many numbers a restore or an accepted loss keeps for the shards that it may have forgotten.
+	maxForgotten = MaxRegions
 )
+
+// Made reports whether a group exists.
+func (t Topology) Made(g GroupID) bool { return t.Seats(g) != Seats{} }
 
 // Spare reports whether a group exists, and has yet to join a region.
 func (t Topology) Spare(g GroupID) bool {
+	if g == Fleet || !t.Made(g) {
+		return false
+	}
 	_, used := t.RegionOf(checkin.ShardID(g))
-	return !used && g != Fleet && int(g) < len(t.Groups)
+	return !used
+}
+
+// DoubtShards returns t as it is after a restore or an accepted loss. Those may have forgotten shards whose numbers
+// devices' ids still name, so the next numbers are given only to regions that reserve them. A spare is given up,
+// since it may have joined a region and saved entries.
+func (t Topology) DoubtShards() Topology {
+	next := t
+	next.Groups, next.Births, next.SeatMoves = make([]Seats, len(t.Groups)), nil, nil
+	for _, g := range t.InUse() {
+		next.Groups[g] = t.Groups[g]
+		next = next.withBirth(g, t.Births[g])
+	}
+	for _, move := range t.SeatMoves {
+		if next.Made(move.Group) {
+			next.SeatMoves = append(next.SeatMoves, move)
+		}
+	}
+	next.FirstFresh = GroupID(min(t.nextFresh()+maxForgotten, math.MaxUint16))
+	return next
+}
+
+func (t Topology) nextFresh() int { return max(len(t.Groups), int(t.FirstFresh)) }
+
+// NextGroup returns the number for a shard that no region has reserved. Once the fresh numbers have run out, it is the highest that is unused.
+func (t Topology) NextGroup() GroupID {
+	g := GroupID(min(t.nextFresh(), math.MaxUint16-1))
+	for g != Fleet && t.Made(g) {
+		g--
+	}
+	return g
+}
+
+// MayBeForgotten reports whether a number is kept for a forgotten shard.
+func (t Topology) MayBeForgotten(g GroupID) bool {
+	return g < t.FirstFresh && t.nextFresh() < math.MaxUint16
+}
+
+func (t Topology) withBirth(g GroupID, birth uint64) Topology {
+	if birth != 0 {
+		births := map[GroupID]uint64{g: birth}
+		maps.Copy(births, t.Births)
+		t.Births = births
+	}
+	return t
 }
 
 // InUse returns the fleet group and every region's shards, in order.
@@ -72,24 +123,26 @@ func (t Topology) Reserve(name string, id checkin.ShardID) (Topology, error) {
 		}
 		return t, nil
 	}
-	if _, exists := t.Region(name); !exists || id == 0 || int(id) > len(t.Groups)+maxSkipped {
+	if _, exists := t.Region(name); !exists || id == 0 || int(id) >= min(t.nextFresh()+maxForgotten, math.MaxUint16) {
 		return t, fmt.Errorf("this cluster cannot have had a shard %d in region %q", id, name)
 	}
 	return t.withRegion(name, func(r *Region) { r.Reserved = append(slices.Clip(r.Reserved), id) }), nil
 }
 
-// AddSpare returns t with one more spare, on the least loaded of the nodes in a survey. It reports false if those cannot fill its seats.
-func (t Topology) AddSpare(survey Survey) (_ Topology, added bool) {
+// AddSpare returns t with a spare of the given number, on the least loaded of the nodes in a survey.
+// It reports false if that group exists, or those nodes cannot fill its seats.
+func (t Topology) AddSpare(g GroupID, survey Survey) (_ Topology, added bool) {
 	var seats Seats
 	m := t.newMover(survey)
 	for seat := range seats {
 		seats[seat] = m.nextHolder(seats, seat)
 	}
-	if seats.vacant() > 0 || len(t.Groups) == math.MaxUint16 {
+	if seats.vacant() > 0 || t.Made(g) {
 		return t, false
 	}
-	t.Groups = append(slices.Clip(t.Groups), seats)
-	return t, true
+	t.Groups = slices.Concat(t.Groups, make([]Seats, max(int(g)+1-len(t.Groups), 0)))
+	t.Groups[g] = seats
+	return t.withBirth(g, t.Loss), true
 }
 
 // CaughtUp reports whether all five seats of a group have caught up.

@@ -8,6 +8,9 @@ func (t Topology) FirstChoice(id GroupID) (seat int) {
 	led := make(map[NodeID]int)
 	var choice NodeID
 	for g, seats := range t.Groups[:min(int(id)+1, len(t.Groups))] {
+		if seats == (Seats{}) {
+			continue
+		}
 		holders := slices.Sorted(slices.Values(seats[:]))
 		choice = Nobody
 		for i := range holders {

@@ -28,6 +28,9 @@ func (t Topology) Steps(survey Survey) []Step {
 	var steps []Step
 	unsettled := 0
 	for g, seats := range t.Groups {
+		if !t.Made(GroupID(g)) {
+			continue
+		}
 		if step, ok := m.fill(GroupID(g), seats); ok {
 			steps = append(steps, step)
 		}

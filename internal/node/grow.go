@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
@@ -35,20 +32,7 @@ func (n *Node) split(c *fleet.Config) error {
 	if !c.WantsShards(members) {
 		return nil
 	}
-	survey := n.surveySeats(ctx, c)
-	var asking errgroup.Group
-	for g := range topology.GroupID(len(c.Topology.Groups)) {
-		if c.Topology.Spare(g) && c.Topology.SeatMove(g).Heir != n.self.ID && survey.CaughtUp(c.Topology, g) { // nodes pass on no news of a spare
-			asking.Go(func() error {
-				_, err := n.shardServer.Summary(ctx, shard.ID(g), moveInterval)
-				return err
-			})
-		}
-	}
-	if err := asking.Wait(); err != nil {
-		return err
-	}
-	step := c.NextSplit(survey, members)
+	step := c.NextSplit(n.surveySeats(ctx, c), members)
 	if step == nil {
 		return nil
 	}
@@ -58,8 +42,8 @@ func (n *Node) split(c *fleet.Config) error {
 
 // seedSpare gives a seat its first entry, if its group is a spare of which this node has nothing.
 func (n *Node) seedSpare(c *fleet.Config, g topology.GroupID) error {
-	if storage := n.folder.Storage(); c.Topology.Spare(g) && !slices.Contains(storage.Groups(), g) {
-		return storage.Seed(g)
+	if storage := n.folder.Storage(); c.Topology.Spare(g) && !storage.Begun(g) {
+		return storage.SeedBorn(g, c.Topology.Births[g])
 	}
 	return nil
 }

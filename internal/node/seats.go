@@ -1,10 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -45,24 +44,24 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 	if c.Version == 0 {
 		return nil
 	}
+	for _, g := range n.folder.Storage().Groups() {
+		if err := n.setAsideIfForgotten(c, g); err != nil {
+			return fmt.Errorf("%v: %w", g, err)
+		}
+	}
 	before := n.seated.Load()
 	var taking errgroup.Group
 	taking.SetLimit(seatsAtOnce)
 	for g := range topology.GroupID(len(c.Topology.Groups)) {
-		if before.Version == 0 || before.Topology.SeatOf(g, n.self.ID) != c.Topology.SeatOf(g, n.self.ID) {
+		if before.Topology.Births[g] != c.Topology.Births[g] {
+			n.shardServer.DropNews(shard.ID(g))
+		}
+		if c.Topology.Made(g) && n.seatChanges(before, c, g) {
 			taking.Go(func() error { return n.changeSeat(before, c, g) })
 		}
 	}
 	if err := taking.Wait(); err != nil {
 		return err
-	}
-	// An accepted loss can forget a group. Its number goes to a new one, which must not start from the old one's log.
-	for _, g := range n.folder.Storage().Groups() {
-		if int(g) >= len(c.Topology.Groups) {
-			if err := n.setAside(g); err != nil {
-				return fmt.Errorf("%v: %w", g, err)
-			}
-		}
 	}
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
@@ -71,9 +70,14 @@ func (n *Node) takeSeats(c *fleet.Config) error {
 	return nil
 }
 
+func (n *Node) seatChanges(before, c *fleet.Config, g topology.GroupID) bool {
+	was, is := &before.Topology, &c.Topology
+	return before.Version == 0 || was.SeatOf(g, n.self.ID) != is.SeatOf(g, n.self.ID) || was.Births[g] != is.Births[g]
+}
+
 func (n *Node) changeSeat(before, c *fleet.Config, g topology.GroupID) (err error) {
 	had, has := before.Topology.SeatOf(g, n.self.ID) >= 0, c.Topology.SeatOf(g, n.self.ID) >= 0
-	if had || !has { // at the start, drop what a crash may have left of a seat that has moved
+	if had || !has || c.Topology.Births[g] != 0 && !n.folder.Storage().Begun(g) { // a crash may have left some of a seat that has moved, or of a forgotten group
 		err = n.dropSeat(g)
 	}
 	if err == nil && has {
@@ -89,18 +93,33 @@ func (n *Node) changeSeat(before, c *fleet.Config, g topology.GroupID) (err erro
 	return nil
 }
 
-// setAside drops the seat of a forgotten shard, once it has kept a copy: no other shard has what that one saved.
+// setAsideIfForgotten looks at a seat that a fleet config would have this node drop or open. It sets that aside if an
+// accepted loss has forgotten its group, or if it has moved away without hearing of its group's loss.
+func (n *Node) setAsideIfForgotten(c *fleet.Config, g topology.GroupID) error {
+	before, t := n.seated.Load(), c.Topology
+	if t.Made(g) && !n.seatChanges(before, c, g) {
+		return nil
+	}
+	own, err := n.folder.Storage().Lineage(g)
+	leaves := t.SeatOf(g, n.self.ID) < 0 || before.Version != 0
+	if err == nil && (!t.Made(g) || own.Birth != t.Births[g] || leaves && own.Loss < c.AcceptedLoss(g)) {
+		return n.setAside(g)
+	}
+	return err
+}
+
+// setAside drops a seat that may hold the only copy of some reports, once it has kept those.
 func (n *Node) setAside(g topology.GroupID) error {
-	n.shardServer.Release(shard.ID(g))
-	var seat bytes.Buffer
-	if err := n.host.Salvage(g, n.archive.Shelf(g), &seat); err != nil {
-		return err
+	if g != topology.Fleet {
+		n.shardServer.Release(shard.ID(g))
+		path, err := n.folder.KeepForgotten(g, func(w io.Writer) error { return n.host.Salvage(g, n.archive.Shelf(g), w) })
+		if err != nil {
+			return fmt.Errorf("keeping a copy of what an accepted loss has forgotten: %w; make room on the disk, or move the data folder aside", err)
+		}
+		if path != "" {
+			n.log.Warn("set aside a seat with entries that an accepted loss has forgotten: see prearm salvage", "group", g, "file", path)
+		}
 	}
-	path, err := n.folder.KeepForgotten(fmt.Sprintf("%v-%.8x", g, sha256.Sum256(seat.Bytes())), seat.Bytes())
-	if err != nil {
-		return err
-	}
-	n.log.Warn("set aside the seat of a shard that an accepted loss has forgotten", "group", g, "file", path)
 	return n.dropSeat(g)
 }
 
@@ -114,10 +133,14 @@ func (n *Node) requestRefill(g topology.GroupID) {
 // refill wipes a seat that stopped because its state differed from the majority's, and opens it again
 // for its peers to fill.
 func (n *Node) refill(g topology.GroupID) error {
-	if seat := n.host.Replica(g); seat == nil || seat.Status().Phase != multiraft.Stopped {
+	seat, drop := n.host.Replica(g), n.dropSeat
+	if seat == nil || seat.Status().Phase != multiraft.Stopped {
 		return nil // it has moved meanwhile
 	}
-	if err := n.dropSeat(g); err != nil {
+	if seat.GivenUp() {
+		drop = n.setAside
+	}
+	if err := drop(g); err != nil {
 		return err
 	}
 	if err := n.openSeat(g); err != nil && n.topology().SeatOf(g, n.self.ID) >= 0 {

@@ -15,16 +15,17 @@ import (
 // An address opens every message between replicas.
 type address struct {
 	group    GroupID
+	birth    uint64
 	from, to int            // seats
 	loss     raftstore.Loss // the newest that the sender has saved
 }
 
 func (e address) append(b []byte) []byte {
-	return e.loss.Append(wire.Uint(wire.Uint(wire.Uint(b, e.group), e.from), e.to))
+	return e.loss.Append(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, e.group), e.birth), e.from), e.to))
 }
 
 func readAddress(r *wire.Reader) address {
-	return address{readGroup(r), int(r.UpTo(topology.Voters - 1)), int(r.UpTo(topology.Voters - 1)), raftstore.ReadLoss(r)}
+	return address{readGroup(r), r.Uint(), int(r.UpTo(topology.Voters - 1)), int(r.UpTo(topology.Voters - 1)), raftstore.ReadLoss(r)}
 }
 
 func readGroup(r *wire.Reader) GroupID { return GroupID(r.UpTo(math.MaxUint16)) }

@@ -80,7 +80,7 @@ func (h *Host) serveHeir(ctx context.Context, node NodeID, request []byte) ([]by
 	q := heirsRequest{readGroup(&r), r.Uint(), r.Fixed(), r.UpTo(wantDisk), r.Uint()}
 	layout, rep := h.Topology(), h.Replica(q.group)
 	move := layout.SeatMove(q.group)
-	if r.End() != nil || uint64(move.ID) != q.move || move.Heir != node || move.Leaver != h.self || rep == nil || rep.ctx.Err() != nil || !rep.enter() {
+	if r.End() != nil || uint64(move.ID) != q.move || move.Heir != node || move.Leaver != h.self || rep == nil || rep.birth != layout.Births[q.group] || rep.ctx.Err() != nil || !rep.enter() {
 		return nil, errNoSeat
 	}
 	defer rep.work.Done()

@@ -58,6 +58,9 @@ func (rep *Replica) hearOfLoss(ctx context.Context, l raftstore.Loss) error {
 	return rep.store.SaveLoss(l, rep.lastApplied().Index)
 }
 
+// GivenUp reports whether the replica has stopped because its group went on without some of its entries.
+func (rep *Replica) GivenUp() bool { return rep.comparison.givenUpBy.Load() != nil }
+
 // isConfirmed reports whether a replica that a loss has given up may be emptied. It cannot wait for three
 // others, as three such replicas would wait for each other. Nor does it take one peer's word: two must hold
 // entries from after the loss. If fewer do, the operator must accept a loss again, and one must hold the kept log.

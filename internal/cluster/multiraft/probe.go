@@ -224,9 +224,10 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
 	answer.sees = int(r.UpTo(math.MaxUint16))
-	for r.More() {
-		group := readGroup(&r)
-		answer.claims[group] = r.Uint()
+	for births := h.Topology().Births; r.More(); {
+		if group, birth, term := readGroup(&r), r.Uint(), r.Uint(); birth == births[group] {
+			answer.claims[group] = term
+		}
 	}
 	return answer, r.End()
 }
@@ -247,7 +248,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
 	reply = wire.Uint(wire.Uint(reply, h.leadersInReach()), h.peersThere())
 	for group, term := range h.ownClaims() {
-		reply = wire.Uint(wire.Uint(reply, group), term)
+		reply = wire.Uint(wire.Uint(wire.Uint(reply, group), h.replicas[group].birth), term)
 	}
 	return reply, r.End()
 }

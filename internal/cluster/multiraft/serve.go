@@ -39,7 +39,7 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 // admit returns the replica that a node's message is for. The caller must call its work.Done.
 func (h *Host) admit(method string, e address, node NodeID) (*Replica, error) {
 	rep := h.Replica(e.group)
-	if rep == nil || rep.seat != e.to || e.from == e.to {
+	if rep == nil || rep.birth != e.birth || rep.seat != e.to || e.from == e.to {
 		return nil, errNoSeat
 	}
 	if err := rep.checkCaller(method, e.from, node); err != nil {

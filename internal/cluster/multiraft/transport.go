@@ -68,7 +68,7 @@ func (rep *Replica) checkCaller(method string, seat int, node NodeID) error {
 }
 
 func (rep *Replica) addressOf(seat int) address {
-	return address{rep.id, rep.seat, seat, rep.store.Loss()}
+	return address{rep.id, rep.birth, rep.seat, seat, rep.store.Loss()}
 }
 
 // transferTime is how much longer a large request may take.

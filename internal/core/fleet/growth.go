@@ -100,13 +100,13 @@ func (c *Config) WantsShards(members func(shard.ID) int) bool {
 // NextSplit gives the spares that are ready to the regions that need them, and makes as many more as are lacking.
 // It returns nil if there is nothing to do yet.
 func (c *Config) NextSplit(survey topology.Survey, members func(shard.ID) int) *Reshape {
-	t, spares := c.Topology, c.freeSpares(survey, members)
+	t, spares := c.Topology, c.freeSpares(survey)
 	var done []string
-	addSpare := func() (added bool) {
-		if t, added = t.AddSpare(survey); added {
-			done = append(done, fmt.Sprintf("made %v", topology.GroupID(len(t.Groups)-1)))
+	addSpare := func(g topology.GroupID) {
+		var added bool
+		if t, added = t.AddSpare(g, survey); added {
+			done = append(done, fmt.Sprintf("made %v", g))
 		}
-		return added
 	}
 	join := func(region string, g topology.GroupID) {
 		if survey.CaughtUp(t, g) {
@@ -115,15 +115,15 @@ func (c *Config) NextSplit(survey topology.Survey, members func(shard.ID) int) *
 	}
 	for _, r := range c.Topology.Regions {
 		for _, id := range r.Reserved {
-			for added := true; added && int(id) >= len(t.Groups); {
-				added = addSpare()
-			}
+			addSpare(topology.GroupID(id))
 			join(r.Name, topology.GroupID(id))
 		}
+	}
+	for _, r := range c.Topology.Regions {
 		switch {
 		case r.Reserved != nil || !c.Full(r, members):
 		case len(spares) == 0:
-			addSpare()
+			addSpare(t.NextGroup())
 		default:
 			join(r.Name, spares[0])
 			spares = spares[1:]
@@ -135,13 +135,16 @@ func (c *Config) NextSplit(survey topology.Survey, members func(shard.ID) int) *
 	return NewReshape(c.Topology, t, strings.Join(done, ", "))
 }
 
-// freeSpares returns those that no region has reserved, and whose nodes are all up. One that has members is a
-// shard whose joining was forgotten in an accepted loss. It is kept for its own region to reserve.
-func (c *Config) freeSpares(survey topology.Survey, members func(shard.ID) int) (free []topology.GroupID) {
+// freeSpares returns those that no region has reserved or may have had, and whose nodes are all up.
+func (c *Config) freeSpares(survey topology.Survey) (free []topology.GroupID) {
 	for i, seats := range c.Topology.Groups {
+		g := topology.GroupID(i)
+		if !c.Topology.Spare(g) || c.Topology.MayBeForgotten(g) {
+			continue
+		}
 		reserved := slices.ContainsFunc(c.Topology.Regions, func(r topology.Region) bool { return slices.Contains(r.Reserved, shard.ID(i)) })
 		down := slices.ContainsFunc(seats[:], func(n topology.NodeID) bool { _, up := survey[n]; return !up })
-		if g := topology.GroupID(i); c.Topology.Spare(g) && !reserved && !down && members(shard.ID(i)) == 0 {
+		if !reserved && !down {
 			free = append(free, g)
 		}
 	}

@@ -43,6 +43,14 @@ func (s *State) UnansweredLoss() uint64 {
 	return 0
 }
 
+// AcceptedLoss returns the number of a group's newest loss, if that is one which the operator accepted, or else zero.
+func (c *Config) AcceptedLoss(g topology.GroupID) uint64 {
+	if c.Losses[g] < leastAcceptedLoss {
+		return 0
+	}
+	return c.Losses[g]
+}
+
 func (s *State) answerLoss(l *Loss) string {
 	if l.Number <= s.Config.Losses[l.Group] {
 		return ""
@@ -59,7 +67,7 @@ func (s *State) answerLoss(l *Loss) string {
 		next.Keys.Wanted = true // each home then makes a handshake, in which it names its directory
 		next.Keys.Revision++
 		// A node whose adding was lost still has its identity, which goes by its id.
-		next.Topology = next.Topology.SkipIDs(serialsPerLoss)
+		next.Topology = next.Topology.SkipIDs(serialsPerLoss).DoubtShards()
 		next.Topology.Loss = l.Number
 	} else if l.Number >= leastAcceptedLoss && l.Number != next.Losses[topology.Fleet] { // one decision needs one confirmation
 		next.RosterUnconfirmed = true // the shard may have lost a revocation whose receipt is in this log (promise 9)

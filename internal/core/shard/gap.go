@@ -3,7 +3,9 @@ package shard
 import (
 	"slices"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -29,6 +31,35 @@ func (s *Shard) endGap() {
 	if n := len(s.gaps); n > 0 && s.gaps[n-1].open() {
 		s.gaps[n-1].To = s.moment()
 	}
+}
+
+// A Past has the times that the fleet has forgotten, oldest first, in cluster time.
+type Past []timeline.Range
+
+// takePast gives a new shard the gaps that an older one has. It may take the place of a shard that was made in one
+// of them, whose homes come back with their plans and reports (promises 3, 4 and 5).
+func (s *Shard) takePast(past Past) {
+	if s.forgottenSince().Time == past[0].From {
+		return
+	}
+	era, now := s.timeline.Era(), s.timeline.Now
+	gaps := make([]Gap, len(past))
+	for i, r := range past {
+		gaps[i] = Gap{From: checkin.Moment{Era: era, Time: r.From}, To: checkin.Moment{Era: era, Time: r.To}}
+	}
+	s.gaps = append(gaps, s.gaps...)
+	s.age = max(s.age, now.Sub(past[0].From))
+	s.raiseVersionFloor()
+	// A wrong wall clock can shorten this, but the older shards hold every share down by their own clocks.
+	if left := s.assignment.LongestLease - max(now.Sub(past[len(past)-1].To), 0); s.assignment.Hold && left > 0 {
+		s.forget(left)
+	}
+}
+
+func appendRange(b []byte, r timeline.Range) []byte { return wire.Uint(wire.Uint(b, r.From), r.To) }
+
+func readRange(r *wire.Reader) timeline.Range {
+	return timeline.Range{From: unit.UTC(r.UpTo(uint64(unit.LastUTC))), To: unit.UTC(r.UpTo(uint64(unit.LastUTC)))}
 }
 
 // forgottenSince returns when the first gap began, or zero. Homes that it forgot may be enrolled again at any later time.

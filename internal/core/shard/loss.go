@@ -68,6 +68,9 @@ func (s *Shard) raiseVersionFloor() {
 	if len(s.roster.members) > 0 {
 		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[0].Enrolled))
 	}
+	if since := s.forgottenSince().Time; since != 0 { // a forgotten shard with its number may have begun then
+		lifetime = max(lifetime, s.timeline.Now.Sub(since))
+	}
 	for _, stay := range s.roster.stays { // a device that has come from an older shard has been granted plans for longer
 		i, _ := s.roster.positions.Find(stay.Device)
 		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[i].Enrolled))

@@ -34,6 +34,8 @@ type Order struct {
 	Suspension Suspension `json:",omitzero"`
 	Transfer   *Transfer  `json:",omitempty"`
 	Edit       *Edit      `json:",omitempty"`
+	// Past is the first order of a shard that joins its region after a restore or an accepted loss.
+	Past Past `json:",omitempty"`
 }
 
 // Devices returns those that the order must find in its shard. A name is forgotten in every shard that has had it.
@@ -80,6 +82,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		s.edit(o.Edit)
 	case o.Transfer != nil:
 		s.transfer(o.Transfer)
+	case len(o.Past) > 0:
+		s.takePast(o.Past)
 	}
 	return nil, nil
 }
@@ -99,7 +103,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	}
 	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
-	b = appendTransfer(b, o.Transfer)
+	b = wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange)
 
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
@@ -112,7 +116,7 @@ func readOrder(r *wire.Reader) *Order {
 	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
-	o.Transfer = readTransfer(r)
+	o.Transfer, o.Past = readTransfer(r), wire.ReadList(r, readRange)
 
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)

@@ -70,6 +70,14 @@ func (s *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
 	return b.Summary, ok
 }
 
+// DropNews forgets what has been heard of a shard, whose number has gone to a new one.
+func (s *Server) DropNews(id shard.ID) {
+	s.news.mu.Lock()
+	defer s.news.mu.Unlock()
+	delete(s.news.heard, id)
+	s.news.latest.Store(nil)
+}
+
 func (n *news) of(id shard.ID) (bulletin, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -1,0 +1,188 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+)
+
+func dataOf(id topology.NodeID) string { return nodedir.DataPath(folder, fmt.Sprint("n", id)) }
+
+// copyDisks stops some nodes, and copies their data folders under a label.
+func (w *world) copyDisks(label string, ids ...topology.NodeID) {
+	w.stop(ids...)
+	for _, id := range ids {
+		must(vfs.Clone(w.bench.Disk, w.bench.Disk, dataOf(id), fmt.Sprint("/", label, id)))
+	}
+}
+
+// startFrom starts nodes on the copies with a label, or on empty folders if there are none.
+func (w *world) startFrom(label string, ids ...topology.NodeID) {
+	for _, id := range ids {
+		w.ok(w.bench.Disk.RemoveAll(dataOf(id)))
+		must(vfs.Clone(w.bench.Disk, w.bench.Disk, fmt.Sprint("/", label, id), dataOf(id)))
+		w.start(id)
+	}
+}
+
+// goOnFromEarly loses the disks of nodes 1 to 3, which are kept as "lost". The other two go back to their "early" copies.
+func (w *world) goOnFromEarly() {
+	w.copyDisks("lost", 1, 2, 3, 4, 5)
+	w.startFrom("early", 1, 2, 3, 4, 5)
+	time.Sleep(5 * time.Second)
+	must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+	time.Sleep(10 * time.Second)
+	w.confirm()
+	w.awaitHealth()
+}
+
+func (w *world) copyEarly() {
+	w.copyDisks("early", 4, 5)
+	w.startFrom("early", 4, 5)
+	w.awaitHealth()
+}
+
+// salvaged returns the devices and reports that a node has set aside.
+func (w *world) salvaged(id topology.NodeID) (devices, reports string) {
+	var d, r strings.Builder
+	w.ok(bootstrap.EachSalvage(w.bench.Disk, dataOf(id), func(_ string, s bootstrap.Salvage) error {
+		return errors.Join(s.WriteDevices(&d), s.WriteReports(&r))
+	}))
+	return d.String(), r.String()
+}
+
+func (w *world) addRegion(name string, id checkin.ShardID) {
+	must(w.authority.AddRegions(w.ctx, api.NewRegions{Names: []string{name}, Shard: id}))
+}
+
+func (w *world) enrolHeld(homes ...*home) {
+	again := api.Applications{Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
+	for _, h := range homes {
+		again.Devices = append(again.Devices, h.Applicant)
+		again.Held[h.Name], again.HeldIDs[h.Name] = h.Fallback, h.ID
+	}
+	_, err := w.authority.EnrollAgain(w.ctx, again, nil)
+	w.ok(err)
+}
+
+// The forgotten shard has had more leaders than the new one, so its log would win an election (promise 6).
+func TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	for name, back := range map[string][]topology.NodeID{"one": {1}, "a majority": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.copyEarly()
+				w.addRegion("hill", 0)
+				old := w.homes("hill", 2)
+				for range 3 {
+					w.restartAfter(time.Second, 0)
+				}
+				w.live(old, 20*time.Second)
+				w.goOnFromEarly()
+				w.addRegion("hill", old[0].ID.Shard())
+				w.enrolHeld(old[0])
+				w.ok(w.authority.Revoke(w.ctx, old[0].ID))
+
+				w.copyDisks("new", 1, 2, 3, 4, 5)
+				w.startFrom("lost", back...)
+				w.startFrom("new", []topology.NodeID{1, 2, 3, 4, 5}[len(back):]...)
+				w.await("nothing waits", func() bool {
+					time.Sleep(10 * time.Second)
+					cluster, err := w.authority.Cluster(w.ctx)
+					if cluster.CanLose != 2 && len(back) > 2 {
+						_, _ = w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true})
+					}
+					return err == nil && cluster.CanLose == 2
+				})
+				page := must(w.authority.Devices(w.ctx, client.DeviceFilter{Region: "hill"}))
+				if len(page.Devices) != 1 || page.Devices[0].State != "revoked" {
+					w.Errorf("one device was enrolled and revoked, and the shard has %+v", page.Devices)
+				}
+				if devices, _ := w.salvaged(1); !strings.Contains(devices, old[1].Name) {
+					w.Errorf("of the forgotten shard, the disk has kept only:\n%s", devices)
+				}
+			})
+		})
+	}
+}
+
+func TestADiskThatWasGivenUpKeepsTheReportsThatOnlyItHolds(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("coast", 1)[0]
+		w.copyEarly()
+		w.checkIn(h, checkin.Report{Number: 1, Duration: time.Second})
+		w.goOnFromEarly()
+		w.stop(1)
+		w.startFrom("lost", 1)
+		w.awaitHealth()
+		if _, reports := w.salvaged(1); !strings.Contains(reports, h.ID.String()) {
+			w.Errorf("the disk has kept only:\n%s", reports)
+		}
+	})
+}
+
+func TestANewShardNeverTakesTheNumberOfAForgottenOne(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.addRegion("hill", 0)
+		h := w.homes("hill", 1)[0]
+		w.restore(backup.Bytes())
+		w.addRegion("dale", 0)
+		w.addRegion("hill", 0)
+		w.enrolHeld(h)
+		w.checkIn(w.homes("dale", 1)[0])
+	})
+}
+
+// One home brings back the report of a long dip, and the other stays silent (promises 3, 4 and 10).
+func TestAShardThatIsMadeAgainHasTheForgottenTimeInItsPast(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		const length = 100
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.addRegion("hill", 0)
+		homes := w.homes("hill", 2)
+		h, silent := homes[0], homes[1]
+		trace := recording(time.Now().Add(time.Second), append(append(steady(50, 4), steady(49.6, length)...), steady(50, 15)...)...)
+		w.live(homes[:1], 125*time.Second)
+		forgotten := h.plan.Version
+
+		w.restore(backup.Bytes())
+		w.addRegion("hill", h.ID.Shard())
+		w.enrolHeld(homes...)
+		*h = home{Credential: h.Credential, client: handshake.NewClient(h.Handshake(handshaketest.DeviceKey(h.Name)), handshake.Kept{}), number: h.number}
+		w.checkIn(h, h.wholeReport(1, trace[4].Time, length*time.Second))
+		if d := must(w.Device(w.ctx, h.ID)); d.Saved != 1 || len(must(w.Suspects(w.ctx))) > 0 {
+			w.Errorf("the home that sent its report again is %+v", d)
+		}
+		if h.plan.Version <= forgotten {
+			w.Errorf("it was granted version %d, and now %d", forgotten, h.plan.Version)
+		}
+		w.ok(w.ImportMeter(w.ctx, trace))
+		event := must(w.Events(w.ctx))[0].ID
+		must(w.Settle(w.ctx, event))
+		if records := must(w.file(event, client.RecordsCSV)); !strings.Contains(records, h.Name) || !strings.Contains(records, silent.Name) || !strings.Contains(records, "membership_unknown") {
+			w.Errorf("the records are\n%s", records)
+		}
+	})
+}
