@@ -51,6 +51,10 @@ func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 	g.must(Command{Change: &Loss{Group: 1, Number: 1}})
 	g.must(Command{Change: &Receipt{1, unsure.Place}}) // the shard may have lost it since
 	order(1, 7)
+	g.must(Command{Change: &Receipt{1, first.Place}})
+	if again := g.deliver(1); again.Repeats != first.Place || again.Suspension != first.Suspension {
+		t.Errorf("after its loss, the shard is first given %+v", again)
+	}
 	for i, got := range []shard.Order{first, g.deliver(1), g.deliver(1)} {
 		if got.Suspension.Device != []checkin.DeviceID{7, 8, 0}[i] || got.Place.Number != uint64(i+1) {
 			t.Errorf("order %d is %+v", i+1, got)
@@ -81,7 +85,7 @@ func TestOnlyEnrolmentsShareAReceipt(t *testing.T) {
 	}
 }
 
-func TestApplicantsAreKeptOnlyWhileTheyWaitAndWithinABound(t *testing.T) {
+func TestApplicantsAreKeptWithinBounds(t *testing.T) {
 	g := founded(t)
 	for first := 0; first < maxQueuedApplicants; first += maxClaim {
 		g.must(enrol(first, maxClaim))
@@ -97,8 +101,8 @@ func TestApplicantsAreKeptOnlyWhileTheyWaitAndWithinABound(t *testing.T) {
 			t.Errorf("an order has %d applicants", got)
 		}
 	}
-	if bytes.Contains(g.JSON(), []byte(`"Enroll"`)) {
-		t.Error("the state keeps applicants that have been delivered")
+	if kept := bytes.Count(g.JSON(), []byte(`"Enroll"`)); kept != 2 {
+		t.Errorf("the state keeps %d enrolments that have been delivered", kept)
 	}
 	g.must(late)
 	for range maxQueued - 1 {
