@@ -75,6 +75,7 @@ func (s *State) answerLoss(l *Loss) string {
 	next.Epoch++
 	next.ForgottenLease = 0
 	next.doubtRoutes()
+	s.doubtOrders()
 	next.Rollout = next.Rollout.relearn(s.Time)
 	next.Losses = map[topology.GroupID]uint64{}
 	maps.Copy(next.Losses, s.Config.Losses)

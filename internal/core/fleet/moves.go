@@ -111,7 +111,7 @@ func (o *Order) misses(routes topology.Routes) bool {
 func (s *State) OpenMoves(turn int) []topology.Route {
 	busy := make(map[shard.ID]bool)
 	for id, q := range s.Queues {
-		busy[id] = slices.ContainsFunc(q.Waiting, func(o Order) bool { return o.Transfer != nil })
+		busy[id] = q.Doubted > 0 || slices.ContainsFunc(q.Waiting, func(o Order) bool { return o.Transfer != nil })
 	}
 	var packed, others []topology.Route
 	for _, r := range cmp.Or(s.Config, new(Config)).Topology.Routes {
@@ -242,7 +242,7 @@ func (s *State) retire(x *Retirement) (string, *Refusal) {
 		return "", refuse(Conflict, "the contract is still changing: try again when prearm status no longer says so")
 	case slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool { return slices.Contains(region.Shards, r.To) }):
 		return "", refuse(Conflict, "devices are moving to region %q: move them elsewhere", x.Region)
-	case slices.ContainsFunc(region.Shards, func(id shard.ID) bool { return x.Seen[id] != s.Queues[id].last() }):
+	case slices.ContainsFunc(region.Shards, func(id shard.ID) bool { return x.Seen[id] != s.Queues[id].last() || s.Queues[id].Doubted > 0 }):
 		return "", refuse(Stale, "devices may have come to region %q meanwhile: try again", x.Region)
 	}
 	c.Topology = c.Topology.Retire(x.Region)

@@ -70,6 +70,13 @@ func (s *Shard) forgottenSince() checkin.Moment {
 	return s.gaps[0].From
 }
 
+// backdate says that the members from a position on were first enrolled in a gap.
+func (s *Shard) backdate(position int) {
+	for i := position; i < len(s.roster.members); i++ {
+		s.roster.members[i].Earliest = s.forgottenSince()
+	}
+}
+
 // A comeback is the entry which showed that a member's enrolment repeats a forgotten one.
 type comeback struct {
 	position int

@@ -12,7 +12,7 @@ import (
 	"prearm/protocol/wire"
 )
 
-// ErrOutOfTurn is the outcome of an order that is older than the shard's last, or is ahead of its assignment. It changes nothing.
+// ErrOutOfTurn is the outcome of an order that is older than the shard's last, or is not of its epoch. It changes nothing.
 var ErrOutOfTurn = errors.New("the order is out of turn")
 
 // ErrSuperseded is the first of those cases.
@@ -22,6 +22,8 @@ var ErrSuperseded = fmt.Errorf("%w: the shard has obeyed a later one", ErrOutOfT
 // and its leader delivers each shard's orders in sequence. The last may arrive twice, so repeating it must change nothing.
 type Order struct {
 	Place Place `json:",omitzero"`
+	// Repeats, unless zero, is the place at which the shard once obeyed it. The shard may have lost that entry.
+	Repeats Place `json:",omitzero"`
 
 	Enroll Applicants `json:",omitempty"`
 	// LeastShare, with Enroll, is the shard's part of the least share that is sold for any time. Zero sets no bound on fallbacks.
@@ -50,29 +52,60 @@ func (o *Order) Devices() []checkin.DeviceID {
 	return slices.DeleteFunc(named, func(id checkin.DeviceID) bool { return id == 0 })
 }
 
+// Without returns the order with no name or tag of some devices.
+func (o Order) Without(devices []checkin.DeviceID) Order {
+	named := func(id checkin.DeviceID) bool { return slices.Contains(devices, id) }
+	o.Enroll = slices.DeleteFunc(slices.Clone(o.Enroll), func(a Applicant) bool { return named(a.ID) })
+	if o.Edit != nil && o.Edit.Retag {
+		o.Edit = new(*o.Edit)
+		if o.Edit.Devices = slices.DeleteFunc(slices.Clone(o.Edit.Devices), named); len(o.Edit.Devices) == 0 {
+			o.Edit = nil
+		}
+	}
+	if o.Transfer != nil {
+		o.Transfer = new(*o.Transfer)
+		o.Transfer.Adopt = slices.DeleteFunc(slices.Clone(o.Transfer.Adopt), func(packed []byte) bool {
+			p, _ := unpack(packed) // the shard passes over one that cannot be read
+			return named(p.member.ID)
+		})
+	}
+	return o
+}
+
 // A Place puts a shard's orders in sequence. The Number alone would not do: it can go back when an epoch
 // begins, and a thief may have forged a high one.
 type Place struct {
+	_ struct{} `cbor:",toarray"`
+
 	// Epoch and LastTheft are those of the fleet config under which the order is delivered.
 	Epoch, LastTheft uint64 `json:",omitempty"`
 	Number           uint64
 }
 
-func (p Place) before(o Place) bool {
+// Before reports whether p comes earlier in the sequence.
+func (p Place) Before(o Place) bool {
 	return cmp.Or(cmp.Compare(p.Epoch, o.Epoch), cmp.Compare(p.LastTheft, o.LastTheft), cmp.Compare(p.Number, o.Number)) < 0
 }
 
 // obey carries out an order, unless it could undo a later one (promise 6). It returns the applicants as members.
 func (s *Shard) obey(o *Order) ([]Member, error) {
-	if o.Place.before(s.lastOrder) {
+	place := cmp.Or(o.Repeats, o.Place)
+	if place.Before(s.lastOrder) {
 		return nil, ErrSuperseded
 	}
 	if o.Place.Epoch > s.assignment.Epoch || o.Place.LastTheft > s.assignment.LastTheft {
 		return nil, ErrOutOfTurn
 	}
-	s.lastOrder = o.Place
+	// The orders that the shard has lost come first, and the fleet group sends those once it has begun a new epoch.
+	if o.Place.Epoch != 0 && (s.awaitsEpoch() || o.Place.Epoch < s.assignment.Epoch) {
+		return nil, ErrOutOfTurn
+	}
+	s.lastOrder = place
 	switch {
 	case len(o.Enroll) > 0:
+		if o.Repeats != (Place{}) {
+			defer s.backdate(len(s.roster.members))
+		}
 		return s.enroll(o.Enroll, o.LeastShare)
 	case len(o.Revoke) > 0:
 		return nil, s.revokeAll(o.Revoke, o.Disown)
@@ -101,7 +134,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	if b = wire.Flags(b, o != nil); o == nil {
 		return b
 	}
-	b = wire.Uint(wire.List(o.Place.append(b), o.Enroll, appendApplication), o.LeastShare)
+	b = wire.Uint(wire.List(o.Repeats.append(o.Place.append(b)), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
 	b = wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange)
 
@@ -113,7 +146,7 @@ func readOrder(r *wire.Reader) *Order {
 	if r.Flags(&present); !present {
 		return nil
 	}
-	o := &Order{Place: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
+	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
 	o.Transfer, o.Past = readTransfer(r), wire.ReadList(r, readRange)

@@ -41,6 +41,27 @@ func TestALateOrderDoesNotLiftASuspension(t *testing.T) {
 	}
 }
 
+// A later order that got in first would have the shard pass over those that it has lost.
+func TestAShardThatHasLostEntriesTakesNoOrderOfTheOldEpoch(t *testing.T) {
+	w := armed(t, 1, static, 10)
+	r := w.regions[0]
+	w.restore(r, r.Snapshot())
+	w.run(time.Second)
+	lost, next := ordered(r, 1, shard.Suspend), ordered(r, 2, shard.ResumeAll)
+	r.NoteLoss(1)
+	for _, when := range []string{"before", "in"} {
+		if err := w.commit(r, next).Err; !errors.Is(err, shard.ErrOutOfTurn) {
+			t.Errorf("%s the new epoch, the next order gets %v", when, err)
+		}
+		r.assignment.Epoch, r.assignment.Loss = lost.Order.Place.Epoch+1, 1
+	}
+	again := ordered(r, 1, shard.Suspend)
+	again.Order.Repeats = lost.Order.Place
+	if err := w.commit(r, again).Err; err != nil || r.Summary().Suspended != 1 {
+		t.Errorf("the lost order gets %v", err)
+	}
+}
+
 func TestAForgedPlaceKeepsNoOrderOutOnceTheTheftIsKnown(t *testing.T) {
 	w := armed(t, 1, static, 10)
 	r := w.regions[0]

@@ -82,7 +82,7 @@ func (s *Server) deliverOrders(ctx context.Context) {
 		}
 		_ = s.read(ctx, func(state *fleet.State) { // if it fails, so would a receipt
 			for id, q := range state.Queues {
-				if _, running := couriers.Load(id); running || len(q.Waiting) == 0 {
+				if _, running := couriers.Load(id); running || len(q.Waiting)+q.Doubted == 0 {
 					continue
 				}
 				couriers.Store(id, true)
@@ -102,13 +102,25 @@ func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
 	err := s.read(ctx, func(state *fleet.State) { orders = state.NextOrders(id) })
 	if len(orders) > 0 {
 		var last shard.Place
-		if last, err = s.deliver(ctx, id, orders); err == nil {
+		if last, err = s.deliver(ctx, id, orders); errors.Is(err, shard.ErrSuperseded) && orders[0].Repeats != (shard.Place{}) {
+			last.Number, err = s.notLost(ctx, id)
+		}
+		if err == nil {
 			_, err = s.commit(fleet.Command{Change: &fleet.Receipt{Shard: id, Place: last}})
 		}
 	}
 	if err != nil && clock.Sleep(ctx, leaderInterval) && !errors.Is(err, multiraft.ErrNotLeader) {
 		s.undelivered.Do(func() { s.cfg.Log.Warn("an order waits for its shard", "shard", id, "error", err) })
 	}
+}
+
+// notLost asks a shard how far it has got, so that it need not be offered each order that it still has.
+func (s *Server) notLost(ctx context.Context, id shard.ID) (number uint64, _ error) {
+	summary, err := s.cfg.Shards.Summary(ctx, id, shardTimeout)
+	if err == nil {
+		err = s.read(ctx, func(state *fleet.State) { number = state.NotLost(id, summary.LastOrder) })
+	}
+	return number, err
 }
 
 // deliver gives a shard orders in turn, for as long as a receipt may wait, and returns the place of the last.
