@@ -87,6 +87,7 @@ func TestACommandThatIsRefusedAfterALossHidesNoForgottenTime(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.doAt(40*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
+	g.doAt(41*time.Minute, Command{Change: &Amend{Schedule: g.Config.Schedule}})
 	g.doAt(70*time.Minute, Command{Change: &TrustWall{Trust: false}})
 	g.doAt(70*time.Minute, Command{Change: &TrustWall{Trust: true}})
 	g.doAt(80*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
