@@ -43,6 +43,8 @@ type Amend struct {
 	Schedule contract.Schedule `json:"Amend"`
 	// IfVersion, unless zero, is the version of the fleet config that the schedule was worked out from.
 	IfVersion uint64 `json:",omitempty"`
+	// Booking says that the request named only blocks, and so says nothing of the standing contract.
+	Booking bool `json:",omitempty"`
 }
 
 // Propose has the shards hold a schedule that an [Amend] is to record.

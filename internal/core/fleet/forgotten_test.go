@@ -8,6 +8,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/settlement"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
@@ -108,6 +109,23 @@ func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testin
 		got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
 		if got[0].Source != want || got[1].Source != "" {
 			t.Errorf("with %d W set after the loss, the half hours are %+v", first, got)
+		}
+	}
+}
+
+func TestOnlySettingTheStandingContractEndsTheDoubtAboutIt(t *testing.T) {
+	g := founded(t)
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+	g.doAt(2*time.Minute, selling(1000))
+	g.doAt(20*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+	booked := g.Config.Schedule
+	booked.Blocks = []contract.Block{{From: zero.Add(24 * time.Hour), To: zero.Add(25 * time.Hour), Shares: map[string]unit.Watts{"north": 2000}}}
+	for step, c := range []Command{
+		{Change: &Ordering{Note: "the log goes on"}}, {Change: &Amend{Schedule: booked}}, {Change: &Amend{Schedule: booked, Booking: true}}, selling(700),
+	} {
+		g.doAt([]time.Duration{21, 22, 23, 70}[step]*time.Minute, c)
+		if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != settlement.Assumed {
+			t.Errorf("after step %d, a half hour since the restore is %+v", step, got)
 		}
 	}
 }

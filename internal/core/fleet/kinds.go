@@ -31,7 +31,7 @@ var kinds = []anyKind{
 	kind[Amend]{
 		begins: "Amend", role: Operate, config: true, about: "contract/",
 		do: func(s *State, x *Amend, c *Command) (string, *Refusal) {
-			return s.amend(x.Schedule, x.IfVersion, s.now(c))
+			return s.amend(x, s.now(c))
 		},
 	},
 	kind[Arming]{

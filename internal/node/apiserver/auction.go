@@ -26,7 +26,7 @@ func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[
 			return nil, invalid("result %d is for %q from %v to %v: give one of the regions %q, and an end after the start", i+1, r.Region, r.From, r.To, regions)
 		}
 	}
-	return s.amend(ctx, changeID(ctx, "book", in.Body), "", len(results), func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), func(old contract.Schedule) (contract.Schedule, error) {
 		schedule, err := old.WithResults(results)
 		if err != nil {
 			return schedule, invalid("%v", err)
