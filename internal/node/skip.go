@@ -27,8 +27,7 @@ func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, n
 			return fmt.Errorf("a skip takes three of the five seats of %v: %w", group, ctx.Err())
 		}
 	}
-	n.fleetServer.NoteOnceQuorate(note)
-	return nil
+	return n.fleetServer.NoteOnceQuorate(note)
 }
 
 func (n *Node) hasSkipped(ctx context.Context, group topology.GroupID, index uint64) bool {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/version"
 )
 
@@ -95,8 +98,24 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 //
 // Writing the note to the audit log needs the quorum that the decision is meant to bring back, so the
 // note waits until then.
-func (n *Node) Decide(d multiraft.Decision, note fleetserver.Note) {
+func (n *Node) Decide(d multiraft.Decision, note fleetserver.Note) error {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
-	n.fleetServer.NoteOnceQuorate(note)
+	if err := n.fleetServer.NoteOnceQuorate(note); err != nil {
+		return err
+	}
 	n.host.Decide(d)
+	return nil
+}
+
+// loadNotes does not keep a node from starting for the sake of a line that others hold too.
+func (n *Node) loadNotes() (notes []fleetserver.Note) {
+	if err := nodedir.ReadJSON(n.folder.Disk, n.folder.Path(nodedir.NotesFile), &notes); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.log.Warn("could not read the decisions that wait for the audit log", "why", err)
+		return nil
+	}
+	return notes
+}
+
+func (n *Node) saveNotes(notes []fleetserver.Note) error {
+	return nodedir.Explain(nodedir.WriteSecret(n.folder.Disk, n.folder.Path(nodedir.NotesFile), notes))
 }

@@ -27,7 +27,7 @@ type NodeAdmin interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
 	// Decide passes a decision to this node's seats. The note enters the audit log once there is a quorum.
-	Decide(d multiraft.Decision, note fleetserver.Note)
+	Decide(d multiraft.Decision, note fleetserver.Note) error
 	// TakeSurvivorsConfig returns once a node with an empty disk has a fleet config from two of the members.
 	TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error
 	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
@@ -191,12 +191,12 @@ func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	s.cfg.Admin.Decide(d, fleetserver.Note{
+	err := s.cfg.Admin.Decide(d, fleetserver.Note{
 		ID: uint64(d.Time), Actor: caller(ctx).Name,
 		Text: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
 	})
 	self, _ := t.Node(s.cfg.Self)
-	return reply(api.DecisionResult{Nodes: []string{self.Name}}, nil)
+	return reply(api.DecisionResult{Nodes: []string{self.Name}}, err)
 }
 
 // fillEmptyDisk gets this node a fleet config though fewer than three offer one. Its groups then need the loss accepted too.

@@ -126,7 +126,7 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	var released []checkin.DeviceID
 	for i := range found {
 		for j := range found[i].Devices {
-			if d := &found[i].Devices[j]; d.Released() {
+			if d := &found[i].Devices[j]; d.Released() || search.Enrolled && s.shardOf(d.ID) != ids[i] { // a restore revokes it wherever it has been
 				released = append(released, d.ID)
 			}
 		}

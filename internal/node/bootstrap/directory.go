@@ -55,6 +55,14 @@ func (h head) next(nodes []directory.Node) directory.Directory {
 	return next
 }
 
+// afterTheft returns the successor that tells homes of a theft.
+func (h head) afterTheft(nodes []directory.Node) directory.Directory {
+	next := h.next(nodes)
+	next.Serial = overriding(h.Directory)
+	next.LastTheft = next.Serial
+	return next
+}
+
 // overriding returns the serial of a directory that must displace all others: a new or restored cluster's, or
 // one that tells of a theft. It is above any successor of before, whatever that skips. It is also at least the time in
 // milliseconds, and so above any that was signed since an old backup.

@@ -31,11 +31,18 @@ const (
 // notesCall offers notes to the leader, which answers with those that it has committed.
 var notesCall = newCall[[]Note, []Note]("fleet.notes")
 
-// NoteOnceQuorate keeps a note for the audit log until some leader has committed a note with the same ID.
-func (s *Server) NoteOnceQuorate(n Note) {
+// NoteOnceQuorate keeps a note for the audit log, on disk, until some leader has committed a note with the same ID.
+func (s *Server) NoteOnceQuorate(n Note) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.notes = newest(append(s.notes, n))
+	s.mu.Unlock()
+	return s.saveNotes()
+}
+
+func (s *Server) saveNotes() error {
+	s.savingNotes <- struct{}{}
+	defer func() { <-s.savingNotes }()
+	return s.cfg.SaveNotes(s.waitingNotes())
 }
 
 func newest(notes []Note) []Note { return notes[max(len(notes)-maxWaitingNotes, 0):] }
@@ -50,7 +57,10 @@ func (s *Server) dropNotes(outcomes []fleet.Outcome) {
 func (s *Server) forget(committed func(Note) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notes = slices.DeleteFunc(s.notes, committed)
+	if slices.ContainsFunc(s.notes, committed) {
+		s.notes = slices.DeleteFunc(s.notes, committed)
+		s.notesUnsaved.Store(true)
+	}
 }
 
 func (s *Server) waitingNotes() []Note {
@@ -74,6 +84,9 @@ func (s *Server) commitNotes(notes []Note) error {
 // offerNotes offers the waiting notes to the leader, until ctx ends.
 func (s *Server) offerNotes(ctx context.Context) {
 	for range clock.Ticks(ctx, offerNotesInterval) {
+		if s.notesUnsaved.Swap(false) {
+			_ = s.saveNotes() // a note that stays on disk is only offered again
+		}
 		if notes := s.waitingNotes(); len(notes) > 0 {
 			committed, _ := notesCall.Ask(ctx, s.cfg.Host, topology.Fleet, notes) // after an error, they are offered again
 			s.forget(func(n Note) bool { return slices.Contains(committed, n) })

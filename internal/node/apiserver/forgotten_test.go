@@ -1,0 +1,113 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+)
+
+// Two of the shard's seats are down during the changes, and its other three disks are then lost. The fleet group loses nothing.
+func TestAShardsAcceptedLossUndoesNoChangeToItsDevices(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 9, func(w *world) {
+		homes, mover := w.homes("coast", 3), w.homes("north", 1)[0]
+		w.ok(w.Suspend(w.ctx, homes[2].ID))
+		lost, _ := w.coastsMajority()
+		seats := w.nodes[1].FleetConfig().Topology.Seats(3)
+		left := slices.DeleteFunc(seats[:], func(id topology.NodeID) bool { return slices.Contains(lost[:3], id) })
+		time.Sleep(2 * time.Second)
+		w.stop(left...)
+		time.Sleep(5 * time.Second)
+		added := w.homes("coast", 4)[3]
+		w.ok(w.authority.Revoke(w.ctx, homes[0].ID))
+		w.ok(w.Suspend(w.ctx, homes[1].ID))
+		w.ok(w.Resume(w.ctx, homes[2].ID))
+		w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{mover.ID}, "coast"))
+		time.Sleep(10 * time.Second)
+		w.ok(w.authority.Revoke(w.ctx, mover.ID))
+		w.stop(lost[:3]...)
+		w.startFrom("empty", lost[:3]...)
+		for _, id := range left {
+			w.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(15 * time.Second)
+
+		for h, want := range map[*home]string{homes[0]: "revoked", homes[1]: "suspended", homes[2]: "new", added: "new", mover: "revoked"} {
+			if d, err := w.Device(w.ctx, h.ID); d.State != want || d.Region != "coast" {
+				w.Errorf("%s was %s, and is %q in %q (%v)", h.Name, want, d.State, d.Region, err)
+			}
+		}
+	})
+}
+
+func TestADecisionReachesTheAuditLogThoughItsNodesRestartAtOnce(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.stop(1, 2, 3, 4, 5)
+		for id := range topology.NodeID(3) {
+			w.start(id + 1)
+		}
+		time.Sleep(5 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{Stopped: []string{"n4"}}))
+		w.stop(1, 2, 3)
+		for id := range topology.NodeID(5) {
+			w.start(id + 1)
+		}
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			if n := w.audited("stopped"); n != 1 {
+				w.Fatalf("the audit log has the decision %d times", n)
+			}
+			w.restartAfter(time.Second, 0)
+		}
+	})
+}
+
+func (w *world) loadAuthority() bootstrap.Authority {
+	return must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+}
+
+func TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.copyEarly()
+		replacement := api.JoinRequest{Site: topology.Site{Name: "n1"}, Replaces: "n1", Stolen: true}
+		must(w.loadAuthority().Admit(w.ctx, w.authority, replacement, vfs.NewMem(), folder))
+		thefts := bootstrap.TheftsIn(must(w.At(1).Audit(w.ctx, 0)))
+		w.goOnFromEarly()
+
+		for _, due := range []bool{true, false} {
+			change := must(w.loadAuthority().RepeatTheft(w.ctx, w.authority, thefts[0]))
+			config := w.nodes[2].FleetConfig()
+			if stolen, _ := config.Topology.Node(1); stolen.State != topology.Removed || config.Keys.LastTheft == 0 || (change.Serial != 0) != due {
+				w.Errorf("after the change %+v, the stolen node is %s, and the last theft is %d", change, stolen.State, config.Keys.LastTheft)
+			}
+		}
+	})
+}
+
+func TestAMovedHomeThatARestoreRevokesAgainIsListedInItsNewRegion(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("north", 1)[0]
+		w.move(h, "coast")
+		var file bytes.Buffer
+		w.ok(w.Backup(w.ctx, &file))
+		w.ok(w.authority.Revoke(w.ctx, h.ID))
+		w.restore(file.Bytes(), must(w.Audit(w.ctx, 0))...)
+		if listed := must(w.Devices(w.ctx, client.DeviceFilter{})).Devices; len(listed) != 1 || listed[0].Region != "coast" || listed[0].State != "revoked" {
+			w.Errorf("the list is %+v", listed)
+		}
+	})
+}
