@@ -59,3 +59,8 @@ func (c *Client) RevokeAll(ctx context.Context, devices []checkin.DeviceID, diso
 		return c.Call(ctx, http.MethodPost, "/v1/revocations", all, nil)
 	})
 }
+
+// Resave has reports from a disk that was given up saved again. It needs the authority.
+func (c *Client) Resave(ctx context.Context, reports api.Salvaged) (api.Resaved, error) {
+	return fetch[api.Resaved](ctx, c, request{method: http.MethodPost, path: "/v1/salvaged-reports", body: reports})
+}

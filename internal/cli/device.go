@@ -27,7 +27,7 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(),
+	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(), resaveCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
 		deviceMoveCommand(), deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())

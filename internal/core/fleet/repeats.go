@@ -17,11 +17,13 @@ const (
 	maxKeptChanges  = maxClaim
 	// parcelWeight is how many applicants take the room of one parcel.
 	parcelWeight = 10
+	// applicantBytes is about the room of one.
+	applicantBytes = 64
 )
 
 // weights returns what an order counts towards each bound.
 func weights(o *shard.Order) (arrivals, changes int) {
-	arrivals, changes = len(o.Enroll), len(o.Revoke)
+	arrivals, changes = len(o.Enroll)+len(o.Resave)/applicantBytes, len(o.Revoke)
 	if o.Edit != nil {
 		changes += len(o.Edit.Devices)
 	}

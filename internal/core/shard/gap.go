@@ -39,7 +39,7 @@ type Past []timeline.Range
 // takePast gives a new shard the gaps that an older one has. It may take the place of a shard that was made in one
 // of them, whose homes come back with their plans and reports (promises 3, 4 and 5).
 func (s *Shard) takePast(past Past) {
-	if s.forgottenSince().Time == past[0].From {
+	if len(s.roster.members) > 0 || s.forgottenSince().Time == past[0].From {
 		return
 	}
 	era, now := s.timeline.Era(), s.timeline.Now

@@ -37,7 +37,8 @@ type Order struct {
 	Transfer   *Transfer  `json:",omitempty"`
 	Edit       *Edit      `json:",omitempty"`
 	// Past is the first order of a shard that joins its region after a restore or an accepted loss.
-	Past Past `json:",omitempty"`
+	Past   Past     `json:",omitempty"`
+	Resave Resaving `json:",omitempty"`
 }
 
 // Devices returns those that the order must find in its shard. A name is forgotten in every shard that has had it.
@@ -117,6 +118,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		s.transfer(o.Transfer)
 	case len(o.Past) > 0:
 		s.takePast(o.Past)
+	case len(o.Resave) > 0:
+		s.resaving = o.Resave
 	}
 	return nil, nil
 }
@@ -136,7 +139,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	}
 	b = wire.Uint(wire.List(o.Repeats.append(o.Place.append(b)), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
-	b = wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange)
+	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
 
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
@@ -149,7 +152,7 @@ func readOrder(r *wire.Reader) *Order {
 	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
-	o.Transfer, o.Past = readTransfer(r), wire.ReadList(r, readRange)
+	o.Transfer, o.Past, o.Resave = readTransfer(r), wire.ReadList(r, readRange), append(Resaving(nil), r.Bytes()...)
 
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)

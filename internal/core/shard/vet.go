@@ -20,11 +20,13 @@ type Vetting struct {
 	Fallbacks []plan.Curve
 	// Members is the size of the roster, counting those revoked.
 	Members int
+	// Saved are the places of the reports that it has, of those to be saved again.
+	Saved []int `json:",omitempty"`
 }
 
 // Vet returns the [ErrRefused] that an order to enrol would meet, if any. It changes nothing.
 func (s *Shard) Vet(o Order) (Vetting, error) {
-	v := Vetting{Members: len(s.roster.members)}
+	v := Vetting{Members: len(s.roster.members), Saved: s.savedOf(o.Resave)}
 	for i, a := range o.Enroll {
 		if position, known := s.roster.positions.Find(a.ID); known {
 			v.Fallbacks = append(v.Fallbacks, s.roster.members[position].Fallback)

@@ -147,6 +147,9 @@ func (t *VoucherTally) Add(v Voucher) bool {
 // Prove takes an entry's directory if the authority signed it, and sets its Proved. Every replica calls it
 // before [Shard.Apply], with its own copy of the authority's key: the leader's word counts for nothing here.
 func (s *Shard) Prove(e *Entry, authority checkin.PublicKey, verify Verifier) {
+	if e.Order != nil && !e.Order.Resave.SignedBy(authority) {
+		e.Order.Resave = nil
+	}
 	if d, err := directory.Open(authority, e.Directory); err == nil && d.Serial > s.signers.Serial {
 		s.signers = SignersOf(d)
 	}

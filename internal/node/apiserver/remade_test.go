@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +123,30 @@ func TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain(t *testing.T
 	}
 }
 
+func TestARecoveryTakesNoForgottenShardForTheOneThatWasMadeAgain(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		const hill = 4
+		w.copyEarly()
+		w.addRegion("hill", hill)
+		for range 3 {
+			w.restartAfter(time.Second, 0)
+		}
+		w.goOnFromEarly()
+		w.addRegion("hill", hill)
+		w.copyDisks("new", 1, 2, 3, 4, 5)
+		var disaster bootstrap.Disaster
+		for _, dir := range []string{"/lost1", "/new3", "/lost2"} {
+			disaster.Survivors = append(disaster.Survivors, bootstrap.Survivor{Disk: w.bench.Disk, Dir: dir})
+		}
+		for id, g := range must(bootstrap.Recover(disaster, w.bench.Disk, w.loadAuthority(), "/recovered")).Groups {
+			if g.Node != "n3" || g.Complete() {
+				w.Errorf("group %d is from %s, the best of %d copies", id, g.Node, g.Copies)
+			}
+		}
+	})
+}
+
 func TestADiskThatWasGivenUpKeepsTheReportsThatOnlyItHolds(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	inWorld(t, 5, func(w *world) {
@@ -133,6 +159,52 @@ func TestADiskThatWasGivenUpKeepsTheReportsThatOnlyItHolds(t *testing.T) {
 		w.awaitHealth()
 		if _, reports := w.salvaged(1); !strings.Contains(reports, h.ID.String()) {
 			w.Errorf("the disk has kept only:\n%s", reports)
+		}
+	})
+}
+
+// Neither home is ever heard again. The loss forgets one's shard, and only the entries of the other's.
+func TestReportsThatWereSetAsideReachTheirStatement(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		homes := w.homes("coast", 1)
+		w.copyEarly()
+		w.addRegion("hill", 0)
+		homes = append(homes, w.homes("hill", 1)...)
+		trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), []float64{49.8}, steady(49.6, 4), steady(50, 15))...)
+		w.live(homes, 25*time.Second)
+		var delivered float64
+		for _, h := range homes {
+			report := h.wholeReport(1, trace[4].Time, 5*time.Second)
+			delivered += report.Energy.Joules()
+			w.checkIn(h, report)
+		}
+		w.goOnFromEarly()
+		w.stop(1)
+		w.startFrom("lost", 1)
+		w.awaitHealth()
+
+		resave := func(by bootstrap.Authority) (saved, unsaved int, _ error) {
+			err := bootstrap.EachSalvage(w.bench.Disk, dataOf(1), func(_ string, s bootstrap.Salvage) error {
+				result, err := s.Resave(w.ctx, w.authority, by, 0)
+				saved, unsaved = saved+result.Saved, unsaved+len(result.Unsaved)
+				return err
+			})
+			return saved, unsaved, err
+		}
+		_, _, err := resave(bootstrap.Authority{})
+		w.refused(err, http.StatusUnprocessableEntity, "has not signed")
+		for _, want := range []int{1, 2, 2} {
+			if saved, unsaved, err := resave(w.loadAuthority()); saved != want || unsaved != 2-want {
+				w.Errorf("%d reports are saved, and %d are not (%v); want %d saved", saved, unsaved, err, want)
+			}
+			w.addRegion("hill", homes[1].ID.Shard())
+			w.enrolHeld(homes[1])
+		}
+		w.ok(w.ImportMeter(w.ctx, trace))
+		if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != delivered {
+			w.Errorf("%v J were delivered, and the statement has %+v", delivered, s.Totals)
 		}
 	})
 }
@@ -163,7 +235,7 @@ func TestAShardThatIsMadeAgainHasTheForgottenTimeInItsPast(t *testing.T) {
 		w.addRegion("hill", 0)
 		homes := w.homes("hill", 2)
 		h, silent := homes[0], homes[1]
-		trace := recording(time.Now().Add(time.Second), append(append(steady(50, 4), steady(49.6, length)...), steady(50, 15)...)...)
+		trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), steady(49.6, length), steady(50, 15))...)
 		w.live(homes[:1], 125*time.Second)
 		forgotten := h.plan.Version
 

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
+)
+
+// A Resaving has reports that were saved on a disk which a loss gave up, after the authority's signature.
+// That takes the place of their vouchers, so a stolen node still cannot file a report (promise 9).
+type Resaving []byte
+
+// Bounds on one Resaving. A shard remembers more of a device's reports than that, and so can say which it has saved.
+const (
+	resavingBytes     = 256 << 10
+	resavingPerDevice = maxFingerprints / 2
+)
+
+// A salvaged report comes with its parts.
+type salvaged struct {
+	device checkin.DeviceID
+	report checkin.Report
+	parts  []checkin.Report
+}
+
+func resavingText(reports []byte) []byte { return append([]byte("prearm resaving"), reports...) }
+
+// Resavings signs those of an extract's reports that have not been withdrawn.
+func (x *Extract) Resavings(authority ed25519.PrivateKey) (all []Resaving) {
+	x.DropWithdrawn()
+	parts := make(map[checkin.DeviceID][]*checkin.Report)
+	for i := range x.Parts {
+		parts[x.Parts[i].Device] = append(parts[x.Parts[i].Device], &x.Parts[i].Report)
+	}
+	var b []byte
+	counts := make(map[checkin.DeviceID]int)
+	for i := range x.Reports {
+		f := &x.Reports[i]
+		own := slices.DeleteFunc(slices.Clone(parts[f.Device]), func(p *checkin.Report) bool { return p.ID() != f.Report.ID() })
+		b = wire.List(f.Report.Append(wire.Fixed(b, f.Device)), own, func(b []byte, p *checkin.Report) []byte { return p.Append(b) })
+		if counts[f.Device]++; len(b) >= resavingBytes || counts[f.Device] == resavingPerDevice || i == len(x.Reports)-1 {
+			all, b = append(all, append(ed25519.Sign(authority, resavingText(b)), b...)), b[:0]
+			clear(counts)
+		}
+	}
+	return all
+}
+
+// SignedBy reports whether the signature is good.
+func (v Resaving) SignedBy(authority checkin.PublicKey) bool {
+	return len(v) > ed25519.SignatureSize && ed25519.Verify(authority[:], resavingText(v[ed25519.SignatureSize:]), v[:ed25519.SignatureSize])
+}
+
+// read returns nothing if any of it is malformed.
+func (v Resaving) read() (all []salvaged) {
+	readReport := func(r *wire.Reader) (report checkin.Report) {
+		report.Read(r)
+		return report
+	}
+	r := wire.NewReader(v[min(len(v), ed25519.SignatureSize):])
+	for r.More() {
+		all = append(all, salvaged{checkin.DeviceID(r.Fixed()), readReport(&r), wire.ReadList(&r, readReport)})
+	}
+	if r.End() != nil {
+		return nil
+	}
+	return all
+}
+
+// Devices returns the device of each report.
+func (v Resaving) Devices() (devices []checkin.DeviceID) {
+	for _, one := range v.read() {
+		devices = append(devices, one.device)
+	}
+	return devices
+}
+
+// resave files the reports of the shard's own devices, within the bounds that their homes have (promise 8).
+func (s *Shard) resave(into *Deposit) {
+	if s.resaving == nil {
+		return
+	}
+	for _, one := range s.resaving.read() {
+		position, presence := s.presence(one.device)
+		if presence == Absent || presence == Gone || s.hasSaved(position, &one.report) {
+			continue
+		}
+		from := &arrival{id: one.device, position: position}
+		for i := range one.parts {
+			if clampReport(&one.parts[i], s.roster.members[position].Rating); !isWithdrawal(&one.parts[i]) {
+				s.store(from, &one.parts[i], into)
+			}
+		}
+		s.fileReport(from, &one.report, into)
+	}
+	s.resaving = nil
+}
+
+// hasSaved first clamps the report. It heeds no date, since a home that has sent the report again may have put that right.
+func (s *Shard) hasSaved(position int, r *checkin.Report) bool {
+	c := &s.contacts[position]
+	clampReport(r, s.roster.members[position].Rating)
+	return c.filing.holds(&s.stubs, r, c.nonce) ||
+		slices.ContainsFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub == stubOf(r) })
+}
+
+// savedOf returns the places in a Resaving of the reports that the shard has.
+func (s *Shard) savedOf(v Resaving) (places []int) {
+	for i, one := range v.read() {
+		if position, known := s.roster.positions.Find(one.device); known && s.hasSaved(position, &one.report) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
