@@ -218,7 +218,7 @@ back soon, make sure that it is off, and not merely paused or cut off, and name 
 Nothing saved is lost while the stopped nodes and the old, empty or damaged disks
 number two at most. Beyond that the nodes still wait, unless you add --accept-loss.
 The fleet then begins a new epoch: for about a lease no share is raised and no loan
-is made. A stopped node that comes back later throws away whatever the others went on
+is made. A stopped node that comes back later sets aside whatever the others went on
 without. The nodes cannot see that a whole disk was put back from an older copy, so
 count such a disk yourself.
 

@@ -1,0 +1,13 @@
+# K1: a shard's loss undid revocations, suspensions and enrolments
+
+Fixed.
+
+- **Found by.** Known from reading, and then shown on real processes by a tester of suspected bugs.
+- **Symptom.** A loss was accepted in one shard. A revoked and a suspended device were armed again, and a new one was gone, though the fleet group had lost nothing.
+- **Cause.** The fleet group dropped each order at its receipt.
+- **Fix.** It keeps the latest, each with the place at which it was obeyed. Every new epoch, a recovery's too, gives a shard those after its last, before any other.
+  A shard that has lost entries takes no order of the old epoch, or a waiting one would get in first and hide the hole. Moves are repeated too, or a mover's revocation would find no device. `device forget` erases the name from the kept orders.
+- **Not chosen.** Dropping an order once all five seats hold it: disks can come back as older copies. Reading the audit log: it has no keys, so it cannot enrol.
+- **Cost.** Up to about 4 MB in the fleet group's state: 20,000 enrolments and 10,000 other changes. What is older is still the operator's to repeat, so `roster_unconfirmed` stays.
+  The shard serves its old roster for the second or so before the orders come. A repeated enrolment's fallback is worked out again.
+- **Tests.** `apiserver.TestAShardsAcceptedLossUndoesNoChangeToItsDevices`, `fleet.TestARecoveredShardIsGivenJustTheOrdersThatItLacksBeforeAnyOther`, `shard.TestAShardThatHasLostEntriesTakesNoOrderOfTheOldEpoch`.

@@ -1,0 +1,11 @@
+# K93: an accepted loss let a stolen node back in
+
+Fixed.
+
+- **Found by.** Known from reading, and then shown on real processes by a tester of suspected bugs.
+- **Symptom.** The stolen node rejoined and was refilled, though `device confirm` had been given the audit log with its replacement.
+- **Cause.** That command repeated only devices' revocations.
+- **Fix.** It first repeats each theft: it replaces the node if that is a member, and otherwise tells the homes if only the news was lost. The node is known by its id, since a successor often has its name. A theft from before a restore is passed over, as that node cannot join the new cluster.
+- **Cost.** The audit log lacks the successor's addresses, so its place is empty until the operator replaces it once more.
+- **Left.** Between the decision and `device confirm` the node can rejoin. No disk that is left knows of the theft, so the cluster cannot act sooner by itself.
+- **Test.** `apiserver.TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog`.
