@@ -130,6 +130,20 @@ func TestOnlySettingTheStandingContractEndsTheDoubtAboutIt(t *testing.T) {
 	}
 }
 
+func TestSettingTheSameContractEndsTheDoubtThoughARegionWasAddedAndABlockHasEnded(t *testing.T) {
+	g := founded(t)
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+	booked := g.Config.Schedule
+	booked.Blocks = []contract.Block{{From: zero.Add(10 * time.Minute), To: zero.Add(15 * time.Minute), Shares: map[string]unit.Watts{"north": 2000}}}
+	g.doAt(2*time.Minute, Command{Change: &Amend{Schedule: booked}})
+	g.doAt(20*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+	g.doAt(21*time.Minute, Command{Change: &Extension{Regions: []string{"hill"}}})
+	g.doAt(22*time.Minute, Command{Change: &Amend{Schedule: contract.Schedule{Standing: g.Config.Schedule.Standing}}})
+	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != "" {
+		t.Errorf("a later half hour is %+v", got)
+	}
+}
+
 func TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet(t *testing.T) {
 	g := founded(t)
 	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
