@@ -36,9 +36,9 @@ type Region struct {
 // OfferFor returns what the region could deliver of a product. Basic devices' offers are not summed apart,
 // so each is taken to be the region's mean.
 func (r Region) OfferFor(p contract.Product) unit.Watts {
-	offered := r.Offered
+	offered := r.Offered - r.Unsellable
 	if p.BatteriesOnly {
-		offered -= r.OfferedByLoads
+		offered = r.Offered - r.OfferedByLoads
 	}
 	if d := r.Devices; d.Basic > 0 && r.Product.Basic() && !p.Basic() {
 		offered = offered * unit.Watts(d.Leased-d.Basic) / unit.Watts(max(d.Leased, 1))
@@ -64,6 +64,7 @@ type Reserve struct {
 
 	ArmedEarlier   unit.Watts `json:"armed_earlier_w,omitempty" doc:"During a change of product, or to a longer sustain time, what is surely armed by earlier plans. It is no part of armed_w."`
 	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty" doc:"The part of offered_w that is not from batteries."`
+	Unsellable     unit.Watts `json:"unsellable_w,omitempty" doc:"The part of offered_w that is from loads too far under their ratings. Each takes its rating in the ceiling, so a share over the rest would be armed to under 97%."`
 
 	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz. Under another product, the 31 levels run from its own trigger to its full power."`
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`

@@ -105,6 +105,9 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 			product := *cmp.Or(r.Product, &region.Product)
 			if offered := region.OfferFor(product); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
+				if region.Unsellable > 0 && !product.BatteriesOnly {
+					over = append(over, fmt.Sprintf("%s MW more is from loads that draw too far under their ratings to fill a share", megawatts(region.Unsellable)))
+				}
 				if region.Devices.Basic > 0 && !product.Basic() {
 					over = append(over, fmt.Sprintf("%d of its homes cannot serve %v until their agents are upgraded", region.Devices.Basic, product))
 				}

@@ -1,6 +1,7 @@
 # Under droop, a false response was counted only at the foot of the line
 
-- **Status.** Fixed, except for a step that is steeper than its shard's whole staircase. No run has shown that.
+Fixed.
+
 - **Found by** `virtual.TestAShareGrowsSafelyBesideSilentHomesWhoseSensorsAreStuck/droop`, under 3 orders of 12.
 - **Symptom.** The fleet's plans in force passed 105% of the line by up to 200 W, near 49.7 Hz.
 - **Cause,** traced in one order. While a change or a loan waits, the ledger counts a false response at the deepest level only (`Ledger.Flatten`). A shallow step would otherwise take thirty times its watts from others (promise 8).
@@ -34,5 +35,11 @@ Each of the five orders flattens the same response with the fix. The fleet's mos
 | after | -0.32% | -0.48% | -0.64% | -0.64% | -0.66% |
 
 - **Tests.** `ledger.TestAFlattenedStepCountsWhereItRises`, and the schedule is kept. `TestNoLieHarmsAnotherHome` passes under droop, as do the 28 kept schedules that have a line and liars or stuck sensors.
-- **What is left,** by reading. A step was granted under its shard's staircase. If that has since shrunk, as with a smaller share or a loan from a cut-off region, the step can be over the line by itself. That part is still counted too deep.
-  There promises 5 and 8 conflict, unless a loan or a share could carry a shape, so that another shard's loads made way.
+
+## A step that is steeper than the staircase
+
+A step was granted under its shard's staircase. If that has since shrunk, as with a smaller share or a loan from a cut-off region, the step is over the line by itself. That part was still counted too deep. A reader found this, and no run showed it.
+
+- **Fix.** Every room, and the budget that a shard keeps, now count the whole step where it rises. Only the laying of other loads round it goes by the line.
+- **Tests.** Two rows of `TestAFlattenedStepCountsWhereItRises` had demanded the undercount, and now demand the true one. `shard.TestOneFalseStepTakesNoMoreThanItsRatingFromASmallerShare` shows that other loads still make way when a share falls to 15%.
+- **Cost.** Where none can, promises 5 and 8 conflict, and the second now gives way: [C490](C490-a-false-step-holds-thirty-ratings.md).

@@ -110,7 +110,9 @@ func (p Product) GrantedRules() plan.Rules { return p.Rules.Lasting(p.Endurance)
 func (p Product) Has(c plan.Curve) bool { return p.Granted(c.Lasting(p.Endurance)) }
 
 // Granted reports whether a ledger's curve was granted under the product, or under one that asks the same of a home.
-func (p Product) Granted(c plan.Curve) bool { return c.Rules == p.GrantedRules() && c.Sums() == p.Shape }
+func (p Product) Granted(c plan.Curve) bool {
+	return c.Rules == p.GrantedRules() && c.Sums() == p.Shape
+}
 
 // Full returns the highest frequency at which the whole share is owed.
 func (p Product) Full() unit.Millihertz {

@@ -85,6 +85,9 @@ func (l *Ledger) schedule(a *Account) deadlines {
 	if a.state == leased && a.outgrewPlans() {
 		next.slow = min(next.slow, l.silentAt(a))
 	}
+	if a.resumes() {
+		next.slow = min(next.slow, a.resumesBy())
+	}
 	if a.hidden > 0 {
 		next.slow = min(next.slow, l.theft.until)
 	}

@@ -1,9 +1,9 @@
 package planner
 
-import "prearm/protocol/unit"
-
-// batteryUse is the percentage of the batteries' offers that is counted on, before a switched load is let off a long response.
-const batteryUse = 90
+import (
+	"prearm/internal/core/ledger"
+	"prearm/protocol/unit"
+)
 
 // lasting limits a share of a long timed product, in which no home may take the place of one that drops out. Cars
 // leave and tanks run cold, so loads carry only what batteries cannot. Batteries keep near their even parts, so that
@@ -23,7 +23,7 @@ func (d *decision) lasting(want unit.Watts) unit.Watts {
 	switch gap, batteries := d.Target-o.Floor.Total, o.Fillable-o.OfferedSwitched; {
 	case !d.a.Switched && o.PlannedSwitched == 0: // until then, loads need the whole surplus to leave by
 		return min(want, max(gap, d.fair()+d.a.Offer.Percent(deadband)))
-	case d.a.Switched && (gap <= 0 || d.keep.Watts == 0 && d.batteriesCouldFill(gap)) && batteries.Percent(batteryUse)+o.PlannedSwitched >= d.mark(Aim):
+	case d.a.Switched && (gap <= 0 || d.keep.Watts == 0 && d.batteriesCouldFill(gap)) && batteries.Percent(ledger.BatteryUse)+o.PlannedSwitched >= d.mark(Aim):
 		return 0
 	}
 	return want

@@ -123,6 +123,7 @@ func addReading(sum *api.Reserve, r *Reading, terms contract.Terms, now unit.UTC
 	sum.Planned += r.Planned
 	sum.Offered += r.Offered
 	sum.OfferedByLoads += r.OfferedSwitched
+	sum.Unsellable += r.Unsellable
 	sum.Fallbacks += r.Fallbacks
 	sum.Exposed += r.Exposed
 	sum.Overdue += r.Overdue

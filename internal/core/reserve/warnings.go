@@ -109,6 +109,10 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 	case short && r.Offered < r.Ordered:
 		w.Add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",
 			"The devices in %s can deliver %.3f MW, of a share of %.3f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
+	case short && r.Offered-r.Unsellable < r.Ordered:
+		w.Add("region_exhausted", api.Degraded, r.Name, "Enrol batteries, or loads with ratings nearer to what they draw, or lower its share.",
+			"Loads in %s draw so far under their ratings that it can fill only %.3f MW, of a share of %.3f MW. With more plans a dip could get over %d%%.",
+			r.Name, r.Armed.MW(), r.Ordered.MW(), contract.CeilingPercent)
 	case short:
 		w.Add("region_arming", api.Notice, r.Name, "Nothing, unless it outlasts a lease: devices take up shares as they check in.",
 			"%s has armed %.3f MW of %.3f MW, and has power to spare.", r.Name, r.Armed.MW(), r.Ordered.MW())
