@@ -115,7 +115,7 @@ func heatersStillOff(s *story, h *home, batteriesOnly bool, late float64) {
 	s.run.Changes[0].Products = []history.Product{{Trigger: 49.8, Full: 49.5, Release: 49.85, Manner: "follow", BatteriesOnly: batteriesOnly}}
 	double := plan.Curve{Watts: 2000, Shape: plan.Line}
 	for i, battery := range s.homes[50:] {
-		s.homes[i].Kind = checkin.WaterHeater
+		heats(s.homes[i], 1000)
 		when := 21.5 + late + 0.4*float64(i)
 		battery.facts["asks again"], battery.facts["is raised"] = sent(when-0.2, 9, 20), got(when-0.1, granting(9, 30, double, 120))
 		battery.facts["takes more"] = holds(when, 30, double)
