@@ -18,7 +18,7 @@ type Result struct {
 	To      time.Time         `json:"to"`
 	Region  string            `json:"region" maxLength:"200"`
 	Product *contract.Product `json:"product,omitempty" doc:"Unless given, the one that the region has then."`
-	Share   unit.Watts        `json:"share_w" minimum:"0" doc:"Zero leaves a booked sale of another product as it is."`
+	Share   unit.Watts        `json:"share_w" minimum:"0" doc:"Zero changes nothing where the region has another product, booked or standing."`
 }
 
 // An Arming stands regions down, or arms them again.

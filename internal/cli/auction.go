@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -69,7 +70,7 @@ from,to,region,product,mw
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		if err := s.refuseOverselling(rows.results, oversell); err != nil {
+		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), oversell); err != nil {
 			return err
 		}
 		status, err := s.Book(s.ctx, rows.results)
@@ -93,7 +94,7 @@ func (s session) marketZone() (*time.Location, error) {
 	return time.LoadLocation(cluster.TimeZone)
 }
 
-// refuseOverselling names each region's first sale that is over what it offers now.
+// refuseOverselling names each region's first sale that is over what it offers now. Each result must name its product.
 func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	if confirmed || len(results) == 0 {
 		return nil
@@ -102,7 +103,7 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	var over []string
 	for _, region := range c.Regions {
 		for _, r := range results {
-			product := *cmp.Or(r.Product, &region.Product)
+			product := *r.Product
 			if offered := region.OfferFor(product); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
 				if region.Unsellable > 0 && !product.BatteriesOnly {
@@ -121,48 +122,57 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	return fmt.Errorf("nothing was changed: %s. To sell that all the same, add --oversell", strings.Join(over, "; "))
 }
 
-// raises returns the sales in a contract that are harder to fill than any of their region's in an earlier one:
-// they are larger, or fewer homes can serve their product.
-func raises(before, next api.Contract) []api.Result {
-	products := maps.Collect(maps.All(before.Products)) // a region that is left out keeps its own
-	maps.Copy(products, next.Products)
-	next.Products = products
-	var raised []api.Result
-	for region := range next.Shares {
-		earlier := sales(before, region)
-		raised = append(raised, slices.DeleteFunc(sales(next, region), func(r api.Result) bool {
-			return r.Share == 0 || r.Share > contract.MaxShare || slices.ContainsFunc(earlier, func(e api.Result) bool {
-				return r.Share <= e.Share && (e.Product.BatteriesOnly || !r.Product.BatteriesOnly) && (r.Product.Basic() || !e.Product.Basic())
-			})
-		})...)
+// scheduleOf converts a contract that the cluster has shown, without the blocks that have ended.
+func scheduleOf(shown api.Contract, now unit.UTC) contract.Schedule {
+	return reserve.ScheduleOf(shown, contract.Contract{Shares: shown.Shares}).Without(func(b contract.Block) bool { return b.To <= now })
+}
+
+// raises returns the sales that setting a contract would make harder to fill than what their region
+// has sold for the same time. If the cluster is going to refuse the contract, there are none.
+func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
+	old, regions := scheduleOf(before, now), slices.Sorted(maps.Keys(before.Shares))
+	next, err := reserve.Merge(old, given, regions)
+	if err != nil {
+		return nil
+	}
+	for _, change := range reserve.Resales(old, next, now) {
+		block, _ := next.BlockAt(change.From)
+		for _, region := range regions {
+			sale := change.After.SaleOf(region)
+			if _, own := block.Shares[region]; change.To != 0 && !own && sale == next.Standing.SaleOf(region) {
+				continue // it is judged with the standing contract
+			}
+			if harder(sale, change.Before.SaleOf(region), next.Standing.Terms) {
+				raised = append(raised, api.Result{To: cmp.Or(change.To, unit.LastUTC).Time(), Region: region, Product: &sale.Product, Share: sale.Share})
+			}
+		}
 	}
 	return raised
 }
 
-// sales returns what a region sells under the standing contract, and in each block.
-func sales(c api.Contract, region string) (all []api.Result) {
-	standing := api.Result{To: unit.LastUTC.Time(), Region: region, Share: c.Shares[region], Product: &c.Product}
-	if own, named := c.Products[region]; named {
-		standing.Product = &own
-	}
-	all = append(all, standing)
-	for _, b := range c.Blocks {
-		r := api.Result{To: b.To, Region: region, Share: standing.Share, Product: cmp.Or(b.Product, standing.Product)}
-		if share, named := b.Shares[region]; named {
-			r.Share = share
+// harder reports whether a sale is larger than another, or lasts longer, or fewer homes can serve its product.
+func harder(sale, than contract.Sale, terms contract.Terms) bool {
+	p, q := sale.Product, than.Product
+	return sale.Share > than.Share ||
+		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Under(p).Sustain > terms.Under(q).Sustain)
+}
+
+// withProducts returns results that all name their product. One that names none is repeated for each that its region has in its time.
+func withProducts(results []api.Result, sold contract.Schedule) (named []api.Result) {
+	for _, r := range results {
+		from, to := unit.FromTime(r.From), unit.FromTime(r.To)
+		for _, t := range append(sold.Edges(from, to-1), from) {
+			block, _ := sold.BlockAt(t)
+			part := r
+			part.Product = cmp.Or(r.Product, new(block.SaleOf(r.Region, sold.Standing).Product))
+			named = append(named, part)
 		}
-		if own, named := b.Products[region]; named {
-			r.Product = &own
-		}
-		all = append(all, r)
 	}
-	return all
+	return named
 }
 
 func printResults(t table, results []api.Result, status api.ContractStatus, zone *time.Location) {
-	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool {
-		return !slices.ContainsFunc(status.Contract.Blocks, func(b api.Block) bool { return b.To.Equal(r.To) })
-	})
+	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool { return !r.To.After(time.Now()) })
 	t.row("REGION", "FROM", "TO", "ROWS", "OF 0 MW", "MW HOURS", "MW AT OTHER TIMES")
 	for _, region := range slices.Sorted(maps.Keys(status.Contract.Shares)) {
 		own := slices.DeleteFunc(slices.Clone(booked), func(r api.Result) bool { return r.Region != region })
@@ -177,6 +187,13 @@ func printResults(t table, results []api.Result, status api.ContractStatus, zone
 			}
 		}
 		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
+	}
+	sold := scheduleOf(status.Contract, 0)
+	if i := slices.IndexFunc(booked, func(r api.Result) bool {
+		held := sold.At(unit.FromTime(r.From)).SaleOf(r.Region)
+		return r.Product != nil && *r.Product != held.Product && held.Share > 0
+	}); i >= 0 {
+		t.line("a row of 0 MW leaves another product's sale as it is, as in %s from %s", booked[i].Region, booked[i].From.In(zone).Format(time.RFC3339))
 	}
 	if ended := len(results) - len(booked); ended > 0 {
 		t.line("%d of the rows had already ended, and were not booked", ended)

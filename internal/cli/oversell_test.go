@@ -2,6 +2,7 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"prearm/api"
 	"prearm/protocol/contract"
@@ -14,13 +15,19 @@ func TestASaleIsCheckedIfItIsLargerOrFewerHomesCanServeIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return api.Contract{Product: p, Shares: map[string]unit.Watts{"north": share}}
+		return api.Contract{Product: p, Lease: 60, Sustain: 900, Shares: map[string]unit.Watts{"north": share}}
 	}
 	fcr := sale("nordic-fcr-d-up", 100)
 	inOneRegion := sale("static", 100)
 	inOneRegion.Products = map[string]contract.Product{"north": fcr.Product}
 	inABlock := sale("static", 100)
-	inABlock.Blocks = []api.Block{{Product: &fcr.Product}}
+	from, to := time.Unix(3600, 0), time.Unix(7200, 0)
+	inABlock.Blocks = []api.Block{{From: from, To: to, Product: &fcr.Product}}
+	booked := func(share unit.Watts, to time.Time) api.Contract {
+		c := sale("static", 100)
+		c.Blocks = []api.Block{{From: from, To: to, Shares: map[string]unit.Watts{"north": share}}}
+		return c
+	}
 	for i, c := range []struct {
 		before, next api.Contract
 		checked      int
@@ -37,10 +44,22 @@ func TestASaleIsCheckedIfItIsLargerOrFewerHomesCanServeIt(t *testing.T) {
 		{fcr, sale("static", 100), 0},
 		{inOneRegion, sale("static", 100), 0},
 		{inABlock, inABlock, 0},
+		{sale("nordic-ffr", 100), sale("gb-static-ffr", 100), 1},
+		{booked(500, to), sale("static", 500), 1},
+		{booked(500, to), booked(500, to.Add(time.Hour)), 1},
+		{booked(0, to), booked(100, to), 1},
+		{booked(500, to), booked(400, to), 0},
 	} {
-		if got := raises(c.before, c.next); len(got) != c.checked {
+		if got := raises(c.before, c.next, 0); len(got) != c.checked {
 			t.Errorf("case %d: %+v is checked", i, got)
 		}
+	}
+	if got := raises(inABlock, booked(101, to), 0); len(got) != 1 || *got[0].Product != fcr.Product {
+		t.Errorf("a block that names no product is checked as %+v, and not as what is booked", got)
+	}
+	row := api.Result{From: from.Add(-time.Minute), To: to, Region: "north", Share: 50}
+	if got := withProducts([]api.Result{row}, scheduleOf(inABlock, 0)); len(got) != 2 || *got[0].Product != fcr.Product || *got[1].Product != contract.Static {
+		t.Errorf("a row that names no product is checked as %+v, and not as what is sold in its time", got)
 	}
 }
 

@@ -35,6 +35,9 @@ func printPeriodChange(t table, period api.PeriodChange) {
 		if r.Offered != nil {
 			offered = megawatts(*r.Offered)
 		}
+		if r.ProductBefore != "" && r.ProductBefore != r.Product {
+			r.Product += ", was " + r.ProductBefore
+		}
 		t.row(r.Region, r.Product, megawatts(r.Before), megawatts(r.After), offered)
 	}
 }

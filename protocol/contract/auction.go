@@ -3,7 +3,6 @@ package contract
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"prearm/protocol/unit"
@@ -21,68 +20,40 @@ type Result struct {
 // WithResults returns the schedule with an auction's results laid over it. Each changes only its own region and time, so
 // blocks are cut where one begins or ends inside them. To lose an auction for one product does not undo a sale of another.
 func (s Schedule) WithResults(results []Result) (Schedule, error) {
-	sold := s.AsSold()
-	edges := s.Edges(0, unit.LastUTC)
+	var edges []unit.UTC
 	for _, r := range results {
 		edges = append(edges, r.From, r.To)
 	}
-	slices.Sort(edges)
-	edges = slices.Compact(edges)
 	results = slices.SortedStableFunc(slices.Values(results), func(a, b Result) int { return cmp.Compare(a.Share, b.Share) })
-	s.Blocks = nil
-	for i := 1; i < len(edges); i++ {
-		block, booked := sold.blockAt(edges[i-1])
-		block.From, block.To = edges[i-1], edges[i]
+	return s.edited(edges, false, func(piece *Block) (touched bool, _ error) {
 		won := make(map[string]bool)
 		for _, r := range results {
-			if r.From > block.From || r.To < block.To {
+			if r.From > piece.From || r.To < piece.To {
 				continue
 			}
 			if won[r.Region] {
-				return s, fmt.Errorf("%s has two results from %v: add them up, or keep one. A region sells one product at a time, so a second needs a region named %[1]s-PRODUCT", r.Region, block.From)
+				return false, fmt.Errorf("%s has two results from %v: add them up, or keep one. A region sells one product at a time, so a second needs a region named %[1]s-PRODUCT", r.Region, piece.From)
 			}
-			if err := block.take(r); err != nil {
-				return s, err
+			if err := piece.take(r, s.Standing); err != nil {
+				return false, err
 			}
-			booked, won[r.Region] = true, r.Share > 0
+			won[r.Region] = r.Share > 0
 		}
-		if booked {
-			s.Blocks = append(s.Blocks, block)
-		}
-		if len(s.Blocks) > MaxBlocks {
-			return s, fmt.Errorf("that would make over %d blocks: book the later days later", MaxBlocks)
-		}
-	}
-	return s, nil
+		return len(piece.Shares) > 0, nil
+	})
 }
 
-// blockAt returns a copy of the block that holds t, or else one that would change nothing.
-func (s Schedule) blockAt(t unit.UTC) (_ Block, booked bool) {
-	b := Block{Product: s.Standing.Product, Products: s.Standing.Products}
-	if i := slices.IndexFunc(s.Blocks, func(b Block) bool { return b.From <= t && t < b.To }); i >= 0 {
-		b, booked = s.Blocks[i], true
-	}
-	shares := make(map[string]unit.Watts)
-	maps.Copy(shares, b.Shares)
-	b.Shares, b.Products = shares, maps.Clone(b.Products)
-	return b, booked
-}
-
-func (b *Block) take(r Result) error {
-	held := Contract{Terms: Terms{Product: b.Product}, Products: b.Products}.ProductOf(r.Region)
-	switch product := *cmp.Or(r.Product, &held); {
-	case product == held:
-	case r.Share == 0 && b.Shares[r.Region] > 0:
-		return nil
+func (b *Block) take(r Result, standing Contract) error {
+	switch held := b.SaleOf(r.Region, standing); {
+	case r.Product == nil || *r.Product == held.Product:
 	case r.Share == 0:
+		return nil
 	case b.Shares[r.Region] > 0:
-		return fmt.Errorf("%s has sold %g MW of %v from %v, and sells one product at a time: book 0 MW of that too", r.Region, b.Shares[r.Region].MW(), held, b.From)
-	case b.Products == nil:
-		b.Products = map[string]Product{r.Region: product}
+		return fmt.Errorf("%s has sold %g MW of %v from %v, and sells one product at a time: book 0 MW of that too", r.Region, held.Share.MW(), held.Product, b.From)
 	default:
-		b.Products[r.Region] = product
+		b.Products[r.Region] = *r.Product
 	}
-	b.Shares[r.Region] = r.Share
+	b.sell(r.Region, r.Share, standing)
 	return nil
 }
 

@@ -16,7 +16,7 @@ func schedule() Schedule {
 	return Schedule{
 		Standing: Contract{Terms: NewTerms(Static, 2*time.Minute, 15*time.Minute), Shares: map[string]unit.Watts{"north": 1000, "coast": 100}},
 		Blocks: []Block{
-			{From: 1 * hour, To: 2 * hour, Product: Droop, Shares: map[string]unit.Watts{"north": 600}},
+			{From: 1 * hour, To: 2 * hour, Products: map[string]Product{"north": Droop, "coast": Droop}, Shares: map[string]unit.Watts{"north": 600}},
 			{From: 2 * hour, To: 3 * hour},
 		},
 	}

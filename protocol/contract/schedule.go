@@ -21,16 +21,6 @@ type Schedule struct {
 	StoodDown []string `json:",omitempty"`
 }
 
-// A Block is a period of delivery, from From until just before To.
-type Block struct {
-	From, To unit.UTC
-	Product  Product
-	// Products take the place of Product in the regions that they name.
-	Products map[string]Product `json:",omitempty"`
-	// Shares replace the standing shares of the regions that they name.
-	Shares map[string]unit.Watts
-}
-
 // At returns the contract that is due at t.
 func (s Schedule) At(t unit.UTC) Contract {
 	if len(s.StoodDown) > 0 {
@@ -41,16 +31,18 @@ func (s Schedule) At(t unit.UTC) Contract {
 		}
 		return due
 	}
-	for _, block := range s.Blocks {
-		if block.From <= t && t < block.To {
-			due := s.Standing
-			due.Shares = maps.Clone(due.Shares)
-			due.Product, due.Products = block.Product, block.Products
-			maps.Copy(due.Shares, block.Shares)
-			return due
-		}
+	if block, booked := s.BlockAt(t); booked {
+		return block.over(s.Standing)
 	}
 	return s.Standing
+}
+
+// BlockAt returns the block that holds t, or else an empty one.
+func (s Schedule) BlockAt(t unit.UTC) (_ Block, booked bool) {
+	if i := slices.IndexFunc(s.Blocks, func(b Block) bool { return b.From <= t && t < b.To }); i >= 0 {
+		return s.Blocks[i], true
+	}
+	return Block{}, false
 }
 
 // LastEdge returns the last time, up to t, at which a block began or ended; or zero.

@@ -11,17 +11,17 @@ import (
 // Each region is sold for 1,000 W. The fleet group misses a block from 1 h to 2 h, and the start of another that follows.
 func TestNoShareGoesBackUpWhileAnotherMustShrink(t *testing.T) {
 	type shares = map[string]unit.Watts
-	lessNorth := contract.Block{Product: contract.Static, Shares: shares{"north": 400}}
-	lessCoast := contract.Block{Product: contract.Static, Shares: shares{"coast": 400}}
+	lessNorth := contract.Block{Products: everywhere(contract.Static), Shares: shares{"north": 400}}
+	lessCoast := contract.Block{Products: everywhere(contract.Static), Shares: shares{"coast": 400}}
 	for name, c := range map[string]struct {
 		second contract.Block
 		gap    time.Duration
 		want   contract.Contract
 	}{
 		"the other region shrinks":            {lessCoast, 0, sold(contract.Static, 400, 400)},
-		"the product turns to droop":          {contract.Block{Product: contract.Droop}, 0, sold(contract.Droop, 400, 1000)},
+		"the product turns to droop":          {contract.Block{Products: everywhere(contract.Droop)}, 0, sold(contract.Droop, 400, 1000)},
 		"the standing contract comes between": {lessCoast, time.Second, sold(contract.Static, 1000, 400)},
-		"nothing shrinks":                     {contract.Block{Product: contract.Static, Shares: shares{"coast": 1200}}, 0, sold(contract.Static, 1000, 1000)},
+		"nothing shrinks":                     {contract.Block{Products: everywhere(contract.Static), Shares: shares{"coast": 1200}}, 0, sold(contract.Static, 1000, 1000)},
 	} {
 		first, second := lessNorth, c.second
 		first.From, first.To = zero.Add(time.Hour), zero.Add(2*time.Hour)
@@ -61,8 +61,8 @@ func TestNoShareGoesBackUpBetweenBlocksWhileTheClocksDisagree(t *testing.T) {
 		c := Config{
 			Rollout: Rollout{Since: at(start).Cluster.Add(-time.Minute), Due: standing, Ordered: standing},
 			Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{
-				{From: start, To: turn, Product: contract.Static, Shares: map[string]unit.Watts{"north": 400}},
-				{From: turn, To: turn.Add(time.Hour), Product: contract.Static, Shares: map[string]unit.Watts{"coast": 400}},
+				{From: start, To: turn, Products: everywhere(contract.Static), Shares: map[string]unit.Watts{"north": 400}},
+				{From: turn, To: turn.Add(time.Hour), Products: everywhere(contract.Static), Shares: map[string]unit.Watts{"coast": 400}},
 			}},
 		}
 		if got := c.At(at(turn.Add(time.Second))).Rollout.Ordered; !got.Equal(sold(contract.Static, 400, 400)) {
@@ -85,8 +85,8 @@ func TestNoShareGoesBackUpBetweenBlocksThoughAClockIsSet(t *testing.T) {
 			c := Config{
 				Rollout: Rollout{Due: standing, Ordered: standing},
 				Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{
-					{From: start, To: turn, Product: contract.Static, Shares: map[string]unit.Watts{"north": 400}},
-					{From: turn, To: turn.Add(time.Hour), Product: contract.Static, Shares: map[string]unit.Watts{"coast": 400}},
+					{From: start, To: turn, Products: everywhere(contract.Static), Shares: map[string]unit.Watts{"north": 400}},
+					{From: turn, To: turn.Add(time.Hour), Products: everywhere(contract.Static), Shares: map[string]unit.Watts{"coast": 400}},
 				}},
 			}
 			last := clocks(start.Add(-time.Minute), before)

@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,9 +33,7 @@ const maxProposalAge = 30 * time.Second
 // Proposes reports whether a schedule is the one that is proposed.
 func (c *Config) Proposes(s contract.Schedule) bool {
 	return c.Proposal != nil && c.Proposal.Schedule.Standing.Equal(s.Standing) && slices.Equal(c.Proposal.Schedule.StoodDown, s.StoodDown) &&
-		slices.EqualFunc(c.Proposal.Schedule.Blocks, s.Blocks, func(a, b contract.Block) bool {
-			return a.From == b.From && a.To == b.To && a.Product == b.Product && maps.Equal(a.Products, b.Products) && maps.Equal(a.Shares, b.Shares)
-		})
+		slices.EqualFunc(c.Proposal.Schedule.Blocks, s.Blocks, contract.Block.Equal)
 }
 
 // ProposalLapsed reports whether there is a proposal that should be given up. The clock may have been put back since it was made.
@@ -142,40 +139,43 @@ func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refu
 	if version != 0 && version != c.Version {
 		return refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
-	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.checkInTime(schedule.AsSold(), s.Time)); err != nil {
+	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.CheckInTime(schedule, s.Time)); err != nil {
 		return refuse(Invalid, "%v", err)
 	}
 	return nil
 }
 
-// checkInTime refuses to book a smaller block that plans of an earlier, longer lease would outlast. A plan cannot be
-// taken back, so the block could not be met within the one lease that a change may take (promise 5).
-func (c *Config) checkInTime(next contract.Schedule, now unit.UTC) error {
+// CheckInTime refuses to book a smaller block, or an earlier end of one, that plans of an earlier, longer lease would outlast.
+// A plan cannot be taken back, so it could not be met within the one lease that a change may take (promise 5).
+// To go back to the standing contract at once is a change of that contract, which takes as long as it must.
+func (c *Config) CheckInTime(next contract.Schedule, now unit.UTC) error {
 	lease, end := next.Standing.Lease, c.Rollout.begin(next.Standing, now).LongPlansEnd
-	for _, b := range next.Blocks {
-		if from := max(b.From, now); from < b.To && from.Add(lease) < end && c.cutsPlans(next, from) {
-			return fmt.Errorf("the block from %v cannot be met in time, since plans of a longer lease may be valid until %v: begin it at %v or later",
-				b.From, end, end.Add(-lease))
+	for _, p := range c.Schedule.Beside(next, now) {
+		from := max(p.After.From, now)
+		if from.Add(lease) >= end {
+			break
+		}
+		last, _ := next.BlockAt(from - 1)
+		for _, region := range c.Regions() {
+			if p.Before.SameIn(region, p.After) || !c.Rollout.mayExceed(region, p.After.SaleOf(region, next.Standing)) {
+				continue
+			}
+			const why = "cannot be met in time, since plans of a longer lease may be valid until"
+			if p.After.Names(region) {
+				return fmt.Errorf("the block from %v %s %v: begin it at %v or later", p.After.From, why, end, end.Add(-lease))
+			} else if from > now && last.Names(region) {
+				return fmt.Errorf("the end of %s's block at %v %s %v: end it at %v or later", region, from, why, end, end.Add(-lease))
+			}
 		}
 	}
 	return nil
 }
 
-// cutsPlans reports whether a schedule's block at t asks for less than all of these: its standing contract, the recorded schedule, and the plans in force.
-func (c *Config) cutsPlans(next contract.Schedule, t unit.UTC) bool {
-	r, block, booked := &c.Rollout, next.At(t), c.Schedule.At(t)
-	for region, share := range block.Shares {
-		if share < min(next.Standing.Shares[region], booked.Shares[region], r.Limit[region]) {
-			return true
-		}
-		over := func(c contract.Contract) bool {
-			return c.ProductOf(region) != block.ProductOf(region) && !c.ProductOf(region).Below(block.ProductOf(region))
-		}
-		if over(next.Standing) && over(booked) && (over(r.Ordered) || r.Earlier != nil) {
-			return true
-		}
-	}
-	return false
+// mayExceed reports whether a region's plans in force may give more than a sale asks for. What was
+// sold meanwhile does not matter: a home that is cut off has heard none of it.
+func (r Rollout) mayExceed(region string, sale contract.Sale) bool {
+	over := func(p contract.Product) bool { return p != sale.Product && !p.Below(sale.Product) }
+	return r.Limit[region] > sale.Share || r.Limit[region] > 0 && (over(r.Ordered.ProductOf(region)) || slices.ContainsFunc(r.Turns.Left[region], over))
 }
 
 func (s *State) retractIfProposed(x *Retract, c *Command) (string, *Refusal) {

@@ -18,7 +18,7 @@ func TestAProposalLowersSharesButRaisesAndSellsNothing(t *testing.T) {
 	g := founded(t)
 	before := g.asked(1, 0)
 	next := contract.Schedule{Standing: sold(contract.Droop, 600, 500), Blocks: []contract.Block{
-		{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Product: contract.Droop, Shares: map[string]unit.Watts{"north": 200}},
+		{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Products: everywhere(contract.Droop), Shares: map[string]unit.Watts{"north": 200}},
 	}}
 	next.Standing.Covers = map[string]int{"north": 5, "coast": 100}
 	g.must(Command{Change: &Propose{Schedule: next}})
@@ -125,7 +125,7 @@ func TestOnlyABlockThatCutsIntoLongPlansIsRefused(t *testing.T) {
 		"larger":            {time.Minute, contract.Static, 2000, false},
 	} {
 		next := contract.Schedule{Standing: sold(contract.Static, 1001, 100), Blocks: []contract.Block{
-			{From: zero.Add(x.after), To: zero.Add(time.Hour), Product: x.product, Shares: map[string]unit.Watts{"north": x.north}},
+			{From: zero.Add(x.after), To: zero.Add(time.Hour), Products: everywhere(x.product), Shares: map[string]unit.Watts{"north": x.north}},
 		}}
 		next.Standing.Terms = contract.NewTerms(contract.Static, lease, next.Standing.Sustain)
 		for _, c := range []Command{{Change: &Propose{Schedule: next}}, {Change: &Amend{Schedule: next}}} {
@@ -147,5 +147,42 @@ func TestAStandDownConfirmsNoRestoredContract(t *testing.T) {
 		if got := g.asked(1, 0).Share; got != want || !g.Sales.Unconfirmed {
 			t.Errorf("a shard of the north has %d W, want %d W; the contract is unconfirmed: %v", got, want, g.Sales.Unconfirmed)
 		}
+	}
+}
+
+// Promise 5. A home that is cut off holds its long plan, whatever has been sold since.
+func TestABlockIsJudgedByTheLongPlansThatAreOut(t *testing.T) {
+	north := func(from, to time.Duration, product contract.Product, share unit.Watts) contract.Block {
+		return contract.Block{From: zero.Add(from), To: zero.Add(to), Products: everywhere(product), Shares: map[string]unit.Watts{"north": share}}
+	}
+	const soon, late = 30 * time.Second, 110 * time.Second
+	running := func(to time.Duration) contract.Block { return north(-time.Hour, to, contract.Static, 1001) }
+	for name, c := range map[string]struct {
+		blocks  []contract.Block
+		refusal string
+	}{
+		"less, though over the standing share": {[]contract.Block{running(soon), north(soon, time.Hour, contract.Static, 50)}, "begin it at"},
+		"less at once":                         {[]contract.Block{north(-time.Hour, time.Hour, contract.Static, 50)}, "begin it at"},
+		"a lesser product":                     {[]contract.Block{running(soon), north(soon, time.Hour, contract.Droop, 1001)}, "begin it at"},
+		"an earlier end":                       {[]contract.Block{running(soon)}, "end it at"},
+		"less, once they have ended":           {[]contract.Block{running(late), north(late, time.Hour, contract.Static, 50)}, ""},
+		"more":                                 {[]contract.Block{running(soon), north(soon, time.Hour, contract.Static, 2000)}, ""},
+		"the standing contract at once":        {nil, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, standing := founded(t), sold(contract.Static, 0, 0)
+			set := func(blocks ...contract.Block) Command {
+				return Command{Change: &Amend{Schedule: contract.Schedule{Standing: standing, Blocks: blocks}}}
+			}
+			g.must(set(running(time.Hour)))
+			standing.Terms = contract.NewTerms(contract.Static, 12*time.Second, standing.Sustain)
+			g.must(set(running(time.Hour)))
+			if c.refusal != "" {
+				g.refuses(set(c.blocks...), c.refusal)
+				return
+			}
+			g.must(set(c.blocks...))
+			g.refuses(set(north(soon, time.Hour, contract.Static, 50)), "begin it at")
+		})
 	}
 }

@@ -3,36 +3,59 @@ package reserve
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"prearm/api"
 	"prearm/internal/core/health"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // Preview says what would change if one schedule replaced another, and warns where the fleet does not now offer what it would owe.
-func Preview(old, next contract.Schedule, c *api.Capacity, zone *time.Location) api.Preview {
-	old, next = old.AsSold(), next.AsSold()
+func Preview(old, next contract.Schedule, now unit.UTC, c *api.Capacity, zone *time.Location) api.Preview {
 	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: []api.PeriodChange{}}
-	differ := func(a, b contract.Contract) bool {
-		return a.Product != b.Product || !maps.Equal(a.Products, b.Products) || !maps.Equal(a.Shares, b.Shares)
-	}
-	if differ(old.Standing, next.Standing) {
-		p.Periods = append(p.Periods, api.PeriodChange{Regions: changedShares(old.Standing, next.Standing, c)})
-	}
-	for _, b := range next.Blocks {
-		booked, _ := old.Booked(b.From)
-		if before, after := old.At(b.From), next.At(b.From); booked.To != b.To || differ(before, after) {
-			p.Periods = append(p.Periods, api.PeriodChange{From: b.From.Time(), To: b.To.Time(), Regions: changedShares(before, after, c)})
+	for _, change := range Resales(old, next, now) {
+		period := api.PeriodChange{Regions: changedShares(change.Before, change.After, c)}
+		if change.To != 0 {
+			period.From, period.To = change.From.Time(), change.To.Time()
 		}
+		p.Periods = append(p.Periods, period)
 	}
 	p.Warnings = fillWarnings(p.Periods, zone)
 	return p
 }
 
+// A Resale is a change of what is sold: in a period or, if it has no times, outside all blocks.
+type Resale struct {
+	From, To      unit.UTC
+	Before, After contract.Contract
+}
+
+// Resales returns all that changes from now on, if one schedule replaces another. A block counts if what is booked in it
+// changes, or if a region's standing share does and it sells that as another product.
+func Resales(old, next contract.Schedule, now unit.UTC) (changes []Resale) {
+	old, next = old.AsSold(), next.AsSold()
+	if !old.Standing.SameProducts(next.Standing) || !maps.Equal(old.Standing.Shares, next.Standing.Shares) {
+		changes = append(changes, Resale{Before: old.Standing, After: next.Standing})
+	}
+	for _, p := range old.Beside(next, now) {
+		resold := func(region string) bool {
+			return p.Before.SaleOf(region, old.Standing) != p.After.SaleOf(region, next.Standing)
+		}
+		if from := p.After.From; !p.Before.Equal(p.After) || slices.ContainsFunc(p.After.Regions(), resold) {
+			changes = append(changes, Resale{from, p.After.To, old.At(from), next.At(from)})
+		}
+	}
+	return changes
+}
+
 func changedShares(before, after contract.Contract, c *api.Capacity) (changes []api.ShareChange) {
 	for _, r := range c.Regions {
-		change := api.ShareChange{Region: r.Name, Product: after.ProductOf(r.Name).String(), Before: before.Shares[r.Name], After: after.Shares[r.Name]}
+		change := api.ShareChange{
+			Region: r.Name, ProductBefore: before.ProductOf(r.Name).String(), Product: after.ProductOf(r.Name).String(),
+			Before: before.Shares[r.Name], After: after.Shares[r.Name],
+		}
 		if r.Unknown == 0 {
 			change.Offered = new(r.OfferFor(after.ProductOf(r.Name)))
 		}

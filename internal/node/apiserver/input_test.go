@@ -151,3 +151,25 @@ func TestNoFileIsSentWhereABreakWouldLookLikeItsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestACancellationIsRefusedIfTheContractHasChangedSinceItWasRead(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		c, from := must(w.Contract(w.ctx)).Contract, time.Now().Truncate(time.Hour).Add(2*time.Hour)
+		book := func(length time.Duration) (basedOn string) {
+			c.Blocks = []api.Block{{From: from, To: from.Add(length), Shares: map[string]unit.Watts{"coast": 15_000}}}
+			c = must(w.SetContract(w.ctx, c)).Contract
+			return c.BasedOn
+		}
+		cancel := func(basedOn string) error {
+			return w.Call(w.ctx, "DELETE", "/v1/contract/blocks/"+from.UTC().Format(time.RFC3339)+"?based_on="+basedOn, nil, nil)
+		}
+		stale, fresh := book(time.Hour), book(12*time.Hour)
+		w.refused(cancel(stale), 409, "has changed since")
+		if blocks := must(w.Contract(w.ctx)).Contract.Blocks; len(blocks) != 1 || blocks[0].To.Sub(from) != 12*time.Hour {
+			w.Errorf("after a refusal the blocks are %v", blocks)
+		}
+		if err := cancel(fresh); err != nil || len(must(w.Contract(w.ctx)).Contract.Blocks) != 0 {
+			w.Errorf("the block was not cancelled: %v", err)
+		}
+	})
+}

@@ -28,10 +28,13 @@ func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*
 	if err := next.Check(config.Regions()); err != nil {
 		return nil, invalid("with the blocks that are booked, %v", err)
 	}
+	if err := config.CheckInTime(next, s.now()); err != nil {
+		return nil, invalid("%v", err)
+	}
 	if err := s.hearFrom(ctx, config, config.TakenFrom(next, now)); err != nil {
 		return nil, err
 	}
 	zone, _ := time.LoadLocation(config.TimeZone) // it was checked when it was set
 	capacity, err := s.tick(ctx)
-	return reply(reserve.Preview(config.Schedule, next, &capacity, cmp.Or(zone, time.UTC)), err)
+	return reply(reserve.Preview(config.Schedule, next, now, &capacity, cmp.Or(zone, time.UTC)), err)
 }

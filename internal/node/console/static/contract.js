@@ -18,7 +18,7 @@ const total = (shares) => Object.values(shares).reduce((sum, w) => sum + w, 0);
 const sharesIn = (contract, block) => ({ ...contract.shares_w, ...block?.shares_w });
 // A sale is the standing contract, or a block.
 const productIn = (sale, region) => sale.products?.[region] ?? sale.product;
-const productsIn = (contract, sale) => productNames(regionsOf(contract).map((region) => productIn(sale, region)));
+const productsIn = (contract, sale) => productNames(regionsOf(contract).map((region) => productIn(sale, region) ?? productIn(contract, region)));
 const regionsOf = (contract) => Object.keys(contract.shares_w);
 
 /** The market's midnight so many days after a time. @param {number} now @param {number} days */
