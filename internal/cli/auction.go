@@ -36,6 +36,7 @@ func contractBookCommand() *cobra.Command {
 		Short: "Book an auction's results",
 		Long: `Book an auction's results: all of them, or none. A row changes only its own region and time.
 Give each row's times, or its date and the number of its hour, from 1 to 23, 24 or 25.
+For other steps than hours, give a position, and a resolution such as PT15M.
 Rows for the other direction than this fleet's are left out. A region named
 like SE3-nordic-ffr takes the rows of SE3 for that product.
 
@@ -61,7 +62,7 @@ from,to,region,product,mw
 		if err != nil {
 			return err
 		}
-		if err := file.badLinesError("nothing was booked"); err != nil {
+		if err := rows.refusal(file, "nothing was booked"); err != nil {
 			return err
 		}
 		file.noteIgnored(s.err)

@@ -25,14 +25,27 @@ const (
 // A column is one that a file must have, unless it is optional.
 type column struct {
 	name string
-	// headings matches those that it may have, in lower case and with only their letters and digits.
+	// headings matches those that it may have, as plainHeading leaves them.
 	headings *regexp.Regexp
 	optional bool
+	// check, unless nil, makes it stand for all the columns that are not read. It is given each of their cells, and those that are read.
+	check func(heading, cell string, cells []string) error
 }
 
-var punctuation = regexp.MustCompile(`[^\pL\pN]`)
+var (
+	// A sign of money or a percentage is no punctuation, and nor is one that the file's encoding has lost.
+	punctuation = regexp.MustCompile(`[^\pL\pN\p{Sc}%\x{fffd}]`)
+	signPer     = regexp.MustCompile(`^[^\pL\pN]*/`)
+)
 
-func plainHeading(text string) string { return punctuation.ReplaceAllString(strings.ToLower(text), "") }
+// plainHeading returns a heading in lower case, without its punctuation. So Volume (MW) is volumemw, but €/MW is permw.
+func plainHeading(text string) string {
+	return punctuation.ReplaceAllString(signPer.ReplaceAllString(strings.ToLower(text), "per"), "")
+}
+
+func anyOther(check func(heading, cell string, cells []string) error) column {
+	return column{optional: true, check: check}
+}
 
 // headed returns a column that goes by its name, or by any heading that matches one of the patterns.
 func headed(name string, patterns ...string) column {
@@ -59,7 +72,7 @@ type csvInput struct {
 type header struct {
 	line      int
 	separator rune
-	width     int
+	headings  []string
 	// places has each column's, or -1. missing names the needed ones among those, and ignored the headings that were not asked for.
 	places           []int
 	missing, ignored []string
@@ -99,7 +112,7 @@ func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string)
 		if blank(record) {
 			continue
 		}
-		if err = s.pick(cells, record); err == nil {
+		if err = s.pick(cells, record, columns); err == nil {
 			err = take(cells)
 		}
 		if line, _ := reader.FieldPos(0); err != nil {
@@ -152,9 +165,9 @@ func parseHeader(line string, columns []column) header {
 	h := header{places: slices.Repeat([]int{-1}, len(columns))}
 	h.separator = slices.MaxFunc([]rune{',', ';', '\t'}, func(a, b rune) int { return strings.Count(line, string(a)) - strings.Count(line, string(b)) })
 	headings, _ := csvReader(strings.NewReader(line), h.separator).Read() // one that cannot be read names no column
-	h.width = len(headings)
+	h.headings = headings
 	for place, heading := range headings {
-		switch i := slices.IndexFunc(columns, func(c column) bool { return c.headings.MatchString(plainHeading(heading)) }); {
+		switch i := slices.IndexFunc(columns, func(c column) bool { return c.check == nil && c.headings.MatchString(plainHeading(heading)) }); {
 		case i < 0:
 			h.ignored = append(h.ignored, heading)
 		case h.places[i] >= 0:
@@ -166,9 +179,10 @@ func parseHeader(line string, columns []column) header {
 			h.places[i] = place
 		}
 	}
+	stoodIn := false // an optional column can stand in for the next that is needed
 	for i, c := range columns {
-		// An optional column can stand in for the one that follows it.
-		if stoodIn := i > 0 && columns[i-1].optional && h.places[i-1] >= 0; h.places[i] < 0 && !c.optional && !stoodIn {
+		found := stoodIn || h.places[i] >= 0
+		if stoodIn = found && c.optional; !found && !c.optional {
 			h.missing = append(h.missing, c.name)
 		}
 	}
@@ -176,13 +190,22 @@ func parseHeader(line string, columns []column) header {
 }
 
 // pick fills cells from a row.
-func (h *header) pick(cells, row []string) error {
-	if len(row) < h.width || !blank(row[h.width:]) {
-		return fmt.Errorf("wrong number of fields: this row has %d, and the header %d; put any that holds a %q in quotes", len(row), h.width, h.separator)
+func (h *header) pick(cells, row []string, columns []column) error {
+	if width := len(h.headings); len(row) < width || !blank(row[width:]) {
+		return fmt.Errorf("wrong number of fields: this row has %d, and the header %d; put any that holds a %q in quotes", len(row), width, h.separator)
 	}
 	for i, place := range h.places {
 		if place >= 0 {
 			cells[i] = strings.TrimSpace(row[place])
+		}
+	}
+	for _, c := range columns {
+		for place := 0; c.check != nil && place < len(h.headings); place++ {
+			if cell := strings.TrimSpace(row[place]); cell != "" && !slices.Contains(h.places, place) {
+				if err := c.check(h.headings[place], cell, cells); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

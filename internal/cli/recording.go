@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,6 +59,8 @@ type row struct {
 	api.Sample
 	// again is how much later the clocks showed the same time, if they went back.
 	again time.Duration
+	// local says that the time showed no zone.
+	local bool
 }
 
 func decimal(text string) (float64, error) {
@@ -94,7 +97,7 @@ func (f *recordingForm) parse(cells []string) (r row, err error) {
 	if len(moments) == 0 {
 		return r, fmt.Errorf("t %q: the clocks of %v skipped that time, so check --zone", written, f.zone)
 	}
-	r.Time, r.again = moments[0], moments[len(moments)-1].Sub(moments[0])
+	r.Time, r.again, r.local = moments[0], moments[len(moments)-1].Sub(moments[0]), true
 	return r, nil
 }
 
@@ -115,6 +118,7 @@ func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error)
 	case err != nil:
 		return nil, err
 	}
+	f.checkHeadings(input, rows)
 	input.noteIgnored(notes)
 	if placeRepeatedHours(rows, input); len(input.bad) > 0 {
 		return nil, input.badLinesError(consequence)
@@ -130,6 +134,36 @@ func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error)
 		return nil, fmt.Errorf("%s has only gaps, so %s", path, consequence)
 	}
 	return samples, input.badLinesError(consequence)
+}
+
+var (
+	fractionHeading = regexp.MustCompile(`^(ms|msec|millis(econds?)?|ampm)$`)
+	zoneHeading     = regexp.MustCompile(`^(timezone|tz|(utc)?offset|dst)$`)
+	zonedHeading    = regexp.MustCompile(`(utc|gmt|cet)$`)
+)
+
+// checkHeadings refuses a header that says more of the times than was read from their cells.
+func (f *recordingForm) checkHeadings(input *csvInput, rows []row) {
+	for place, heading := range input.headings {
+		plain := plainHeading(heading)
+		local := func(r row) bool { return r.local }
+		if fractionHeading.MatchString(plain) || zoneHeading.MatchString(plain) && slices.ContainsFunc(rows, local) {
+			input.addBadLine(input.line, fmt.Sprintf("the column %q could change the times, and is not read: put what it says into them, or remove it", heading))
+		}
+		named := strings.ToUpper(zonedHeading.FindString(plain))
+		if named != "" && slices.Contains(input.places, place) && slices.ContainsFunc(rows, func(r row) bool {
+			if !r.local {
+				return false
+			}
+			_, offset := r.Time.In(f.zone).Zone()
+			if named == "CET" { // which is also written in summer
+				return offset != 3600 && offset != 7200
+			}
+			return offset != 0
+		}) {
+			input.addBadLine(input.line, fmt.Sprintf("the column %q is not in %v: give --zone %s", heading, f.zone, named))
+		}
+	}
 }
 
 // placeRepeatedHours moves the rows that follow the clocks' step back into the second of the two hours.

@@ -31,6 +31,10 @@ func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
 		{"t,hz\n2024-10-27 02:59:59,50\n2024-10-27 02:00:00,49\n2024-10-27 02:59:59,48", "--zone Europe/Oslo", "<10-27 00:59:59 50><10-27 01:00:00 49><10-27 01:59:59 48>."},
 		{"t,hz\n2024-10-27 01:59:59,50\n2024-10-27 02:00:00,49", "--zone Europe/Oslo", ":3: the clocks showed this time twice"},
 		{"t,hz\n2024-03-31 02:30:00,50", "--zone Europe/Oslo", "skipped that time"},
+		{"Time (UTC),hz\n2024-06-04 12:00:00,50\n2024-06-04 12:00:01,49.613", "--zone UTC", right},
+		{"Time (UTC),hz\n2024-06-04 12:00:00,50", "--zone Europe/Oslo", ":1: the column \"Time (UTC)\" is not in Europe/Oslo"},
+		{"t,UTC offset,hz\n2024-06-04 12:00:00,+02:00,50", "--zone UTC", "could change the times"},
+		{"t,ms,hz\n2024-06-04T12:00:00Z,900,50", "", "could change the times"},
 	} {
 		var form recordingForm
 		var cmd cobra.Command

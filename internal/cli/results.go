@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,15 +16,49 @@ import (
 	"prearm/protocol/unit"
 )
 
-var resultColumns = []column{
-	headed("date", "(delivery)?(date|day)", "datum").ifAny(),
-	headed("hour", "(delivery)?hour", "position").ifAny(),
+var resultColumns = append(slices.Clip(readColumns), anyOther(checkUnread))
+
+var readColumns = []column{
+	headed("hour", "(delivery)?hour").ifAny(),
+	headed("position").ifAny(),
 	headed("from", "(delivery)?(from|start)(time)?"),
 	headed("region", "area", "(bidding|price)?(zone|area)"),
 	headed("mw", "(accepted|sold|awarded)?(volume|quantity|capacity)?mw"),
+	headed("date", "(delivery)?(date|day)", "datum").ifAny(),
 	headed("to", "(delivery)?(to|end)(time)?").ifAny(),
+	headed("resolution", "duration").ifAny(),
+	headed("time_zone", "tz", "(utc)?offset").ifAny(),
 	headed("product", "service").ifAny(),
 	headed("direction", "(flow|regulation)direction", "riktning").ifAny(),
+}
+
+// These match a plain heading, or a cell in lower case.
+var (
+	// asideHeading is that of a column which has no say in what was sold: money, the bid, references and remarks.
+	asideHeading = regexp.MustCompile(`price|pris|hinta|\p{Sc}|^per|(^|amount|total|value)(eur|sek|nok|dkk|gbp|usd|kr)|currency|revenue|income|mwh|` +
+		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|(^|[^bl])id$|reference|note|comment|remark|created|updated|published|submitted|(auction|trade)(date|time)`)
+	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
+		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
+	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|rejected|cancell?ed|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
+	// assumedCell says only what is taken for granted.
+	assumedCell = regexp.MustCompile(`^(ma?w|accepted|awarded|sold|won)$`)
+	lostCell    = regexp.MustCompile(`^(rejected|lost|not accepted)$`)
+)
+
+// checkUnread refuses a cell that is not read, if it or its heading looks as if it bears on what was sold, or when.
+func checkUnread(heading, text string, cells []string) error {
+	plain, cell := plainHeading(heading), strings.ToLower(text)
+	if mw, _ := decimal(resultCell(cells, "mw")); asideHeading.MatchString(plain) || assumedCell.MatchString(cell) || mw == 0 && lostCell.MatchString(cell) {
+		return nil
+	}
+	if tellingHeading.MatchString(plain) || tellingCell.MatchString(cell) {
+		return fmt.Errorf("%q in the column %q could change what was sold, and is not understood: if the other columns say it all, remove that one", text, heading)
+	}
+	return nil
+}
+
+func resultCell(cells []string, name string) string {
+	return cells[slices.IndexFunc(readColumns, func(c column) bool { return c.name == name })]
 }
 
 // A resultsReader takes the rows of an auction's results.
@@ -39,6 +72,8 @@ type resultsReader struct {
 
 	results   []api.Result
 	otherSide int // rows that were left out
+	// volumes are each row's megawatts, as they were written.
+	volumes []string
 }
 
 var directions = map[string]plan.Side{
@@ -47,8 +82,9 @@ var directions = map[string]plan.Side{
 }
 
 func (f *resultsReader) take(cells []string) (err error) {
-	date, hour, from, region, mw, to := cells[0], cells[1], cells[2], cells[3], cells[4], cells[5]
-	product, side, err := f.sold(cmp.Or(cells[6], f.product), cells[7])
+	cell := func(name string) string { return resultCell(cells, name) }
+	f.volumes = append(f.volumes, cell("mw"))
+	product, side, err := f.sold(cmp.Or(cell("product"), f.product), cell("direction"))
 	if err != nil {
 		return err
 	} else if side != f.side {
@@ -56,34 +92,55 @@ func (f *resultsReader) take(cells []string) (err error) {
 		return nil
 	}
 	r := api.Result{Product: product}
-	if r.Region, err = f.regionOf(region, product); err != nil {
+	if r.Region, err = f.regionOf(cell("region"), product); err != nil {
 		return err
 	}
-	megawatts, err := decimal(mw)
+	megawatts, err := decimal(cell("mw"))
 	if err != nil || !(megawatts >= 0 && megawatts <= contract.MaxShare.MW()) {
-		return fmt.Errorf("mw %q: write megawatts, such as 1.5, or 0 for a period that was lost", mw)
+		return fmt.Errorf("mw %q: write megawatts, such as 1.5, or 0 for a period that was lost", cell("mw"))
 	}
-	r.Share, date = unit.FromMW(megawatts), atMidnight.ReplaceAllString(date, "")
-	if ends := hourRange.FindStringSubmatch(hour); ends != nil && from == "" {
-		from, to = ends[1]+cmp.Or(ends[2], ":00"), ends[3]+cmp.Or(ends[4], ":00")
+	r.Share = unit.FromMW(megawatts)
+	times := rowTimes{cell("date"), cell("hour"), cell("position"), cell("from"), cell("to"), cell("resolution"), f.zone, f.order, func(from time.Time) bool {
+		return slices.ContainsFunc(f.results, func(o api.Result) bool {
+			return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
+		})
+	}}
+	if zone := cell("time_zone"); zone != "" {
+		if times.zone, err = timetext.Zone(zone); err != nil {
+			return err
+		}
 	}
-	if from == "" {
-		r.From, r.To, err = f.numberedHour(date, hour)
-	} else {
-		r.From, r.To, err = f.period(&r, date, from, to)
-	}
-	if errors.Is(err, timetext.ErrDateOrder) {
+	if r.From, r.To, err = times.period(); errors.Is(err, timetext.ErrDateOrder) {
 		err = fmt.Errorf("%w: say which, with --dates", err)
 	}
 	f.results = append(f.results, r)
 	return err
 }
 
-var (
-	// atMidnight is what spreadsheets and databases add to a date.
-	atMidnight = regexp.MustCompile(`[ T]0?0:00(:00(\.0+)?)?$`)
-	hourRange  = regexp.MustCompile(`^(\d\d?)(:\d\d)?\pZ*[-–]\pZ*(\d\d?)(:\d\d)?$`)
-)
+var maybeThousands = regexp.MustCompile(`^[1-9]\d{0,2}([.,])\d{3}$`)
+
+// refusal returns what is wrong with a file that has been read. Only all of it shows whether 1,500 is one and a half. That
+// takes a file whose other volumes have the same decimal mark, or if they show none, a mark that goes with its separator.
+func (f *resultsReader) refusal(file *csvInput, consequence string) error {
+	if len(file.bad) > 0 {
+		return file.badLinesError(consequence)
+	}
+	marks := make(map[string]bool)
+	for _, mw := range f.volumes {
+		if i := strings.IndexAny(mw, ".,"); i >= 0 && !maybeThousands.MatchString(mw) {
+			marks[mw[i:i+1]] = true
+		}
+	}
+	if len(marks) == 0 {
+		marks[","], marks["."] = file.separator == ';', file.separator != ';'
+	}
+	for i, mw := range f.volumes {
+		if parts := maybeThousands.FindStringSubmatch(mw); parts != nil && !marks[parts[1]] && len(file.bad) < maxBadLines {
+			file.addBadLine(file.lines[i], fmt.Sprintf("mw %q could have decimals or thousands: write it as %[1]s0 or %s", mw, strings.Replace(mw, parts[1], "", 1)))
+		}
+	}
+	return file.badLinesError(consequence)
+}
 
 // sold returns a row's side and, if that is the fleet's and the row names one, its product.
 func (f *resultsReader) sold(name, direction string) (*contract.Product, plan.Side, error) {
@@ -115,97 +172,4 @@ func (f *resultsReader) regionOf(zone string, product *contract.Product) (string
 		return "", fmt.Errorf("unknown region %q: the regions are %q; if that is the market's name, add --read-as %q", zone, f.regions, zone+"=OURS")
 	}
 	return zone, nil
-}
-
-// numberedHour counts a day's hours from 1, as markets do. So one on which the clocks change has 23 or 25.
-func (f *resultsReader) numberedHour(date, hour string) (from, to time.Time, _ error) {
-	midnights, err := f.moments(date, "00:00")
-	if err != nil {
-		return from, to, err
-	}
-	day := midnights[0].In(f.zone)
-	n, _ := decimal(hour)
-	if hours := day.AddDate(0, 0, 1).Sub(day).Hours(); n < 1 || n > hours || n != math.Trunc(n) {
-		return from, to, fmt.Errorf("hour %q: the hours of %s are numbered from 1 to %g in %v", hour, date, hours, f.zone)
-	}
-	return day.Add(time.Duration(n-1) * time.Hour), day.Add(time.Duration(n) * time.Hour), nil
-}
-
-// period reads a row's times. If the clocks showed its start twice, it means the second only if an earlier row has the first.
-// With no end it lasts an hour.
-func (f *resultsReader) period(r *api.Result, date, start, end string) (from, to time.Time, _ error) {
-	starts, err := f.moments(date, start)
-	if err != nil {
-		return from, to, err
-	}
-	from = starts[0]
-	if len(starts) > 1 && slices.ContainsFunc(f.results, func(o api.Result) bool {
-		return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
-	}) {
-		from = starts[1]
-	}
-	if end == "" {
-		return from, from.Add(time.Hour), nil
-	}
-	to, err = f.endAfter(from, date, end)
-	return from, to, err
-}
-
-// endAfter returns the first moment after from that the end can mean. Where the clocks change, it may be written as either side shows it.
-func (f *resultsReader) endAfter(from time.Time, date, end string) (time.Time, error) {
-	written, zoned, err := f.written(date, end)
-	if clockOnly(end) && written.Hour()+written.Minute() == 0 && !strings.HasPrefix(end, "24") {
-		written = written.AddDate(0, 0, 1)
-	}
-	ends := []time.Time{written}
-	if !zoned && f.zone != nil {
-		_, change := from.In(f.zone).ZoneBounds()
-		_, offset := from.In(f.zone).Zone()
-		if ends = timetext.Moments(written, f.zone); written.Add(-time.Duration(offset) * time.Second).Equal(change) {
-			ends = []time.Time{change}
-		}
-	} else if !zoned {
-		err = cmp.Or(err, errNoZone)
-	}
-	if i := slices.IndexFunc(ends, from.Before); i >= 0 && err == nil {
-		return ends[i], nil
-	}
-	return from, cmp.Or(err, fmt.Errorf("to %q is no time after the start", end))
-}
-
-var errNoZone = errors.New("its times show no zone: name the market's, as in --zone Europe/Stockholm")
-
-func clockOnly(text string) bool { return len(text) <= len("00:00:00") }
-
-// written reads a time, which takes its date from another cell if it has none. 24:00 is the end of a day.
-func (f *resultsReader) written(date, text string) (t time.Time, zoned bool, err error) {
-	if clockOnly(text) {
-		if _, _, err := timetext.ParseLocal(date+" 00:00", f.order); err != nil && !errors.Is(err, timetext.ErrDateOrder) {
-			return t, false, fmt.Errorf("date %q: write it as 2030-01-09", date)
-		}
-		text = date + " " + text
-	}
-	usual := strings.NewReplacer(" 24:00", " 00:00", "T24:00", "T00:00").Replace(text)
-	if t, zoned, err = timetext.ParseLocal(usual, f.order); err != nil {
-		return t, zoned, fmt.Errorf("%q: %w", text, err)
-	} else if usual != text {
-		t = t.AddDate(0, 0, 1)
-	}
-	return t, zoned, nil
-}
-
-// moments returns the one or two moments that a time can mean.
-func (f *resultsReader) moments(date, text string) ([]time.Time, error) {
-	t, zoned, err := f.written(date, text)
-	if err != nil || zoned {
-		return []time.Time{t}, err
-	}
-	if f.zone == nil {
-		return nil, errNoZone
-	}
-	moments := timetext.Moments(t, f.zone)
-	if moments == nil {
-		return nil, fmt.Errorf("%q: the clocks of %v skipped that time, so leave the row out, or check --zone", text, f.zone)
-	}
-	return moments, nil
 }

@@ -8,14 +8,14 @@ import (
 )
 
 // periodsIn returns each row's times in UTC and its watts, or the refusal.
-func periodsIn(t *testing.T, text string) string {
-	zone, err := time.LoadLocation("Europe/Stockholm")
+func periodsIn(t *testing.T, market, text string) string {
+	zone, err := time.LoadLocation(market)
 	if err != nil {
 		t.Fatal(err)
 	}
 	rows, file := resultsReader{zone: zone, regions: []string{"SE3", "SE4"}, ours: map[string]string{"FCR-D": "nordic-fcr-d-up"}}, csvInput{name: "f"}
 	if err = file.read(strings.NewReader(text), resultColumns, rows.take); err == nil {
-		err = file.badLinesError("refused")
+		err = rows.refusal(&file, "refused")
 	}
 	if err != nil {
 		return err.Error()
@@ -58,8 +58,81 @@ func TestAnAuctionsResultsAreReadInTheMarketsTime(t *testing.T) {
 		"from,region,product,mw\n2030-01-09 02:00,SE3,FCR-N,1":                           "unknown product",
 		"date,from,to,region,mw\n2030-01-09,05:00,04:00,SE3,1.0":                         "no time after the start",
 	} {
-		if got := periodsIn(t, text); got != want && (!strings.HasPrefix(got, "refused") || !strings.Contains(got, want)) {
+		if got := periodsIn(t, "Europe/Stockholm", text); got != want && (!strings.HasPrefix(got, "refused") || !strings.Contains(got, want)) {
 			t.Errorf("%q gives %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestEachCellOfAResultIsUsedOrRefused(t *testing.T) {
+	const day, noon = "2030-01-08T23:00Z,2030-01-09T23:00Z", "09T11+1=1000000"
+	for _, c := range []struct{ header, row, want string }{
+		{"date,position,resolution", "2030-01-09,9,PT15M", "09T01+0.25=1000000"},
+		{"date,position,resolution", "2030-10-27,100,15 min", "27T22+0.25=1000000"},
+		{"date,position,resolution", "2030-01-09,97,PT15M", "from 1 to 96"},
+		{"date,position,resolution", "2030-01-09,9,15", "write it as PT15M"},
+		{"date,hour,resolution", "2030-01-09,9,PT15M", "head its column position"},
+		{"date,hour,position", "2030-01-09,9,2", "both an hour and a position"},
+		{"start,end,position,resolution", day + ",13,PT60M", noon},
+		{"start,end,position,resolution", day + ",25,PT60M", "does not fit"},
+		{"start,end,position", day + ",13", "does not fit"},
+		{"start,end,position", day + ",1", "does not fit"},
+		{"start,end,hour", day + ",1", "does not fit"},
+		{"start,end,hour", day + ",12-13", "does not fit"},
+		{"start,hour", "2030-01-09 00:00,13", "does not fit"},
+		{"start,hour", "2030-01-09 12:00,13", noon},
+		{"start,hour", "2030-01-09 12:00,12-13", noon},
+		{"start,position", "2030-01-09 12:00,13", noon},
+		{"start,duration", "2030-01-09 12:00,4h", "09T11+4=1000000"},
+		{"start,time zone", "2030-01-09 11:00,UTC", noon},
+		{"start", "2030-01-09 09:00-10:00", "in a time or in a zone"},
+		{"date,hour,to", "2030-01-09,13,16:00", "does not end at"},
+		{"date,hour", "2030-01-09,13.00", "by the clock as a range"},
+		{"date,hour", "2030-01-09,12.00-13.00", noon},
+		{"date,hour,quarter", "2030-01-09,13,2", `column "quarter"`},
+		{"date,hour,unit", "2030-01-09,13,kW", `column "unit"`},
+		{"date,hour,status", "2030-01-09,13,Rejected", `column "status"`},
+		{"date,from,slut", "2030-01-09,12:00,16:00", `column "slut"`},
+		{"date,hour,market", "2030-01-09,13,FCR-N", `column "market"`},
+		{"date,hour,unit,status,€/MW,EUR/MW,Offered MW,Bid ID,Created,Vendor", "2030-01-09,13,MW,Accepted,2.75,2.75,3,b7,2030-01-08 17:00,Acme", noon},
+	} {
+		if got := periodsIn(t, "Europe/Stockholm", c.header+",region,mw\n"+c.row+",SE3,1"); got != c.want && (!strings.HasPrefix(got, "refused:\nf:2:") || !strings.Contains(got, c.want)) {
+			t.Errorf("%q under %q gives %q, want %q", c.row, c.header, got, c.want)
+		}
+	}
+}
+
+func TestOnlyAVolumeIsBookedAsOne(t *testing.T) {
+	for _, heading := range []string{"€/MW", "£ / MW", "$/MW", "?/MW", "\x80/MW", "MW (€)", "MW %"} {
+		if got := periodsIn(t, "UTC", "from,region,volume,"+heading+"\n2030-01-09 12:00,SE3,0.4,2.75"); !strings.Contains(got, `no column "mw"`) && !strings.Contains(got, "UTF-8") {
+			t.Errorf("%q gives %q", heading, got)
+		}
+	}
+	for _, c := range []struct{ separator, first, second, want string }{
+		{";", "1,500", "2", "=1500000"},
+		{",", "1.500", "2", "=1500000"},
+		{",", `"1,500"`, `"0,5"`, "=1500000"},
+		{",", `"1,500"`, "2", `f:2: mw "1,500" could have decimals or thousands`},
+		{";", "1.500", "0,5", `f:2: mw "1.500" could have decimals or thousands`},
+	} {
+		text := fmt.Sprintf("from|region|mw\n2030-01-09 12:00|SE3|%s\n2030-01-09 12:00|SE4|%s", c.first, c.second)
+		if got := periodsIn(t, "UTC", strings.ReplaceAll(text, "|", c.separator)); !strings.Contains(got, c.want) {
+			t.Errorf("%+v gives %q", c, got)
+		}
+	}
+}
+
+func TestARowIsByTheClockWhereTheClocksChange(t *testing.T) {
+	for _, c := range []struct{ zone, row, want string }{
+		{"Europe/Stockholm", "2030-10-27,00-03", "26T22+4=0"},
+		{"Europe/Helsinki", "2030-10-27,00-04", "26T21+5=0"},
+		{"Europe/Helsinki", "2030-03-31,03-06", "31T01+2=0"},
+		{"America/Santiago", "2030-09-07,24", "08T03+1=0"},
+		{"America/Santiago", "2030-09-08,1", "08T04+1=0"},
+		{"America/Santiago", "2030-04-06,20-24", "06T23+5=0"},
+	} {
+		if got := periodsIn(t, c.zone, "date,hour,region,mw\n"+c.row+",SE3,0"); got != c.want {
+			t.Errorf("%+v gives %q", c, got)
 		}
 	}
 }

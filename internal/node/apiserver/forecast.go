@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/forecast"
 	"prearm/internal/core/trend"
+	"prearm/internal/sys/timetext"
 	"prearm/protocol/unit"
 )
 
@@ -26,10 +27,12 @@ func (s *Server) forecast(ctx context.Context, in *forecastQuery) (*body[[]api.F
 	if err != nil {
 		return nil, err
 	}
-	date, err := time.ParseInLocation(time.DateOnly, cmp.Or(in.Date, now.Time().In(zone).AddDate(0, 0, 1).Format(time.DateOnly)), zone)
+	_, tomorrow := timetext.Day(now.Time().In(zone), zone)
+	date, err := time.Parse(time.DateOnly, cmp.Or(in.Date, tomorrow.Format(time.DateOnly)))
 	if err != nil {
 		return nil, invalid("%q is no date: write it as 2027-01-04", in.Date)
 	}
+	start, end := timetext.Day(date, zone)
 	var hours []api.ForecastHour
 	for _, region := range config.Regions() {
 		product := cmp.Or(in.Product, config.Schedule.Standing.ProductOf(region).String())
@@ -43,7 +46,7 @@ func (s *Server) forecast(ctx context.Context, in *forecastQuery) (*body[[]api.F
 				past[b.From] = unit.Watts(b.Lowest)
 			}
 		}
-		for from := date; from.Before(date.AddDate(0, 0, 1)); from = from.Add(time.Hour) {
+		for from := start; from.Before(end); from = from.Add(time.Hour) {
 			sellable, days := past.Sellable(from)
 			if hours = append(hours, api.ForecastHour{From: from, Region: region, Product: product, Days: days}); days >= forecast.LeastDays {
 				hours[len(hours)-1].Sellable = &sellable

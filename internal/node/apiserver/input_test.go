@@ -173,3 +173,15 @@ func TestACancellationIsRefusedIfTheContractHasChangedSinceItWasRead(t *testing.
 		}
 	})
 }
+
+func TestAForecastHasTheHoursOfADayWhoseMidnightIsSkipped(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		if err := w.SetTimeZone(w.ctx, "America/Santiago"); err != nil {
+			w.Fatal(err)
+		}
+		hours := must(w.Forecast(w.ctx, "2030-09-08", ""))
+		if len(hours) != 2*23 || !hours[0].From.Equal(time.Date(2030, 9, 8, 4, 0, 0, 0, time.UTC)) {
+			w.Errorf("two regions have %d hours, from %v", len(hours), hours[0].From)
+		}
+	})
+}

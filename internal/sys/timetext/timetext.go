@@ -122,3 +122,19 @@ func Moments(local time.Time, zone *time.Location) (moments []time.Time) {
 	}
 	return moments
 }
+
+// Reached returns when a zone's clocks first showed a time from [ParseLocal], or else when they skipped it.
+func Reached(local time.Time, zone *time.Location) time.Time {
+	if moments := Moments(local, zone); moments != nil {
+		return moments[0]
+	}
+	_, before := local.AddDate(0, 0, -1).In(zone).Zone()
+	change, _ := local.Add(-time.Duration(before) * time.Second).In(zone).ZoneBounds()
+	return change.UTC()
+}
+
+// Day returns when the date that t shows begins and ends in a zone. Where the clocks skip midnight, [time.Date] may give the day before.
+func Day(t time.Time, zone *time.Location) (start, end time.Time) {
+	midnight := time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC)
+	return Reached(midnight, zone).In(zone), Reached(midnight.AddDate(0, 0, 1), zone).In(zone)
+}
