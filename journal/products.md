@@ -1,6 +1,6 @@
 # Products as data
 
-**Today** a curve carries its product's frequencies, and the whole fleet shares one *band* in which activations begin and end. [The guide](../docs/guides/sell.md) has the presets.
+**Today** a curve carries its product's frequencies, and the whole fleet shares one *band* in which activations begin and end. A response, and the evidence that it is over, go by [its own product's levels](bugs/C408-a-dead-plan-answered-a-second-crossing.md). [The guide](../docs/guides/sell.md) has the presets.
 
 ## The problem
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/standby"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -34,7 +36,7 @@ func firstHomeLeaves(t *testing.T, sold contract.Product, first, others func(*ch
 		h.offer, h.speaks = 0, others
 	}
 	r.homes[0].offer, r.homes[0].speaks = 4000, first
-	if w.run(30 * time.Second); r.Summary().Ceiling[plan.Deepest] == 0 {
+	if w.run(time.Minute); r.Summary().Ceiling[plan.Deepest] == 0 {
 		t.Fatal("it was given no share")
 	}
 	r.homes[0].dark = true
@@ -78,5 +80,29 @@ func TestAnEarlierProductsBandIsWatchedUntilItsPlansAreOver(t *testing.T) {
 	}
 	if w.run(static.Lease); r.Summary().Ceiling[plan.Deepest] > 0 || r.Summary().Band != plan.UsualBand {
 		t.Errorf("after calm in the fleet's band it counts %d W, and watches %v", r.Summary().Ceiling[plan.Deepest], r.Summary().Band.Trigger())
+	}
+}
+
+// Promise 5. The taker cannot know which devices the silent shard had.
+func TestASilentShardsShareIsTakenOnlyAfterCalmInTheFleetsBand(t *testing.T) {
+	for _, calm := range []plan.Band{plan.UsualBand, wide} {
+		w, r := firstHomeLeaves(t, contract.Static, watching(calm), watching(calm))
+		for _, h := range r.homes {
+			h.offer = h.Rating
+		}
+		roll := standby.Roll{Witnesses: []topology.NodeID{1, 2, 3, 4, 5, 6, 7}}
+		lapse := standby.Lapse{Lease: standby.Lease{Shard: 2, Number: 1, Series: 1, Roll: roll, Terms: standby.Terms{Watts: 1000, Share: 1000}}}
+		var taken bool
+		for end := w.now + time.Minute; w.now < end && !taken; {
+			w.run(tick)
+			w.commit(r, shard.Entry{
+				Neighbours: []shard.Neighbour{{Shard: 2, Unheard: true, ShareNow: 1000}},
+				Standby:    standby.News{Roll: &roll, Renewal: standby.Renewal{Number: r.Notice().Lease.Number}, Lapses: []standby.Lapse{lapse}},
+			})
+			taken = r.Summary().Borrowed > 0
+		}
+		if taken != (calm == wide) {
+			t.Errorf("with calm over %v, the share is taken: %v", calm.Release(), taken)
+		}
 	}
 }

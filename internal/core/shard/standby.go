@@ -132,7 +132,11 @@ func (s *Shard) takeOver(l *standby.Lapse, neighbours []Neighbour) {
 		return
 	}
 	t := s.takeover(l.Shard, l.Series)
-	if t.Series != l.Series || t.Closed || !s.ledger.Over(t.Seen) {
+	if t.Series != l.Series || t.Closed {
+		return
+	}
+	if !s.ledger.Over(t.Seen) {
+		s.watchUntil(a.Band, t.Seen) // that shard may have had homes that respond until the fleet's release
 		return
 	}
 	shareNow := max(0, neighbours[i].ShareNow)

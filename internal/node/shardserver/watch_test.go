@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -33,6 +34,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		"the only one that is left": {shards: []shard.Summary{voice(200, fresh), cut(800)}, want: fresh},
 		"a handful that is left":    {shards: []shard.Summary{voice(20, fresh), cut(980)}},
 		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
+		"of a lower band":           {shards: []shard.Summary{voice(100, ledger.Calm{For: fresh.For, Band: plan.UsualBand - 1})}},
 		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsTimeout + 1},
 	} {
 		n := news{heard: map[shard.ID]*bulletin{}}
@@ -44,6 +46,19 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		if got.For != c.want.For || got.Age < c.want.Age || got.Age > c.want.Age+time.Millisecond {
 			t.Errorf("%s: the word is %+v, want %+v", name, got, c.want)
 		}
+	}
+}
+
+// Frequency rests at 49.94 Hz. Most homes sell FCR-D, and are asked only about its band, which is not calm.
+func TestASmallProductHasWordOfCalmBesideAShallowerOne(t *testing.T) {
+	if known.Bug(t, "C413", "has no word of calm") {
+		return
+	}
+	n := news{heard: map[shard.ID]*bulletin{}}
+	n.note(shard.Summary{Shard: 1, Enrolled: 2000, Present: 2000, Calm: ledger.Calm{Age: time.Second, For: plan.QuietAfter}}, 0, 1)
+	n.note(shard.Summary{Shard: 2, Enrolled: 8000, Present: 8000, Band: plan.BandAt(49_900)}, 0, 1)
+	if n.calm(0, plan.UsualBand).For == 0 {
+		t.Error("a cut-off shard that sells static has no word of calm")
 	}
 }
 
