@@ -18,8 +18,8 @@ const lapsed = -never
 
 // calmShown is all of the evidence that can end such a wait.
 type calmShown struct {
-	quiet, released unit.Instant
-	restored        time.Duration
+	quiet, released, steady unit.Instant
+	restored                time.Duration
 }
 
 // sweepTerms are all that deadlines depend on, besides their account.
@@ -48,7 +48,7 @@ func (l *Ledger) putBack(a *Account) { l.include(a, +1) }
 func (l *Ledger) Sweep() {
 	horizon := l.Now.Fast.Add(sweepInterval)
 	under := sweepTerms{l.terms, l.longest, l.termsSince, l.theft.until}
-	calm := calmShown{l.quiet, l.released, l.restored}
+	calm := calmShown{l.quiet, l.released, l.steady, l.restored}
 	sameTerms, sameCalm := under == l.sweptUnder, calm == l.sweptIn
 	l.dueFast, l.dueSlow, l.sweptUnder, l.sweptIn = never, never, under, calm
 	for i, next := range l.next {

@@ -80,9 +80,9 @@ type voter struct {
 }
 
 // vote counts a request as a vote for or against calm. A device may vote each way once in half a
-// check-in period.
-func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
-	c, now := &s.calm, s.ledger.Now.Fast
+// check-in period. A suspended one shows only that the shard is heard.
+func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
+	c, v, now := &s.calm, &from.voter, s.ledger.Now.Fast
 	votesCalm := q.Calm >= plan.ReleasedAfter
 	last := &v.votedAgainstAt
 	if votesCalm {
@@ -99,6 +99,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 		c.heard = c.votesSince
 	}
 	switch band, looked := s.calmBand(q); {
+	case from.suspended:
 	case !votesCalm:
 		c.poll.against++
 		c.alarms++

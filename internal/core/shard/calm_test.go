@@ -134,3 +134,46 @@ func TestAFailoverDoesNotMakeADipSeemShort(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedHomesThatCheckInAreNotCutOff(t *testing.T) {
+	w := armed(t, 1, static, 300)
+	r := w.regions[0]
+	for _, h := range r.homes[:285] {
+		w.commit(r, shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: shard.Suspend, Device: h.ID}}})
+	}
+	w.run(time.Minute, func() {
+		if s := r.Summary(); s.Suspended != 285 || s.CutOff() {
+			t.Fatalf("with %d homes suspended, it is cut off: %v", s.Suspended, s.CutOff())
+		}
+	})
+	r.cut = true
+	if w.run(30 * time.Second); !r.Summary().Silent {
+		t.Error("a true cut goes unnoticed")
+	}
+}
+
+// A timed response outlasts its dip, so calm does not end it (promise 5). But none can have begun without one.
+func TestATimedPlanLeavesTheCeilingIfNoDipCameSinceItsHomeWasHeard(t *testing.T) {
+	for name, c := range map[string]struct{ dip, responding, freed bool }{
+		"no dip": {freed: true}, "a dip in its lease": {dip: true}, "it was heard responding": {responding: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			timed, err := contract.Definition{Name: "timed", Nominal: 50, Trigger: 49.8, Manner: "timed", Release: 49.85, Endurance: 1800}.Product()
+			if err != nil {
+				t.Fatal(err)
+			}
+			w, r := firstHomeLeaves(t, timed, func(q *checkin.Request) {
+				if watching(0)(q); c.responding {
+					q.Holding = q.Curve
+				}
+			}, watching(0))
+			w.quiet = !c.dip
+			w.run(time.Minute)
+			w.quiet = true
+			w.run(2 * static.Lease)
+			if counted := r.Summary().Ceiling[plan.Deepest]; (counted == 0) != c.freed {
+				t.Errorf("the ceiling counts %d W", counted)
+			}
+		})
+	}
+}
