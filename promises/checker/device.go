@@ -401,7 +401,7 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			open, late, released = nil, false, now
 		case ownRelease: // the next crossing is a new one
-			if open == nil || !open.started || eye.failed == never && now < open.kept.to {
+			if open == nil || !open.started || eye.failed == never && asked > 0 && now < open.kept.to {
 				fail("manner", "released a response too soon")
 				break
 			}

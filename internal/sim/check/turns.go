@@ -64,7 +64,8 @@ func (d *device) released() {
 	t := d.turn()
 	if low := d.lowBeforeRelease(); low < rulesOf(t.answer).releaseHz-d.margin {
 		d.breaks(&d.findings.Act, now.from, "released its response within a second of %.3f Hz", low)
-	} else if t.isTimed() && now.from < t.responded+t.leastSustain-t.timedSlack() {
+	} else if t.isTimed() && now.asked > 0 && now.from < t.responded+t.leastSustain-t.timedSlack() {
+		// One that the owner's limits have stopped has no time to run. checkManner judges any other stop.
 		d.breaks(&d.findings.Act, now.from, "released a timed response before its time")
 	}
 	t.ownRelease = true
