@@ -3,6 +3,9 @@ package console_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"prearm/api"
@@ -18,6 +21,7 @@ func TestTheConsoleChangesOnlyWhatWasMeant(t *testing.T) {
 	s.Click(`nav a[href="#/contract"]`)
 	s.sellNumbersAsPeopleTypeThem()
 	s.readTheStepUnderThePointer()
+	s.bookAndCancelBesideOtherSales()
 	s.goBackWhileAChangeIsOnItsWay()
 	s.leavePagesThatAreNotAnswered()
 
@@ -74,6 +78,41 @@ func (s shift) readTheStepUnderThePointer() {
 	if later := s.Await(".ahead .key > b", "^at "); right != left && right != later {
 		s.Errorf("a step that begins %s reads as the one %s", left, right)
 	}
+}
+
+func (s shift) bookAndCancelBesideOtherSales() {
+	book := func(region, mw string) {
+		s.Click("#book")
+		s.Type(`[data-share="`+region+`"]`, mw)
+		s.Eval(`document.querySelector("[data-product=` + region + `]").value = "droop"`)
+		s.Click(".onward")
+		s.Await("#preview tr", "^"+region+`\s+static → droop`)
+		s.Click(".confirm")
+		s.Await("#blocks button", "Cancel")
+	}
+	book("north", "0.011")
+	// The node that served the page stays silent for the next change's first question, as a frozen one would.
+	s.Eval(`(() => {
+		const plain = fetch;
+		window.fetch = (url, options) => url !== "healthz" ? plain(url, options)
+			: (window.fetch = plain, new Promise((_, fail) => (options.signal.onabort = fail)));
+	})()`)
+	book("east", "0.012")
+	s.Await("body:not(:has(dialog[open]))", "")
+	booked := s.run("contract", "show")
+	if !strings.Contains(booked, "north: 0.011") || !strings.Contains(booked, "east: 0.012") {
+		s.Errorf("after two bookings the contract is\n%s", booked)
+	}
+
+	s.Click("#blocks button")
+	file := filepath.Join(s.TempDir(), "contract.yaml")
+	if err := os.WriteFile(file, []byte(strings.Replace(booked, "0.012", "0.013", 1)), 0o600); err != nil {
+		s.Fatal(err)
+	}
+	s.run("contract", "set", file)
+	s.Click(".confirm")
+	s.Await("dialog .alarm", "has changed since")
+	s.Click(".dismiss")
 }
 
 // holdRequests has the page's requests for a path wait, as behind a stalled proxy, until it calls letGo. It lists them in held.

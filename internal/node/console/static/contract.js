@@ -112,17 +112,20 @@ function soldPanel(watch, status) {
 }
 
 // saleFields returns inputs for each region's megawatts and product, and a way to read them.
-function saleFields(contract) {
+// A block's begin empty, and those that stay so are left out, so that it changes no other sale.
+function saleFields(contract, ofBlock) {
   const regions = regionsOf(contract);
   const products = new Map([...envelope.presets, ...regions.map((name) => productIn(contract, name))].map((product) => [productName(product), product]));
-  const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, [...products.keys()], productName(productIn(contract, name))));
+  const choices = [...(ofBlock ? [["", "as it is"]] : []), ...products.keys()];
+  const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, choices, ofBlock ? "" : productName(productIn(contract, name))));
   const all = select({ id: "product", onchange: () => all.value && chosen.forEach((one) => (one.value = all.value)) }, ["", ...products.keys()]);
-  const shares = regions.map((name) => numberField(`The share of ${name}`, contract.shares_w[name], 6, { "data-share": name }));
+  const shares = regions.map((name) =>
+    numberField(`The share of ${name}`, ofBlock ? undefined : contract.shares_w[name], 6, { "data-share": name, placeholder: ofBlock && "as it is" }));
   const byRegion = (read) => Object.fromEntries(regions.map((name, i) => [name, read(i)]));
   function read() {
-    const sold = byRegion((i) => products.get(chosen[i].value));
+    const sale = { products: byRegion((i) => products.get(chosen[i].value)), shares_w: byRegion((i) => shares[i].read()) };
     const kept = chosen.some((one) => one.value === productName(contract.product));
-    return { product: kept ? contract.product : sold[regions[0]], products: sold, shares_w: byRegion((i) => shares[i].read()) };
+    return ofBlock ? sale : { ...sale, product: kept ? contract.product : sale.products[regions[0]] };
   }
   return { nodes: [field("One product for all", all), el("div.fields", regions.map((name, i) => field(`${name}, MW`, [shares[i].node, chosen[i]])))], read };
 }
@@ -130,7 +133,7 @@ function saleFields(contract) {
 // A form sends back the contract that it was opened on, so it cannot undo a change that was made meanwhile.
 function editStanding(status) {
   const contract = { ...status.value.contract, blocks: undefined };
-  const sale = saleFields(contract);
+  const sale = saleFields(contract, false);
   const terms = [["lease", "Lease"], ["check_in", "Check-in"], ["sustain", "Sustain"]]
     .map(([id, name]) => ({ id, name, ...numberField(name, Math.round(1000 * contract[`${id}_s`]), 3, { id }) }));
   dialog("Change the standing contract", [el("div.fields", terms.map(({ name, node }) => field(`${name}, s`, node))), sale.nodes], {
@@ -143,7 +146,7 @@ function editStanding(status) {
 function editBlock(status, now) {
   const { contract } = status.value;
   const [from, to] = ["from", "to"].map((id, i) => el("input", { id, type: "datetime-local", value: toInput(midnight(now, 1) + i * HOUR) }));
-  const sale = saleFields(contract);
+  const sale = saleFields(contract, true);
   const time = (input) => new Date(1000 * fromInput(input.value)).toISOString();
   dialog("Book a block", [el("div.fields.pair", field(`From, in ${zone()}`, from), field("To", to)), sale.nodes], {
     label: "Preview",
@@ -156,7 +159,8 @@ function changeTable(regions) {
   const power = exactScale(regions.flatMap((r) => [r.before_w, r.after_w]));
   const same = (r) => Number(r.after_w === r.before_w);
   return table(["Region", "<Product", `Before, ${power.unit}`, "After", "On offer now"], regions.toSorted((a, b) => same(a) - same(b)).map((r) => [
-    r.region, r.product, power.text(r.before_w), el(r.after_w === r.before_w ? "span.quiet" : "b", power.text(r.after_w)),
+    r.region, r.product_before && r.product_before !== r.product ? el("b", `${r.product_before} → ${r.product}`) : r.product,
+    power.text(r.before_w), el(r.after_w === r.before_w ? "span.quiet" : "b", power.text(r.after_w)),
     el(`span.${r.offered_w < r.after_w ? "warning" : ""}`, power.text(r.offered_w)),
   ]));
 }
@@ -182,12 +186,13 @@ async function preview(status, closeForm, contract) {
 function cancelBlock(status, block, capacity) {
   const { contract } = status.value;
   const regions = regionsOf(contract).map((region) => ({
-    region, product: productName(productIn(contract, region)), before_w: sharesIn(contract, block)[region], after_w: contract.shares_w[region],
+    region, product: productName(productIn(contract, region)), product_before: productName(productIn(block, region) ?? productIn(contract, region)),
+    before_w: sharesIn(contract, block)[region], after_w: contract.shares_w[region],
     offered_w: capacity?.regions.find((r) => r.name === region && r.unknown_shards === 0)?.offered_w,
   }));
   dialog("Cancel this block?",
     el("div.stack", { id: "preview" }, el("p", `From ${minute(block.from)} to ${minute(block.to)} the standing contract would apply.`), changeTable(regions)),
-    { label: "Cancel the block", run: () => remove(`v1/contract/blocks/${block.from}`).then(() => status.refresh()) });
+    { label: "Cancel the block", run: () => remove(`v1/contract/blocks/${block.from}?${new URLSearchParams({ based_on: contract.based_on })}`).then(() => status.refresh()) });
 }
 
 // arming asks for one of some regions, or all of them, and then arms them or stands them down.

@@ -2,12 +2,14 @@
 import { el } from "./dom.js";
 
 // numberField returns an input that shows value/10^places, and a way to read it as a whole number of the same small units.
-/** @param {string} name @param {number} value @param {number} places @param {object} attributes */
+// With no value it may be left empty, and is then read as undefined.
+/** @param {string} name @param {number | undefined} value @param {number} places @param {object} attributes */
 export function numberField(name, value, places, attributes) {
-  const node = el("input", { ...attributes, inputmode: "decimal", autocomplete: "off", value: value / 10 ** places });
+  const node = el("input", { ...attributes, inputmode: "decimal", autocomplete: "off", value: value === undefined ? "" : value / 10 ** places });
 
   function read() {
     const text = node.value.trim();
+    if (value === undefined && text === "") return undefined;
     const refusal = (why) => new Error(`${name}: “${text}” ${why}.`);
     const [, whole, fraction = ""] = text.match(/^(?=.*\d)(\d*)(?:[.,](\d*?)0*)?$/) ?? [];
     if (whole === undefined) throw refusal("is not a number such as 12 or 0.3");
