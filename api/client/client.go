@@ -33,11 +33,12 @@ const (
 
 // A Client is safe for concurrent use. An error that a node gave is an *api.Problem.
 type Client struct {
-	nodes   []string
-	token   string
-	anchor  *Anchor
-	http    *http.Client
-	current atomic.Int64 // the node to try first
+	nodes    []string
+	token    string
+	anchor   *Anchor
+	http     *http.Client
+	current  atomic.Int64              // the node to try first
+	compared atomic.Pointer[time.Time] // when the nodes' telemetry last was
 
 	signingKey ed25519.PrivateKey
 }

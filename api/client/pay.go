@@ -23,8 +23,3 @@ func (c *Client) Holders(ctx context.Context, month, region, after string) (api.
 func (c *Client) Energy(ctx context.Context, month string) (io.ReadCloser, error) {
 	return c.Open(ctx, http.MethodGet, "/v1/months/"+url.PathEscape(month)+"/energy.csv")
 }
-
-// Telemetry returns what a grid operator watches.
-func (c *Client) Telemetry(ctx context.Context) (api.Telemetry, error) {
-	return fetch[api.Telemetry](ctx, c, quick("/v1/telemetry"))
-}

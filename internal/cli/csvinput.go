@@ -65,7 +65,16 @@ type csvInput struct {
 	bad   []string
 	// keepsNoLines is for a file that the cluster wrote, which may have millions of rows, or none.
 	keepsNoLines bool
+	end          lastByte
 	header
+}
+
+// A lastByte is the last that was written to it.
+type lastByte byte
+
+func (b *lastByte) Write(p []byte) (int, error) {
+	*b = lastByte(p[len(p)-1])
+	return len(p), nil
 }
 
 // A header is the line that names a file's columns. It also shows whether commas, semicolons or tabs separate the cells.
@@ -94,7 +103,7 @@ func readCSV(path string, columns []column, take func(cells []string) error) (*c
 }
 
 func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string) error) error {
-	text := bufio.NewReader(&newlines{Reader: textfile.NewReader(r)})
+	text := bufio.NewReader(io.TeeReader(&newlines{Reader: textfile.NewReader(r)}, &s.end))
 	if err := s.findHeader(text, columns); err != nil {
 		return err
 	}

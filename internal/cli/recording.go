@@ -61,15 +61,23 @@ type row struct {
 	again time.Duration
 	// local says that the time showed no zone.
 	local bool
+	// digits is the length of its hertz, as written.
+	digits int
 }
 
 func decimal(text string) (float64, error) {
 	return strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 }
 
+// mayBeCut reports whether a row looks like a fall only for lack of its last digits, as when a file is copied while it is written.
+func (r row) mayBeCut(before row) bool {
+	const harmless = 0.02 // Hz
+	return r.Hz != 0 && r.digits < before.digits && before.Hz-r.Hz > harmless
+}
+
 func (f *recordingForm) parse(cells []string) (r row, err error) {
 	hz, written := cells[len(cells)-1], strings.TrimSpace(strings.Join(cells[:len(cells)-1], " "))
-	if !slices.Contains([]string{"", "-", "nan", "na", "n/a", "null"}, strings.ToLower(hz)) {
+	if r.digits = len(hz); !slices.Contains([]string{"", "-", "nan", "na", "n/a", "null"}, strings.ToLower(hz)) {
 		if r.Hz, err = decimal(hz); err != nil {
 			return r, fmt.Errorf("hz %q: give a number", hz)
 		}
@@ -119,6 +127,9 @@ func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error)
 		return nil, err
 	}
 	f.checkHeadings(input, rows)
+	if n := len(rows); n > 1 && input.end != '\n' && rows[n-1].mayBeCut(rows[n-2]) {
+		input.addBadLine(input.lines[n-1], "the file seems to be cut short in this value: remove the line, or if it is whole, end it with a line break")
+	}
 	input.noteIgnored(notes)
 	if placeRepeatedHours(rows, input); len(input.bad) > 0 {
 		return nil, input.badLinesError(consequence)

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +17,6 @@ import (
 	"prearm/internal/sys/command"
 	"prearm/internal/sys/iec104"
 )
-
-// readingTimeout is how soon a control room learns that the cluster does not answer.
-const readingTimeout = 5 * time.Second
 
 func telemetryCommand() *cobra.Command {
 	show := remote(&cobra.Command{Use: "show", Short: "Print what a grid operator would see now"}, func(s session, _ []string) error {
@@ -78,39 +73,17 @@ That protocol has no authentication, so listen only on the grid operator's priva
 			}
 			work.Go(func() error { return station.Serve(ctx, listener) })
 		}
-		s.relayTelemetry(ctx, &station, regions, telemetry.Log(dir))
+		relay := telemetry.Relay{Read: s.Telemetry, Serve: station.Update, Regions: regions, Log: station.Log}
+		if dir != "" {
+			relay.Record = telemetry.Log(dir).Add
+		}
+		relay.Run(ctx)
 		return work.Wait()
 	})
 	cmd.Flags().StringVar(&listen, "iec104", "", "listen at `HOST:PORT`; the usual port is 2404")
 	cmd.Flags().Uint16Var(&station.Address, "common-address", 1, "the station's common address")
 	cmd.Flags().StringVar(&dir, "log", "", "append each reading to files in `DIR`")
 	return cmd
-}
-
-// relayTelemetry goes on through any failure, until ctx ends. Points are invalid meanwhile.
-func (s session) relayTelemetry(ctx context.Context, station *iec104.Station, regions []string, log telemetry.Log) {
-	failing := false
-	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
-		brief, cancel := context.WithTimeout(ctx, readingTimeout)
-		now, err := s.Telemetry(brief)
-		if cancel(); err != nil {
-			now = api.Telemetry{Time: time.Now()}
-		}
-		if station.Update(now.Time, telemetry.Points(now, regions)); log != "" {
-			err = errors.Join(err, log.Add(now))
-		}
-		for _, name := range regions {
-			if err == nil && !slices.ContainsFunc(now.Regions, func(r api.RegionTelemetry) bool { return r.Region == name }) {
-				err = fmt.Errorf("there is no region %q", name)
-			}
-		}
-		if err != nil && !failing && ctx.Err() == nil {
-			station.Log.Warn("telemetry is failing", "error", err)
-		} else if err == nil && failing {
-			station.Log.Info("telemetry is back")
-		}
-		failing = err != nil
-	}
 }
 
 func telemetryExportCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
@@ -282,6 +283,21 @@ func TestEditingTheContractKeepsAConfirmedChangeWhileANodeIsCutOff(t *testing.T)
 		time.Sleep(time.Minute)
 		if got := edit(func(c *api.Contract) { c.Covers["coast"] = 100 }).Contract.Shares["north"]; got != 14_000 {
 			w.Errorf("a share of 14000 W was confirmed, and after a change of cover it is %d W", got)
+		}
+	})
+}
+
+func TestTelemetryTurnsFromANodeThatIsCutOff(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		for other := topology.NodeID(2); other <= 5; other++ {
+			w.bench.Net.Cut(1, other)
+			w.bench.Net.Cut(other, 1)
+		}
+		time.Sleep(5 * time.Second)
+		whole := func(c *client.Client) bool { return must(c.Telemetry(w.ctx)).Regions[0].Whole }
+		if w.Prefer(0); whole(w.At(0)) || !whole(w.Client) {
+			w.Error("the node that is cut off hears the region, or the client has stayed with it")
 		}
 	})
 }
