@@ -289,12 +289,12 @@ func TestEditingTheContractKeepsAConfirmedChangeWhileANodeIsCutOff(t *testing.T)
 
 func TestTelemetryTurnsFromANodeThatIsCutOff(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		w.armedFleet()
+		homes := w.armedFleet()
 		for other := topology.NodeID(2); other <= 5; other++ {
 			w.bench.Net.Cut(1, other)
 			w.bench.Net.Cut(other, 1)
 		}
-		time.Sleep(5 * time.Second)
+		w.live(homes, 5*time.Second)
 		whole := func(c *client.Client) bool { return must(c.Telemetry(w.ctx)).Regions[0].Whole }
 		if w.Prefer(0); whole(w.At(0)) || !whole(w.Client) {
 			w.Error("the node that is cut off hears the region, or the client has stayed with it")
