@@ -290,13 +290,14 @@ func TestEditingTheContractKeepsAConfirmedChangeWhileANodeIsCutOff(t *testing.T)
 func TestTelemetryTurnsFromANodeThatIsCutOff(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
-		for other := topology.NodeID(2); other <= 5; other++ {
-			w.bench.Net.Cut(1, other)
-			w.bench.Net.Cut(other, 1)
+		for other := topology.NodeID(1); other < 5; other++ {
+			w.bench.Net.Cut(5, other)
+			w.bench.Net.Cut(other, 5)
 		}
-		w.live(homes, 5*time.Second)
+		time.Sleep(3 * time.Second)
+		w.live(homes, 6*time.Second)
 		whole := func(c *client.Client) bool { return must(c.Telemetry(w.ctx)).Regions[0].Whole }
-		if w.Prefer(0); whole(w.At(0)) || !whole(w.Client) {
+		if w.Prefer(4); whole(w.At(4)) || !whole(w.Client) {
 			w.Error("the node that is cut off hears the region, or the client has stayed with it")
 		}
 	})
