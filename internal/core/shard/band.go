@@ -69,6 +69,9 @@ func (s *Shard) turnWatches(next *Assignment) {
 	if old := &s.assignment; old.Revision != 0 && old.Terms.Product.Rules.Band() > next.Terms.Product.Rules.Band() {
 		s.watchPlans(old.Terms.Product.Rules.Band())
 	}
+	if old := &s.assignment.Test; old.Start != next.Test.Start {
+		s.calm.earlierTestsEnd = max(s.calm.earlierTestsEnd, old.End)
+	}
 	if next.Band < s.assignment.Band { // as after an upgrade, when the fleet's band was not known
 		for i := range s.calm.watches {
 			s.calm.watches[i].band = min(s.calm.watches[i].band, next.Band)

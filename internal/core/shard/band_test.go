@@ -10,6 +10,7 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // high is static with the release of FCR-D, since a world is audited at the usual levels.
@@ -104,5 +105,39 @@ func TestASilentShardsShareIsTakenOnlyAfterCalmInTheFleetsBand(t *testing.T) {
 		if taken != (calm == wide) {
 			t.Errorf("with calm over %v, the share is taken: %v", calm.Release(), taken)
 		}
+	}
+}
+
+// Promise 5. A home that is cut off plays a test to its end, whatever becomes of that test.
+func TestOnlyHomesThatPlayATestCanSayThatItsSignalIsCalm(t *testing.T) {
+	const length = 10 * time.Minute
+	for name, c := range map[string]struct{ played, replaced, freed bool }{
+		"the others play it":         {played: true, freed: true},
+		"they have stopped":          {},
+		"they play one in its place": {played: true, replaced: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var held unit.UTC
+			w, r := firstHomeLeaves(t, contract.Static, watching(0), func(q *checkin.Request) {
+				watching(0)(q)
+				q.Telemetry.Test = held
+			})
+			order := func(lasts time.Duration) {
+				start := r.Summary().Time.Add(time.Second)
+				w.reorder(r, func(a *shard.Assignment) { a.Test = shard.Test{Signed: "signed", Start: start, End: start.Add(lasts)} })
+				if w.run(time.Second); c.played {
+					held = start
+				}
+			}
+			if order(length); c.replaced {
+				order(length + time.Minute)
+			}
+			if w.run(2 * static.Lease); (r.Summary().Ceiling[plan.Deepest] == 0) != c.freed {
+				t.Errorf("in the test the ceiling counts %d W", r.Summary().Ceiling[plan.Deepest])
+			}
+			if w.run(length - static.Lease); r.Summary().Ceiling[plan.Deepest] > 0 {
+				t.Error("two minutes after the test, the silent home is still counted")
+			}
+		})
 	}
 }

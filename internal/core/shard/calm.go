@@ -54,6 +54,8 @@ type poll struct {
 type calm struct {
 	poll    poll
 	watches []watch // one for each band, at most
+	// earlierTestsEnd is the latest end of the tests that the assignment no longer names.
+	earlierTestsEnd unit.UTC
 	// The last poll that found calm: the grid had been calm in band for length at the moment until, on the fast clock.
 	until  unit.Instant
 	length time.Duration
@@ -98,17 +100,18 @@ func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
 		c.votesSince = s.ledger.Now.Slow
 		c.heard = c.votesSince
 	}
-	switch band, looked := s.calmBand(q); {
+	band, looked := s.calmBand(q)
+	switch length := s.sharedCalm(q); {
 	case from.suspended:
 	case !votesCalm:
 		c.poll.against++
 		c.alarms++
-	case a.HeldSince() != 0 && looked && band >= s.band():
+	case a.HeldSince() != 0 && looked && band >= s.band() && length >= plan.ReleasedAfter:
 		// Date the vote from when the device's plan was sent, so that a delayed request cannot seem
 		// fresher than it is.
 		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))
 		c.poll.moments = append(c.poll.moments, min(moment, now))
-		c.poll.lengths = append(c.poll.lengths, q.Calm)
+		c.poll.lengths = append(c.poll.lengths, length)
 		c.poll.bands = append(c.poll.bands, band)
 	}
 }
@@ -234,12 +237,13 @@ func (c *calm) append(b []byte) []byte {
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.poll.against), c.alarms), c.votes)
 	b = wire.List(wire.List(b, c.poll.moments, wire.Int), c.poll.lengths, wire.Int)
-	b = appendBand(wire.Int(b, c.length), c.band)
+	b = appendBand(wire.Uint(wire.Int(b, c.length), c.earlierTestsEnd), c.band)
 	return wire.List(wire.List(b, c.poll.bands, appendBand), c.watches, appendWatch)
 }
 
 // readBands follows read.
 func (c *calm) readBands(r *wire.Reader) {
+	c.earlierTestsEnd = unit.UTC(r.Uint())
 	c.band, c.poll.bands, c.watches = readBand(r), wire.ReadList(r, readBand), wire.ReadList(r, readWatch)
 	if len(c.poll.bands) != len(c.poll.moments) {
 		r.Fail()
