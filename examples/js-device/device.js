@@ -69,6 +69,9 @@ function fail(message) {
 const [credentialFile, keyFile, stateFile] = process.argv.slice(2);
 if (!stateFile) fail('usage: node device.js CREDENTIAL.json DEVICE.key STATE.json, with hertz on stdin at 20 lines a second');
 const credential = JSON.parse(fs.readFileSync(credentialFile, 'utf8'));
+if (credential.envelope.side === 'high' || credential.envelope.trigger_mhz > 55_000) {
+  fail(`${credentialFile} is of a fleet that answers rises, or is on a 60 Hz grid. This device answers only falls in frequency on a 50 Hz grid: use prearm-agent`);
+}
 const deviceKey = fs.readFileSync(keyFile, 'utf8').trim();
 if (!/^[0-9a-f]{64}$/i.test(deviceKey)) fail(`${keyFile} is not 64 hex digits: make it with prearm device keygen`);
 
