@@ -9,7 +9,7 @@ Fixed.
   - Every message between replicas, and every claim to lead, carries it. Checking only at the start would not do, since a node with an old disk also has an old topology, and opens its seats before it hears of a newer one.
   - A node sets aside a seat whose birth is not the topology's, whether or not it has a seat in the new group.
   - A loss gives up every spare. The survivors may know a group only as a spare after it has joined a region, and the emptied nodes would seed it with no loss accepted. The rule that kept a spare with members for its region is deleted.
-  - `recover` had the same mistake: it took the forgotten log for the newest. It also counted given-up disks as copies, and so said that nothing was lost.
+  - `recover` had the same mistake: it took the forgotten log for the newest. It also counted given-up and damaged disks as copies, and so said that nothing was lost.
 - **Not chosen.** Seeding the new group with a `raftstore.Loss`. Every new shard would then begin an epoch for the whole fleet, and three old disks would still be a majority among themselves.
 - **Cost.** One byte in each message, and six for a group that is made after a loss. A spare's entries are set aside, where they were kept. A shard that format 2 made again has the same birth as its predecessor, and nothing can tell those apart.
-- **Tests.** `apiserver.TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain`, `TestARecoveryTakesNoForgottenShardForTheOneThatWasMadeAgain`.
+- **Tests.** `apiserver.TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain`, `TestARecoveryTakesNoForgottenShardForTheOneThatWasMadeAgain`, `TestARecoveryCountsNoDamagedDiskAsACopy`.

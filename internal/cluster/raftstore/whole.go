@@ -22,6 +22,10 @@ func (s *Store) SetWhole(whole bool) error {
 func (s *Store) wholeMark() []byte { return wire.Fixed(wire.Fixed(nil, s.Log.wal.era), s.Log.life) }
 
 func (s *Store) saveWhole(whole bool) error {
+	if s.Log.wal.readOnly() {
+		s.whole.Store(whole)
+		return nil
+	}
 	var mark []byte
 	if whole {
 		mark = s.wholeMark()

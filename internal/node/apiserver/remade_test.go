@@ -18,6 +18,7 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -221,6 +222,41 @@ func TestANewShardNeverTakesTheNumberOfAForgottenOne(t *testing.T) {
 		w.addRegion("hill", 0)
 		w.enrolHeld(h)
 		w.checkIn(w.homes("dale", 1)[0])
+	})
+}
+
+func TestTwoRestoresOfOneBackupGiveTheirNewShardsDifferentNumbers(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "O401", "which it cannot have") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.restore(backup.Bytes())
+		w.addRegion("hill", 0)
+		h := w.homes("hill", 1)[0]
+		w.restore(backup.Bytes())
+		w.addRegion("dale", 0)
+		w.addRegion("hill", 0)
+		w.enrolHeld(h)
+	})
+}
+
+func TestARecoveryCountsNoDamagedDiskAsACopy(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.stop(1, 2, 3, 4, 5)
+		var disaster bootstrap.Disaster
+		for id := range topology.NodeID(3) {
+			disaster.Survivors = append(disaster.Survivors, bootstrap.Survivor{Disk: w.bench.Disk, Dir: dataOf(id + 1)})
+		}
+		for _, complete := range []bool{true, false} {
+			g := must(bootstrap.Recover(disaster, w.bench.Disk, w.loadAuthority(), fmt.Sprint("/", complete))).Groups[topology.Fleet]
+			if g.Complete() != complete {
+				w.Errorf("it counts %d copies; all three are whole: %t", g.Copies, complete)
+			}
+			w.ok(w.bench.Disk.RemoveAll(dataOf(1) + "/raft/log"))
+		}
 	})
 }
 
