@@ -68,7 +68,7 @@ func vital(path string) string {
 	}
 	defer file.Close()
 	var keys map[string]json.RawMessage
-	_ = json.NewDecoder(io.LimitReader(file, 16<<20)).Decode(&keys) // any other file has none
+	_ = json.NewDecoder(file).Decode(&keys) // any other file has none
 	switch {
 	case keys["backup_key"] != nil:
 		return "a cluster's authority"

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"io/fs"
 	"testing"
 
 	"prearm/internal/cluster/multiraft"
@@ -55,5 +56,33 @@ func TestASoundBackupThatCannotBeDecodedDoesNotRestore(t *testing.T) {
 				b.Errorf("it left %v", left)
 			}
 		}
+	})
+}
+
+func TestABackupRestoresHoweverLargeItsFleetConfig(t *testing.T) {
+	takeBackup(t, func(b bench, _ []*node.Node, file []byte) {
+		authority := b.authority("/first")
+		sound, err := openBytes(file, authority)
+		b.must(err)
+		var large bytes.Buffer
+		_, err = backup.Write(&large, b.identity("/first", "a"), &backup.Seal{Begun: sound.Begun}, func(plain io.Writer) error {
+			out := zip.NewWriter(plain)
+			for _, member := range sound.Members.File {
+				data, err := fs.ReadFile(sound.Members, member.Name)
+				b.must(err)
+				if member.Name == backup.ManifestName {
+					data = append(bytes.Repeat([]byte(" "), 17<<20), data...)
+				}
+				w, err := backup.AddMember(out, member.Name)
+				b.must(err)
+				_, err = w.Write(data)
+				b.must(err)
+			}
+			return out.Close()
+		})
+		b.must(err)
+		opened, err := openBytes(large.Bytes(), authority)
+		b.must(err)
+		b.must(opened.Restore(b.Disk, authority, opened.Sites(), "/third"))
 	})
 }
