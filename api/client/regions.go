@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
@@ -27,12 +26,12 @@ func (c *Client) RetireRegion(ctx context.Context, name string) error {
 
 // Move returns once any number of devices are set to move to a region. It needs the authority.
 func (c *Client) Move(ctx context.Context, devices []checkin.DeviceID, region string) error {
-	for batch := range slices.Chunk(devices, api.MaxMove) {
-		if err := c.Call(ctx, http.MethodPost, "/v1/moves", api.Move{Devices: batch, Region: region}, nil); err != nil {
-			return err
-		}
+	if err := c.checkListed(ctx, devices, api.MaxMove); err != nil {
+		return err
 	}
-	return nil
+	return inParts(devices, api.MaxMove, "are moving", func(part []checkin.DeviceID) error {
+		return c.Call(ctx, http.MethodPost, "/v1/moves", api.Move{Devices: part, Region: region}, nil)
+	})
 }
 
 // Moves returns the moves that are under way.

@@ -41,6 +41,9 @@ const revocationsAtOnce = 4
 // RevokeAll is Revoke, or Disown, for any number of devices. After an error some may have been revoked.
 // If progress is not nil, it is told how many are done.
 func (c *Client) RevokeAll(ctx context.Context, devices []checkin.DeviceID, disown bool, progress func(done int)) error {
+	if err := c.checkListed(ctx, devices, api.MaxRevocations); err != nil {
+		return err
+	}
 	return inBatches(ctx, devices, api.MaxRevocations, revocationsAtOnce, progress, func(ctx context.Context, _ int, batch []checkin.DeviceID) error {
 		terms, err := fetch[api.DeviceTerms](ctx, c, request{method: http.MethodPost, path: "/v1/devices/terms", body: api.TermsRequest{Devices: batch}})
 		if err != nil {

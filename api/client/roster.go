@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
@@ -14,12 +13,12 @@ import (
 // Tag replaces the tags of any number of devices. After an error some may have been tagged.
 func (c *Client) Tag(ctx context.Context, devices []checkin.DeviceID, tags []string) error {
 	tags = append([]string{}, tags...) // none is not null
-	for some := range slices.Chunk(devices, api.MaxEdited) {
-		if err := c.Call(ctx, http.MethodPost, "/v1/devices/edits", api.DeviceEdit{Devices: some, Tags: &tags}, nil); err != nil {
-			return err
-		}
+	if err := c.checkListed(ctx, devices, api.MaxEdited); err != nil {
+		return err
 	}
-	return nil
+	return inParts(devices, api.MaxEdited, "are tagged", func(part []checkin.DeviceID) error {
+		return c.Call(ctx, http.MethodPost, "/v1/devices/edits", api.DeviceEdit{Devices: part, Tags: &tags}, nil)
+	})
 }
 
 // Rerate changes a device's rating. To raise it above the highest that it has had needs the authority.

@@ -183,7 +183,11 @@ func (s session) enroll(applicants []api.Applicant, held api.Applications, input
 		}
 	}
 	held.Devices = applicants
-	return explain(s.EnrollTo(s.ctx, w, held, s.bar("enrolled", len(applicants))), "enrolment stopped")
+	err := explain(s.EnrollTo(s.ctx, w, held, s.bar("enrolled", len(applicants))), "enrolment stopped")
+	if err != nil && len(applicants) > api.MaxEnrolment {
+		return fmt.Errorf("some parts of the list may be enrolled, and repeating that is harmless. Of one part: %w", err)
+	}
+	return err
 }
 
 // onDevice makes a command whose argument is a device's name or id.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ be reached. The move goes on if you stop waiting. To undo it, move the device ba
 	}, func(s session, args []string) error {
 		ids, err := s.deviceOrList(args[0], list)
 		if err != nil {
+			return err
+		}
+		if err := s.checkNoneRevoked(ids); err != nil {
 			return err
 		}
 		if err := s.Move(s.ctx, ids, args[1]); err != nil {
@@ -62,6 +66,21 @@ func (s session) deviceOrList(arg string, list bool) ([]checkin.DeviceID, error)
 	}
 	d, err := s.findDevice(arg, "")
 	return []checkin.DeviceID{d.ID}, err
+}
+
+// checkNoneRevoked is for a list that takes several requests. The cluster would refuse only the one that has the device.
+func (s session) checkNoneRevoked(ids []checkin.DeviceID) error {
+	if len(ids) <= api.MaxMove {
+		return nil
+	}
+	ids = slices.Sorted(slices.Values(ids))
+	revoked, err := s.listDevices(client.DeviceFilter{State: "revoked"})
+	for i := range revoked {
+		if _, listed := slices.BinarySearch(ids, revoked[i].ID); listed {
+			return fmt.Errorf("device %v was revoked for good, so none was moved: leave it out", revoked[i].ID)
+		}
+	}
+	return err
 }
 
 // awaitMoves returns those of some devices whose moves have ended, once all have or the time is up.

@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"prearm/api"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/command"
 	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
 )
 
 func TestARegionIsAddedFilledEmptiedAndRetired(t *testing.T) {
@@ -48,5 +51,31 @@ func TestADeviceThatIsRevokedInMidMoveIsNotCalledMoved(t *testing.T) {
 	// Either command may win.
 	if arrived := strings.Contains(o.types("device show rover", command.ExitOK), "hill"); arrived != strings.Contains(said.String(), "moved 1 device") {
 		t.Errorf("arrived: %v, but it said: %s", arrived, &said)
+	}
+}
+
+func TestALongListWithABadLastDeviceChangesNothing(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	o := newOperator(t)
+	var homes strings.Builder
+	for i := range api.MaxMove + 1 {
+		fmt.Fprintf(&homes, "home-%d,north,battery,5000\n", i)
+	}
+	o.writesDevices("homes.csv", "name,region,kind,rating_w\n"+homes.String())
+	o.types("device enroll homes.csv --out keys", command.ExitOK)
+	list := o.types("device list --limit 2000", command.ExitOK)
+	o.writes("all.txt", list)
+	ids, err := readDeviceIDs("all.txt")
+	o.ok(err)
+	last := ids[api.MaxMove]
+	o.writes("stranger.txt", fmt.Sprintln(list, last^checkin.DeviceID(0xabcde)))
+	o.types(fmt.Sprint("device revoke ", last), command.ExitOK)
+
+	o.types("device move --list all.txt coast", command.ExitFailed, "none was moved")
+	o.types("device move --list stranger.txt coast", command.ExitFailed)
+	o.types("device tag --list stranger.txt pilot", command.ExitFailed)
+	o.types("device revoke-list stranger.txt", command.ExitFailed)
+	if audit := o.types("audit", command.ExitOK); strings.Contains(audit, "1000 devices") || strings.Contains(audit, "new tags") || strings.Contains(audit, "move") {
+		t.Errorf("a part of a list was taken:\n%.2000s", audit)
 	}
 }
