@@ -15,11 +15,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/core/format"
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/bridge"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sim/proc"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/command"
 )
@@ -85,7 +89,17 @@ func runDev(ctx context.Context, dir string, out io.Writer) error {
 		if err != nil {
 			return fmt.Errorf("%w; give a folder that prearm dev made, or a new one", err)
 		}
-		n, err := node.Start(node.Config{Identity: identity, Data: nodedir.DataPath(dir, name), World: world, Log: slog.New(slog.NewTextHandler(logFile, nil))})
+		data := nodedir.DataPath(dir, name)
+		if isOlderFolder(data) || beginsInBridge(data, identity.Format) {
+			p, err := startApart(nodedir.IdentityPath(dir, name), data, logPath)
+			if err != nil {
+				return fmt.Errorf("the data folder %s: %w", data, err)
+			}
+			defer func() { _ = p.Stop(10 * time.Second) }() // a node can be killed at any moment
+			go func() { fail(command.Broken(fmt.Errorf("node %s has stopped: %s", name, p.Epitaph()))) }()
+			continue
+		}
+		n, err := node.Start(node.Config{Identity: identity, Data: data, World: world, Log: slog.New(slog.NewTextHandler(logFile, nil))})
 		if err != nil {
 			return fmt.Errorf("node %s: %w", name, err)
 		}
@@ -108,6 +122,16 @@ func runDev(ctx context.Context, dir string, out io.Writer) error {
 	return fmt.Errorf("%w; see %s", context.Cause(running), logPath)
 }
 
+// startApart gives a node a process of its own, which can become the bridge, and come back at the commit of the upgrade.
+func startApart(identity, data, log string) (*proc.Process, error) {
+	_, missing := bridge.Path()
+	self, err := os.Executable()
+	if err := errors.Join(missing, err); err != nil {
+		return nil, err
+	}
+	return proc.Start(proc.Command{Path: self, Args: []string{"node", "--identity", identity, "--data", data}, Log: log})
+}
+
 // announceDev says how to reach the cluster, once it is ready.
 func announceDev(ctx context.Context, dir string, out io.Writer) error {
 	profile, err := client.LoadProfile(bootstrap.ProfilePath(dir))
@@ -119,8 +143,9 @@ func announceDev(ctx context.Context, dir string, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
+	var cluster api.Cluster
 	whole := func() bool {
-		cluster, err := c.Cluster(ctx)
+		cluster, err = c.Cluster(ctx)
 		return err == nil && cluster.CanLose == len(devNodes)/2 && c.Ready(ctx) == nil
 	}
 	for !whole() {
@@ -132,5 +157,8 @@ func announceDev(ctx context.Context, dir string, out io.Writer) error {
 	fmt.Fprintf(out, "  export PREARM_AUTHORITY=%s\n", bootstrap.AuthorityPath(dir))
 	fmt.Fprintf(out, "The console is at https://%s/#token=%s\n", profile.Nodes[0], profile.Token)
 	fmt.Fprintf(out, "Have your browser trust browser-ca.pem, beside that profile. Ctrl-C stops the nodes, and keeps their data.\n")
+	if cluster.Format < int(format.Current) {
+		fmt.Fprintf(out, "An earlier version made this cluster. It runs by that version's rules until you run prearm cluster commit-upgrade.\n")
+	}
 	return nil
 }
