@@ -3,6 +3,7 @@
 package forecast
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,22 +17,33 @@ const (
 	LeastDays = 9
 )
 
-// A Past is the lowest that a region's offer was in each hour, by the hour's start.
+// A Past is the lowest that a region's offer was in each hour of UTC, by the hour's start.
 type Past map[unit.UTC]unit.Watts
 
 // Sellable returns the forecast for the hour that begins at a time, and how many days it rests on. It is zero with under LeastDays.
 // Homes live by the clock, so it goes by the hours that showed the same time in that zone.
 func (p Past) Sellable(hour time.Time) (_ unit.Watts, days int) {
-	var lowest []unit.Watts
+	byDate := map[string]unit.Watts{}
 	for from, watts := range p {
-		if from.Time().In(hour.Location()).Hour() == hour.Hour() {
-			lowest = append(lowest, watts)
+		local := from.Time().In(hour.Location())
+		if local.Hour() != hour.Hour() {
+			continue
+		}
+		if local.Minute() != 0 { // the zone's hour began in the one before
+			before, seen := p[from.Add(-time.Hour)]
+			if !seen {
+				continue
+			}
+			watts = min(watts, before)
+		}
+		date := local.Format(time.DateOnly)
+		if other, repeated := byDate[date]; !repeated || watts < other {
+			byDate[date] = watts
 		}
 	}
-	if days = len(lowest); days < LeastDays {
+	if days = len(byDate); days < LeastDays {
 		return 0, days
 	}
 	// One more day is as likely to fall in any of the n+1 gaps between n days. So it is under the k-th lowest with a chance of k in n+1.
-	slices.Sort(lowest)
-	return lowest[(days+1)/10-1], days
+	return slices.Sorted(maps.Values(byDate))[(days+1)/10-1], days
 }
