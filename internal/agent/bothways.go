@@ -3,8 +3,10 @@ package agent
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"prearm/device"
 	"prearm/internal/agent/driver"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -20,6 +22,8 @@ type sharedBattery struct {
 	holds [plan.High + 1]hold
 	// rest is the last draw that showed no command.
 	rest unit.Watts
+	// devices has what each side's device last said. It needs no turn, since a device never waits.
+	devices [plan.High + 1]struct{ resumed, answersGrid atomic.Bool }
 }
 
 // A hold is one side's last command, in true watts.
@@ -31,8 +35,11 @@ type hold struct {
 
 func (h *hold) inForce() bool { return time.Now().Before(h.ends) }
 
-// shows reports whether the draw may show the command.
-func (h *hold) shows() bool { return time.Since(h.ends) < resumeTimeout }
+// shows reports whether a state's draw may show a side's command. The device that gave it judges when it no longer does.
+func (b *sharedBattery) shows(side plan.Side, s driver.State) bool {
+	h := &b.holds[side]
+	return h.inForce() || time.Since(h.ends) < resumeTimeout && (s.Held || !b.devices[side].resumed.Load())
+}
 
 func (h *hold) end() {
 	if h.inForce() {
@@ -55,6 +62,15 @@ func (b *sharedBattery) seenBy(side plan.Side) batterySide {
 	return batterySide{b, side, &b.holds[side], &b.holds[plan.High-side]}
 }
 
+// confer passes on what the other side must know of this one's device, and makes a test give way to a real activation there.
+func (b batterySide) confer(d *device.Device, now unit.Instant) {
+	if b.devices[plan.High-b.side].answersGrid.Load() {
+		d.AbandonTest(now)
+	}
+	b.devices[b.side].resumed.Store(d.Resumed(now))
+	b.devices[b.side].answersGrid.Store(d.AnswersGrid())
+}
+
 func (b *sharedBattery) inTurn(ctx context.Context, do func() error) error {
 	select {
 	case b.turn <- struct{}{}:
@@ -67,7 +83,7 @@ func (b *sharedBattery) inTurn(ctx context.Context, do func() error) error {
 
 func (b batterySide) Read(ctx context.Context) (s driver.State, err error) {
 	err = b.inTurn(ctx, func() error {
-		if s, err = b.equipment.Read(ctx); err == nil && !s.Held && !b.own.shows() && !b.other.shows() {
+		if s, err = b.equipment.Read(ctx); err == nil && !s.Held && !b.shows(plan.Low, s) && !b.shows(plan.High, s) {
 			b.rest = s.Draw
 		}
 		s = b.view(s)
@@ -81,7 +97,7 @@ func (b batterySide) view(s driver.State) driver.State {
 	switch {
 	case b.own.inForce() && b.other.inForce():
 		s.Beside = b.other.draw - b.rest
-	case !b.own.inForce() && b.other.shows() && b.other.ends.After(b.own.ends):
+	case !b.own.inForce() && b.shows(plan.High-b.side, s) && b.other.ends.After(b.own.ends):
 		if s.Beside = s.Draw - b.rest; !s.Replaced {
 			s.Held, s.RevertIn = false, 0
 		}
@@ -98,7 +114,8 @@ func (b batterySide) Hold(ctx context.Context, draw unit.Watts, revert time.Dura
 		*b.own = hold{b.side.Draw(draw), revert, time.Now().Add(revert)} // a write whose answer is lost may be obeyed
 		sum := b.own.draw
 		if b.other.inForce() {
-			sum += b.other.draw - b.rest
+			least, most := min(sum, b.other.draw), max(sum, b.other.draw) // each is within every limit
+			sum = min(max(sum+b.other.draw-b.rest, least), most)
 		}
 		return b.command(ctx, sum, revert)
 	})

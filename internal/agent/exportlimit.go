@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type connection struct {
 	measured time.Time
 	// recent has the last few intervals between readings of the meter, and last the open one.
 	recent [2*meterLag + 1]interval
+	// latest are the meter's last two good readings.
+	latest [2]unit.Watts
 }
 
 // An interval is the time up to a reading of the site's meter.
@@ -110,6 +113,9 @@ func watchMeter(ctx context.Context, read func() (unit.Watts, error), connection
 func (c *connection) noteMeter(site *unit.Watts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if site != nil {
+		c.latest = [...]unit.Watts{c.latest[1], *site}
+	}
 	c.recent[len(c.recent)-1].site = site
 	copy(c.recent[:], c.recent[1:])
 	around := c.draws()
@@ -132,14 +138,16 @@ func (c *connection) otherExport() unit.Watts {
 	return c.solar
 }
 
-// bound takes a device's state, and keeps what may be asked of it within the limit. It says why, if that leaves less.
-// beside is [driver.State.Beside], which the site's meter sees too.
-func (t *tap) bound(e *device.Equipment, baseline, setpoint, beside unit.Watts) (why string) {
+// note takes what a device draws, has been asked to, and would if it were left alone.
+func (t *tap) note(draw, asked, baseline unit.Watts) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.draw, t.asked, t.baseline = e.Draw+beside, baseline-setpoint+beside, baseline
+	t.draw, t.asked, t.baseline = draw, asked, baseline
 	t.recent[len(t.recent)-1].widen(t.draws())
+}
 
+// left returns what the rest of the site leaves of the limit. t.mu must be held.
+func (t *tap) left() unit.Watts {
 	var batteries unit.Watts
 	for _, other := range t.taps {
 		batteries += other.battery
@@ -155,6 +163,16 @@ func (t *tap) bound(e *device.Equipment, baseline, setpoint, beside unit.Watts) 
 			left -= max(-other.baseline, room*other.battery/batteries)
 		}
 	}
+	return left
+}
+
+// bound takes a device's state, and keeps what may be asked of it within the limit. It says why, if that leaves less.
+// beside is [driver.State.Beside], which the site's meter sees too.
+func (t *tap) bound(e *device.Equipment, baseline, setpoint, beside unit.Watts) (why string) {
+	t.note(e.Draw+beside, baseline-setpoint+beside, baseline)
+	t.mu.Lock()
+	left := t.left()
+	t.mu.Unlock()
 	least := -left
 	if t.battery == 0 && left < 0 {
 		least = device.OffLimits
@@ -178,6 +196,31 @@ func (c *connection) status() *ExportStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return &ExportStatus{c.limit, c.otherExport(), c.metered()}
+}
+
+// probeLimit is the site's limit for a probe. With no meter to show what the site's other batteries give, it asks them.
+func (c Config) probeLimit(ctx context.Context, side plan.Side) (*ExportConfig, error) {
+	limit := c.limit(side)
+	if limit == nil || limit.Meter != nil {
+		return limit, nil
+	}
+	for _, other := range c.otherBatteries {
+		draw, err := other.readBattery(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("the battery at %s shares the site's %s limit, and cannot be read: %w", other.Battery.URL, way(side), err)
+		}
+		limit.Solar = new(*limit.Solar + max(-side.Draw(draw), 0))
+	}
+	return limit, nil
+}
+
+func (h Hardware) readBattery(ctx context.Context) (unit.Watts, error) {
+	battery, err := h.openInverter()
+	if err != nil {
+		return 0, err
+	}
+	s, err := battery.Read(ctx)
+	return s.Draw, errors.Join(err, battery.Close())
 }
 
 // withinExport keeps a probe within the site's limit.

@@ -3,12 +3,16 @@ package agent
 import (
 	"context"
 	"errors"
+	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"prearm/device"
+	"prearm/internal/agent/emulated"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -89,4 +93,30 @@ func TestAProbeKeepsWithinTheExportLimit(t *testing.T) {
 			t.Errorf("got %+v, %v", found, err)
 		}
 	})
+}
+
+func TestAProbeLeavesAnotherBatteryWhatItExports(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := free.Addr().String()
+	free.Close()
+	c, _ := parseConfig([]byte(strings.Replace(siteFile, "a:1", address, 1)))
+	second := c.Each()[2]
+	if _, err := second.probeLimit(t.Context(), plan.Low); err == nil {
+		t.Error("a battery that cannot be read is taken to be idle")
+	}
+	go emulated.RunInverter(t.Context(), address, emulated.Grid{}, func(unit.Watts) {}) //nolint:errcheck // the test would then fail
+	first, _ := c.Each()[1].openInverter()
+	defer first.Close()
+	for began := time.Now(); ; time.Sleep(20 * ms) {
+		_, unread := first.Read(t.Context())
+		unheld := first.Hold(t.Context(), -2000, revertTimeout)
+		if limit, err := second.probeLimit(t.Context(), plan.Low); err == nil && *limit.Limit-*limit.Solar == 1680 {
+			return
+		} else if time.Since(began) > 20*time.Second {
+			t.Fatalf("the probe's limit is %+v: %v", limit, errors.Join(err, unread, unheld))
+		}
+	}
 }

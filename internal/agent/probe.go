@@ -119,11 +119,15 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if err != nil {
 		return Findings{}, fmt.Errorf("%w, or remove %s", err, owners.path(limitsFile))
 	}
+	limit, err := c.probeLimit(ctx, side)
+	if err != nil {
+		return Findings{}, err
+	}
 	sensor, equipment, err := c.open(credential.Kind)
 	if err != nil {
 		return Findings{}, err
 	}
-	tried, limit := equipment, c.limit(side)
+	tried := equipment
 	if side == plan.High {
 		tried = newSharedBattery(equipment).seenBy(side)
 	}

@@ -18,6 +18,7 @@ import (
 	"prearm/internal/agent/driver/sunspec"
 	"prearm/internal/agent/flash"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -117,17 +118,29 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 	if w.equipment, err = s.equip(c, credential, probed, withSensor); err != nil {
 		return err
 	}
-	for _, connection := range s.connections {
-		var battery unit.Watts
-		if c.Battery != nil {
-			battery = credential.Rating
-		}
-		if connection.side == credential.Envelope.Side {
-			w.tap = connection.addTap(battery)
-		}
-	}
+	w.tap, w.back = s.connect(start)
 	s.agents, s.feeds = append(s.agents, newAgent(w, start)), append(s.feeds, feed)
 	return nil
+}
+
+// connect returns a device's taps on the site's limits: in the way that it responds and, for a battery, the other way.
+func (s *site) connect(d setup) (ahead, back *tap) {
+	if d.second {
+		first := s.agents[slices.IndexFunc(s.agents, func(a *agent) bool { return a.credential.Name == d.credential.Name })]
+		return first.back, first.tap
+	}
+	var battery unit.Watts
+	if d.credential.Kind == checkin.Battery {
+		battery = d.credential.Rating
+	}
+	for _, c := range s.connections {
+		if c.side == d.credential.Envelope.Side {
+			ahead = c.addTap(battery)
+		} else if battery > 0 {
+			back = c.addTap(battery)
+		}
+	}
+	return ahead, back
 }
 
 // equip returns a device's equipment, as its side sees it.
@@ -171,8 +184,8 @@ func (c Config) setup() (setup, *Findings, error) {
 	probed.shared = c.Down != nil
 	owners := c.ownersFolder()
 	s := setup{
-		second: c.beside != nil,
-		kept:   dir.loadKept(credential), fixedGateways: c.FixedGateways,
+		second: c.beside != nil, oneWay: c.Down == nil,
+		kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, optedOut: owners.optedOut(), responses: responseLog{list: dir.responses(), side: credential.Envelope.Side}, thermometer: c.hasThermometer(),
 		seed: rand.Uint64(), actuation: probed.actuation(), stepsBack: probed.StepsBack, stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
 		lastHeld: c.lastOnEither(folder.lastHeld), handedBack: c.lastOnEither(folder.handedBack), short: dir.shortfall(),

@@ -27,6 +27,11 @@ func (c Config) Each() []Config {
 		if first := c.sensorDevice(); !c.hasSensor() && i != first && c.Devices[first].Battery != nil {
 			d.Frequency.Inverter = &c.Devices[first].Hardware
 		}
+		for j, other := range c.Devices {
+			if j != i && other.Battery != nil {
+				d.otherBatteries = append(d.otherBatteries, other.Hardware)
+			}
+		}
 	}
 	return withDown(each)
 }
