@@ -38,35 +38,42 @@ func (f folder) isOwn(id checkin.DeviceID) error {
 	const meterFile = "reference.state" // a reference meter uses none of a device's files, and so may share the folder
 	files, _ := os.ReadDir(string(f))   // a folder that is not there is nobody's
 	for _, file := range files {
-		if name := file.Name(); filepath.Ext(name) == ".state" && name != id.String()+".state" && name != meterFile {
+		if name := file.Name(); filepath.Ext(name) == ".state" && name != stateFile(id) && name != meterFile {
 			return fmt.Errorf("%s is another device's folder: give each agent a state of its own, or remove %s if that device is gone", f, name)
 		}
 	}
-	if above := folder(filepath.Dir(string(f))); len(files) == 0 && !above.touched(id.String()+".state").IsZero() {
+	if above := folder(filepath.Dir(string(f))); len(files) == 0 && !above.touched(stateFile(id)).IsZero() {
 		return fmt.Errorf("this device's files are in %s, with its owner's choices: give that as its state", above)
 	}
 	return nil
 }
 
-// openState locks and reads the device's state.
-func (f folder) openState(id checkin.DeviceID) (*flash.Ring, device.State, error) {
-	if err := durable.MakeDir(durable.OS, string(f)); err != nil {
-		return nil, device.State{}, err
+func stateFile(id checkin.DeviceID) string { return id.String() + ".state" }
+
+func (f folder) hasState(id checkin.DeviceID) bool { return !f.touched(stateFile(id)).IsZero() }
+
+// openState locks and reads the device's state. One that can only be read comes with the error, since it has
+// the fallback that the cluster counts on.
+func (f folder) openState(id checkin.DeviceID) (ring *flash.Ring, state device.State, err error) {
+	var value []byte
+	if err = durable.MakeDir(durable.OS, string(f)); err == nil {
+		ring, value, err = flash.Open(f.path(stateFile(id)))
 	}
-	ring, value, err := flash.Open(f.path(id.String() + ".state"))
 	if errors.Is(err, flash.ErrInUse) {
-		return nil, device.State{}, fmt.Errorf("%w: stop the agent that is running", err)
+		return nil, state, fmt.Errorf("%w: stop the agent that is running", err)
 	} else if err != nil {
-		return nil, device.State{}, err
+		value, _ = flash.Read(f.path(stateFile(id))) // err says what is wrong
 	}
 	if value == nil {
-		return ring, device.State{}, nil
+		return ring, state, err
 	}
-	var state device.State
-	if err := state.Decode(value); err != nil {
-		return nil, device.State{}, errors.Join(fmt.Errorf("the state in %s is from a later version of prearm: %w", f, err), ring.Close())
+	if unknown := state.Decode(value); unknown != nil {
+		if ring != nil {
+			err = ring.Close()
+		}
+		return nil, device.State{}, errors.Join(fmt.Errorf("the state in %s is from a later version of prearm: %w", f, unknown), err)
 	}
-	return ring, state, nil
+	return ring, state, err
 }
 
 // optedOut reports whether the owner has opted out. If the disk cannot say, it assumes so.
@@ -143,4 +150,29 @@ func (f folder) writeJSON(name string, v any) error {
 		return err
 	}
 	return f.write(name, text)
+}
+
+// spareSuffix names the second copy of a file that [folder.rewrite] keeps.
+const spareSuffix = ".spare"
+
+// rewrite is write, for content of a fixed size. After the first two it needs no free block: it
+// overwrites a spare copy, which then changes places with the file.
+func (f folder) rewrite(name string, content []byte) error {
+	path, spare, old := f.path(name), f.path(name+spareSuffix), f.path(name+".old")
+	file, err := os.OpenFile(spare, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	// If the old copy cannot be kept, the next write makes a new spare.
+	_ = os.Remove(old)
+	_ = os.Link(path, old)
+	if err := errors.Join(os.Rename(spare, path), durable.SyncDir(durable.OS, string(f))); err != nil {
+		return err
+	}
+	_ = os.Rename(old, spare)
+	return nil
 }

@@ -12,8 +12,10 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/durable"
+	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
 	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
 )
 
 // MakeKey returns the device's key that is in a file, and first makes it if there is none.
@@ -64,11 +66,34 @@ func (c Config) loadKey(credential api.Credential) (handshake.DeviceKey, error) 
 // A keysRecord is the directory and the traffic key that the agent has fetched. It is ignored if the
 // credential has changed since, so that a new credential always takes effect.
 type keysRecord struct {
-	Credential []byte // its digest
+	// Authority is that of the cluster whose state is in the same folder. Earlier releases leave it out.
+	Authority  checkin.PublicKey `json:",omitzero"`
+	Credential []byte            // its digest
 	Directory  []byte
 	Key        handshake.TrafficKey
 	// Revocation holds under any credential that has the same id and key.
 	Revocation *handshake.Revocation `json:",omitempty"`
+}
+
+// keysSize is what the file is padded to. It has room for the largest directory.
+const keysSize = directory.MaxSize * 3 / 2
+
+// mayBeOf reports whether nothing in the record is of another authority.
+func (r keysRecord) mayBeOf(authority checkin.PublicKey) bool {
+	if r.Authority != (checkin.PublicKey{}) {
+		return r.Authority == authority
+	}
+	_, err := directory.Open(authority, r.Directory)
+	return r.Directory == nil || err == nil
+}
+
+// fetchedUnder reports whether the record was made under a credential, by this agent or by the first release's,
+// which read only some of it.
+func (r keysRecord) fetchedUnder(credential api.Credential) bool {
+	first := credential
+	first.FallbackLimit, first.Fallback.Levels = 0, api.Levels{}
+	first.Envelope.Side, first.Envelope.Timed, first.Envelope.SlowRestore = plan.Low, 0, false
+	return bytes.Equal(r.Credential, digest(credential)) || bytes.Equal(r.Credential, digest(first))
 }
 
 func digest(credential api.Credential) []byte {
@@ -80,27 +105,40 @@ func digest(credential api.Credential) []byte {
 	return sum[:]
 }
 
-// loadKept returns nothing if the file is missing or damaged, which costs a handshake.
-func (f folder) loadKept(credential api.Credential) handshake.Kept {
-	var record keysRecord
+// keys returns nothing if the file is missing or damaged, which costs a handshake.
+func (f folder) keys() (record keysRecord) {
 	text, err := os.ReadFile(f.path(keysFile))
 	if err != nil || json.Unmarshal(text, &record) != nil {
-		return handshake.Kept{}
+		return keysRecord{}
 	}
+	return record
+}
+
+// writeKeys works on a full disk, since a home that forgets where the nodes have gone may never find them.
+func (f folder) writeKeys(record keysRecord) error {
+	text, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return f.rewrite(keysFile, fmt.Appendf(nil, "%-*s", keysSize, text))
+}
+
+func (f folder) loadKept(credential api.Credential) handshake.Kept {
+	record := f.keys()
 	if record.Revocation != nil && record.Revocation.Valid(credential.Authority, credential.ID, credential.PublicKey) {
 		return handshake.Kept{Revocation: record.Revocation}
 	}
 	listed, err := directory.Open(credential.Authority, record.Directory)
-	if err != nil || !bytes.Equal(record.Credential, digest(credential)) {
+	if err != nil || !record.fetchedUnder(credential) {
 		return handshake.Kept{}
 	}
 	return handshake.Kept{Directory: listed, Key: record.Key}
 }
 
 func (f folder) saveKept(credential api.Credential, kept handshake.Kept) error {
-	record := keysRecord{Credential: digest(credential), Key: kept.Key, Revocation: kept.Revocation}
+	record := keysRecord{Authority: credential.Authority, Credential: digest(credential), Key: kept.Key, Revocation: kept.Revocation}
 	if kept.Directory != nil {
 		record.Directory = kept.Directory.Signed
 	}
-	return f.writeJSON(keysFile, record)
+	return f.writeKeys(record)
 }

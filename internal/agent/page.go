@@ -64,12 +64,31 @@ var pageTemplate = sync.OnceValue(func() *template.Template {
 type page struct {
 	running  context.Context // ends once the agents take no more events
 	password string
-	// choosing is a lock. It is held while the owner's choices are changed, so that memory and disk end up agreeing.
-	choosing chan struct{}
+	// choosing is a lock on the owner's choices in memory, and on newest. saving is one on their files. A choice
+	// acts before it waits for that, since a disk may hang (promise 7).
+	choosing, saving chan struct{}
+	// newest has the write of each choice as it was last made.
+	newest map[choice]func() error
+}
+
+// A choice is a device's opt-out, or its limits.
+type choice struct {
+	of   *agent
+	file string
+}
+
+// save writes a choice as it stands by its turn, so that memory and disk end up agreeing.
+func (p *page) save(c choice) error {
+	p.saving <- struct{}{}
+	defer func() { <-p.saving }()
+	p.choosing <- struct{}{}
+	write := p.newest[c]
+	<-p.choosing
+	return write()
 }
 
 func newPage(running context.Context, password string, agents ...*agent) http.Handler {
-	p := &page{running: running, password: password, choosing: make(chan struct{}, 1)}
+	p := &page{running: running, password: password, choosing: make(chan struct{}, 1), saving: make(chan struct{}, 1), newest: map[choice]func() error{}}
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, []*agent){
 		"GET /{$}":         p.show,
@@ -181,21 +200,16 @@ func (p *page) choose(w http.ResponseWriter, r *http.Request, agents []*agent) {
 	// A choice that has come stands, though its sender hangs up or the agent is stopping.
 	out := r.URL.Path == "/opt-out"
 	var failed, unsaved error
-	tell := func() {
-		for _, a := range agents {
-			_, err := a.ask(p.running, a.opt(out))
-			failed = cmp.Or(failed, err)
-		}
-	}
-	if out {
-		tell() // an opt-out must not wait behind a write to a disk that has hung
-	}
 	p.choosing <- struct{}{}
-	tell()
 	for _, a := range agents {
-		unsaved = errors.Join(unsaved, a.saveOptOut(out))
+		_, err := a.ask(p.running, a.opt(out))
+		failed = cmp.Or(failed, err)
+		p.newest[choice{a, optOutFile}] = func() error { return a.saveOptOut(out) }
 	}
 	<-p.choosing
+	for _, a := range agents {
+		unsaved = errors.Join(unsaved, p.save(choice{a, optOutFile}))
+	}
 	p.answerChange(w, r, agents, failed, unsaved)
 }
 
@@ -213,10 +227,14 @@ func (p *page) setLimits(w http.ResponseWriter, r *http.Request, agents []*agent
 			after, failed = a.ask(p.running, func(now unit.Instant) { refusal = a.changeLimits(now, r.PostForm) })
 		}
 	}
-	if failed == nil && refusal == nil {
-		unsaved = agents[0].saveLimits(after.Limits)
+	limits, changed := choice{agents[0], limitsFile}, failed == nil && refusal == nil
+	if changed {
+		p.newest[limits] = func() error { return agents[0].saveLimits(after.Limits) }
 	}
 	<-p.choosing
+	if changed {
+		unsaved = p.save(limits)
+	}
 	switch {
 	case refusal == nil:
 		p.answerChange(w, r, agents, failed, unsaved)

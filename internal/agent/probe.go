@@ -29,6 +29,8 @@ const sensorAllowance = 200 * time.Millisecond
 type Findings struct {
 	// Hardware is a hash of the settings that were tried.
 	Hardware string `json:"hardware"`
+	// Side is the way in which they were tried. Earlier releases leave it out.
+	Side *plan.Side `json:"side,omitempty"`
 
 	// Rate is readings a second. Refresh is the time between two new values, which
 	// is longer if the sensor repeats itself. Resolution is its smallest step.
@@ -101,6 +103,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return Findings{}, err
 	}
 	dir, owners, side := folder(c.State), c.ownersFolder(), credential.Envelope.Side
+	if err := c.claimFolders(); err != nil {
+		return Findings{}, err
+	}
 	if err := dir.isOwn(credential.ID); err != nil && c.beside == nil {
 		return Findings{}, err
 	}
@@ -152,7 +157,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if f.shared = c.Down != nil; f.shared {
 		f.judgeSpeed()
 	}
-	f.Hardware = c.fingerprint(credential.Rating)
+	f.Hardware, f.Side = c.fingerprint(credential.Rating), &side
 	text, err := json.MarshalIndent(f, "", "  ")
 	if err := errors.Join(err, dir.write(probeFile, text)); err != nil {
 		return f, err
@@ -187,7 +192,7 @@ func (f *Findings) judgeSpeed() {
 	}
 }
 
-func (f folder) passedProbe(hardware string) (*Findings, error) {
+func (f folder) passedProbe(hardware string, side plan.Side) (*Findings, error) {
 	var found Findings
 	text, err := os.ReadFile(f.path(probeFile))
 	switch {
@@ -195,6 +200,8 @@ func (f folder) passedProbe(hardware string) (*Findings, error) {
 		return nil, fmt.Errorf("%s has no probe of this equipment: run prearm-agent probe first", f)
 	case found.Hardware != hardware:
 		return nil, errors.New("the sensor, the equipment or its rating has changed since the probe: run prearm-agent probe again")
+	case found.Side != nil && *found.Side != side:
+		return nil, fmt.Errorf("the probe tried the answer to a %s, and this credential is for a %s: run prearm-agent probe again", found.Side.Event(), side.Event())
 	case len(found.Refusals) > 0:
 		return nil, fmt.Errorf("the probe refused this equipment: %s", strings.Join(found.Refusals, "; "))
 	}

@@ -177,7 +177,10 @@ func (c Config) setup() (setup, *Findings, error) {
 		return setup{}, nil, err
 	}
 	dir := folder(c.State)
-	probed, err := dir.passedProbe(c.fingerprint(credential.Rating))
+	probed, err := dir.passedProbe(c.fingerprint(credential.Rating), credential.Envelope.Side)
+	if err == nil {
+		err = c.claimFolders()
+	}
 	if err != nil {
 		return setup{}, nil, err
 	}

@@ -139,19 +139,25 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	return result.Replied || result.Late || result.Changed || result.Send != nil
 }
 
-// keepSaving writes down each new key and directory.
+// keepSaving writes down each new key and directory, and retries every second if that fails.
 func (c *sender) keepSaving(ctx context.Context) {
+	var again <-chan time.Time
 	for {
 		select {
 		case <-c.unsaved:
+		case <-again:
 		case <-ctx.Done():
 			return
 		}
 		c.mu.Lock()
 		kept := c.client.Kept()
 		c.mu.Unlock()
-		if err := c.saveKept(kept); err != nil {
-			c.log.Warn("the cluster's new key and addresses will be forgotten at a restart", "why", err)
+		err := c.saveKept(kept)
+		if err != nil && again == nil {
+			c.log.Warn("the cluster's new key and addresses are not on disk yet, and a restart would forget them", "why", err)
+		}
+		if again = nil; err != nil {
+			again = time.After(writeRetryDelay)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (c Config) Each() []Config {
 	each := slices.Clone(c.Devices)
 	for i := range each {
 		d := &each[i]
-		d.State = cmp.Or(d.State, filepath.Join(c.State, d.Label()))
+		d.State, d.sitesFolder = cmp.Or(d.State, filepath.Join(c.State, d.Label())), folder(c.State)
 		d.FixedGateways, d.Frequency, d.Export, d.Import = c.FixedGateways, c.Frequency, c.Export, c.Import
 		if first := c.sensorDevice(); !c.hasSensor() && i != first && c.Devices[first].Battery != nil {
 			d.Frequency.Inverter = &c.Devices[first].Hardware

@@ -66,6 +66,16 @@ func Open(path string) (*Ring, []byte, error) {
 	return ring, value, nil
 }
 
+// Read returns the newest value in the ring at path, which it neither locks nor writes.
+func Read(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	_, value, err := load(f)
+	return value, errors.Join(err, f.Close())
+}
+
 // prepare locks the file and gives it its full size, in blocks that really exist.
 func prepare(f *os.File) error {
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
