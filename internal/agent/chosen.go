@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func (l Limits) with(form url.Values) (_ Limits, err error) {
 		}
 		switch key {
 		case "reserve_percent":
-			l.ReservePercent, err = strconv.Atoi(text)
+			l.ReservePercent, err = strconv.Atoi(cmp.Or(text, "0"))
 		case "min_celsius":
 			if l.MinCelsius = nil; text != "" {
 				l.MinCelsius = &number

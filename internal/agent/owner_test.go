@@ -24,7 +24,7 @@ func TestTheOwnerChangesALimitInMidResponseAndForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, time.Second)
-		for _, bad := range []string{"", "reserve_percent=", "reserve_percent=101", "reserve=90", "min_celsius=40", "departure=07:30&need_kwh=5"} {
+		for _, bad := range []string{"", "reserve_percent=none", "reserve_percent=12.5", "reserve_percent=101", "reserve=90", "min_celsius=40", "departure=07:30&need_kwh=5"} {
 			if code := h.postLimits(bad); code/100 != 4 || h.status().Limits != (Limits{ReservePercent: 20}) {
 				t.Errorf("%q got %d, and left %+v", bad, code, h.status().Limits)
 			}
@@ -73,4 +73,11 @@ func TestTheOwnerIsShownWholeResponses(t *testing.T) {
 			t.Errorf("it was held for %v, and lists %+v", held, list)
 		}
 	})
+}
+
+func TestAnEmptyValueTakesEachLimitAway(t *testing.T) {
+	all := Limits{ReservePercent: 20, MinCelsius: new(45.0), Departure: "07:30", NeedKWh: 9}
+	if l, err := all.with(url.Values{"reserve_percent": {""}, "min_celsius": {""}, "departure": {""}, "need_kwh": {" "}}); err != nil || l != (Limits{}) {
+		t.Errorf("got %+v, %v", l, err)
+	}
 }
