@@ -38,7 +38,7 @@ The fleet's later release used to put the hand-back on a new ramp. That had to g
 ## Tests and cost
 
 `TestACrossingAfterAProductsOwnReleaseIsUnderThePlanThatIsValidThen`, `TestTheFleetsLaterReleaseDoesNotPutOffAHandBack`, and the incident `between-levels`, in which the planted bug "a response lasts until the fleet's release" must break `lease`.
-The promise check has a forgery for it. Histories have a new record, `released`.
+The promise check has a forgery for it. A history marks the release with an `extra` of no packets. It was first a new kind of record, which broke every reader that was written from the published format.
 
 It cost two flags, 3 bytes in a request and 5 in a reply where a band is not the usual one. A report that holds several responses names only the last one's plan.
 After a dip that only a shallower product answered, a deeper product's shards give the others no evidence for 50 s, where it was 5 s.

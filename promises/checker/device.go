@@ -400,7 +400,11 @@ func (w *world) replay(records []record, host hostFile) {
 				}
 			}
 			open, late, released = nil, false, now
-		case ownRelease: // the next crossing is a new one
+		case extra:
+			if f[0] != 0 || f[1] != 0 {
+				break
+			}
+			// With no packets it marks a response's own release, so the next crossing is a new one.
 			if open == nil || !open.started || eye.failed == never && asked > 0 && now < open.kept.to {
 				fail("manner", "released a response too soon")
 				break

@@ -16,7 +16,7 @@ func (l *Lane) Responds(at Time, i int) { l.write(Responds, at, i) }
 func (l *Lane) Stops(at Time, i int) { l.write(Stops, at, i) }
 
 // Released records that the device read the release of its response's own product, in an activation that goes on.
-func (l *Lane) Released(at Time, i int) { l.write(Released, at, i) }
+func (l *Lane) Released(at Time, i int) { l.Extra(at, i, 0, 0) }
 
 // Said records how long ago a reply with a new "saved" reached the host's socket, by when it had
 // surely left the cluster. It comes straight before that reply's Got.

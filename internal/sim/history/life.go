@@ -156,6 +156,9 @@ func (l *Life) unpack(packed []byte) {
 			r.Activations = int(f.next())
 		case Extra:
 			r.PacketsSent, r.PacketsReceived = int32(f.next()), int32(f.next())
+			if r.PacketsSent == 0 && r.PacketsReceived == 0 {
+				r.Kind = Released
+			}
 		case Filed:
 			r.Report = f.uint()
 		case RolledBack:
