@@ -10,3 +10,5 @@ Fixed.
 - **Not chosen.** A bound on processes would make a seat wait for other groups' elections, which may wait for that same bound on other nodes. Parking states as snapshots would start a process and copy a state at each turn.
 - **Test.** `scripts/upgrade wide`. Its first form lowered the limit to 160, which a node refuses, so now the nodes inherit 864 open files.
 - **Cost.** If that one process is killed, every seat of the node that is not yet converted halts, where one did. Restart the node.
+- **Found on the way.** On crowded cores `scripts/upgrade disks` failed: one shard compared no states for three minutes after the switch. Its last comparison had been replayed through the bridge, and the wait for the next is 2,000 times what the last one took.
+  That time is not logged, so the cause is inferred. A conversion now forgets it: `TestConvertedStatesAreComparedHoweverSlowThePredecessorWas`.
