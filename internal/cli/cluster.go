@@ -78,14 +78,10 @@ A node that has lost only its data needs none of this: start it with an empty fo
 }
 
 func (j *joinFlags) join(s session) error {
-	authority, err := loadAuthority(j.cmd)
-	if err != nil {
-		return err
-	}
 	if err := bootstrap.CheckNewcomer(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
-	change, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)
+	change, err := s.authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)
 	if err != nil {
 		return err
 	}
@@ -187,11 +183,7 @@ were given that address go on to their other ones.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return byAuthority(cmd, func(s session, args []string) error {
-		authority, err := loadAuthority(cmd)
-		if err != nil {
-			return err
-		}
-		change, err := authority.Dismiss(s.ctx, s.Client, args[0])
+		change, err := s.authority.Dismiss(s.ctx, s.Client, args[0])
 		if err != nil {
 			return err
 		}
@@ -248,15 +240,11 @@ func browserRootCommand() *cobra.Command {
 		Short: "Print a certificate for browsers to trust, good for the profile's nodes and for two years",
 	}
 	return byAuthority(cmd, func(s session, _ []string) error {
-		authority, err := loadAuthority(cmd)
-		if err != nil {
-			return err
-		}
 		profile, err := client.LoadProfile(profilePath(cmd))
 		if err != nil {
 			return err
 		}
-		certificate, err := authority.BrowserRoot(profile.Nodes)
+		certificate, err := s.authority.BrowserRoot(profile.Nodes)
 		if err != nil {
 			return err
 		}

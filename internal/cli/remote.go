@@ -29,6 +29,8 @@ type session struct {
 	ctx      context.Context
 	out, err io.Writer
 	json     bool
+	// authority is the one that the connection acts as, if any. Its file may be a pipe, which can be read only once.
+	authority bootstrap.Authority
 }
 
 // remote makes cmd a command that works on a running cluster.
@@ -45,12 +47,12 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := connect(cmd)
+		c, authority, err := connect(cmd)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		err = run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
+		err = run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON, authority}, args)
 		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusNotFound && problem.Detail == "" {
 			return fmt.Errorf("%w: the cluster does not know this command. If it is being upgraded, that takes prearm cluster commit-upgrade", err)
 		}
@@ -85,39 +87,40 @@ func profilePath(cmd *cobra.Command) string {
 	return cmp.Or(cmd.Flag("profile").Value.String(), os.Getenv("PREARM_PROFILE"))
 }
 
-func connect(cmd *cobra.Command) (*client.Client, error) {
+func connect(cmd *cobra.Command) (_ *client.Client, authority bootstrap.Authority, _ error) {
 	path := profilePath(cmd)
 	if path == "" {
-		return nil, errors.New("no profile: give --profile or set PREARM_PROFILE to the operator/profile.json that prearm init wrote")
+		return nil, authority, errors.New("no profile: give --profile or set PREARM_PROFILE to the operator/profile.json that prearm init wrote")
 	}
 	profile, err := client.LoadProfile(path)
 	if err != nil {
-		return nil, err
+		return nil, authority, err
 	}
 	profile.Token = cmp.Or(os.Getenv("PREARM_TOKEN"), profile.Token)
 	if via := cmd.Flag("via").Value.String(); via != "" {
 		if _, _, err := net.SplitHostPort(via); err != nil {
-			return nil, fmt.Errorf("--via %s: give a node's API address, one of %s", via, strings.Join(profile.Nodes, ", "))
+			return nil, authority, fmt.Errorf("--via %s: give a node's API address, one of %s", via, strings.Join(profile.Nodes, ", "))
 		}
 		profile.Nodes = []string{via}
 	}
 	if _, needed := cmd.Annotations[needsAuthority]; needed || cmd.Flag("authority").Changed {
-		authority, err := loadAuthority(cmd)
+		authority, err = loadAuthority(cmd)
 		if err != nil {
-			return nil, err
+			return nil, authority, err
 		}
 		profile.Token = ""
 		if profile, err = authority.Empower(profile); err != nil {
-			return nil, err
+			return nil, authority, err
 		}
 	}
-	return client.New(profile)
+	c, err := client.New(profile)
+	return c, authority, err
 }
 
 // suggest completes an argument or a flag from what the cluster says.
 func suggest(list func(ctx context.Context, c *client.Client) []string) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
-		c, err := connect(cmd)
+		c, _, err := connect(cmd)
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}

@@ -153,3 +153,16 @@ func TestARestoreAfterATheftDoesNotBringBackTheStolenTokens(t *testing.T) {
 		t.Errorf("the new profile's token: %v", refusal)
 	}
 }
+
+func TestAnAuthorityFromAPipeServesACommandThatAlsoSignsWithIt(t *testing.T) {
+	o := newOperator(t)
+	for _, line := range []string{"device confirm --none-left", "cluster browser-ca"} {
+		r, w, err := os.Pipe()
+		o.ok(err)
+		_, err = w.WriteString(o.reads(os.Getenv("PREARM_AUTHORITY")))
+		o.ok(err)
+		o.ok(w.Close())
+		o.types(fmt.Sprintf("%s --authority /dev/fd/%d", line, r.Fd()), command.ExitOK)
+		o.ok(r.Close())
+	}
+}
