@@ -43,12 +43,19 @@ func (s *State) UnansweredLoss() uint64 {
 	return 0
 }
 
-// AcceptedLoss returns the number of a group's newest loss, if that is one which the operator accepted, or else zero.
+// AcceptedLoss returns the number of a group's newest loss, if that is one which the operator accepted since the last restore, or else zero.
 func (c *Config) AcceptedLoss(g topology.GroupID) uint64 {
-	if c.Losses[g] < leastAcceptedLoss {
+	if c.Losses[g] < leastAcceptedLoss || c.Losses[g] <= c.RestoredLoss {
 		return 0
 	}
 	return c.Losses[g]
+}
+
+func (c *Config) highestLoss() (highest uint64) {
+	for _, number := range c.Losses {
+		highest = max(highest, number)
+	}
+	return highest
 }
 
 func (s *State) answerLoss(l *Loss) string {
