@@ -17,6 +17,8 @@ const (
 	MaxRegions = 1000
 	// maxForgotten is how many numbers a restore or an accepted loss keeps for the shards that it may have forgotten.
 	maxForgotten = MaxRegions
+	// maxSkipped bounds the empty rows that one reserved number adds. A backup can have forgotten restores and losses too, each with its skip.
+	maxSkipped = 10 * maxForgotten
 )
 
 // Made reports whether a group exists.
@@ -123,7 +125,7 @@ func (t Topology) Reserve(name string, id checkin.ShardID) (Topology, error) {
 		}
 		return t, nil
 	}
-	if _, exists := t.Region(name); !exists || id == 0 || int(id) >= min(t.nextFresh()+maxForgotten, math.MaxUint16) {
+	if _, exists := t.Region(name); !exists || id == 0 || int(id) >= min(t.nextFresh()+maxSkipped, math.MaxUint16) {
 		return t, fmt.Errorf("this cluster cannot have had a shard %d in region %q", id, name)
 	}
 	return t.withRegion(name, func(r *Region) { r.Reserved = append(slices.Clip(r.Reserved), id) }), nil
