@@ -65,10 +65,14 @@ func (o Order) Without(devices []checkin.DeviceID) Order {
 	}
 	if o.Transfer != nil {
 		o.Transfer = new(*o.Transfer)
-		o.Transfer.Adopt = slices.DeleteFunc(slices.Clone(o.Transfer.Adopt), func(packed []byte) bool {
-			p, _ := unpack(packed) // the shard passes over one that cannot be read
-			return named(p.member.ID)
-		})
+		o.Transfer.Adopt = slices.Clone(o.Transfer.Adopt)
+		for i, packed := range o.Transfer.Adopt {
+			// The rest of the parcel stays, or the revocation would find nobody, and the old shard would hand the device over again.
+			if p, err := unpack(packed); err == nil && named(p.member.ID) {
+				p.member.Name, p.label, p.contact.about = "", label{}, about{}
+				o.Transfer.Adopt[i] = p.pack(&p.stubs)
+			}
+		}
 	}
 	return o
 }

@@ -141,7 +141,12 @@ func (s *Shard) pack(position int) []byte {
 	m.Earliest, _ = m.Told(&s.timeline)
 	c.filing.quotaFull -= s.ledger.Now.Slow
 	c.filing.activeUntil -= s.age
-	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, m), &c, &s.roster.labels[position], &s.stubs), a.Held.Plan), a.Sent.Plan)
+	p := parcel{member: m, contact: c, label: s.roster.labels[position], held: a.Held.Plan, sent: a.Sent.Plan}
+	return p.pack(&s.stubs)
+}
+
+func (p *parcel) pack(stubs *stubStore) []byte {
+	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, p.member), &p.contact, &p.label, stubs), p.held), p.sent)
 }
 
 func unpack(packed []byte) (parcel, error) {
