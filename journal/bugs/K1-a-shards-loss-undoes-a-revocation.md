@@ -11,3 +11,4 @@ Fixed.
 - **Cost.** Up to about 4 MB in the fleet group's state: 20,000 enrolments and 10,000 other changes. What is older is still the operator's to repeat, so `roster_unconfirmed` stays.
   The shard serves its old roster for the second or so before the orders come. A repeated enrolment's fallback is worked out again.
 - **Tests.** `apiserver.TestAShardsAcceptedLossUndoesNoChangeToItsDevices`, `fleet.TestARecoveredShardIsGivenJustTheOrdersThatItLacksBeforeAnyOther`, `shard.TestAShardThatHasLostEntriesTakesNoOrderOfTheOldEpoch`.
+- **Attacked.** On nine real nodes, with moves there and back, suspensions, enrolments and revocations in the lost entries. All came back, but for homes whose names had been erased: [O573](O573-a-loss-revived-a-forgotten-mover.md).

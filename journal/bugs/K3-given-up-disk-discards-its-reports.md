@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** Keeping only the entries after the kept log's end. The logs can part earlier than that, and after two losses nobody knows where.
 - **Cost.** The room for a second copy. A node that lacks it stops, and deletes nothing. The fleet group's seat is still discarded: it has no reports.
 - **Test.** `apiserver.TestADiskThatWasGivenUpKeepsTheReportsThatOnlyItHolds`.
+- **Attacked.** A disk that came back kept all of its reports. After a later restore, sound seats were set aside too: [O571](O571-every-moved-seat-was-set-aside.md). A full disk was not tried.

@@ -9,3 +9,4 @@ Fixed.
 - **Cost.** The audit log lacks the successor's addresses, so its place is empty until the operator replaces it once more.
 - **Left.** Between the decision and `device confirm` the node can rejoin. No disk that is left knows of the theft, so the cluster cannot act sooner by itself.
 - **Test.** `apiserver.TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog`.
+- **Attacked.** Two thefts in one forgotten time were both shut out, and confirming again changed nothing. `directory_superseded` was still shown 20 s later, though every home had a plan: a gateway remembers such a hello for a minute. A piped authority broke: [O570](O570-confirm-reads-a-piped-authority-twice.md).

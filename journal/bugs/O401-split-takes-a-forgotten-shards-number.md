@@ -11,3 +11,4 @@ Fixed.
 - **Left.** Two restores of one backup skip to the same number. If the first made a new shard, the second must be given that one back before it makes its own (`TestTwoRestoresOfOneBackupGiveTheirNewShardsDifferentNumbers`).
   `authority.json` could carry the number from one restore to the next, but the bridges refuse a field that they do not know.
 - **Test.** `apiserver.TestANewShardNeverTakesTheNumberOfAForgottenOne`.
+- **Attacked.** Shard 1003 went through moves, a closed statement, a second restore and `recover` on real processes. A backup from before a loss knows nothing of that loss's skip: [O572](O572-a-restore-refused-a-later-shard.md), [O575](O575-a-restore-forgets-a-losss-skip.md).

@@ -111,3 +111,31 @@ func TestAMovedHomeThatARestoreRevokesAgainIsListedInItsNewRegion(t *testing.T) 
 		}
 	})
 }
+
+// Its old shard still has its parcel, and would hand that over again if the revocation found nobody.
+func TestAShardsAcceptedLossRevivesNoMoverWhoseNameWasErased(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 9, func(w *world) {
+		mover := w.homes("north", 1)[0]
+		lost, _ := w.coastsMajority()
+		seats := w.nodes[1].FleetConfig().Topology.Seats(3)
+		left := slices.DeleteFunc(seats[:], func(id topology.NodeID) bool { return slices.Contains(lost[:3], id) })
+		w.stop(left...)
+		time.Sleep(5 * time.Second)
+		w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{mover.ID}, "coast"))
+		time.Sleep(10 * time.Second)
+		w.ok(w.authority.Revoke(w.ctx, mover.ID))
+		w.ok(w.authority.Forget(w.ctx, mover.ID))
+		w.stop(lost[:3]...)
+		w.startFrom("empty", lost[:3]...)
+		for _, id := range left {
+			w.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(15 * time.Second)
+		if d, err := w.Device(w.ctx, mover.ID); d.State != "revoked" || d.Name != "" {
+			w.Errorf("it is %q, and is named %q (%v)", d.State, d.Name, err)
+		}
+	})
+}

@@ -294,3 +294,75 @@ func TestAShardThatIsMadeAgainHasTheForgottenTimeInItsPast(t *testing.T) {
 		}
 	})
 }
+
+func TestALossFromBeforeARestoreHasNoMovingSeatSetAside(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.homes("coast", 1)
+		w.copyEarly()
+		w.goOnFromEarly()
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		before := w.nodes[1].FleetConfig()
+		w.restore(backup.Bytes())
+		for _, id := range before.Topology.Shards() {
+			g := topology.GroupID(id)
+			own := must(nodedir.At(w.bench.Disk, dataOf(1)).Storage().Lineage(g))
+			if wanted := w.nodes[1].FleetConfig().AcceptedLoss(g); own.Loss < wanted || before.AcceptedLoss(g) == 0 {
+				w.Errorf("%v had loss %d; its restored seat knows of %d, and is held to %d", g, before.AcceptedLoss(g), own.Loss, wanted)
+			}
+		}
+	})
+}
+
+// restoreAcrossLosses returns a home of a region that was added after the backup, and after some accepted losses.
+func (w *world) restoreAcrossLosses(losses int) *home {
+	var backup bytes.Buffer
+	w.ok(w.Backup(w.ctx, &backup))
+	for i := range losses {
+		label := fmt.Sprint("loss", i)
+		w.copyDisks(label, 4, 5)
+		w.stop(1, 2, 3)
+		w.startFrom(label, 1, 2, 3, 4, 5)
+		time.Sleep(5 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(10 * time.Second)
+		w.confirm()
+		w.awaitHealth()
+	}
+	w.addRegion("hill", 0)
+	h := w.homes("hill", 1)[0]
+	w.restore(backup.Bytes())
+	return h
+}
+
+func TestAShardComesBackThoughSeveralLossesLieBetweenItAndTheBackup(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.restoreAcrossLosses(2)
+		w.addRegion("hill", h.ID.Shard())
+		w.enrolHeld(h)
+	})
+}
+
+func TestANewShardTakesNoNumberThatWasGivenAfterAForgottenLoss(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "O575", "which it cannot have") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		h := w.restoreAcrossLosses(1)
+		w.addRegion("dale", 0)
+		w.addRegion("hill", 0)
+		w.enrolHeld(h)
+	})
+}
+
+func TestNoReportOfAnotherFleetIsSavedAgain(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		var foreign bootstrap.Salvage
+		if _, err := foreign.Resave(w.ctx, w.authority, w.loadAuthority(), 0); err == nil || !strings.Contains(err.Error(), "another fleet") {
+			w.Errorf("a folder with another authority gets %v", err)
+		}
+	})
+}
