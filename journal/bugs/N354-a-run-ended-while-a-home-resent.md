@@ -1,8 +1,7 @@
-# N354: a run was ended while a home still resent
+# N354 = V4: a run was ended while a home still resent
 
-**The change below, 6a4b60dc, is taken back.** It gave such a home 30 s where it had about 18, so it was not as strict. The schedule fails again under some orders, and is not kept.
+Fixed. An audit found it. A review of the loosened checks then found that its failing schedule had been deleted.
 
-- **Status.** The harness is fixed. The slow resends that showed the fault are open, and cost only time.
 - **Symptom.** In the audit at c63c2ebc, `virtual.TestSlowSchedules/1265921` kept every promise, but one home of 320 never finished re-arming.
 - **What happened.** All nodes are killed at the release, at 11 s, and all homes lose power until 12.2 s. The home's report was saved at 16.4 s, and it took a fresh plan.
   It sent its acknowledgement at 16.4, 20.1, 24.8 and 30.5 s, and heard no reply. The network loses 8% each way, so about one home of 320 should lose three exchanges running.
@@ -18,15 +17,11 @@
   | without those, 4ab94640, 96483695 and 4ddd7c0a | 6 |
   | c63c2ebc with the fix | 0 |
 
-- **Fix.** The host counts the homes that lost power while re-arming, until each is told that a fresh plan is recorded. A run that is about to end waits for those, but not past 30 s after the power came back.
-  The checker and the product are unchanged. In the eight orders that had failed, the longest wait is 20.0 to 26.0 s. Of the other 22 histories, 21 have the same hash, and one is 20 ms longer.
-- **It still fails a late home.** We planted a gateway that tells no home of a recorded plan until 45 s. Under three orders of three the run ends at 42.2 s, and fails.
+- **A fix that was taken back.** 6a4b60dc had the run wait for such a home. That gave it 30 s where it had about 18, so it was not as strict.
+- **Fix.** The fault was the product's: the resends were 3.7 s apart. `Progress.AckDelay` took a storm to be as slow as it had been so far, and the gateway had waited that long for a leader.
+  Of the wait for a storm's first answer, it now counts no more than the storm was expected to take. A storm that is answered sooner than that is timed as before.
+  The schedule is kept again, and the harness is unchanged. It failed under 8 orders of 16 without the fix, and under none with it.
+- **Tests.** That schedule, and `TestAWaitForALeaderIsNotTakenForAStormsPace`. The test of short leases had got its long delay from this very fault, and now gets it from a storm that is truly slow.
+- **Cost.** After an election, acknowledgements are resent as soon as in any other storm. That was tried on full links only in virtual time.
 
-## Left open
-
-- **The resends were 3.7 s apart, and more.** `Progress.AckDelay` takes a storm to be as slow as it has been so far, and the gateway had waited about that long for a leader.
-  We read this from the code and the times, since the history does not record the wait that a reply names. A cure would count the storm's pace from its first answer.
-  We did not try one: it changes the timing of every storm, and must be measured on full links.
-- **Drawn schedules do not assert the 30 s.** They demand only that every home is done when the run ends, and a run goes on while the fleet does not look whole.
-  We planted a device that waits 30 s before it resends such an acknowledgement. Five runs of nine passed, with waits of 40 s, which is 34 s after the last fault.
-  Only the audit's trials assert the limit. `docs/promises.md` had said that every fault schedule does, and is corrected.
+Drawn schedules did not assert the 30 s either: a planted delay of 34 s passed five runs of nine. That is [V7](V7-no-schedule-timed-the-rearming.md).

@@ -49,9 +49,26 @@ func TestAStormsSlowStartLengthensNoDelay(t *testing.T) {
 
 // With waits of 4 s, a home whose first gateways were dead let a lease of 24 s end.
 func TestAStormThatWasHeldUpNamesNoDelayThatAShortLeaseCannotAfford(t *testing.T) {
-	n := Node{Machine: Machine{Cores: 1}, Homes: 100, Mean: 100}
-	told := play(new(Progress), n, 100, 4*time.Second, unit.Instant(time.Minute))
+	n := Node{Machine: Machine{Cores: 1}, Homes: 20_000, Mean: 20_000}
+	told := play(new(Progress), n, 20_000, 4*time.Second, unit.Instant(time.Minute))
 	if short, usual := n.WithinLease(told, 24*time.Second), n.WithinLease(told, 2*time.Minute); told < 3*time.Second || short != 2*time.Second || usual != told {
 		t.Errorf("%v becomes %v under a short lease, and %v under the usual one", told, short, usual)
+	}
+}
+
+func TestAWaitForALeaderIsNotTakenForAStormsPace(t *testing.T) {
+	n := Node{Machine: Machine{Cores: 1}, Homes: 64, Mean: 64}
+	var p Progress
+	now := unit.Instant(time.Minute)
+	for range 64 {
+		p.Queued(now)
+	}
+	now = now.Add(4 * time.Second)
+	for range 8 {
+		now = now.Add(5 * time.Millisecond)
+		p.Answered(n, 8, 0, now)
+		if got := p.AckDelay(n, now); got > time.Second {
+			t.Fatalf("a home that loses its acknowledgement would wait %v for an idle gateway", got)
+		}
 	}
 }
