@@ -109,7 +109,7 @@ func (w *world) replay(records []record, host hostFile) {
 		carried, called                    = map[int64][]report{}, map[int64]bool{}
 		heard                              = []int64{-never}
 		eye                                = sensor{failed: never}
-		baseline                           int64
+		baseline, steadySince              int64
 		rolled, onPlan                     bool
 		booted                             = records[0].at
 		asked, delivered, canHold, limits  int64
@@ -385,6 +385,10 @@ func (w *world) replay(records []record, host hostFile) {
 					until: never, heardBefore: heard[len(heard)-1], heardAfter: never, misread: eye.failed != never,
 					diskAt: never, atBoot: now < booted+second, shapeless: now < booted+second,
 				}
+				if delivered != 0 { // the last response, which counts from the crossing
+					open.gave = []given{{span{max(now-filterDelay, steadySince), now}, delivered, baseline}}
+					open.joules = open.joulesIn(now-filterDelay, now)
+				}
 				acts = append(acts, open)
 			} else {
 				onSince = now // its lease ended or came back in mid-event: it has a second to follow the new curve
@@ -449,6 +453,9 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			if n := len(acts) - 1; n >= 0 && acts[n].version != 0 && acts[n].started && f[0] < asked && f[0] <= acts[n].curve.watts() {
 				running = acts[n].curve // or to a smaller plan, which waited for its end
+			}
+			if f[1] != delivered {
+				steadySince = now
 			}
 			asked, delivered = f[0], f[1]
 			if open != nil && !open.acted && eye.failed == never && open.curve.watts() > 0 && !open.curve.line() && delivered*100 >= open.curve.watts()*97 {
@@ -567,8 +574,8 @@ func (w *world) replay(records []record, host hostFile) {
 				if eye.failed < a.until { // what it gave after the event is capped
 					until = min(until, event.to)
 				}
-				if known += a.joulesIn(a.began, until); !doubt {
-					sure += a.joulesIn(a.began, until)
+				if known += a.joulesIn(a.began-filterDelay, until); !doubt {
+					sure += a.joulesIn(a.began-filterDelay, until)
 				}
 			}
 		}
@@ -720,6 +727,9 @@ func (a *activation) answer(plan curve, level int) int64 {
 }
 
 const never = math.MaxInt64
+
+// filterDelay is how long after its first low reading a device begins an activation.
+const filterDelay = 100 * ms
 
 // syncWithin is how long a write may take to reach a home's disk.
 const syncWithin = 250 * ms

@@ -9,8 +9,11 @@ import (
 )
 
 // This file checks settled energy against the homes' physics (promise 10). A home's delivery in an
-// event is its true power relative to its baseline, from the start to the end of each activation. The
+// event is its true power relative to its baseline, from the crossing to the end of each activation. The
 // checks of promises 1 and 7 compare those two moments with the true frequency.
+
+// crossed returns when the device first read the crossing. Its filter takes two more readings to believe it.
+func (a *activation) crossed() time.Duration { return a.from - 2*readingInterval }
 
 // joules returns what the home delivered in a span, and how far a sound device's
 // figure may be from that. A device sees a step in power up to one reading late,
@@ -41,10 +44,10 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	var least, most, uncertainty float64
 	for _, r := range held {
 		a := &d.activations[r.activation]
-		whole, wholeUncertainty := d.joules(a.span)
+		whole, wholeUncertainty := d.joules(span{a.crossed(), a.to})
 		recorded := whole
 		if a.recorded < a.to {
-			recorded, _ = d.joules(span{a.from, a.recorded})
+			recorded, _ = d.joules(span{a.crossed(), a.recorded})
 		}
 		least += recorded
 		most += whole
@@ -75,7 +78,7 @@ func (d *device) addUnsettled() {
 		if event == noEvent || r != nil && r.placed {
 			continue
 		}
-		delivered, _ := d.joules(span{a.from, min(a.to, d.until)})
+		delivered, _ := d.joules(span{a.crossed(), min(a.to, d.until)})
 		sums := &d.findings.statements[event]
 		sums.DeliveredJ += delivered
 		if why := d.whyUnsettled(i); why != "" && delivered > 0 {
