@@ -35,11 +35,13 @@ func DrawGrowth(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	}
 	slices.SortStableFunc(d.Growth, func(a, b scenario.Step) int { return cmp.Compare(a.At, b.At) })
 	last := d.Growth[len(d.Growth)-1].At
-	if d.oneIn(2) { // all that the new region then has, so that some homes come back to their first shard
-		everyone := second.Devices/2 + 1 + second.Devices/8
+	if d.oneIn(2) {
+		// As many leave as the new region had, so that some homes come back to their first shard. Others
+		// arrive first: faults can hold the moves up until it has a share, which a region with no homes cannot hold.
+		had := second.Devices/2 + 1 + second.Devices/8
 		d.Growth = append(d.Growth,
-			scenario.Step{At: last, Move: &scenario.Move{From: added, To: second.Name, Devices: everyone}},
-			scenario.Step{At: last, Move: &scenario.Move{From: first.Name, To: added, Devices: second.Devices / 2}})
+			scenario.Step{At: last, Move: &scenario.Move{From: first.Name, To: added, Devices: second.Devices / 2}},
+			scenario.Step{At: last, Move: &scenario.Move{From: added, To: second.Name, Devices: had}})
 	}
 	sold := max(last+recovery/2, d.Duration-recovery)
 	d.Amendments = []scenario.Amendment{{At: sold, MW: map[string]float64{added: second.Share().Percent(40).MW()}}}
