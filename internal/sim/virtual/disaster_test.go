@@ -29,13 +29,10 @@ func setShare(region string, share unit.Watts) chore {
 }
 
 // inForce demands that the fleet's share is the given one, and is armed, with no change under way.
-func inForce(share unit.Watts) chore { return shareArmed(share, false) }
-
-// shareArmed demands 97 to 105% of the share. Unless earlier responses may outlast it, the change must be over too.
-func shareArmed(share unit.Watts, outlasted bool) chore {
+func inForce(share unit.Watts) chore {
 	return func(o *operator) error {
 		c, err := o.client.Capacity(o.ctx)
-		if f := c.Fleet; err == nil && (f.Share != share || f.Armed < share.Percent(97) || f.Armed > share.Percent(105) || c.Change != nil && !outlasted) {
+		if f := c.Fleet; err == nil && (f.Share != share || f.Armed < share.Percent(97) || f.Armed > share.Percent(105) || c.Change != nil) {
 			err = fmt.Errorf("%d W were confirmed; %d W are due, %d W are armed, and the change is %+v", share, f.Share, f.Armed, c.Change)
 		}
 		return err
