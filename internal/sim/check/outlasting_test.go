@@ -150,6 +150,21 @@ func toDroop(share unit.Watts) history.Change {
 	return history.Change{Shares: []unit.Watts{share}, Droop: true}
 }
 
+// besideIdleHomes is halvedInADip, but so many homes read no dip, and keep their plans.
+func besideIdleHomes(n int) func(*story, *home) {
+	return func(s *story, h *home) {
+		halvedInADip(s, h)
+		for _, idle := range s.homes[:n] {
+			idle.arm(kilowatt, 120)
+			idle.forget(11, 80)
+			idle.facts["sticks"] = fact{1, func(l *history.Lane, at history.Time, i int) {
+				l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 50_000})
+			}}
+			s.books.Events[0].Rows[idle.ID-1] = history.Row{Device: uint64(idle.ID)}
+		}
+	}
+}
+
 var changesInADip = []doctoring{
 	{"responses outlast a smaller contract", "", "", halvedInADip},
 	{"or the old plans outlast the last of them", "overshoot", "at 19.460 s the valid plans in north", func(s *story, h *home) {
@@ -175,17 +190,8 @@ var changesInADip = []doctoring{
 		}}
 		s.books.Events[0].Rows[0] = history.Row{Device: 1}
 	}},
-	{"or homes that do not respond keep more than the new share beside them", "overshoot", "at 17.000 s the valid plans in the fleet came to 53000 W", func(s *story, h *home) {
-		halvedInADip(s, h)
-		for _, idle := range s.homes[:53] {
-			idle.arm(kilowatt, 120)
-			idle.forget(11, 80)
-			idle.facts["sticks"] = fact{1, func(l *history.Lane, at history.Time, i int) {
-				l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 50_000})
-			}}
-			s.books.Events[0].Rows[idle.ID-1] = history.Row{Device: uint64(idle.ID)}
-		}
-	}},
+	{"or homes that do not respond keep their shares beside them", "overshoot", "at 17.000 s the plans in force in north", besideIdleHomes(3)},
+	{"or keep more than the new share", "overshoot", "at 17.000 s the valid plans in the fleet came to 53000 W", besideIdleHomes(53)},
 	{"or the responses began over a lease after the change", "overshoot", "in north came to 100000 W at 49.50 Hz, where the limit is 54500 W", func(s *story, h *home) {
 		halvedInADip(s, h)
 		s.run.Changes[0].At = after(6)

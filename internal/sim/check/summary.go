@@ -12,6 +12,9 @@ type Summary struct {
 	// Counts says that the measured waits are valid: no promise was broken, and every region's
 	// deliverable power stayed at 97% or within one device of it.
 	Counts bool `json:"waits_count"`
+	// Shortfalls is broken where a region fell under that by more, or for longer, than running responses
+	// forced, or where the API did not show it.
+	Shortfalls Tally `json:"shortfalls"`
 
 	ActMS   Spread   `json:"act_ms"`
 	Storms  []Storm  `json:"storms"`
@@ -117,6 +120,8 @@ type Storm struct {
 	Unfinished int     `json:"unfinished"`
 	WaitMS     Spread  `json:"wait_ms"`
 	SavedMS    Spread  `json:"saved_ms"`
+	// UnhinderedMSMax is the longest that a device waited on end with no fault in force.
+	UnhinderedMSMax Millis `json:"unhindered_ms_max"`
 	// PacketsPerDevice is a mean, and includes resends.
 	PacketsPerDevice Packets `json:"packets_per_device"`
 	// Groups has the waits of each region, of the "chatty" and the "quiet", of the "connected" and of

@@ -79,15 +79,17 @@ func owed(c history.Curve, level int) int32 {
 	}
 }
 
-// targetWait returns the target for a run's p99 wait: 1 s on a perfect network, otherwise 3 s, or 4 s
-// with 15 nodes or more. A run that kills a node gets a second more.
+// targetWait returns the target for a run's p99 wait: 1 s on a perfect network, otherwise 2.5 s, or 3 s
+// from 7 nodes, and 4 s from 15. A run that kills a node gets a second more.
 func targetWait(run *history.Run) time.Duration {
-	wait := time.Second
-	if run.RTT > 0 {
+	wait := 2500 * time.Millisecond
+	switch {
+	case run.RTT == 0:
+		wait = time.Second
+	case len(run.Nodes) >= 15:
+		wait = 4 * time.Second
+	case len(run.Nodes) >= 7:
 		wait = 3 * time.Second
-		if len(run.Nodes) >= 15 {
-			wait = 4 * time.Second
-		}
 	}
 	for _, f := range run.Faults {
 		if f.Do == "kill" {

@@ -51,6 +51,7 @@ type world struct {
 	calls       []call // those that were answered, by their start
 	longestCall time.Duration
 	cuts        []cut
+	hindrances  []span               // by their start
 	forgeries   map[uint64]forgeries // by device
 }
 
@@ -122,6 +123,7 @@ func (w *world) derive() error {
 	w.events = w.eventsIn(w.trace, 0, 0)
 	w.sortForgeries()
 	w.findReleases()
+	w.findHindrances()
 	w.findDips()
 	w.findMeterBoots()
 	w.scoreUncertainty = w.datingUncertainty()

@@ -178,6 +178,7 @@ func TestClockSchedules(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, clockSchedule(seed))), crash)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		o.demandRearming(t)
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
 }
@@ -189,6 +190,7 @@ func TestRebootSchedules(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, rebootSchedule(t, seed)), powerLoss)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		o.demandRearming(t)
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
 }

@@ -22,7 +22,7 @@ func TestCrowdedSchedules(t *testing.T) {
 		drawn := drawFaults(7<<32 + seed)
 		drawn.Name += crowdedMark
 		s, lagged := keptOr(t, drawn), 0
-		play(t, s, drawDeath(seed), countLagging(s, &lagged)).demandRecovery(t)
+		play(t, s, drawDeath(seed), countLagging(s, &lagged)).demandTimelyRecovery(t)
 		t.Logf("%v, %d faults, followers seen lagging %d times", s.Duration, len(s.Faults), lagged)
 	})
 }

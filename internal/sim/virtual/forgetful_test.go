@@ -17,7 +17,7 @@ func TestForgetfulSchedules(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, forgetful(seed))), powerLoss)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		t.Logf("%d events, %d records, %d unplaced, %d missing", o.Events, o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
 }
@@ -74,4 +74,17 @@ contract: {product: droop, lease: 12s, sustain: 15m, cover_percent: 25}
 regions: [{name: north, devices: 80, mw: 0.05}, {name: south, devices: 160, mw: 0.09}]
 fleet: {stuck: {share: 0.05}}`), powerLoss).demandRecovery(t)
 	}
+}
+
+func TestARegionIsWholeALeaseAfterItsHomesLostPowerInADip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "V11", "could deliver only") {
+		return
+	}
+	o := play(t, parsed(t, `{name: dark, duration: 90s, contract: {lease: 12s}, regions: [{name: north, devices: 200, mw: 0.07}],
+		frequency: {points: [[0s, 50], [5s, 50], [6s, 49.6], [8s, 49.6], [9s, 50]]},
+		faults: [{at: 7s, do: reboot_devices, share: 0.6, for: 60s}]}`), powerLoss)
+	o.demandTimelyRecovery(t)
+	o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
 }

@@ -47,7 +47,7 @@ func TestGivenUpSchedules(t *testing.T) {
 			chores = append(chores, on(destroy, i), on(start, i), spread(20*time.Second, allFive...))
 		}
 		o := play(t, s, []death{crash, powerLoss, tornWrite}[random.IntN(3)], chores...)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		o.demand(t, o.Records == o.Devices && o.MissingRecords == 0, "%d records, %d missing", o.Records, o.MissingRecords)
 	})
 }

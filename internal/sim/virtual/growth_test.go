@@ -26,7 +26,7 @@ func TestGrowthSchedules(t *testing.T) {
 		s.Regions = []scenario.Region{{Name: "north", Devices: 160, MW: 0.09}, {Name: "south", Devices: 80, MW: 0.04}}
 		s = keptOr(t, chaos.DrawGrowth(s, seed))
 		o := play(t, s, drawDeath(seed), at(s.Duration-time.Second), hasShards(4))
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		// The run goes on until its moves can have ended, but the reserve may not wait for those.
 		o.demandArmedAt(t, s.Amendments[0].At.Truncate(time.Second)+61*time.Second, s.Sales()[1])
 	})

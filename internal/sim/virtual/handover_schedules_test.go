@@ -16,7 +16,7 @@ func TestHandOverSchedules(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, handOverSchedule(seed))), powerLoss)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		t.Logf("at most %v of the contract was in force, and at least %v deliverable", o.InForceMax, o.Fleet.DeliverableMin)
 	})
 }

@@ -81,7 +81,7 @@ regions: [{name: valley, devices: 200, mw: 0.15}, {name: uplands, devices: 120, 
 network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
 frequency: {points: [[0s, 50], [60s, 49.9], [90s, 49.787], [100s, 49.83], [120s, 49.79], [150s, 49.95]]}
 `, seed, []string{"static", "droop", "droop", "droop"}[seed%4]))), crash)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		o.demand(t, o.Counts, "a region's deliverable power fell under 97%%, less one device: %+v", o.Regions)
 	})
 }

@@ -32,6 +32,6 @@ frequency: {points: [[0s, 50], [2s, 50], [3s, 49.4], [8s, 49.4], [9s, 50], [15s,
 
 func TestRisingSchedules(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
-		play(t, keptOr(t, chaos.Rising(drawFaults(seed))), drawDeath(seed)).demandRecovery(t)
+		play(t, keptOr(t, chaos.Rising(drawFaults(seed))), drawDeath(seed)).demandTimelyRecovery(t)
 	})
 }

@@ -35,7 +35,7 @@ func TestFaultSchedules(t *testing.T) {
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		s := keptOr(t, drawFaults(seed))
 		o := play(t, s, drawDeath(seed))
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		o.demand(t, o.snapshots > 0, "no snapshot was taken")
 		t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write", s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn)
 	})
@@ -54,7 +54,7 @@ func TestHarshSchedules(t *testing.T) {
 			o.harass(random, o.zero.Add(from), o.zero.Add(until))
 			return nil
 		})
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write, %v borrowed",
 			s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn, o.Regions[0].BorrowedMax)
 	})

@@ -197,6 +197,6 @@ func TestSlowSchedules(t *testing.T) {
 				o.slowDisk(n, 0, standing)
 			}
 			return nil
-		}, mendDisks).demandRecovery(t)
+		}, mendDisks).demandTimelyRecovery(t)
 	})
 }

@@ -46,7 +46,7 @@ func TestSiteSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		o := play(t, keptOr(t, parsed(t, siteSchedule(seed))), powerLoss)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		t.Logf("at most %v of the contract was in force", o.InForceMax)
 	})
 }

@@ -144,7 +144,7 @@ func TestStormsInDrawnWorlds(t *testing.T) {
 		limit := 2*n.RTTP99 + n.Burst + 1600*time.Millisecond + 4*(sync+2*s.Cluster.ZoneRTT)
 		p99 := time.Duration(o.Storms[0].WaitMS.P99) * time.Millisecond
 		t.Logf("p99 %v of %v allowed, on %+v with syncs of %v", p99, limit, *n, sync)
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 		o.demand(t, p99 <= limit, "that is too long")
 	})
 }

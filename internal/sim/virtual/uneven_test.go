@@ -127,6 +127,6 @@ func TestUnevenSchedules(t *testing.T) {
 		least := leastTime(s.Devices(), total(rates))
 		t.Logf("p99 %v, %.1f times the %v that the rates allow; saved %v; %+v a device; on %v, throttled: %v",
 			o.p99(), float64(o.p99())/float64(least), least, o.Storms[0].SavedMS.P99, o.Storms[0].PacketsPerDevice, rates, s.Uses(scenario.Throttle))
-		o.demandRecovery(t)
+		o.demandTimelyRecovery(t)
 	})
 }
