@@ -9,6 +9,7 @@ The fleet truly left the buyer's 5%, so the score was right. Summed level by lev
 - A load went to the emptiest level that was deep enough. With fewer loads than levels that is a random one, and left dents.
 
 Under a product that eases, a step that is larger than the tolerance now goes only to a home that was recalled, and only if the share is still not covered. And each step goes to the shallowest level that has room.
+Our first draft did so in a change of product too, and left a region at 94% in two orders of three. So both rules wait until the earlier product's curves have gone.
 
 | planner | worst dent in the plans that we summed | worst error | runs that failed |
 |---|---|---|---|
