@@ -4,3 +4,7 @@ Fixed. A review of the checks that had been loosened since the first release fou
 
 It is the greater again, and the forgery with 3 homes is back in `changesInADip`. As in the first release, the responses count at their recent peak, since a home that is restored may still hold its plan.
 The review had tried their sum at each moment: that fails a sound run, in which a region turns to batteries alone while its loads come back.
+
+The sum had hidden a fault of the planner. With the rule back, the three droop cases of `TestABlockBeginsInALongDip` failed: a region had up to 157 kW in force, where its limit was 133 kW.
+Its share had shrunk in a shallow dip. The plans of the responding batteries were cut, which frees nothing, and the loads at deeper steps kept theirs, to cover the share. A deeper dip would have got both.
+Such a load now gives its step up, and a home that is responding takes the share. The cost is that less is reported until that home's next check-in.
