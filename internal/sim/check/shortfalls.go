@@ -62,6 +62,15 @@ func (f *fleet) heldInDoubt(region, tick int) float64 {
 	return float64(f.totals.regions[region].dark[tick])
 }
 
+// turnsAgain reports whether a region is in the lease of a change of product that came while its last could be unfinished.
+func (f *fleet) turnsAgain(region int, at time.Duration) bool {
+	due, old := f.contractsAt(at)
+	if old.index == 0 || due.products[region] == old.products[region] || old.products[region] == f.contracts[old.index-1].products[region] {
+		return false
+	}
+	return due.from < old.binds || len(f.outlasting.earlier[f.totals.tick(max(old.from, due.from-f.Lease))]) > 0
+}
+
 // checkShortfallsOf counts one unbroken stretch as one breach. unjudged is by region.
 func (f *fleet) checkShortfallsOf(i int, unjudged [][]span, tally *Tally) {
 	found, lent, name := f.findings.regions[i], f.heldByBorrowers(i), f.Regions[i].Name
@@ -80,6 +89,8 @@ func (f *fleet) checkShortfallsOf(i int, unjudged [][]span, tally *Tally) {
 		case short[tick] <= held:
 		case short[tick] <= held+f.heldInDoubt(i, tick):
 			tally.cannotJudge(inDoubt)
+		case f.turnsAgain(i, at):
+			tally.cannotJudge("a region changed its product again before the last change was over, and then keeps no earlier plans")
 		default:
 			if brokenAt < tick-1 {
 				tally.breaks(func() string {
