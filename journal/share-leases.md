@@ -65,7 +65,7 @@ a takeover that does not wait for calm, and a return that forgets what was taken
 
 - **The aim was one lease, and it takes 12 s more.** A plan granted just before the fault lasts a whole lease, the term adds 2.5 s, and the takers' homes must then check in.
   The silent homes stay truly armed for most of that lease, but may not be reported. Taking over as each plan ends would need the shard to promise when they end. We did not build that.
-- **A shard that reaches under half of the nodes gives up its share,** even if the rest are dead and take nothing. Before, it went on. It cannot tell that from a cut.
+- **A shard that reaches under half of the nodes gives up the parts of the takers that it cannot reach,** even if they are dead and take nothing. It cannot tell that from a cut. The others [waive the lease](bugs/N425-a-large-zone-disarms-the-fleet.md).
 - If so many nodes restart within that lease that a majority no longer remembers the shard, nothing is taken over.
 - After all machines reboot, every lease has lapsed, since nothing bounds the time. Homes keep their plans, and get no new one until the takers have answered, or for 5 s at most.
 - With five or six nodes there is no lease: a majority of them holds a majority of every group.

@@ -20,7 +20,7 @@ type Standby struct {
 	// AtStake is what others may take if the shard falls silent. Changing says that they could still go by an earlier lease.
 	AtStake  unit.Watts `json:",omitempty"`
 	Changing bool       `json:",omitempty"`
-	// Awaited have yet to say what they took of the series Lapsed, and may hold Withheld.
+	// Awaited have yet to say what they took of the series Lapsed, which may only be recalled so far. They may hold Withheld.
 	Awaited  []ID       `json:",omitempty"`
 	Lapsed   uint64     `json:",omitempty"`
 	Withheld unit.Watts `json:",omitempty"`
@@ -30,10 +30,8 @@ type Standby struct {
 
 func (s *Shard) standby() Standby {
 	h := &s.holder
-	m := Standby{AtStake: h.AtStake, Changing: h.Changing(), Lapsed: h.Lapsed, Withheld: h.Withheld()}
-	for _, t := range h.Awaited {
-		m.Awaited = append(m.Awaited, t.Shard)
-	}
+	m := Standby{AtStake: h.AtStake, Changing: h.Changing(), Withheld: h.Withheld()}
+	m.Awaited, m.Lapsed = h.Asks()
 	for _, t := range s.loans.takeovers {
 		if t.Asked {
 			m.Closed = append(m.Closed, t)

@@ -87,7 +87,10 @@ func (h *Holder) Append(b []byte) []byte {
 	for _, t := range h.instants() {
 		b = wire.Int(b, *t)
 	}
-	return wire.Flags(wire.Uint(b, h.Lapsed), h.renewed)
+	if b = wire.Flags(wire.Uint(b, h.Lapsed), h.renewed, h.recalled); h.recalled {
+		b = wire.List(b, h.claimants, wire.Uint)
+	}
+	return b
 }
 
 // ReadHolder reads what [Holder.Append] wrote.
@@ -98,7 +101,9 @@ func ReadHolder(r *wire.Reader) Holder {
 		*t = unit.Instant(r.Int())
 	}
 	h.Lapsed = r.Uint()
-	r.Flags(&h.renewed)
+	if r.Flags(&h.renewed, &h.recalled); h.recalled {
+		h.claimants = wire.ReadList(r, readShard)
+	}
 	return h
 }
 

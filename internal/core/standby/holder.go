@@ -39,18 +39,28 @@ type Holder struct {
 	unaccounted unit.Watts
 	// estranged are the witnesses of a lapsed lease, until they have renewed another.
 	estranged []topology.NodeID
+	// recalled says that the series is being given up, for want of a renewal. claimants are then the takers that have yet to waive it.
+	recalled  bool
+	claimants []checkin.ShardID
 }
 
-// Advance lets the lease lapse if it is over, and then takes in a renewal.
+// Advance lets the lease lapse if it is over, and then takes in a renewal. If a third of the term has passed without one, it
+// recalls the lease. That leaves time for the takers to answer, and for homes to get plans that outlast it.
 func (h *Holder) Advance(clock ledger.Clock, r Renewal) {
 	now := clock.Fast
 	if h.AtStake > 0 && h.ends.Sub(now) < leastPlan {
 		h.lapse(now)
 	}
-	if r.Number == 0 || r.Number != h.Lease.Number {
-		return
+	if r.Number != 0 && r.Number == h.Lease.Number {
+		h.renew(clock, r)
 	}
-	h.renewed, h.AtStake, h.heard = true, h.Lease.Watts, now.Add(-r.Age)
+	if h.AtStake > 0 && !h.recalled && h.ends.Sub(now) < h.Lease.Term*2/3 {
+		h.recalled, h.claimants = true, shardsOf(h.Lease.Takers)
+	}
+}
+
+func (h *Holder) renew(clock ledger.Clock, r Renewal) {
+	h.renewed, h.AtStake, h.heard = true, h.Lease.Watts, clock.Fast.Add(-r.Age)
 	h.ends = max(h.ends, h.endFrom(h.heard))
 	if h.began == 0 {
 		h.began = max(clock.Slow, 1)
@@ -66,13 +76,17 @@ func (h *Holder) endFrom(t unit.Instant) unit.Instant {
 
 func (h *Holder) lapse(now unit.Instant) {
 	for _, t := range h.Lease.Takers {
+		if h.recalled && !slices.Contains(h.claimants, t.Shard) {
+			continue
+		}
 		i := h.awaits(t.Shard)
 		if i < 0 {
 			i, h.Awaited = len(h.Awaited), append(h.Awaited, Taker{Shard: t.Shard})
 		}
 		h.Awaited[i].Most += h.Lease.part(t, h.AtStake, sum(h.Lease.Takers))
 	}
-	h.unaccounted += h.AtStake
+	h.unaccounted = min(h.unaccounted+h.AtStake, sum(h.Awaited))
+	h.recalled, h.claimants = false, nil
 	h.Lapsed, h.lapsedAt, h.estranged = h.Lease.Series, now, h.Lease.Witnesses
 	h.Lease, h.AtStake, h.began = Lease{}, 0, 0
 }
@@ -97,7 +111,7 @@ func (h *Holder) Follow(self checkin.ShardID, index uint64, now unit.Instant, wa
 	want.Term += h.Roll.renewalAge()
 	want.Watts = min(want.Watts, sum(h.Roll.Takers))
 	next := Lease{Shard: self, Number: index, Series: old.Series, Roll: old.Roll, Terms: want}
-	sameForm := old.Like(h.Roll) && old.Term == want.Term && old.Product == want.Product && old.Epoch == want.Epoch
+	sameForm := !h.recalled && old.Like(h.Roll) && old.Term == want.Term && old.Product == want.Product && old.Epoch == want.Epoch
 	switch {
 	case !sameForm && h.AtStake > 0:
 		// Takers may act on different leases. So all that are at stake have one form, and an empty lease comes between two forms.
@@ -106,7 +120,9 @@ func (h *Holder) Follow(self checkin.ShardID, index uint64, now unit.Instant, wa
 			return
 		}
 	case !sameForm:
-		next.Roll = h.Roll
+		if next.Roll = h.Roll; h.recalled { // some takers may have waived the series
+			next.Series, h.recalled, h.claimants = 0, false, nil
+		}
 	case want == old.Terms:
 		return
 	case want.Watts > old.Watts && want.Revision == old.Revision && (!h.renewed || now.Sub(h.written) < raiseInterval):
@@ -131,7 +147,7 @@ func (h *Holder) Changing() bool { return h.AtStake > 0 && !h.renewed }
 
 // Limit cuts the lease of a plan, so that it ends before the share may be taken.
 func (h *Holder) Limit(now unit.Instant, lease time.Duration) time.Duration {
-	if h.AtStake == 0 {
+	if h.AtStake == 0 || h.recalled && len(h.claimants) == 0 {
 		return lease
 	}
 	return min(lease, h.ends.Sub(now).Truncate(time.Millisecond))
@@ -145,8 +161,19 @@ func (h *Holder) Reclaiming(now unit.Instant) bool {
 	return len(h.Awaited) > 0 && now.Sub(h.lapsedAt) < reclaimTime
 }
 
-// Settle takes a taker's last word on the lapsed leases, and reports whether it was awaited.
+// Asks returns the takers that are asked to take no more of a series, or of any before it.
+func (h *Holder) Asks() (takers []checkin.ShardID, series uint64) {
+	if takers = shardsOf(h.Awaited); !h.recalled {
+		return takers, h.Lapsed
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(takers, h.claimants...)))), h.Lease.Series
+}
+
+// Settle takes a taker's last word on the leases that have lapsed or are recalled, and reports whether it may have taken any.
 func (h *Holder) Settle(taker checkin.ShardID, t Takeover) bool {
+	if i := slices.Index(h.claimants, taker); i >= 0 && t.Series == h.Lease.Series && t.Closed && t.Taken == 0 {
+		h.claimants = slices.Concat(h.claimants[:i], h.claimants[i+1:])
+	}
 	i := h.awaits(taker)
 	if i < 0 || t.Series < h.Lapsed || t.Series == h.Lapsed && !t.Closed {
 		return false

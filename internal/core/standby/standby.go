@@ -4,6 +4,7 @@
 // renews the lease by being heard by half of them, and grants no plan that outlasts it. If over half have not heard
 // the shard for the lease's whole term, the lease has lapsed, and the takers borrow their parts.
 // The two quorums share a witness, so a shard and its takers are never armed together (promise 5).
+// A shard that cannot reach half of the witnesses asks its takers to waive the lease, and keeps the parts of those that do.
 //
 // journal/share-leases.md has the argument.
 package standby
@@ -73,6 +74,13 @@ func (r Roll) lapseQuorum() int   { return len(r.Witnesses)/2 + 1 }
 // renewalAge is how old a renewal may be in calm. A lease is that much longer than a plan's, and so shortens none.
 func (r Roll) renewalAge() time.Duration { return time.Duration(3+r.renewalQuorum()/Fanout) * Interval }
 
+func shardsOf(takers []Taker) (ids []checkin.ShardID) {
+	for _, t := range takers {
+		ids = append(ids, t.Shard)
+	}
+	return ids
+}
+
 func sum(takers []Taker) (total unit.Watts) {
 	for _, t := range takers {
 		total += t.Most
@@ -83,7 +91,7 @@ func sum(takers []Taker) (total unit.Watts) {
 // A Lease says what becomes of a shard's share if it is not heard for Term. It is never changed in place.
 type Lease struct {
 	Shard checkin.ShardID
-	// Number is the log entry that wrote it, and Series the first lease since the shard's last lapse.
+	// Number is the log entry that wrote it, and Series the first lease since the shard's last lapse or recall.
 	Number, Series uint64
 	Roll
 	Terms

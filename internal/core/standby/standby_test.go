@@ -2,11 +2,13 @@ package standby
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/ledger"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -160,5 +162,94 @@ func TestATakerThatIsLostLaterKeepsItsPart(t *testing.T) {
 	w.reaches[5] = nil
 	if w.pass(2 * planLease); w.takes(2) != 250 {
 		t.Errorf("shard 2 takes %v", w.takes(2))
+	}
+}
+
+// waive has some takers answer whatever shard 1 asks of them.
+func (w *world) waive(takers ...checkin.ShardID) {
+	asked, series := w.holders[1].Asks()
+	for _, id := range takers {
+		if slices.Contains(asked, id) {
+			w.holders[1].Settle(id, Takeover{Series: series, Closed: true})
+		}
+	}
+}
+
+func TestAShardThatReachesItsTakersKeepsItsShareWithoutTheWitnesses(t *testing.T) {
+	w := newWorld()
+	w.reaches[1] = nine[:3]
+	for range 3 * planLease / Interval {
+		w.pass(Interval)
+		w.waive(2, 3, 4, 5)
+		if h := &w.holders[1]; h.Limit(w.now, planLease) < planLease*2/3 || h.Withheld() > 0 || h.Reclaiming(w.now) {
+			t.Fatalf("plans last %v, and %v is withheld", h.Limit(w.now, planLease), h.Withheld())
+		}
+	}
+}
+
+func TestATakerThatHasNotWaivedALeaseStillEndsItsPlans(t *testing.T) {
+	w := newWorld()
+	h := &w.holders[1]
+	w.reaches[1] = nine[:3]
+	w.pass(planLease / 2)
+	w.waive(2, 3, 4)
+	if r := wire.NewReader(h.Append(nil)); !reflect.DeepEqual(ReadHolder(&r), *h) || r.End() != nil {
+		t.Errorf("%+v does not survive a snapshot", *h)
+	}
+	h.Settle(5, Takeover{Series: h.Lease.Series})
+	if lease := h.Limit(w.now, planLease); lease >= planLease*2/3 || h.Withheld() > 0 {
+		t.Errorf("before the lease ends, plans last %v, and %v is withheld", lease, h.Withheld())
+	}
+	if w.pass(planLease); h.Withheld() != 500 {
+		t.Errorf("%v is withheld, want twice the part of shard 5", h.Withheld())
+	}
+}
+
+func TestAShareCanBeTakenAgainOnceTheWitnessesAreBack(t *testing.T) {
+	for _, away := range []time.Duration{planLease / 2, 2 * planLease} {
+		w := newWorld()
+		h := &w.holders[1]
+		waived := h.Lease.Series
+		w.reaches[1] = nine[:3]
+		w.pass(planLease / 2)
+		w.waive(2, 3, 4, 5)
+		w.pass(away - planLease/2)
+		w.reaches[1] = nine
+		w.pass(10 * time.Second)
+		series := h.Lease.Series
+		w.reaches[1] = nil
+		if w.pass(planLease / 2); series <= waived || h.Limit(w.now, planLease) == planLease {
+			t.Errorf("after %v the old waivers still count", away)
+		}
+		if w.pass(planLease); w.takes(2) != 250 {
+			t.Errorf("after %v shard 2 takes %v", away, w.takes(2))
+		}
+	}
+}
+
+func TestAShareIsTakenThoughMostWitnessesRestart(t *testing.T) {
+	if known.Bug(t, "K61", "takes nothing") {
+		return
+	}
+	w := newWorld()
+	w.reaches[1] = nil
+	w.pass(planLease / 2)
+	for _, node := range nine[:5] {
+		w.witnesses[node] = NewWitness(w.now)
+	}
+	if w.pass(3 * planLease); w.takes(2) == 0 {
+		t.Error("shard 2 takes nothing")
+	}
+}
+
+func TestPlansOutlastALeaseAsFarAsItIsWaived(t *testing.T) {
+	if known.Bug(t, "K61", "every plan ends") {
+		return
+	}
+	w := newWorld()
+	w.reaches[1] = nine[:3]
+	w.pass(planLease / 2)
+	if w.waive(2, 3, 4); w.holders[1].Limit(w.now, planLease) < planLease {
+		t.Error("every plan ends with the lease, though at most half of the share can be taken")
 	}
 }

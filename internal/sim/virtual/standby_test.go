@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,38 @@ func TestALostSiteAndOneMoreNodeNeedNoOperator(t *testing.T) {
 		at(30*time.Second), on(kill, 0, 3, 4, 6), reserveIs(t, 2, lease+10*time.Second),
 		at(90*time.Second), reserveIs(t, 2, 0), on(start, 0, 3, 4, 6), reserveIs(t, 0, shareBackWithin),
 	).demandRecovery(t)
+}
+
+// Four nodes of seven are lost. The other three hold a majority of both shards.
+func TestShardsThatKeepTheirMajoritiesKeepTheirReserve(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	var lost []int
+	loseTheOthers := func(o *operator) error {
+		c, err := o.client.Cluster(o.ctx)
+		if err != nil {
+			return err
+		}
+		seats := make([]int, len(c.Nodes))
+		for _, g := range c.Groups[1:] {
+			for _, seat := range g.Seats {
+				seats[seat.Node-1]++
+			}
+		}
+		lost = slices.SortedStableFunc(slices.Values([]int{0, 1, 2, 3, 4, 5, 6}), func(a, b int) int { return seats[a] - seats[b] })[:4]
+		return on(kill, lost...)(o)
+	}
+	chores := []chore{at(30 * time.Second), loseTheOthers}
+	for second := time.Duration(40); second < 80; second++ {
+		chores = append(chores, at(second*time.Second), armedFor(100_000))
+	}
+	play(t, parsed(t, `
+name: most-nodes-lost
+duration: 110s
+cluster: {nodes: 7}
+contract: {lease: 30s}
+regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}]`),
+		crash, append(chores, func(o *operator) error { return on(start, lost...)(o) })...).demandRecovery(t)
 }
 
 // TestSiteSchedules takes a minority of nine nodes away again and again, mostly for longer than a lease, while dips come and the contract changes.
