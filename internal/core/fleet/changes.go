@@ -74,6 +74,8 @@ type Advance struct {
 	MostGrowth map[string]unit.Watts `json:",omitempty"`
 	// Spare names the regions that are first to give up their surplus for a late swap.
 	Spare []string `json:",omitempty"`
+	// Last says that no shard which was heard has more to free, so that any growth is worth ordering.
+	Last bool `json:",omitempty"`
 }
 
 // Widen has the authority's warrant for wider envelopes.

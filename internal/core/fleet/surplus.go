@@ -26,7 +26,7 @@ func (r Rollout) toSpare(now unit.UTC) (regions []string) {
 	}
 	for region, share := range r.Due.Shares {
 		f := formOf(r.Due.ProductOf(region))
-		if lacked[f] && f.shape == plan.Step && len(r.Turns.Left[region]) == 0 && r.Ordered.Shares[region] > share-surplus(share) {
+		if lacked[f] && f.Shape == plan.Step && len(r.Turns.Left[region]) == 0 && r.Ordered.Shares[region] > share-surplus(share) {
 			regions = append(regions, region)
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"prearm/internal/core/handover"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -15,12 +15,9 @@ import (
 // as they were. So a region gains a product only as others let go of it (promise 5). See journal/swapping-products.md.
 
 // A form is what products have in common whose plans a home cannot tell apart.
-type form struct {
-	shape plan.Shape
-	rules plan.Rules
-}
+type form = ledger.Form
 
-func formOf(p contract.Product) form { return form{p.Shape, p.GrantedRules()} }
+func formOf(p contract.Product) form { return ledger.FormOf(p) }
 
 // byForm sums a contract's shares.
 func byForm(c contract.Contract) map[form]unit.Watts {
@@ -121,8 +118,8 @@ func partOfRoom(gain, wanted, room unit.Watts) unit.Watts {
 }
 
 // mostGrowth returns by how much each region may grow and keep its product within the due contract's, or nil if only
-// watts limit that. The summaries are as for [Config.NextStep].
-func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
+// watts limit that. The summaries are as for [Config.NextStep], and unheard is what regions may hold beyond their orders.
+func (c *Config) mostGrowth(summaries []shard.Summary, unheard map[string]unit.Watts) map[string]unit.Watts {
 	r := &c.Rollout
 	if !r.Turns.Mixed {
 		return nil
@@ -134,9 +131,18 @@ func (c *Config) mostGrowth(summaries []shard.Summary) map[string]unit.Watts {
 			taken[formOf(r.Ordered.ProductOf(region.Name))] += s.OwnExcess
 			for _, f := range r.former(region.Name) {
 				old := left[f]
-				old[r.lastSold(region.Name, func(sold form) bool { return sold == f })] += s.Leftovers
+				old[r.lastSold(region.Name, func(sold form) bool { return sold == f })] += s.LeftoversOf(f)
 				left[f] = old
 			}
+		}
+	}
+	for region, watts := range unheard {
+		taken[formOf(r.Ordered.ProductOf(region))] += watts
+	}
+	// An unheard shard may still be renewing an earlier product's plans, for which no earlier contract has room.
+	for region, watts := range c.unheardBeyond(nil, summaries) {
+		for _, f := range r.former(region) {
+			taken[f] += watts
 		}
 	}
 	due, ordered, most := byForm(r.Due), byForm(r.Ordered), make(map[string]unit.Watts)

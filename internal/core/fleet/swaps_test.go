@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"prearm/api/topology"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -143,5 +144,27 @@ func TestASwapGoesOnButDoesNotFinishWithoutARegionThatTakesNoPart(t *testing.T) 
 	}
 	if grown, _ := c.Rollout.grow(step); grown.Ordered.Total() != 3000 {
 		t.Errorf("it orders %v", grown.Ordered.Shares)
+	}
+}
+
+// The north's responses are static. It has sold droop since, which now goes to the coast.
+func TestOneProductsResponsesTakeNoRoomInAnother(t *testing.T) {
+	static, droop := contract.Static, contract.Droop
+	for _, between := range []unit.Watts{0, 1000} {
+		c := *founded(t).Config
+		c.Rollout = Rollout{Due: soldApart(static, 1000, droop, 0).Standing}.finish().
+			begin(soldApart(droop, between, static, 0).Standing, zero).
+			begin(soldApart(contract.NordicFFR, 1000, droop, 300).Standing, zero)
+		responding := shard.Summary{Leftovers: 500, Forms: &shard.LeftoverForms{Listed: []ledger.Leftover{{Form: formOf(static), Watts: 500}}}}
+		held := []shard.Summary{responding, responding, {}}
+		for i := range held {
+			held[i].Shard, held[i].Assignment = shard.ID(i+1), c.Assignment(shard.ID(i+1))
+		}
+		if step := c.NextStep(held); step != nil {
+			c.Rollout, _ = c.Rollout.grow(step)
+		}
+		if got := c.Rollout.Ordered.Shares["coast"]; got != 300 {
+			t.Errorf("after %d W of droop in the north, the coast is ordered %d W of 300 W", between, got)
+		}
 	}
 }

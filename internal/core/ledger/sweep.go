@@ -38,11 +38,11 @@ func (l *Ledger) Prefetch(i int) uint64 {
 // takeOut returns an account that is about to change, and takes it out of the totals until it is put back.
 func (l *Ledger) takeOut(i int) *Account {
 	l.next[i] = deadlines{}
-	l.include(&l.accounts[i], -1)
+	l.count(&l.accounts[i], -1)
 	return &l.accounts[i]
 }
 
-func (l *Ledger) putBack(a *Account) { l.include(a, +1) }
+func (l *Ledger) putBack(a *Account) { l.count(a, +1) }
 
 // Sweep expires what is due now, without waiting for the next regular pass.
 func (l *Ledger) Sweep() {

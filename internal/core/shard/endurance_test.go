@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -87,5 +88,22 @@ func TestAHomeThatLacksAWideningGetsPlansThatItCanTake(t *testing.T) {
 	})
 	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000}); a.Plan.Version == 0 || a.Plan.Curve.Watts != 0 || a.Plan.Sustain != 15*time.Minute {
 		t.Errorf("it got %+v", a.Plan)
+	}
+}
+
+func TestAResponseIsLeftOverOnlyInItsOwnProduct(t *testing.T) {
+	w := newWorld(t, 1, selling(contract.GBStaticFFR), 10)
+	r := w.regions[0]
+	_, long, _ := w.ask(holding(1, plan.Plan{}))
+	q := holding(2, long.Plan)
+	q.Frozen, q.Holding = true, long.Plan.Curve
+	w.ask(q)
+	for _, terms := range []contract.Terms{selling(contract.NordicFFR), static} {
+		w.reorder(r, func(o *shard.Assignment) { o.Terms = terms })
+		w.commit(r, shard.Entry{})
+	}
+	s := r.Summary()
+	if own, other := s.LeftoversOf(ledger.FormOf(contract.GBStaticFFR)), s.LeftoversOf(ledger.FormOf(contract.NordicFFR)); own == 0 || own != s.Leftovers || other != 0 {
+		t.Errorf("of %d W, %d W are left of its own product, and %d W of the one between", s.Leftovers, own, other)
 	}
 }
