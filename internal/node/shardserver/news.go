@@ -26,9 +26,10 @@ const (
 	// handOverInterval, 100 ms, replaces newsInterval while any shard is handing over. That shard commits
 	// at the same interval, and nodes ask halfway between its commits, when its summary is fresh.
 	handOverInterval = handover.CommitInterval
-	// newsTimeout, 2 s, is the age beyond which a summary is stale, and its shard's spare cover counts as
-	// zero. A loan to a shard that cannot be reached would be safe, but of no use until it came back.
+	// newsTimeout, 2 s, is the age beyond which a summary is stale.
 	newsTimeout = 4 * newsInterval
+	// slowestPace is the time between a shard's commits on the slowest disks that are to cost only time.
+	slowestPace = 2500 * time.Millisecond
 )
 
 // news holds the newest summary of each shard that has reached this node.
@@ -50,9 +51,24 @@ type bulletin struct {
 	shard.Summary
 	// stamped is a time on this node's clock, at or before the stamp of the summary's entry, or when the shard was last seen at rest.
 	stamped unit.Instant
+	// pace is how long after the shard's previous bulletin that was.
+	pace time.Duration
 	// from is the leader that gave it, and via is the node that passed it on, if any.
 	from, via topology.NodeID
 	encoded   func() cbor.RawMessage
+}
+
+// stopped reports whether the shard has missed four bulletins, at its own pace.
+func (b *bulletin) stopped(now unit.Instant) bool {
+	return now.Sub(b.stamped) > max(newsTimeout, 4*min(b.pace, slowestPace))
+}
+
+// spareCover is then zero. A loan to a shard that cannot be reached would be safe, but of no use until it came back.
+func (b *bulletin) spareCover(now unit.Instant) unit.Watts {
+	if b.stopped(now) {
+		return 0
+	}
+	return b.SpareCover
 }
 
 // An answer is a bulletin on its way to another node. Nodes pull news instead of pushing it, so that
@@ -102,6 +118,9 @@ func (n *news) noteVia(s shard.Summary, stamped unit.Instant, from, via topology
 	order := cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index))
 	if stillAtRest := order == 0 && s.AtRest && stamped > old.stamped; order > 0 || stillAtRest {
 		b := &bulletin{Summary: s, stamped: stamped, from: from, via: via}
+		if old.Index != 0 {
+			b.pace = stamped.Sub(old.stamped)
+		}
 		b.encoded = sync.OnceValue(func() cbor.RawMessage {
 			encoded, _ := cbor.Marshal(&b.Summary) // a summary always encodes
 			return encoded
@@ -157,11 +176,12 @@ func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(
 		}
 		a := assignment(id)
 		last := &shard.Summary{Shard: id, Assignment: a}
+		var cover unit.Watts
 		if heard && b.Assignment.Epoch >= a.Epoch {
-			last = &b.Summary
+			last, cover = &b.Summary, b.spareCover(now)
 		}
 		neighbour := last.NewsFor(own.Shard)
-		neighbour.SpareCover = 0
+		neighbour.SpareCover = cover
 		// A node whose fleet config is older than either shard's may know only an earlier share.
 		if a.Revision >= max(own.Assignment.Revision, last.Assignment.Revision) {
 			neighbour.Unheard, neighbour.ShareNow = true, a.Share

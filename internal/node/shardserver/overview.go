@@ -48,7 +48,7 @@ func (n *news) overview(now unit.Instant) *overview {
 		for _, taker := range b.Standby.Awaited {
 			o.parties[b.Shard], o.parties[taker] = true, true
 		}
-		o.spareCover = o.spareCover || b.SpareCover > 0 && now.Sub(b.stamped) <= newsTimeout
+		o.spareCover = o.spareCover || b.spareCover(now) > 0
 		for _, loan := range b.Loans {
 			if loan.Outstanding() > 0 {
 				o.parties[loan.Lender], o.parties[loan.Borrower] = true, true

@@ -24,7 +24,7 @@ func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 	for _, b := range n.heard {
 		enrolled += b.Enrolled
 		age := now.Sub(b.stamped)
-		if b.Silent || b.AtRest || age > newsTimeout {
+		if b.Silent || b.AtRest || b.stopped(now) {
 			continue
 		}
 		heard += b.Present

@@ -75,3 +75,24 @@ func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
 		t.Errorf("after a silence it is told %+v", got)
 	}
 }
+
+// Each commit takes 2 s, so every summary is stale as it arrives.
+func TestAShardOnSlowDisksOffersCoverAndCalmUntilItStopsCommitting(t *testing.T) {
+	const commit = 2 * time.Second
+	n := news{heard: make(map[shard.ID]*bulletin)}
+	var stamped unit.Instant
+	for index := range uint64(2) {
+		stamped = stamped.Add(commit)
+		n.note(shard.Summary{Shard: 2, Index: index + 1, SpareCover: 100, Enrolled: 9, Present: 9, Calm: ledger.Calm{For: plan.QuietAfter}}, stamped, 1)
+	}
+	for age, want := range map[time.Duration]unit.Watts{2*commit + newsInterval: 100, 5 * commit: 0} {
+		now := stamped.Add(age)
+		got := n.neighbours(&shard.Summary{Shard: 1}, now, func(shard.ID) shard.Assignment { return shard.Assignment{} })[0].SpareCover
+		if got != want || n.overview(now).spareCover != (want > 0) {
+			t.Errorf("after %v it offers %d W, want %d W", age, got, want)
+		}
+		if calm := n.calm(now, plan.UsualBand); (calm.For > 0 && calm.Age >= age) != (want > 0) {
+			t.Errorf("after %v its word of calm is %+v", age, calm)
+		}
+	}
+}
