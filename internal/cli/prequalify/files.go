@@ -26,13 +26,24 @@ func (r *Result) service() string {
 	return [...]string{plan.Low: "FcrdUp", plan.High: "FcrdDo"}[r.Side]
 }
 
+// headings returns the columns' names. In a sine test each ends in the period, in seconds.
+func (r *Result) headings() []string {
+	names := []string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_" + r.service(), "ContStatus_" + r.service(), "Activated_" + r.service()}
+	if r.Kind == nordic.Sine {
+		for i := range names {
+			names[i] += fmt.Sprint(r.Signal.Sine.Period.Seconds())
+		}
+	}
+	return names
+}
+
 // CSV returns the log in the Nordic operators' columns. Powers are in megawatts, and export is positive.
 func (r *Result) CSV() []byte {
 	var b bytes.Buffer
 	out := csv.NewWriter(&b)
 	out.UseCRLF = true
 	// A buffer takes everything, so there is no error.
-	_ = out.Write([]string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_" + r.service(), "ContStatus_" + r.service(), "Activated_" + r.service()})
+	_ = out.Write(r.headings())
 	mw := func(w unit.Watts) string { return fmt.Sprintf("%.6f", w.MW()) }
 	for i, response := range r.Response {
 		since := time.Duration(i) * nordic.Step

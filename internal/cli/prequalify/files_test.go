@@ -1,6 +1,7 @@
 package prequalify
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,5 +22,12 @@ func TestAFileHasTheOperatorsNameAndColumns(t *testing.T) {
 	}
 	if got := r.FileName("FI"); got != "north_FcrdUp_ramp_FI_UTC_20300102T0304-20300102T0317_100ms_20300102.csv" {
 		t.Errorf("it is named %s", got)
+	}
+}
+
+func TestASineTestsHeadingsEndInItsPeriod(t *testing.T) {
+	r := Result{Log: nordic.Log{Test: nordic.DynamicProgramme()[1]}}
+	if got := string(r.CSV()); !strings.HasPrefix(got, "DateTime10,InsAcPow10,GridFreq10,ApplFreqSig10,") {
+		t.Errorf("the file is:\n%s", got)
 	}
 }
