@@ -1,0 +1,76 @@
+package device
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+// The test asks for all of the share. The real dip that ends it asks for a twentieth.
+func TestATestsPowerIsNotPaidInTheDipThatEndsIt(t *testing.T) {
+	if known.Bug(t, "B413", "and its report has") {
+		return
+	}
+	r := narrowRig()
+	r.takes(contract.StaticFCRDUp, authority)
+	r.run(25*time.Second, plan.Nominal)
+	test := warrant.Test{
+		Start: epoch.Add(time.Duration(r.now) + 5*time.Second), Shards: []checkin.ShardID{r.config.ID.Shard()}, MostWatts: 1000,
+		Signal: warrant.Signal{Points: []warrant.Point{{Frequency: 49_500}, {At: time.Minute, Frequency: 49_500}}},
+	}
+	r.answer(checkin.Reply{Test: string(test.Sign(authority))})
+	r.run(15*time.Second, plan.Nominal)
+	r.run(10*time.Second, 49_880)
+	r.run(plan.ReturnWindow, plan.Nominal)
+	reports := r.stored().Reports
+	if len(reports) != 2 || !reports[0].Test {
+		t.Fatalf("it reports %+v, want the test and then the dip", reports)
+	}
+	if asked := unit.Watts(50).For(12 * time.Second); reports[1].Energy > asked {
+		t.Errorf("the dip asked for at most %v J, and its report has %v J", asked.Joules(), reports[1].Energy.Joules())
+	}
+}
+
+// Promise 10.
+func TestAHomeWhoseDiskHasFailedStillReports(t *testing.T) {
+	if known.Bug(t, "H534", "has sent no report") {
+		return
+	}
+	r := narrowRig()
+	r.takes(contract.NordicFFR, authority)
+	r.diskDead = true
+	if r.run(3*time.Second, 49_500); r.Setpoint() != 1000 {
+		t.Fatalf("it gives %d W", r.Setpoint())
+	}
+	reported := false
+	r.sent = func(Send, int) { reported = reported || len(r.request.Reports) > 0 }
+	for range 180 {
+		r.run(time.Second, plan.Nominal)
+		r.answer(checkin.Reply{})
+	}
+	if !reported {
+		t.Error("three minutes after its response, it has sent no report")
+	}
+}
+
+// Promise 10. Its meter measures once a second, and has no noise.
+func TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes(t *testing.T) {
+	if known.Bug(t, "H14", "and reports") {
+		return
+	}
+	c := car{rig: armedLoad(10), ramp: time.Second, readEvery: SamplePeriod, measureEvery: time.Second, wants: 3000, free: time.Hour}
+	c.drive(2*time.Second, plan.Nominal)
+	c.drive(3*time.Second, 49_450)
+	c.drive(1600*time.Millisecond, 49_810)
+	c.drive(time.Minute, 49_450)
+	c.drive(2*time.Second, plan.Nominal)
+	if report := c.stored().Reports[0]; report.Energy.Joules() < 0.98*c.joules {
+		t.Errorf("it delivered %.0f J, and reports %.0f J", c.joules, report.Energy.Joules())
+	}
+}

@@ -1,0 +1,264 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/pay"
+	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
+)
+
+func thisMonth() string { return time.Now().UTC().Format("2006-01") }
+
+func TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "B402", "the disowned home is still paid") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 1)
+		w.live(homes, 3*lease)
+		w.move(homes[0], "north")
+		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
+		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
+			if h.Held > 0 {
+				w.Errorf("the disowned home is still paid for %d J", h.Held)
+			}
+		}
+	})
+}
+
+func TestAMonthsEnergyOutlastsAnExport(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "B415", "the month's energy cannot be read") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.settledDip(homes, 1)
+		must(w.CloseStatement(w.ctx, 1, 1))
+		want := addEnergy(map[string]float64{}, must(w.Energy(w.ctx, thisMonth())))
+		time.Sleep(3 * time.Minute)
+		w.dip()
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		var text []byte
+		file, err := w.Energy(w.ctx, thisMonth())
+		if err == nil {
+			defer file.Close()
+			text, err = io.ReadAll(file)
+		}
+		if err != nil {
+			w.Fatalf("the month's energy cannot be read: %v", err)
+		}
+		if got := addEnergy(map[string]float64{}, io.NopCloser(bytes.NewReader(text))); !maps.Equal(got, want) {
+			w.Errorf("the month had %v, and has %v", want, got)
+		}
+	})
+}
+
+// The first home holds the coast's share only in an hour whose dip nobody answers. The second holds it in the next.
+func TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "K24", "earned nothing, is paid") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		homes := w.homes("coast", 2)
+		w.live(homes[:1], 8*lease)
+		w.dip()
+		must(w.Settle(w.ctx, 1))
+		time.Sleep(2 * lease)
+		w.skipTo(time.Now().Truncate(time.Hour).Add(time.Hour))
+		w.live(homes[1:], 12*lease)
+
+		all := pay.Homes{}
+		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
+			all.Add(pay.Home{ID: h.ID, Name: h.Name, Seen: h.Held})
+		}
+		all.Divide(must(w.Month(w.ctx, thisMonth())).Hours, "coast", func(h pay.Home, part pay.Sums) {
+			if h.ID == homes[0].ID && *part.Payable > 0 {
+				w.Errorf("the first home, whose hour earned nothing, is paid for %d Wh", *part.Payable)
+			}
+		})
+	})
+}
+
+// Two homes of 101 have all of the coast's share, and their reports fit no dip's length.
+func TestAStatementThatLacksAFewLargeHomesClosesOnlyWithAReason(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "K19", "closed with no reason") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		small, large := w.homes("north", 99), w.homes("coast", 2)
+		w.live(slices.Concat(small, large), time.Second)
+		crossing := w.dip()
+		for _, h := range small {
+			w.exchange(h, checkin.Request{Reports: []checkin.Report{h.report(1, crossing)}})
+		}
+		for _, h := range large {
+			r := h.report(1, time.Time{})
+			r.Duration = 2 * time.Second
+			w.checkIn(h, r)
+		}
+		s := must(w.Settle(w.ctx, 1))
+		if s.Unplaced != 2 || *s.Score.K == 1 || s.Peak > s.Share.Percent(75) {
+			w.Fatalf("%d records are unplaced, the peak is %d W, and the score %+v", s.Unplaced, s.Peak, s.Score)
+		}
+		if _, err := w.Client.CloseStatement(w.ctx, 1, s.Revision); err == nil {
+			w.Errorf("it has %d W of %d, and was closed with no reason", s.Peak, s.Share)
+		}
+	})
+}
+
+func TestAHomeThatMovesBetweenTwoPagesIsListedOnce(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "O311", "the pages list") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		homes := slices.Concat(w.homes("north", 1), w.homes("coast", 2))
+		filter := client.DeviceFilter{Search: "-", Limit: 1}
+		var names []string
+		for more := true; more; more = filter.After != "" {
+			page := must(w.Devices(w.ctx, filter))
+			for _, d := range page.Devices {
+				names = append(names, d.Name)
+			}
+			if filter.After == "" {
+				w.move(homes[0], "coast")
+			}
+			filter.After = page.Next
+		}
+		if slices.Sort(names); !slices.Equal(names, []string{"coast-0", "coast-1", "north-0"}) {
+			w.Errorf("the pages list %v", names)
+		}
+	})
+}
+
+// The coast's shard goes back to before a statement's cut, so a late report is saved at an index that the cut has passed.
+func TestALateReportIsAStrayThoughItsShardHasLostEntries(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N421", "is in neither the statement nor the strays") {
+		return
+	}
+	inWorld(t, 9, func(w *world) {
+		homes := w.armedFleet()
+		late := homes[len(homes)-1]
+		lost, _ := w.coastsMajority()
+		var behind []topology.NodeID
+		for _, seat := range must(w.Cluster(w.ctx)).Groups[3].Seats {
+			if id := topology.NodeID(seat.Node); !slices.Contains(lost[:3], id) {
+				behind = append(behind, id)
+			}
+		}
+		w.profile.Nodes = w.profile.Nodes[lost[0]-1:] // for the homes
+		w.copyDisks("early", behind...)
+		time.Sleep(5 * time.Second)
+		w.live(homes, 4*lease)
+		crossing := w.dip()
+		for _, h := range homes[:len(homes)-1] {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		report := late.report(1, crossing)
+		must(w.CloseStatement(w.ctx, 1, must(w.Settle(w.ctx, 1)).Revision))
+
+		w.stop(lost[:3]...)
+		w.startFrom("early", slices.Concat(lost[:3], behind)...)
+		time.Sleep(5 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(10 * time.Second)
+		w.checkIn(late, report)
+		if saved := must(w.authority.Activations(w.ctx, late.ID)); len(saved) != 1 {
+			w.Fatalf("the home has saved %+v", saved)
+		}
+		if strays := must(w.authority.Strays(w.ctx, time.Time{}, time.Time{})); strays.Total != 1 {
+			w.Errorf("the late report is in neither the statement nor the strays: %+v", strays)
+		}
+	})
+}
+
+// The coast's timed product keeps the event open. Its only home moves north between two dips, and answers the second there.
+func TestAHomeThatMovesInAnEventIsScoredWhereItResponded(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "B419", "the north's pay factor is") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		wider := contract.Terms{}.Under(contract.GBStaticFFR).Widen(plan.Envelope{LeastSustain: contract.MaxSustain})
+		w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(wider, unit.FromTime(time.Now()))))
+		must(w.Book(w.ctx, []api.Result{{From: time.Now(), To: time.Now().Add(time.Hour), Region: "coast", Product: &contract.GBStaticFFR, Share: share}}))
+		homes := slices.Concat(w.homes("north", 1), w.homes("coast", 1))
+		start, dip := time.Now().Truncate(time.Second), slices.Concat(steady(50, 50), steady(49.6, 5), steady(50, 5))
+		for i, h := range homes {
+			if i == 1 {
+				w.move(h, "north")
+			}
+			time.Sleep(time.Until(start.Add(time.Duration(i+1) * time.Minute)))
+			w.checkIn(h)
+			r := h.wholeReport(1, start.Add(time.Duration(i)*time.Minute+49500*time.Millisecond), 6500*time.Millisecond)
+			r.Curve.Watts, r.Power = share, []checkin.Breakpoint{{Watts: share}}
+			w.checkIn(h, r)
+		}
+		w.skipTo(start.Add(35 * time.Minute))
+		w.ok(w.PostMeter(w.ctx, recording(start, slices.Concat(dip, dip, steady(50, 32*60))...)))
+		parts := must(w.Settle(w.ctx, 1)).Parts
+		north := parts[slices.IndexFunc(parts, func(p api.Part) bool { return p.Regions[0] == "north" })]
+		if k := *north.Score.K; k != 1 {
+			w.Errorf("the north's pay factor is %.2f", k)
+		}
+	})
+}
+
+func TestArmedTimeFromBeforeEveryNodeRebootedMovesWhenTheClocksAreSet(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "B302", "is still on the wrong day") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(-day)
+		homes := w.armedFleet()
+		w.live(homes, lease)
+		w.restartWithClocksMoved(0)
+		w.live(homes, 10*time.Second)
+		w.bench.Clock.Jump(day)
+		w.live(homes, 20*time.Second)
+		for _, h := range must(w.Availability(w.ctx, time.Now().Add(-2*day), time.Now().Add(-2*time.Hour))) {
+			if h.Mean > 0 {
+				w.Errorf("a mean of %d W is still on the wrong day", h.Mean)
+			}
+		}
+	})
+}
+
+func TestAvailabilityListsNoTimeBeforeTheFoundingUnasked(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "K73", "half hours") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		var listed []api.HalfHour
+		if w.ok(w.Call(w.ctx, http.MethodGet, "/v1/availability", nil, &listed)); len(listed) > 1 {
+			w.Errorf("a new cluster lists %d half hours", len(listed))
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/core/trend"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// forgetfulShards have forgotten every device's name.
+type forgetfulShards struct{ Shards }
+
+func (forgetfulShards) Enrolments(_ context.Context, _ shard.ID, ids []checkin.DeviceID) ([]shard.Member, error) {
+	return each(ids, func(id checkin.DeviceID) shard.Member { return shard.Member{Applicant: shard.Applicant{ID: id}} }), nil
+}
+
+func TestAForgottenNameIsNotServedFromAStatementFromBeforeAnUpgrade(t *testing.T) {
+	if known.Bug(t, "O408", "still has the forgotten name") {
+		return
+	}
+	const records = "device,name,region,energy_j\n0001000000000001,mill,north,24000\n"
+	var part bytes.Buffer
+	if err := gzipped(func(w io.Writer) error { _, err := io.WriteString(w, records); return err })(&part); err != nil {
+		t.Fatal(err)
+	}
+	s := New(Config{Fleet: onePart{part: part.Bytes()}, Shards: forgetfulShards{}, FleetConfig: func() *fleet.Config { return &fleet.Config{} }})
+	file := settlement.StoredFile{Parts: []uint64{1}, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(records)))}
+	r := &settlement.Revision{Event: settlement.Event{Start: 1.8e12, End: 1.8e12}, Stored: &settlement.Stored{Files: map[string]settlement.StoredFile{"records.csv": file}}}
+	var out strings.Builder
+	if err := s.writeEnergy(t.Context(), []*settlement.Revision{r}, csv.NewWriter(&out)); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(out.String(), "mill") {
+		t.Errorf("the month's energy still has the forgotten name:\n%s", &out)
+	}
+}
+
+// pastOffers is a fleet group that has only a history of offers.
+type pastOffers struct {
+	Fleet
+	offers *trend.Trend
+}
+
+func (f pastOffers) Past(_ context.Context, q fleet.HistoryQuery) (past fleet.Past, _ error) {
+	past.Reserve = f.offers.Read(q.Query)
+	return past, nil
+}
+
+// Each day the fleet offers 1,000 W in the hour from 17:00, and nothing otherwise.
+func TestAForecastGoesByTheHoursOfAZoneThatIsThreeQuartersOff(t *testing.T) {
+	if known.Bug(t, "O547", "is forecast at") {
+		return
+	}
+	zone, err := time.LoadLocation("Asia/Kathmandu")
+	if err != nil {
+		t.Fatal(err)
+	}
+	offers, now := new(trend.Trend), time.Date(2030, 1, 20, 12, 0, 0, 0, zone)
+	for at := now.AddDate(0, 0, -14); at.Before(now); at = at.Add(recordInterval) {
+		offers.Add(trend.Reading(unit.FromTime(at), map[int]unit.Watts{17: 1000}[at.Hour()]))
+	}
+	config := &fleet.Config{TimeZone: zone.String(), Topology: topology.Topology{Regions: []topology.Region{{Name: "north"}}}}
+	clocks := func() mesh.Clocks { return mesh.Clocks{Cluster: unit.FromTime(now)} }
+	s := New(Config{Fleet: pastOffers{offers: offers}, FleetConfig: func() *fleet.Config { return config }, Clocks: clocks})
+	hours, err := s.forecast(t.Context(), &forecastQuery{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sellable := *hours.Body[17].Sellable; sellable != 1000 {
+		t.Errorf("the hour from 17:00 is forecast at %d W", sellable)
+	}
+}

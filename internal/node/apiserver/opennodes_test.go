@@ -1,0 +1,251 @@
+package apiserver_test
+
+import (
+	"math/big"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+)
+
+// A lag is how long each sync of some of a node's files takes.
+type lag struct{ atomic.Int64 }
+
+func (l *lag) set(d time.Duration) { l.Store(int64(d)) }
+
+// slowFiles gives the nodes that start from now on a lag in each sync of a file whose path has all the given parts.
+func (w *world) slowFiles(parts ...string) *lag {
+	l := new(lag)
+	w.bench.View = errorfs.Wrap(w.bench.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+		if syncs && !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(op.Path, part) }) {
+			time.Sleep(time.Duration(l.Load()))
+		}
+		return nil
+	}))
+	return l
+}
+
+// Promise 6. The client takes a 4xx as final, and asks no other node.
+func TestACutOffNodeDoesNotDenyADeviceOfANewShard(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N422", "denies an enrolled device") {
+		return
+	}
+	inWorld(t, 6, func(w *world) {
+		defer w.bench.Net.Heal()
+		w.isolate(6, 1, 2, 3, 4, 5)
+		time.Sleep(10 * time.Second)
+		w.addRegion("hill", 0)
+		h := w.homes("hill", 1)[0]
+		if _, err := w.At(5).Device(w.ctx, h.ID); isFinal(err) {
+			w.Errorf("the node denies an enrolled device: %v", err)
+		}
+	})
+}
+
+// stallConfig has one follower take 15 s to store each fleet config, and returns it and the leader, as the client numbers them.
+func (w *world) stallConfig() (stalled, leader int) {
+	first, follower, _ := w.roles()
+	w.stop(follower)
+	disk := w.slowFiles(dataOf(follower), "fleet-config")
+	w.start(follower)
+	w.awaitHealth()
+	time.Sleep(5 * time.Second)
+	disk.set(15 * time.Second)
+	return int(follower - 1), int(first - 1)
+}
+
+// Promise 6.
+func TestANodeWithAStalledDiskHonoursNoRevokedToken(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N428", "the revoked token still reads") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		stolen := w.token("stolen", "read")
+		stalled, leader := w.stallConfig()
+		w.ok(w.At(leader).RevokeToken(w.ctx, "stolen"))
+		time.Sleep(4 * time.Second)
+		if _, err := stolen.At(stalled).Devices(w.ctx, client.DeviceFilter{}); err == nil {
+			w.Error("the revoked token still reads the roster")
+		}
+	})
+}
+
+// Promise 6.
+func TestANodeThatLacksTheNewestConfigDoesNotDenyAConfirmedToken(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N423", "denies a confirmed token") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		stalled, leader := w.stallConfig()
+		fresh := w.with(must(w.At(leader).CreateToken(w.ctx, "fresh", "read")).Secret)
+		if _, err := fresh.At(stalled).Whoami(w.ctx); isFinal(err) {
+			w.Errorf("the node denies a confirmed token: %v", err)
+		}
+	})
+}
+
+// Promise 6. The fleet config reaches the node before its replica has been refilled.
+func TestAWipedNodeAnswersNothingFromItsEmptyReplica(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N501", "says that there are no samples") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.meterLive()
+		_, follower, _ := w.roles()
+		wiped := w.At(int(follower - 1))
+		if len(must(wiped.Frequency(w.ctx)).Samples) == 0 {
+			w.Fatal("the node never had the meter's samples")
+		}
+		w.bench.Net.SetDelay(20 * time.Millisecond)
+		w.stop(follower)
+		w.startFrom("nothing", follower)
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if trace, err := wiped.Frequency(w.ctx); err == nil && len(trace.Samples) == 0 {
+				w.Fatal("the wiped node says that there are no samples")
+			}
+		}
+	})
+}
+
+// Slow disks cost only time, up to 2 s a sync.
+func TestAMoveEndsOnSlowDisks(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "H503", "gave up waiting until the home has arrived") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		disks := w.slowFiles("/raft/log")
+		w.skipTo(time.Now())
+		h := w.homes("coast", 1)[0]
+		disks.set(1800 * time.Millisecond)
+		defer disks.set(0)
+		w.await("the move is confirmed", func() bool { return w.authority.Move(w.ctx, []checkin.DeviceID{h.ID}, "north") == nil })
+		w.await("the home has arrived", func() bool {
+			moves, err := w.Moves(w.ctx)
+			return err == nil && len(moves) == 0
+		})
+	})
+}
+
+// A link that is cut gets a detour.
+func TestSlowLinksHideNoShardThatSoundLinksReach(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N502", "answers lack a shard") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		for _, l := range [][2]topology.NodeID{{1, 2}, {3, 4}, {5, 1}} {
+			w.bench.Net.SetDistance(l[0], l[1], 700*time.Millisecond)
+			w.bench.Net.SetDistance(l[1], l[0], 700*time.Millisecond)
+		}
+		time.Sleep(lease)
+		lacking := 0
+		for i := range 60 {
+			if c, err := w.At(i % 5).Capacity(w.ctx); err != nil || c.Fleet.Unknown > 0 {
+				lacking++
+			}
+			time.Sleep(370 * time.Millisecond)
+		}
+		if lacking > 0 {
+			w.Errorf("%d of 60 answers lack a shard", lacking)
+		}
+	})
+}
+
+// Two slow disks of five cost nothing.
+func TestOneSlowDiskDelaysNoChange(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N504", "making a token took") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		disk := w.slowFiles(dataOf(1), "fleet-config")
+		w.skipTo(time.Now())
+		time.Sleep(5 * time.Second)
+		disk.set(2 * time.Second)
+		w.Prefer(0)
+		began := time.Now()
+		if must(w.CreateToken(w.ctx, "fresh", "read")); time.Since(began) >= 2*time.Second {
+			w.Errorf("making a token took %v", time.Since(began))
+		}
+	})
+}
+
+// Promise 9. The operator's profile still has the stolen node's address.
+func TestAStolenNodeIsSentNoTokenOnceItIsReplaced(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "K36", "was sent the token") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		var sent atomic.Bool
+		w.answerAsFirstNode(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			sent.Store(sent.Load() || strings.Contains(r.Header.Get("Authorization"), w.profile.Token))
+			out.WriteHeader(http.StatusServiceUnavailable)
+		}))
+		must(w.loadAuthority().Admit(w.ctx, w.authority.At(1), api.JoinRequest{Site: siteOf("x"), Replaces: "n1", Stolen: true}, w.bench.Disk, folder))
+		time.Sleep(2 * lease)
+		if _ = w.whoami(w.with(w.profile.Token)); sent.Load() {
+			w.Error("the replaced node was sent the token")
+		}
+	})
+}
+
+// The inverse of an X25519 key is that key plus the point of order two, so both give the same secrets.
+func TestAKeyPlusAPointOfLowOrderIsTheSameKey(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "O53", "was enrolled twice") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		list := withKeys("north", 2)
+		key, prime := list[0].PublicKey, new(big.Int).Lsh(big.NewInt(1), 255)
+		slices.Reverse(key[:])
+		new(big.Int).ModInverse(new(big.Int).SetBytes(key[:]), prime.Sub(prime, big.NewInt(19))).FillBytes(list[1].PublicKey[:])
+		slices.Reverse(list[1].PublicKey[:])
+		if _, err := w.Enroll(w.ctx, list, nil); err == nil {
+			w.Error("one key was enrolled twice")
+		}
+	})
+}
+
+// With no quorum, each read of a device waits.
+func TestOneTokenKeepsNoOtherOfItsRoleFromARoute(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "S2", "the other token is turned away") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		device := w.homes("coast", 1)[0].ID
+		greedy, other := w.token("greedy", "read").At(0), w.token("other", "read").At(0)
+		time.Sleep(time.Second)
+		w.stop(3, 4, 5)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range 1100 {
+			time.Sleep(time.Microsecond) // for the node to accept the last
+			calls.Go(func() { _, _ = greedy.Device(w.ctx, device) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		if _, err := other.Device(w.ctx, device); err != nil && strings.Contains(err.Error(), "busy with other calls") {
+			w.Errorf("the other token is turned away: %v", err)
+		}
+	})
+}
