@@ -102,7 +102,10 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	if err != nil {
 		return nil, err
 	}
-	region, _ := s.cfg.FleetConfig().Topology.Region(in.Region)
+	region, exists := s.cfg.FleetConfig().Topology.Region(in.Region)
+	if exists && len(region.Shards) == 0 && in.After == "" {
+		return reply(api.HoldersPage{Homes: []api.Holder{}}, nil)
+	}
 	place, q := uint(0), shard.HeldQuery{Month: month}
 	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
 		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())

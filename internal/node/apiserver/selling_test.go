@@ -79,3 +79,18 @@ func TestAHomeThatKnowsOnlyTheFirstTwoProductsGetsNoShareOfAnother(t *testing.T)
 		}
 	})
 }
+
+// prearm pay --out asks for every region's holders.
+func TestARegionThatHasNoShardYetHasNoHolders(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.stop(5)
+		time.Sleep(10 * time.Second)
+		_, _ = w.authority.AddRegions(w.ctx, api.NewRegions{Names: []string{"hill"}}) // its shard waits for the node
+		if regions := must(w.Month(w.ctx, thisMonth())).Regions; len(regions) != 3 {
+			w.Fatalf("the month's regions are %+v", regions)
+		}
+		_, err := w.Holders(w.ctx, thisMonth(), "hill", "")
+		w.ok(err)
+	})
+}
