@@ -1,6 +1,6 @@
 # A false trip with a loose date was settled in an event
 
-- **Status.** Closed: a report that saw neither end of a dip is [placed by a clue, or not at all](../shapeless-reports.md). The rest of this page is from before that.
+- **Status.** Fixed: a report that saw neither end of a dip is [placed by a clue, or not at all](../shapeless-reports.md). The rest of this page is from before that.
 - **Found by** the review of 4872d94.
 - **Symptom.** A home with a stuck sensor was paid for a dip that came ten seconds later.
 - **Cause.** A report that saw neither end of a dip fits anywhere in one, so it was placed as soon as its date touched the event.
@@ -14,9 +14,9 @@
   A report that stayed there for longer, and whose date allows a time outside the event, is `unplaced`. The rule can never place a report.
   - *Tests.* `virtual.TestAFalseTripWithNoDateIsInNoRecord`, the case that was open, and `settlement.TestAnUndatedPartOfADipIsAsDeepAsAnyPartOfItsLength` failed before.
   - *Cost.* A home with a faulty sensor that truly gave a part of a dip, with no good date, may be `unplaced`. A revision stores five more numbers for each dip, which changes its format.
-- **Open, with proof.** Take a home that has power for 3 s, between two times heard, with a sensor that reads 0.3 Hz low. Take a sound one that has power for 3 s of a dip to 49.7 Hz, between the same times. Both see the same readings and the same replies, so they send the same bytes.
+- **Left at the time, with proof.** Take a home that has power for 3 s, between two times heard, with a sensor that reads 0.3 Hz low. Take a sound one that has power for 3 s of a dip to 49.7 Hz, between the same times. Both see the same readings and the same replies, so they send the same bytes.
   Promise 10 wants the second paid, since only one event fits it, and so the first is paid too. The same holds for any depth and length that some part of the dip has, to within 40 mHz or a quarter of its depth, and for a dip in which the meter was silent.
-  The third fix, below, narrows this. `settlement.TestAnUndatedFalseTripThatIsItsSensorsFirstIsInNoEvent` is expected to fail.
+  The third fix, below, narrows this. `settlement.TestAnUndatedFalseTripThatIsItsSensorsFirstIsInNoEvent` was expected to fail.
 - **Attacked again,** by test. About 63,000 undated parts of a steep dip, a double one and one with a long tail, from sensors up to 10 mHz out, against traces of 1 and 20 samples a second, were all placed.
   The proof holds for the same depth. The quarter of a depth is the rule's own grain, which finer steps would narrow.
 - **The first case was not wholly mended.** With a dip to 49.6 Hz, one false trip was still paid in 9 plays of 128, which failed a run of CI. When it was traced, it was so in 5 plays of 48, and always the same home's.

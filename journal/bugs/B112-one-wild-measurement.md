@@ -14,9 +14,9 @@
   - *Tests.* `agent.TestOneWildMeasurementTripsNothingThoughTheSensorHasSlowedSinceItsProbe` was expected to fail, and passes. `TestASensorThatHasBecomeTooSlowTripsNothingAndIsNotOffered` has the withdrawal, and `TestAFastSensorOnASteadyGridAnswersADipInTime` is a guard.
   - *Run again.* A real agent's inverter was probed at 20 ms, and slowed to 160 ms. A wild measurement tripped it before. Now eight did not, and it answered a true dip in 0.33 s.
   - *Cost.* A fast sensor whose value has changed seldom can answer a step to one unchanging value later, though within the second. In 6 hours each of 54 random walks, with sensors of 50 to 170 ms and steps of 1 to 10 mHz, none was withdrawn, and the mean added wait was under 1 ms.
-- **Open, with proof.** A coarse sensor that measures once a second, on a steady grid, gives the very readings of a fast one. Its wild measurement then reads as a true dip does for a whole second, by when the fast one must have acted (promise 1).
+- **Left at the time, with proof.** A coarse sensor that measures once a second, on a steady grid, gives the very readings of a fast one. Its wild measurement then reads as a true dip does for a whole second, by when the fast one must have acted (promise 1).
   In those walks, sensors of 0.3 to 1 s were found out over 97% of the time if they had steps of 1 mHz and any noise, and hardly ever with steps of 10 mHz. Nor is a sensor known to have slowed until its quick changes have left the last 32.
-  `agent.TestOneWildMeasurementTripsNothingThoughACoarseSensorHasSlowedALot` is expected to fail.
+  `agent.TestOneWildMeasurementTripsNothingThoughACoarseSensorHasSlowedALot` was expected to fail.
 - **What failed.** The first form spaced repeats by the probe's `refresh_s`. On a busy machine a real probe gave 80 ms for a sensor of 150 ms, which could have let three through.
 - **Attacked,** the first fix, by reading only. Nothing was found: a value that truly repeats is held back once, for no longer than the probe allowed for.
 - **Last fix: [offer only what was seen to work](../seen-to-work.md).** A sensor that has not been seen to be fast in its last 32 changes is not offered, and its repeats are held back. The marked test passes unchanged.

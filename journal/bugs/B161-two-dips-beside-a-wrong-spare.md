@@ -1,6 +1,6 @@
 # Two dips in one cut were misstated beside a spare with a wrong clock
 
-- **Status.** Closed: [the trace has one clock](../one-clock.md). The rest of this page is from before that.
+- **Status.** Fixed: [the trace has one clock](../one-clock.md). The rest of this page is from before that.
 - **Found by** a tester of the fix of [B150](B150-kept-dip-just-after-the-cut.md), in virtual time. It is older than that fix.
 - **Symptom.** A meter ran on through a cut with two dips of 10 s, 7 s apart. A spare that was 3 s fast saw the first, and stopped between them. They became one event of 24 s, and nothing said so.
   If the spare's clock stepped during the cut, an event could have the wrong length, or a dip be missing, and later ones with it.
@@ -25,8 +25,8 @@
 - **Cost.** A backlog with a dip copies the meter's books once or twice. A dip that is fitted in by the spare's clock has that clock's date. One that is refused holds back later ones for a minute.
 - **What failed.** B150's move let some of those backlogs in, but then stated a dip twice ([B160](B160-dip-moved-after-its-start-was-taken.md)).
   First forms of this fix overwrote the start of a dip that had been taken before the cut, and stated a dip twice when it was posted again. The mixes showed both.
-- **Still open.** A spare whose clock is set back can join two dips by its own posts. The backlog is then refused and set aside, since only moving an event would part them. If no other meter saw them, nothing says so.
-  `refmeter.TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem` is expected to fail.
+- **Left at the time.** A spare whose clock is set back can join two dips by its own posts. The backlog is then refused and set aside, since only moving an event would part them. If no other meter saw them, nothing says so.
+  `refmeter.TestTwoDipsAreTwoEventsThoughASpareSetsItsClockBackBetweenThem` was expected to fail.
 - **Attacked,** on real nodes and by test. That found [B180](B180-backlog-overwrote-a-sound-spare.md), which this fix caused, and [B181](B181-long-kept-dip-posted-in-parts.md).
   - On real nodes, a dip was fitted into an event that had two revisions and an exclusion. It kept its number and the exclusion, and the first revision's records were the same bytes from each node. That revision's `series.csv` changed, since it is drawn from the trace as it now is.
   - 1,200 new mixes in virtual time had long dips, or a reboot or a step of the first meter's clock in the cut. None that was right before the fix is wrong.

@@ -1,6 +1,9 @@
 # A slow clock ended a timed product in the past
 
-- **Status.** Fixed, but for a wrong meter's run that is taken out by several commands.
+Open. A wrong meter's run that is taken out by several commands can leave an event with the wrong length. No time yet.
+No marked test shows it.
+
+- **The first case.** Fixed, but for a wrong meter's run that is taken out by several commands.
 - **Found by** `TestProductSchedules/7100012` at 4bc3887d. All five nodes restarted with their clocks three days slow, and a second later a region was turned from `nordic-ffr` to droop.
 - **Symptom.** A dip that had just ended was not lengthened by its timed responses. So the next dip became an event of its own, in which five homes that were still responding were `unplaced`.
 - **Cause.** The books note from when events are to be found under each contract. That goes by the meter's time, but the nodes had not yet heard the meter, and used their own.

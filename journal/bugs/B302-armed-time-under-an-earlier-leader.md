@@ -1,6 +1,9 @@
 # Armed time under an earlier leader stayed on the wrong day
 
-- **Status.** Fixed for shards. What is left is given last.
+Open. With no live meter, armed time from before a reboot of all the nodes stays on the wrong day, and so does a contract from an earlier leader. No time yet.
+`apiserver.TestArmedTimeFromBeforeEveryNodeRebootedMovesWhenTheClocksAreSet` is expected to fail.
+
+- **The first case.** Fixed for shards. What is left is given last.
 - **Found by** the audit, in `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet`. At 997026c2 it fails under 5 of orders 1 to 24.
 - **Symptom.** There is no live meter, the operator has said to trust the wall clocks, and all five are a day slow. Once they are set, about 2 s of armed time is still on the day before.
 - **Cause.** A shard's leader sees its own clock being set, and the time since it began to lead is moved. In those orders one shard changed its leader 9 s after the start. Nothing shows that the earlier leader's clock was wrong too.

@@ -1,6 +1,9 @@
 # One faulty sensor was taken to show that a recording's clock was wrong
 
-- **Status.** Fixed.
+Open. Five liars can still make a shard's only honest reporter `missing`, if the recording's clock is wrong too. No time yet.
+`settlement.TestFiveLiarsDoNotMakeASavedReportMissing` is expected to fail.
+
+- **The first case.** Fixed.
 - **Found by** `TestHarshSchedules/2493584`, one of [C304](C304-five-new-schedules-fail.md)'s five.
 - **Symptom.** Every home was without power in a second, shallower dip. One was `unplaced` in it, though its only report was well dated, and was in the first dip's record.
 - **Cause.** Both dips were imported. If such an event has few reports, settling [searches](../placement.md#what-it-cannot-know) for reports of its shape at other times, and believes them if they outnumber those that fit.

@@ -1,6 +1,6 @@
 # The checker blamed liars for every battery at the foot of the droop line
 
-- **Status.** The check was wrong, and is replaced. What liars really add to it is open, as [C101](C101-liars-send-batteries-to-the-foot.md).
+- **Status.** The check was wrong, and is replaced. What liars really added to it was [C101](C101-liars-send-batteries-to-the-foot.md), which is fixed.
 - **Found by.** CI at 46d38d0, in harsh schedule 9700021 under order 3. It failed under 3 orders of 50.
 - **Symptom.** `contained`: 27 kW were reported in the south, whose honest homes had acknowledged 53 kW, and whose liars were rated at 16 kW.
 - **Cause.** 25,465 W of those plans were batteries' steps at 49.5 Hz, which is all of the gap. Six honest loads were still off under static responses.
@@ -38,4 +38,4 @@ A second reader found the new check [less strict than the old](checker.md#from-4
 
 - **What is still excused.** The bound is the most that the loads can displace, and not what they did. While they are near their peak, or near the one counted anew, that is every battery, and one history cannot say how many the liars added.
   With the default lease the look back is 68 s, which is longer than loads take to come back, so there the change only ends the allowance sooner. No play with that lease and a change to droop was aimed at it.
-- **Cost.** While C101 is open, a newly drawn schedule with liars and a change to droop near a dip can fail `contained`, and rightly.
+- **Cost.** Until C101 was fixed, a newly drawn schedule with liars and a change to droop near a dip could fail `contained`, and rightly.

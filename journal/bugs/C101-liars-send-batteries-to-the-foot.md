@@ -1,8 +1,8 @@
 # Liars send more than their ratings to the foot of the droop line
 
-**Closed:** [products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
+Fixed. [Products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
 
-- **Status.** **Open.** Liars are a cause, in two ways, and five attempts failed: two below, two in [C172](C172-two-homes-keep-batteries-at-the-foot.md), and the one that follows. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
+- **Background.** Liars are a cause, in two ways, and five attempts failed: two below, two in [C172](C172-two-homes-keep-batteries-at-the-foot.md), and the one that follows. The fix of [C73](C73-plans-at-the-foot-count-in-full.md) caused it, and that bug was worse: it reported power that was not there.
 - **What is known now.** The doubts further down are older, and hold only for the first test. 152 batteries turn to droop 1.5 s before a dip, with a lease of 12 s, and five liars are rated at 10% of the share.
   With `babble` or `invent_plan` they make the shard forget the static peak, and batteries leave the line. With `keep_holding` they keep batteries at the foot after the honest loads are back, which is C172.
 - **The last attempt** helps, but is no cure, and is not in. The shard remembered the highest peak and the least load off since the last dip, for up to 45 s. A plan could be kept by those, but not raised.
@@ -24,7 +24,7 @@
 - **Suspected cause,** by reading. While static loads are off, promise 5 is tight at the one level where their peak meets the line. A watt of room at level 10 is three watts of line.
   So a home that changes that room by its rating, by claiming a response or by giving none, moves several ratings of batteries between the line and the foot, where they are not reported.
   A liar can do either just as an honest home does. Any report that is a straight line through that level has the same lever.
-- **Test.** `virtual.TestLiarsSendNoMoreThanTheirRatingsToTheFoot` is expected to fail.
+- **Test.** `virtual.TestLiarsSendNoMoreThanTheirRatingsToTheFoot` was expected to fail.
 - **What failed.** A battery that does not fit on the line took the shallowest step that the static loads leave room for, in place of the foot, and was reported there.
   Where the step also had to fit under the present ceiling, nothing changed: 60% with no liars, and 41% with them. Without that condition it was 61% and 41%, and C73's test failed, with 92% of the reported line. Neither is in.
 - **The test may measure timing, and not lies.** The report follows the peak of the static responses, which was 511 kW with no liars and 325 kW with them. The liars are rated at 60 kW.
@@ -49,4 +49,4 @@
 - **A lever is shown,** by the [stricter check](C100-checker-counted-waiting-batteries.md). 152 batteries turn to droop 1.5 s before a dip, and five liars are rated at 10% of the share.
   The least reported was 38 to 53% with no liars (8 plays), 39 to 50% with `stay_in_bounds`, 5 to 21% with `babble`, and 7 to 36% with `invent_plan` (4 plays each). It comes 20 to 40 s after the release, and batteries that were on the line leave it.
   `noteStaticPeak` forgets the peak whenever `Holding` less `Frozen` is 3 or less. A liar takes that count there and back, and the peak was seen to fall from 32.5 to 12.1 kW. No line then fits beside the loads that are still off.
-  `virtual.TestLiarsDoNotTakeBatteriesOffTheLineAsTheLastLoadsComeBack` is expected to fail. Two attempts at it, and a second lever, are in [C172](C172-two-homes-keep-batteries-at-the-foot.md).
+  `virtual.TestLiarsDoNotTakeBatteriesOffTheLineAsTheLastLoadsComeBack` was expected to fail. Two attempts at it, and a second lever, are in [C172](C172-two-homes-keep-batteries-at-the-foot.md).

@@ -1,8 +1,8 @@
 # A smaller share was confirmed though its borrower had not heard of it
 
-**Closed:** [a smaller share is held before it is recorded](../held-before-recorded.md), by borrowers too. The rest of this page is from before that.
+Fixed. [A smaller share is held before it is recorded](../held-before-recorded.md), by borrowers too. The rest of this page is from before that.
 
-- **Status.** The false confirmation is mended. A borrower that is cut off as the change is made still keeps its loan, which is [C61](C61-smaller-contract-confirmed-unheard.md)'s open case.
+- **Background.** The first fix mended the false confirmation. A borrower that was cut off as the change was made still kept its loan, as in [C61](C61-smaller-contract-confirmed-unheard.md).
 - **Found by** a tester of the core, on seven real processes. A tester of the fix of C61 found what that fix left of it, in the same way.
 - **Symptom.** The north's homes were cut off, and two regions covered its 600 kW. A partition left one of those working out of the fleet group's reach. The north was lowered to 100 kW, and the answer was a 200.
   137% of what was sold then stayed armed for as long as the partition lasted, which breaks promise 5. C61's refusal mended that for a partition that had already begun.

@@ -1,14 +1,14 @@
 # C172: two homes that go on responding keep batteries at the foot
 
-**Closed:** [products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
+Fixed. [Products share only watts](../products-share-watts.md), so a static watt displaces one watt of droop. The rest of this page is from before that.
 
-- **Status.** **Open.** It is a second lever of [C101](C101-liars-send-batteries-to-the-foot.md), and breaks promise 8. Nothing is reported that is not there.
+- **Background.** It was a second lever of [C101](C101-liars-send-batteries-to-the-foot.md), and broke promise 8. Nothing was reported that was not there.
 - **Found by** a tester of the checker, in virtual time.
 - **Symptom.** 152 batteries turn to droop 1.5 s before a dip, with a lease of 12 s. Five liars follow `keep_holding`, and are rated at 14,680 W. Over a lease after the last honest load was back, 118 kW of 146 were reported, and `contained` failed, in 2 plays of 4.
   In one play with `invent_plan`, beside the first attempt below, C101 had sent nearly all batteries to the foot, and only 13 kW were reported at 74 s. Those plays end at 80 s, so we did not see how long it lasts.
 - **Cause,** from a trace of `keep_holding`. Two liars still claimed static responses, of 6,180 W together. No droop line covers a static watt. `planner.room` overlooks them only up to the largest rating, which promise 5 allows a region.
   With more, and too few for `loadsComingBack`, no battery has any room on the line, so the 21 kW that waited stayed where they were. By reading, that ends once the claims are taken to be false, and flattened.
-- **Test.** `planner.TestTwoHomesThatKeepStaticResponsesKeepNoMoreThanTheirRatingsAtTheFoot` is expected to fail. Its control, with one such home, passes.
+- **Test.** `planner.TestTwoHomesThatKeepStaticResponsesKeepNoMoreThanTheirRatingsAtTheFoot` was expected to fail. Its control, with one such home, passes.
 - **Why it is hard,** by arithmetic. A stuck sensor makes the same claim truly. Each watt of such responses beyond one rating then takes 30 ÷ n watts from the line, at the first level n at which the line passes that rating.
   So a line that keeps promise 5 is short by many times those watts. More batteries could return than do, but not all. That is the first of the attempts at the end of this page.
 - **What failed.** Two attempts were made at the fall that comes before this, where liars make the shard forget the static peak. Both keep the peak while some load is not yet due back, and few homes are in a dip or overdue. Honest homes alone are reported at 38 to 53% at the least.

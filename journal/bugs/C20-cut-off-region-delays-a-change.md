@@ -1,8 +1,9 @@
 # A region that was cut off as its share shrank delayed the whole change
 
-**Closed for a change of product:** [products share only watts](../products-share-watts.md). A share that moves from a cut-off region still waits for its leases. The rest of this page is from before that.
+Open. A static share that moves from a cut-off region waits for its leases. A change of product no longer does, since [products share only watts](../products-share-watts.md).
+No marked test shows it.
 
-- **Status.** Mended for blocks, and for [a standing droop contract](#a-standing-droop-contract). **Open** for a change of a standing static contract.
+- **The first case.** Mended for blocks, and for [a standing droop contract](#a-standing-droop-contract). It stayed for a change of a standing static contract.
 - **Found by.** The promise check's `amend` trial, at c116a11.
 - **Symptom.** Droop turned static, and the south's share was halved, 2 s after the south was cut off. The two connected regions stayed on droop for 10.5 s of a lease of 12 s, and then took 3 s to replan. When the change's one lease was over they could deliver 76% and 61% of their shares.
 - **With the default lease.** A tester of the core played it on real processes with a lease of 120 s. The south was cut off at 8 s. At 10 s droop turned static, and the south's share went from 0.4 to 0.3 MW. The other two regions, whose shares did not change, had none of the static product armed for about 110 s, and were whole at 127 s. A dip to 49.75 Hz at 80 s got 0.20 of 1.2 MW, or 17%; with no cut it got 1.23 MW. In virtual time, with two regions, it got 15%. The checker does not see this, since for a lease it goes by the lesser product. So the test has a lease of 12 s, which the replanning outlasts.
@@ -44,5 +45,5 @@
   **The cost in an outage is real.** With a lease of 12 s and all nodes dead for 5 s, 215 homes of 700 lapsed, and a region could deliver 76% of its share. Before the fix none lapsed. With the default lease the outage that lapses nobody falls from 95 s to 88 s, by arithmetic.
   The fix is kept: no promise names an outage that plans must outlast, and a longer lease buys the time back. Slow disks were not tried under droop.
 - **What is left.** A change may still take nearly all of its lease, as promise 5 allows. Static plans last the whole lease, so after a change of a standing static contract the others grew 0.6 to 0.8 s late with a lease of 12 s, and in time in one play with the default lease.
-  They keep their old shares meanwhile. `TestAShareGrowsWithinALeaseThoughAStaticRegionIsCutOff` is expected to fail. The same cut for static plans is the attempt above that was undone.
+  They keep their old shares meanwhile. `TestAShareGrowsWithinALeaseThoughAStaticRegionIsCutOff` was expected to fail. The same cut for static plans is the attempt above that was undone.
   Nor are droop plans cut to under four check-in periods, or to under 6 s more than the longest time between check-ins. So a lease under 12 s, or a long period, can still be late.

@@ -1,8 +1,8 @@
 # A smaller contract was confirmed though a working shard had not heard of it
 
-**Closed:** [a smaller share is held before it is recorded](../held-before-recorded.md). The rest of this page is from before that.
+Fixed. [A smaller share is held before it is recorded](../held-before-recorded.md). The rest of this page is from before that.
 
-- **Status.** The false confirmation is mended, and so is a change that is asked for during a partition. **Open** for a partition that begins as the change is made.
+- **Background.** The first fix mended the false confirmation, and a change that is asked for during a partition. It left a partition that begins as the change is made.
 - **Found by** a developer, while testing the proof of [C2](C2-no-block-without-the-fleet-group.md).
 - **Symptom.** Ten nodes were split, with the fleet group's majority on one side and a shard on the other. A share was lowered from 140 kW to 80 kW, and the API confirmed it. The shard went on renewing 143 kW, which breaks promise 5.
 - **Cause.** A change was confirmed once the fleet group had it. A shard that did not answer was taken to be down, and to renew nothing.
@@ -25,7 +25,7 @@
 - **Cost.** A region cannot be lowered while one of its shards, or one that covers for it, has no majority: during the very outage that may call for it. Nor can static turn to droop then. With five nodes a shard has a majority whenever the fleet group has, unless its own seats are halted or waiting.
 - **What failed.** The first version asked those shards once more, just before the commit. That made every smaller contract up to 200 ms later, and a test of restoring failed.
 - **What is left.** A shard can be cut off after it has answered and before the new fleet config reaches it, which takes a few round trips and syncs, or 3 s more if some other shard is away. The 503 then says that the contract is set, as before.
-  `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and is expected to fail. The same goes for a borrower ([C130](C130-smaller-share-confirmed-without-its-borrower.md)).
+  `apiserver.TestAShardKeepsToAContractThatIsSetAsAPartitionBegins` finds that moment, and was expected to fail. The same goes for a borrower ([C130](C130-smaller-share-confirmed-without-its-borrower.md)).
 - **The attempt that failed.** Each shard committed the smaller share before the fleet group did, and held it until it saw a later fleet config. A change that was given up made that config at once. This was built for a standing share, without blocks, covers or borrowers.
   Nine nodes in virtual time were cut apart at 60 moments, 20 ms apart. No shard was then over what was sold. But in 33 plays the answer was "the contract is not changed", and a lease later the shard still had 60% of its sold share, as it would until the healing.
   So an excess that the caller is told of became a shortfall, against a contract that still stands. It was dropped.

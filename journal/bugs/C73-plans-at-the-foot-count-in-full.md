@@ -1,8 +1,8 @@
 # Plans at the foot of the droop line were reported in full
 
-**Closed:** [products share only watts](../products-share-watts.md), so no plan waits at the foot, and the planner fills dents in the staircase. The rest of this page is from before that.
+Fixed. [Products share only watts](../products-share-watts.md), so no plan waits at the foot, and the planner fills dents in the staircase. The rest of this page is from before that.
 
-- **Status.** Mended for batteries. **Open** for a smaller gap with switched loads. The fix of [C21](C21-droop-beside-static-loads.md) caused it.
+- **Background.** The fix of [C21](C21-droop-beside-static-loads.md) caused it. It was first mended only for batteries.
 - **Found by.** A tester of that fix, on real processes.
 - **Symptom.** With the default lease, static turned to droop 3 s before a dip of two minutes, and the region was cut off 10 s after the release. 41 s later it reported its whole share, and a dip to 49.55 Hz got 88% of that line. Without the first dip it got 99.7%.
   In virtual time it is 85 to 87%, and 77% if the share grew too. With no cut, a mixed fleet gave 87 to 89% at 49.65 Hz, up to 10 s after the last load was due back. In ad17c4c the first case reported 84% of the share, and gave all of that.
@@ -15,7 +15,7 @@
   On real processes the first case reported 89% and gave 99.7% of that. The agents and JavaScript devices were reported at 32.1 kW, and gave 31.8 kW at 49.52 Hz. The nine kept schedules with droop and a change pass under order 1.
 - **Cost.** A shortfall is shown, and availability is less, while batteries wait, though a dip to 49.5 Hz would get their power. We saw 87 to 97% of a share that did not grow.
 - **What failed.** We counted no more than 105% of the line through the level above the foot. The two cases with a cut then got 95% of what was reported. But ordinary droop fleets of 15 to 100 homes were shown as short, down to 79%, since their largest loads stand there. A test of the API failed too. We did not keep it.
-- **What is left.** Switched loads at the foot still count in full. A fleet of heaters alone gave 94% of the reported line in the first case, and 98% without the first dip, in one run each. In virtual time three seeds gave 90 to 96%. `virtual.TestADipGetsTheLineThatIsReportedThoughHeatersWaitAtTheFoot` is expected to fail. No control was played beside it.
+- **What is left.** Switched loads at the foot still count in full. A fleet of heaters alone gave 94% of the reported line in the first case, and 98% without the first dip, in one run each. In virtual time three seeds gave 90 to 96%. `virtual.TestADipGetsTheLineThatIsReportedThoughHeatersWaitAtTheFoot` was expected to fail. No control was played beside it.
 - **Attacked,** by reading only. No harm was seen. The fix only lowers the last level of what is reported, and never under the level before it. No grant, loan or ceiling reads that figure.
   A device's own armed power still counts a battery at the foot, so the devices can add up to more than `armed_w`. The planner counts it too, and so does not fill the shortfall that is shown.
 - **A test was replaced.** `TestALoanComesBackAsStaticResponsesEnd/droop` judged by `armed_w` whether a loan was back. Since this fix that figure is rightly under 90% now and then with no loan out: in 1 of 24 plays of its scenario.

@@ -18,6 +18,6 @@
 
 - **Symptom.** In that run the region could deliver only 82% of its new share, and 85% before the fix. The report showed it. In virtual time it was short for a few seconds at a time, in the 12 s after frequency came to rest. At 49.849 Hz, and at 49.853 Hz, it kept 96%.
 - **Cause,** by reading. Plans are cut to make room for the responses of homes that are not yet released. Noise then ends those responses one by one, each at once, and the room is refilled only at later check-ins.
-- **Test.** `virtual.TestAShareThatShrinksInADipIsWholeThoughTheReleaseIsSlow` is expected to fail.
+- **Test.** `virtual.TestAShareThatShrinksInADipIsWholeThoughTheReleaseIsSlow` was expected to fail.
 - **What failed.** We cut no released home's plan for others' responses under droop, at any check-in. Of four plays between 49.8501 and 49.8515 Hz, two were whole and two still fell to 86% and 88%. Without it all four fell short.
   It also leaves the region over its new share for as long as those responses last, so it is not in.

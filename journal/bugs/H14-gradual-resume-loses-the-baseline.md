@@ -1,6 +1,9 @@
 # A car that resumed gradually lost its baseline
 
-- **Status.** Fixed. A car in a pause keeps its baseline, and that test has lost its mark. No reading can tell a car that is shed before it is measured twice from another, so its record says `unsettled_baseline` (`TestACarThatIsShedBeforeItIsMeasuredTwiceSaysThatItsBaselineIsUnsettled`). See [the baseline](../baseline.md). The rest of this page is the history before that.
+Open. A car that is called as it resumes is settled short if its meter measures once a second: by 42% in the test, where the ramp takes 1 s. Its record says `unsettled_baseline`. The attempts below did not mend that.
+`device.TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes` is expected to fail.
+
+- **The first case.** Fixed. A car in a pause keeps its baseline, and that test has lost its mark. No reading can tell a car that is shed before it is measured twice from another, so its record says `unsettled_baseline` (`TestACarThatIsShedBeforeItIsMeasuredTwiceSaysThatItsBaselineIsUnsettled`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** Under droop, cars that ramp up over 2 s and 4 s were shed again while they resumed. They were settled 93 kJ and 57 kJ, for about 240 kJ each.
 - **Cause.** After a hand-back, the first change in the draw was taken for what the home wants, though it was a point on the ramp, or noise. The next shed froze it as the baseline.
@@ -19,10 +22,10 @@
   - *Attacked,* by its author, with 9,600 sheds at random moments, for ramps of up to 8 s, and meters of up to 15 W noise that measure 1 to 20 times a second. Of cars that stepped to half power, 2% kept the old baseline with a fast, quiet meter (66% before), 21% with a noisy one (77%), and 64% with a slow one that jitters (90%).
     No car that ramped to its old power lost its baseline, unless its meter was slow and had no jitter: then up to 20% did.
   - *What failed.* A fixed wait of 0.5 s: a ramp that is read once a second then loses 81%.
-- **Open, with proof.** A report is made of the readings up to the release, and a shed load reads zero. So two cars with the same readings up to the shed get the same report, and if they want different powers it is wrong for one. The shed cannot wait to see more (promise 1), and no driver's equipment says what it wants.
-  - A car that pauses at 200 W on its way to 3 kW reads just as one that wants 200 W. Both are paid for 200 W, so neither is overpaid. `TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline` is expected to fail.
+- **Left at the time, with proof.** A report is made of the readings up to the release, and a shed load reads zero. So two cars with the same readings up to the shed get the same report, and if they want different powers it is wrong for one. The shed cannot wait to see more (promise 1), and no driver's equipment says what it wants.
+  - A car that pauses at 200 W on its way to 3 kW reads just as one that wants 200 W. Both are paid for 200 W, so neither is overpaid. `TestACarThatIsShedInAPauseHasWhatItWantsAsItsBaseline` was expected to fail.
   - A car that resumes at a lower power, and is shed before a measurement shows it standing still, reads just as one on a ramp to its old power. Both keep the old baseline, since a car that ramps does so every time. The window is 0.15 s, or a slow meter's period, and was 1.5 s.
-    Before the first fix this one was paid rightly, and the ramp was not. `TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline` is expected to fail.
+    Before the first fix this one was paid rightly, and the ramp was not. `TestACarThatIsShedBeforeItIsMeasuredTwiceHasWhatItWantsAsItsBaseline` was expected to fail.
 - **Attacked again.** With a real agent and nodes, a car that resumed at 3.5 kW of its 7, and was shed 0.6 s later, was settled 0.2% short. Batteries had the same bug: see [H70](H70-battery-resumes-gradually.md).
   The proof holds for the pause, and for a slow meter. It is too wide for a fast one: promise 1 leaves room to wait 0.15 s for a second measurement, as a battery's response already waits for one.
 - **What failed: that wait.** It was built, for up to 0.15 s and only where the probe left room, and tried in a test with cars that were shed again at 20 moments. A car that resumed at half power had the wrong baseline once, and not 4 times.

@@ -10,7 +10,7 @@
 - **Run again.** With real agents, one inverter came to show writes after 0.2 s and to clip 3 kW to 2 kW in a response, and one was late throughout and clipped to 0 W. Before, both agents gave up. Now both kept their responses to the end of the dip. No opt-out was played there.
 - **Cost.** Another controller's smaller command is written over if it keeps our timer, and comes while a write is awaited ([H56](H56-opt-out-after-a-restart.md)). That is until the next read, or 2 s for a write that changes nothing in the registers.
 - **What failed.** Every inverter was treated as late. That passed the test, but wrote over another's command in `TestASetpointThatWasCancelledOrReplacedIsNotWrittenOver`. The registers are the same in both cases.
-- **Open, with proof.** An inverter that has shown our command, if only by restarting its timer, and then lowers the setpoint, leaves the same registers as another controller that writes that setpoint and keeps our timer.
+- **Left at the time, with proof.** An inverter that has shown our command, if only by restarting its timer, and then lowers the setpoint, leaves the same registers as another controller that writes that setpoint and keeps our timer.
   One must be released, and the other must not be touched. The agent leaves both to the timer, unless the inverter is known to be late and the setpoint is not 0 W.
-  `sunspec.TestASetpointThatTheInverterLowersAfterShowingItIsReleased` is expected to fail, and the guard above plays the same registers.
+  `sunspec.TestASetpointThatTheInverterLowersAfterShowingItIsReleased` was expected to fail, and the guard above plays the same registers.
 - **Last fix: [offer only what was seen to work](../seen-to-work.md).** A setpoint with our timer is ours whatever its value, so it is always released. The marked test passes unchanged.

@@ -17,8 +17,8 @@
   - *Tests.* `shelly.TestABoostThatACommandWipedIsSetAgain`, for a first command, a renewal and a release, fails without it. `TestABoostThatItsOwnerEndedIsNotSetAgain` is a guard.
   - *Run again.* With real agents and a second emulator, boosts that began just before a first command and a renewal were back after 0.07 and 0.2 s. No real relay was at hand.
   - *Cost.* One more connection to the relay. The heater is off for that moment, and the boost's end can move by a second.
-- **Open, with proof.** With no socket, nothing tells of the boost. That is so for 5 s after one breaks, and on a relay with a password whose challenge has another form than a numeric nonce: a login that fails is not repeated.
-  A script on the relay could see the boost, but would leave our code on the owner's equipment. It was not built. `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` is expected to fail.
+- **Left at the time, with proof.** With no socket, nothing tells of the boost. That is so for 5 s after one breaks, and on a relay with a password whose challenge has another form than a numeric nonce: a login that fails is not repeated.
+  A script on the relay could see the boost, but would leave our code on the owner's equipment. It was not built. `shelly.TestABoostThatBeginsBetweenALookAndACommandIsKept` was expected to fail.
 - **Attacked.** The third fix, with real agents and a third emulator. A boost that crossed a first command was set again, also if its notification was 0.6 s late, and so was one that crossed the release for an opt-out or a stop in a dip. No boost was made up.
   One whose notification was 1.5 s late was lost, as with no socket. By reading, so is one that crosses the last release of an agent that stops after the dip.
 - **Last fix: [offer only what was seen to work](../seen-to-work.md).** The agent offers nothing, and sends no command, while the notifications are not heard. The socket is checked every 2 s. The marked test now demands that, and passes.

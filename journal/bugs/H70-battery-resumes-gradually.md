@@ -1,6 +1,9 @@
 # A battery that resumed gradually took its own last response for its baseline
 
-- **Status.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). [The last section](#a-fall-in-demand-that-read-as-a-ramp) is later. The rest of this page is the history before that.
+Open. A step in demand can still read as a ramp, as [the last section](#a-fall-in-demand-that-read-as-a-ramp) says. The attempts below did not mend that.
+No marked test shows it.
+
+- **The first case.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). [The last section](#a-fall-in-demand-that-read-as-a-ramp) is later. The rest of this page is the history before that.
 - **Found by** a tester, on real processes.
 - **Symptom.** An inverter's own controller took over at 1 kW/s, and a second dip came 1.5 s after the hand-back. It was settled 31 kJ for 105 kJ.
 - **Cause.** The first change in its draw was taken for what the home wants. [H14](H14-gradual-resume-loses-the-baseline.md) was mended for loads only.
@@ -10,10 +13,10 @@
 - **Run again.** With a real agent and nodes the tester's case was 68.5% short before, and is 0.3% short. With 15 W of noise on its meter it is 0.8% short. The tester's droop case was not run again.
 - **Cost.** A battery that steps to a lower demand, which then rises by half as much again, keeps its old baseline if it is called in the next 1.5 s. So does one that is still on a ramp to a lower demand.
   [Six million homes](../six-million.md#one-record-in-36-million) met the first case once, and it broke `energy`.
-- **Open.** Until the second measurement, a ramp reads just as a step to a new demand, and is paid as one. That is 0.1 s with a fast, quiet meter, and up to 2 s with one that measures once a second, which promise 1 leaves no time to wait for.
-  Nor is a ramp seen that leads away from the old baseline. `TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline` is expected to fail.
+- **Left at the time.** Until the second measurement, a ramp reads just as a step to a new demand, and is paid as one. That is 0.1 s with a fast, quiet meter, and up to 2 s with one that measures once a second, which promise 1 leaves no time to wait for.
+  Nor is a ramp seen that leads away from the old baseline. `TestABatteryThatIsCalledBeforeItsRampIsMeasuredTwiceKeepsItsBaseline` was expected to fail.
   A battery that is called on a ramp to another demand keeps its old baseline, and so is paid too much or too little, by that change. Its readings are those of a ramp to the old one.
-  `TestABatteryThatIsCalledOnItsRampToAnotherDemandHasThatAsItsBaseline` is expected to fail.
+  `TestABatteryThatIsCalledOnItsRampToAnotherDemandHasThatAsItsBaseline` was expected to fail.
 - **What failed: remembering a ramp.** A battery whose last hand-back was a ramp had its first rise taken for one too. That was built, and played 6,400 times: four rates, four meters, five demands, and 80 moments for the next dip.
   It mended 48 underpaid responses, and overpaid 103 more, where the home's demand had fallen or noise looked like a rise. It was not kept.
 - **What failed: hindsight.** [H14](H14-gradual-resume-loses-the-baseline.md)'s third fix was built for batteries too: the draw 5 s or more after the next hand-back, if that came before the release, replaced the baseline. It was played with 1,000 batteries, at four rates and with two meters.

@@ -11,7 +11,7 @@
   While a node is down and the fleet group has no leader, one must log in at a node that did not restart, if there is one. An offer between nodes says whether its sender has caught up.
 - **What is left.** Those four reads take any token on the old disk, since they are how an operator learns why the node waits. A node that is merely cut off does the same.
   And after a blackout three peers can still be wrong. Nothing tells that from a blackout with sound disks, after which the console must log in.
-  `TestAnOldDiskShowsARevokedTokenNoCapacity` and `TestOldDisksHonourNoRevokedTokenAfterABlackout` are expected to fail. Either can be ended only by giving up the promise that these calls need no quorum.
+  `TestAnOldDiskShowsARevokedTokenNoCapacity` and `TestOldDisksHonourNoRevokedTokenAfterABlackout` were expected to fail. Either can be ended only by giving up the promise that these calls need no quorum.
 - **What failed.** The review's trial fix asked for a quorum at the first request, so nodes that had never restarted refused calls in an outage.
 - **A third fix, built and undone.** A node that had not caught up answered every token with 503, but for `GET clock`. Both marked tests then passed. But the promise check (seed 5509137, at a1ab1ee) found promise 49 broken 512 times,
   all but once in a trial that [another bug](S13-what-a-stolen-node-leaves.md#two-retired-identities-forge-a-fleet-config) kept waiting. While a cluster waits, the console, Prometheus and every operator with a token were blind.

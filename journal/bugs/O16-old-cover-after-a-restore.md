@@ -1,7 +1,7 @@
 # O16: after a restore, a region shows an old cover as its loan
 
 - **Status.** Fixed. While a region relearns its plans, its loans are published as unknown. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
-- **Earlier status.** Mended if the share was lowered before the backup. Open if it is lowered after the restore. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
+- **Background.** The first fix mended only a share that was lowered before the backup. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
 - **Found by** the review of 4872d94, as a symptom, which was traced while O2 was being mended.
 - **Symptom.** A share is lowered shortly before the backup, or just after the restore. `borrowed_w` is then the old contract's cover until the shards have relearnt their plans, though the change was confirmed over a lease ago. In those runs no plans were over their limit.
 - **Cause.** A region that is learning publishes the most that it can be covering, and a change of contract cannot finish while any shard is learning.
@@ -11,7 +11,7 @@
 - **Cost.** A new field in a shard's snapshot and summary. The random restores were not run again.
 - **The attempt that failed.** A learning region published the cover of the contract that is ordered. The expected failure then passed. But where a dip had begun on a loan of 25 kW, and the share was lowered in it, the restored cluster published 15 kW.
   That broke promise 5: 129,125 W were in force, against a limit of 128,110 W. The change was dropped, and `virtual.TestARestorePublishesALoanThatResponsesStillHold` keeps that case.
-- **Still open.** If the share is lowered after the restore, the old cover held for all of the forgotten time. `TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns` is expected to fail.
+- **Left at the time.** If the share is lowered after the restore, the old cover held for all of the forgotten time. `TestARestorePublishesNoCoverOfAContractThatEndsAsItLearns` was expected to fail.
 - **Why that part cannot be mended while the region is silent.** Take two histories with one backup. In the first the region borrows nothing. In the second it borrows its whole cover after the backup, and a local dip starts responses on that loan, which run for the sustain time.
   In both its homes are then cut off, the cluster is restored, and the share is lowered. The cluster sees the same in both. Any figure under the old cover understates the second, and any over the new cover overstates the first, so it gives the one that is safe.
   Once homes say that the grid is calm, the shard stops learning, and the figure falls. It could fall sooner in a shard that is calm but waits for half of its homes, as in the test. That was not tried.

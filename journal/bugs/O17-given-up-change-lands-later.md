@@ -1,6 +1,6 @@
 # A change that the client had given up landed later
 
-- **Status.** Fixed. A change that could undo another, and has no turn, gets 428 and changes nothing: see [orders](../orders.md). What this page calls still open is ended by that.
+- **Status.** Fixed. A change that could undo another, and has no turn, gets 428 and changes nothing: see [orders](../orders.md). That ends what the earlier fixes, below, had left.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to a node was cut for 40 s. The client sent each change to the next node, and made further ones. When the link healed the first copies arrived: exclusions were gone, new tokens were dead, and a suspension was lifted.
 - **Cause.** Nothing told a node that the sender had given a request up.
@@ -30,7 +30,7 @@ The deadline only bounded the fault: after a broken connection or an interrupt t
 - **Cost.** Changes of one thing by one token at once go in turn, each with up to 100 tries. An order to suspend that changes nothing now takes two log entries. Commands, entries and snapshots have new fields.
 - **What it does not order.** A change that was given up, and never sent again, may take effect after *another* token's: until its deadline, or some seconds more if a link between nodes stalls. Its sender was told that it might.
 - **Still open, and why no node can mend it.** Take a request with no turn and no deadline. In one history a script sends it, gives up, makes the opposite change, and a proxy then delivers it. In the other the script makes that change, and then sends the request.
-  The nodes get the same bytes at the same times. The first must be refused and the second obeyed, so only the sender can tell them apart. To refuse both would shut out every plain `curl`. `TestALateChangeWithNoTurnUndoesNothing` is expected to fail.
+  The nodes get the same bytes at the same times. The first must be refused and the second obeyed, so only the sender can tell them apart. To refuse both would shut out every plain `curl`. `TestALateChangeWithNoTurnUndoesNothing` was expected to fail.
 - **The proof, checked** by a tester of the fence, by reading only. It holds: behind a proxy that ends TLS, even the age of the connection tells a node nothing. It shows that no node can tell the two apart. To refuse every change with no turn would be safe, and not to is a choice.
 - **The fence, attacked.** On real nodes the stalled link to the leader undid 0 of 4. Each route that commits a command was read for what it marks. A cancellation that found no block marked nothing ([O66](O66-booking-landed-after-its-cancellation.md)),
   and the fence does not stop a repeat from undoing another token's change ([O65](O65-change-carried-out-twice.md)). Both were shown on real nodes.

@@ -1,7 +1,7 @@
 # O2: a restore knew nothing of a longer lease
 
 - **Status.** Fixed. A restored shard waits out the envelope's lease, and asks no home. The inquiry and the horizon are deleted. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
-- **Earlier status.** Mended, but for backups of a few homes, and homes that were revoked since. Found by the review of 4872d94.
+- **Background.** It was first mended but for backups of a few homes, and homes that were revoked since. Found by the review of 4872d94.
 - **Symptom.** The lease was lengthened after the backup, and some homes were cut off with such plans. The restored cluster gave their watts to others, and 133 to 143% of the contract was in force.
 - **Cause.** A restored shard learnt for the backup's lease.
 - **Fix.** It asks the homes that it can hear, which had the same terms (`shard/inquiry.go`). It goes on learning until half of its homes have been heard. If a tenth of those name a longer lease, it learns until that has ended. Neither wait passes an hour, which is the longest lease.
@@ -31,7 +31,7 @@ The homes that were heard could have nothing to tell: the lease had been shorten
 - **Fix.** A longer lease waits until 60% know of it in every first part of the roster, from 50 homes up.
 - **Test.** `TestARestoreAllowsForLongLeasesOfHomesThatTheBackupNeverKnew` was the expected failure, and passes with the same scenario. This part was not run on real processes.
 - **Cost.** Early homes that are gone hold a longer lease back until they are revoked, however many came later ([O64](O64-longer-lease-held-back.md)). While that lasts, each entry may look through the roster.
-- **Still open.** The backup may have under 50 homes in a shard, or homes that were revoked since and so did not count, or their disks may have been rolled back. `TestARestoreOfAFewHomesAllowsForLongLeasesOfThoseThatCameLater` is expected to fail.
+- **Left at the time.** The backup may have under 50 homes in a shard, or homes that were revoked since and so did not count, or their disks may have been rolled back. `TestARestoreOfAFewHomesAllowsForLongLeasesOfThoseThatCameLater` was expected to fail.
   The proof holds for these: a backup with no homes has nobody to remember for it, and a revoked home is told nothing.
 - **Attacked.** On real processes, with half of the homes away: O64. The horizon's counting was read, and no restore was run on real processes.
   *Read only:* a stolen node can leave a horizon of an hour in its homes. A restore that follows before any honest reply has lowered it then raises no share for that hour.

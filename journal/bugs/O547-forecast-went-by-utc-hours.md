@@ -1,6 +1,6 @@
 # O547: in a zone 30 or 45 minutes off UTC, a forecast ignored the start of each hour
 
-Fixed.
+Open. A forecast is no longer too high, but can be too low: see the cost, below. `apiserver.TestAForecastGoesByTheHoursOfAZoneThatIsThreeQuartersOff` is expected to fail.
 
 - **Found** by a tester of the operator's tools. A cluster that began at 17:54 in Kathmandu had 17:00 as an observed hour.
 - **Cause.** Offers are kept by the hour of UTC, and each was given whole to the market's hour in which it began.

@@ -1,6 +1,9 @@
 # S2: a flood of reads stopped check-ins
 
-- **Status.** Mended.
+Open. Until it is revoked, one token can keep others of its role from a route. No time yet.
+`apiserver.TestOneTokenKeepsNoOtherOfItsRoleFromARoute` is expected to fail.
+
+- **The first case.** Mended.
 - **Found by** the review of 4872d94.
 - **Symptom.** A stranger with 100 connections to `/readyz` stopped nearly all check-ins. So did a read token that asked for one device again and again.
 - **Cause.** Each `/readyz` called every node, and filled the mesh. Each read of a shard took a place in the queue that check-ins use. Most routes had no limit on requests at once.

@@ -10,7 +10,7 @@
 - **Test.** `apiserver.TestAnEnrolmentOnItsWayToAShardDoesNotLandAfterARevocation` was expected to fail, and passed 48 plays of 48 with nothing but its mark changed. It was not played on real processes.
 - **Cost.** The call `shard/enroll` has another form.
 - **What is left.** A node confirms a revocation once three nodes have it, and waits a second at most for the others that it can reach. So on nine nodes, with a cut and slow links, a shard's leader can get the enrolment first, after a list that lacked the device.
-  `apiserver.TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand` is expected to fail. A plain partition, and delays of 0.6 to 1.2 s, did not show it.
+  `apiserver.TestAnEnrolmentAheadOfItsRevocationOnASlowLinkDoesNotLand` was expected to fail. A plain partition, and delays of 0.6 to 1.2 s, did not show it.
   Not tried: a list of devices could wait until the shard's leader has the fleet group's last config. It would then need that group's quorum.
 - **Way round.** Once all nodes are in touch, list the devices that were enrolled since the theft again.
 - **Attacked.** By a tester, on five real nodes. An enrolment that was held on a cut link through the revocation did not land, in 3 tries of 3. A suspension did: that is [S80](S80-suspension-on-its-way-to-a-shard.md).

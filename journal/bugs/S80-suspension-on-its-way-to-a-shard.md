@@ -9,6 +9,6 @@
 - **Fix.** `shard/suspend` names the token, as `shard/enroll` does, and the shard's leader leaves the order out if it knows that the token is revoked. That covers resumptions too.
 - **Test.** `apiserver.TestASuspensionOnItsWayToAShardDoesNotLandAfterARevocation` was expected to fail, and did in 300 plays of 300. It passes with nothing but its mark changed. It was not played again on real processes.
 - **Cost.** The call has another form, and the drill's thief sends that. An order that is left out gets a 503, and its line stays in the audit log. A `resume-all` can be left done in some shards only.
-- **What is left.** The same gap as S63 has, on nine nodes with a cut and slow links. `apiserver.TestASuspensionAheadOfItsRevocationOnASlowLinkDoesNotLand` is expected to fail, and did in 10 plays of 10.
+- **What is left.** The same gap as S63 has, on nine nodes with a cut and slow links. `apiserver.TestASuspensionAheadOfItsRevocationOnASlowLinkDoesNotLand` was expected to fail, and did in 10 plays of 10.
 
 The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.
