@@ -1,0 +1,157 @@
+# The faults that were known at 01cbffce
+
+We collected every fault that the documents, the journal and the tests admitted at that commit. This table says what has become of each.
+The [known issues](../docs/known-issues.md) describe the open ones for users. Bugs that were found later are in [the index](bugs/README.md).
+
+- *Rest* is what remained of a bug that was otherwise fixed.
+- *Exempt* means that a promise of that commit, or a numbered line of [its list](../promises/PROMISES.md), leaves the case out. We judged that by reading.
+- *Attempt failed* means that a fix was built and not kept. Its page says why.
+- *Marked* means that a test shows the bug, and is expected to fail. **An open row that says "no test" has none,** and many of those have only been read, and never played.
+
+| id | fault | state |
+|---|---|---|
+| **Lost data** | | |
+| [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | No time. Marked |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, for the last 30,000 |
+| [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
+| [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
+| [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
+| K4 | A restore or an accepted loss drops what came since | Exempt: promise 6 covers two lost disks |
+| [N15](bugs/N15-skip-races-a-slow-entry.md) rest | A held seat that loses its disk applies a skipped entry | Fixed |
+| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | Attempt failed. Marked |
+| [K5](bugs/K5-audit-log-lacks-a-decision.md) | The audit log lacks a decision | Fixed. An enrolment can still lack its second entry |
+| [B113](bugs/B113-low-frequency-crowded-out-dips.md) rest | Hours at 49.8 Hz crowd dips out of the meter | Fixed |
+| [B181](bugs/B181-long-kept-dip-posted-in-parts.md) rest | A long dip is posted in part | Fixed |
+| [O180](bugs/O180-audit-copy-overwrote-a-binary-file.md) rest | `audit copy` overwrites a file of zeros | Fixed |
+| [K6](bugs/K6-an-output-onto-a-backup.md) | An output onto a backup is not refused | Not a bug: the backup is kept beside it |
+| K91 | A revision that cannot be recomputed holds up an upgrade | Exempt: [the guide](../docs/guides/upgrade.md) promises just that |
+| **Too much power** | | |
+| [C239](bugs/C239-relays-that-rise-together-in-a-cut.md) | Cut-off heaters rise together | Fixed, up to their ratings. [C491](bugs/C491-loads-just-over-their-ratings.md) is open, and marked |
+| [C264](bugs/C264-a-false-response-counted-only-at-the-foot.md) | A false step is counted too deep | Fixed. That caused [C490](bugs/C490-a-false-step-holds-thirty-ratings.md), which is marked |
+| K7 | Mixed products give a shallow dip more | Exempt: promise 5 |
+| K8 | Old plans last a lease from a change's confirmation | No time, and no test |
+| K9 | Fallbacks pass 20% until homes hear of a smaller share | Exempt: that promise's own words |
+| [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
+| K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Exempt: promise 5. Not played |
+| [C263](bugs/C263-a-response-began-unheard-beneath-another.md) rest | A report that is not yet proved is not counted | Fixed |
+| [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time, and no test |
+| K11 | Load returns faster than 2.5% a second | No time, and no test |
+| **Wrong pay or record** | | |
+| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | No time. Marked |
+| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Attempt failed. Marked |
+| [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | No time. Marked |
+| [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
+| [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | No time, and no test |
+| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | No time. Marked |
+| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed, and no test |
+| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | Attempt failed. Marked |
+| K12 | A car's record ignores the battery that fed it | No time, and no test |
+| [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
+| [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
+| [K14](bugs/K14-a-second-dip-paid-nothing.md) | A second dip pays nothing | Fixed |
+| [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | No time. Marked |
+| K16 | Up to 1 s too much is paid as a load leaves | No time, and no test |
+| K17 | Closing ignores the sustain time | Tried, and not shown |
+| K18 | Clocks that are out by the time between twin dips | No time, and no test |
+| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | No time. Marked |
+| [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | No time. Marked |
+| [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |
+| [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |
+| [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | No time, and no test |
+| K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
+| [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | No time, and no test |
+| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time, and no test |
+| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time, and no test |
+| K22 | A record says `delivered`, with no energy | No time, and no test |
+| [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | No time. Marked |
+| [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
+| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | No time. Marked |
+| K92 | Solar panels move a battery's baseline | No time, and no test |
+| **Wrong figure or answer** | | |
+| K25 | A leader whose state differs answers for a minute | No time, and no test |
+| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | No time. The promise check's trial `links` shows it |
+| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
+| [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | No time. Marked |
+| [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | No time, and no test |
+| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No time, and no test |
+| [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | No time, and no test |
+| K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
+| K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time, and no test |
+| K29 | The history of alarms has gaps, and droop time can count as zero | No time, and no test |
+| **Security** | | |
+| [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | No time. Marked |
+| K30 | A node lies inside Raft | No time, and no test |
+| K31 | A home that loses packets keeps a thief's plan | No time, and no test |
+| K32 | Two stolen nodes forge reports | No time, and no test |
+| K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
+| K34 | A stolen node uses a token that it has seen | No time, and no test |
+| K35 | Three retired identities mislead an empty node | No time, and no test |
+| [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | No time. Marked |
+| K37 | A thief on a home's line keeps it | No time, and no test |
+| K38 | A thief makes delivery fall fast | Exempt: line 72 |
+| [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time, and no test |
+| [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time, and no test |
+| K39 | Some acts of a stolen token stay | No time, and no test |
+| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | No time. Only the route is marked |
+| [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time, and no test |
+| K40 | A flood stops check-ins | Exempt: line 68 |
+| K41 | A revoked home follows its fallback while cut off | No time, and no test |
+| [S56](bugs/S56-home-withdraws-its-own-report.md) rest | A home is believed up to its rating | Exempt: promise 8 |
+| [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | No time. Marked |
+| K42 | Some ports, pages and disks are unprotected | Exempt: lines 76 and 83, and nothing promises the rest |
+| K43 | `forget` leaves names in copies, and releases are unsigned | No time, and no test |
+| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss lets a stolen node back in | Fixed, by `device confirm --audit` |
+| K94 | A stolen node stops a test, or uses a widening | No time, and no test |
+| **Crashes, hangs and stuck groups** | | |
+| K44 | A fleet that is enrolling never re-arms | Fixed, as [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) |
+| [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) rest | Homes that reboot together forget their pacing | No time, and no test |
+| K45 | A hang in a snapshot is not announced | No time, and no test |
+| K46 | A skip is refused after its leader's death | No time, and no test |
+| [N352](bugs/N352-a-second-campaign-on-full-links.md) rest | A vote that takes over 1 s does not count | No time, and no test |
+| [N14](bugs/N14-two-failures-while-a-seat-moves.md) | With two nodes down, a restart stops a group | Exempt: promise 6 |
+| K47 | Two nodes return just as two fail | No time, and no test |
+| [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md) | Two wiped disks stop a group whose seat moved | Fixed |
+| K48 | After a blackout, one absent node stops every group | Exempt: promise 6 |
+| [C173](bugs/C173-given-up-disk-held-up-an-election.md) rest | The kept disks are lost just after a loss | No time, and no test |
+| [K49](bugs/K49-a-dead-shard-holds-a-relearning-fleet.md) | One dead shard holds a relearning fleet | No time. Marked |
+| K50, K51 | Starved nodes confirm no change for long | No time, and no test |
+| K52 | The books fill in five or six years | No time, and no test |
+| [B6](bugs/B6-undated-past-exhausts-nodes.md) rest, [B7](bugs/B7-long-event-exhausts-a-node.md) rest | Settling is refused, or times out | No time, and no test |
+| [N50](bugs/N50-meters-backlog-kept-commits-slow.md) rest | Copies of a meter's backlog slow commits | No time, and no test |
+| K53 | The mesh is slow beyond 200 ms | No time, and no test |
+| K54 | `pay --out` is slow after a restore | No time, and no test |
+| K95 | A guide's loop never ends on a wrong name | No time, and no test |
+| **Other promises** | | |
+| K55 | A region was planned at 80% | Fixed, as [B441](bugs/B441-leftovers-charged-to-every-product.md) |
+| [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
+| K56, K57 | Regions are short in a change of product round a dip | No time, and no test |
+| [C22](bugs/C22-growth-waits-for-responses.md) | A share that moves in a dip grows late | Attempt failed. Marked |
+| [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | Attempt failed. Marked |
+| [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed, and no test |
+| [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time, and no test |
+| [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
+| [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
+| [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time, and no test |
+| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No time, and no test |
+| K58 | Cut-off loads draw less | No time, and no test |
+| K59 | A dip in a hand-over loses pay | No time, and no test |
+| K60 | A fast hand-over leaves a hole | No time, and no test |
+| [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed while every shard runs. For the rest, no time. Marked |
+| [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |
+| [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | Attempt failed. Marked |
+| K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |
+| [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time, and no test |
+| [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time, and no test |
+| [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | No time. Marked |
+| K64 | A home knows no node's address | No time, and no test |
+| K65 | No share rises for a lease after a restore | No time, and no test |
+| K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |
+| [N354](bugs/N354-a-run-ended-while-a-home-resent.md) | Resends are slow after an outage in a storm | Fixed |
+| K67 | A new home waits 15 s between sends | No time, and no test |
+| [K68](bugs/K68-late-requests-hold-room.md) | Late requests hold room | No time. Marked |
+| K69 | A moving home's lease ends as a majority is lost | Exempt: [the guide](../docs/guides/grow.md) promises no more |
+| K70 | An outage in a swap ends leases | No time, and no test |
+| [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time, and no test |
+| K71 | An import or an enrolment is partly done | Fixed for imports. An enrolment that fails part way says so, and has no marked test |
+| K72 | A driver's bad setting is refused with no line | No time, and no test |
+| [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | No time. Marked |
