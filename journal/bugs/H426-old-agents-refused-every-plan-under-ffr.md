@@ -8,3 +8,7 @@ Fixed.
 - **Fix.** A shard is told the nearest sustain time that the founding envelope allows, and gives that to any home which lacks the widening. Mending the device would not have helped: such homes are the ones that are not upgraded.
 - **Test.** `shard.TestAHomeThatLacksAWideningGetsPlansThatItCanTake`.
 - **Cost.** An assignment has one more field.
+
+## Attacked
+
+A home that has an earlier widening was treated as one with none: [C560](C560-a-second-widening-disarmed-the-fleet.md).

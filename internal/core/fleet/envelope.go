@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"prearm/internal/core/settlement"
@@ -18,6 +19,18 @@ import (
 type Widening struct {
 	warrant.Widening
 	Signed warrant.Signed
+	// Earlier are the last few before it, the oldest first. Each allows all that those before it do.
+	Earlier []warrant.Widening `json:",omitempty"`
+}
+
+const keptWidenings = 8
+
+func (w *Widening) withEarlier() []warrant.Widening {
+	if w == nil {
+		return nil
+	}
+	all := append(slices.Clone(w.Earlier), w.Widening)
+	return all[max(0, len(all)-keptWidenings):]
 }
 
 // Widest returns the envelope of a home that has taken the latest widening.
@@ -36,6 +49,11 @@ func (c *Config) wideningFor(terms contract.Terms) shard.Widening {
 		return shard.Widening{}
 	}
 	w := shard.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope}
+	for _, earlier := range slices.Backward(c.Widening.Earlier) {
+		if e := earlier.Apply(c.Envelope); terms.Widen(e) == e {
+			w.Enough = earlier.Issued
+		}
+	}
 	if nearest := min(max(terms.Sustain, c.Envelope.LeastSustain), c.Envelope.LongestSustain()); nearest != terms.Sustain {
 		w.Sustain = nearest
 	}
@@ -58,7 +76,7 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 		return "", refuse(Invalid, "a trigger of %v is no dip on this fleet's %g Hz grid", e.Trigger, nominal.Hz())
 	}
 	s.Config = s.Config.next()
-	s.Config.Widening = &Widening{w, signed}
+	s.Config.Widening = &Widening{w, signed, last.withEarlier()}
 	s.Config.Rollout.Revision++
 	s.watch(s.Time)
 	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Side.Frequency(e.Trigger), e.LeastSustain, e.LongestSustain(), e.Timed), nil

@@ -10,6 +10,7 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 )
 
@@ -70,5 +71,23 @@ func TestAWideningReachesADipThatWasImportedAheadOfIt(t *testing.T) {
 	}
 	if got, want := events(true), events(false); len(want) != 1 || want[0].Band.Trigger() != 49_900 || !slices.Equal(got, want) {
 		t.Errorf("the events are %+v, and in the other order %+v", got, want)
+	}
+}
+
+func TestTermsNeedOnlyTheFirstWideningThatAllowedThem(t *testing.T) {
+	s, key := newSeller(t, 0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	s.Config.Keys.Authority = checkin.PublicKey(key.Public().(ed25519.PublicKey))
+	standing, wider := s.Config.Schedule.Standing, s.Config.Envelope
+	widen := func(p contract.Product, issued unit.UTC) {
+		wider = standing.Under(p).Widen(wider)
+		s.apply(40, &Widen{Signed: warrant.WideningTo(wider, issued).Sign(key)})
+	}
+	widen(contract.NordicFFR, afterZero(10))
+	widen(contract.FCRDUp, afterZero(20))
+	widen(contract.FCRDUp, afterZero(30))
+	for p, want := range map[contract.Product]unit.UTC{contract.NordicFFR: afterZero(10), contract.FCRDUp: afterZero(20)} {
+		if got := s.Config.wideningFor(standing.Under(p)); got.Enough != want || got.Issued != afterZero(30) {
+			t.Errorf("%v needs the widening of %v, want %v", p, got.Enough, want)
+		}
 	}
 }

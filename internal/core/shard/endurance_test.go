@@ -10,6 +10,7 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func selling(p contract.Product) contract.Terms {
@@ -105,5 +106,18 @@ func TestAResponseIsLeftOverOnlyInItsOwnProduct(t *testing.T) {
 	s := r.Summary()
 	if own, other := s.LeftoversOf(ledger.FormOf(contract.GBStaticFFR)), s.LeftoversOf(ledger.FormOf(contract.NordicFFR)); own == 0 || own != s.Leftovers || other != 0 {
 		t.Errorf("of %d W, %d W are left of its own product, and %d W of the one between", s.Leftovers, own, other)
+	}
+}
+
+func TestAHomeKeepsItsShareIfAnEarlierWideningAllowsIt(t *testing.T) {
+	for widened, serves := range map[unit.UTC]bool{1000: false, 2000: true} {
+		w := newWorld(t, 1, selling(contract.NordicFFR), 10)
+		w.reorder(w.regions[0], func(o *shard.Assignment) {
+			o.Widening = shard.Widening{Signed: "latest", Issued: 3000, Enough: 2000, Needed: true, Sustain: 15 * time.Minute}
+		})
+		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000, Telemetry: checkin.Telemetry{Given: true, Widened: widened}})
+		if a.Plan.Curve.Watts > 0 != serves || a.Plan.Sustain == 30*time.Second != serves || a.Widening != "latest" {
+			t.Errorf("with the widening of %d it got %+v", widened, a)
+		}
 	}
 }

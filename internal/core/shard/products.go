@@ -19,7 +19,9 @@ type Widening struct {
 	Issued unit.UTC
 	// Needed says that a home which lacks it would refuse the assignment's terms.
 	Needed bool
-	// Sustain, unless zero, is the sustain time nearest to the terms' that such a home would take.
+	// Enough, unless zero, is when an earlier widening was issued that allows them too.
+	Enough unit.UTC
+	// Sustain, unless zero, is the sustain time nearest to the terms' that a home with neither would take.
 	Sustain time.Duration
 }
 
@@ -27,18 +29,15 @@ func (w Widening) append(b []byte) []byte {
 	if b = wire.Uint(b, w.Issued); w.Issued == 0 {
 		return b
 	}
-	if b = wire.Flags(wire.Bytes(b, w.Signed), w.Needed, false, w.Sustain != 0); w.Sustain == 0 {
-		return b
-	}
-	return wire.Millis(b, w.Sustain)
+	return wire.Uint(wire.Millis(wire.Flags(wire.Bytes(b, w.Signed), w.Needed, false, true), w.Sustain), w.Enough)
 }
 
 func readWidening(r *wire.Reader) (w Widening) {
 	if w.Issued = unit.UTC(r.Uint()); w.Issued != 0 {
 		w.Signed = warrant.Signed(r.Bytes())
-		var hasSustain bool
-		if r.Flags(&w.Needed, new(bool), &hasSustain); hasSustain { // the second flag may be set in the previous format
-			w.Sustain = r.Millis()
+		var more bool
+		if r.Flags(&w.Needed, new(bool), &more); more { // the previous format may set the second flag, and has no more
+			w.Sustain, w.Enough = r.Millis(), unit.UTC(r.Uint())
 		}
 	}
 	return w
@@ -48,9 +47,15 @@ func (s *Shard) lacksWidening(q *checkin.Request) bool {
 	return q.Telemetry.Widened < s.assignment.Widening.Issued
 }
 
+// refusesTerms reports whether they are outside the home's envelope.
+func (s *Shard) refusesTerms(q *checkin.Request) bool {
+	w := &s.assignment.Widening
+	return w.Needed && q.Telemetry.Widened < cmp.Or(w.Enough, w.Issued)
+}
+
 // sustain returns the sustain time of a plan that answers the request.
 func (s *Shard) sustain(c plan.Curve) time.Duration {
-	if w := &s.assignment.Widening; w.Sustain != 0 && s.lacksWidening(&s.request) {
+	if w := &s.assignment.Widening; w.Sustain != 0 && s.refusesTerms(&s.request) {
 		return w.Sustain // it has no share, but would refuse even that plan
 	}
 	return cmp.Or(c.Rules.Endurance(), s.assignment.Terms.Sustain)
@@ -66,7 +71,7 @@ func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
 	case q.AckOnly: // it has no telemetry, so the last request's verdict stands
 		return a.Offer > 0
 	default:
-		return q.Telemetry.Given && q.Telemetry.Side == product.Side && (!s.assignment.Widening.Needed || !s.lacksWidening(q))
+		return q.Telemetry.Given && q.Telemetry.Side == product.Side && !s.refusesTerms(q)
 	}
 }
 
