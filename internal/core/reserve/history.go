@@ -25,7 +25,7 @@ func (m *Minutes) Add(c *api.Capacity) (ended *fleet.Minute) {
 		m.open[r.Name] = m.open[r.Name].Plus(trend.Reading(minute, r.Armed, r.Share, r.Offered))
 		// A home that responds offers no more than it gives, which says nothing of what could be sold.
 		if offers := fleet.OffersOf(r.Name, r.Product.String()); r.Name != "" && r.Unknown == 0 && 20*r.Devices.Responding <= r.Devices.Leased {
-			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, r.Offered))
+			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, r.OfferFor(r.Product)))
 		}
 	}
 	return ended

@@ -44,3 +44,13 @@ func TestAChangeOfProductIsAnAlarmOnlyIfItIsShortOrSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAForecastGoesByWhatCouldBeSold(t *testing.T) {
+	var m Minutes
+	c := api.Capacity{Time: time.Unix(1_800_000_000, 0), Regions: []api.Region{{Name: "north", Reserve: api.Reserve{Offered: 5000, Unsellable: 2000}}}}
+	m.Add(&c)
+	c.Time = c.Time.Add(time.Minute)
+	if got := m.Add(&c).Reserve[fleet.OffersOf("north", "static")].Lowest; got != 3000 {
+		t.Errorf("%d W could be sold", got)
+	}
+}

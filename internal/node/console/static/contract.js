@@ -7,6 +7,7 @@ import { date, show } from "./feed.js";
 import { exactDuration, exactScale, fixed, powerScale, productName, productNames, UNKNOWN } from "./format.js";
 import { numberField } from "./number.js";
 import { covering, plot } from "./plot.js";
+import { onOffer } from "./reserve.js";
 import { ahead, fromInput, minute, toInput, zone } from "./time.js";
 import { seconds } from "./watch.js";
 
@@ -43,7 +44,7 @@ export function contractPage({ watch, user, follow }) {
     const [whole, power] = [[total(contract.shares_w)], Object.values(contract.shares_w)].map(exactScale);
     const offer = (name) => {
       const region = watch.capacity.value?.regions.find((r) => r.name === name);
-      return !region || region.unknown_shards || watch.capacity.old ? el("span.stale", UNKNOWN) : power.text(region.offered_w);
+      return !region || region.unknown_shards || watch.capacity.old ? el("span.stale", UNKNOWN) : power.text(onOffer(region));
     };
     return [
       unconfirmed && el("p.stale", "Not confirmed: this node cannot reach the fleet group's leader, so the contract may have changed since."),
@@ -103,7 +104,7 @@ function soldPanel(watch, status) {
     const due = times.map((time) => sharesIn(contract, contract.blocks?.find((block) => seconds(block.from) <= time && time < seconds(block.to))))
       .map((shares) => (region ? shares[region] : total(shares)));
     const reserve = region ? watch.capacity.value?.regions.find(({ name }) => name === region) : watch.capacity.value?.fleet;
-    const offer = reserve?.unknown_shards === 0 ? reserve.offered_w : null;
+    const offer = reserve?.unknown_shards === 0 ? onOffer(reserve) : null;
     power = exactScale(due);
     date(node, status, `${power.unit}, by ${zone()} time`);
     sold.draw([times, times.map(() => power.of(offer)), due.map(power.of)]);
@@ -188,7 +189,7 @@ function cancelBlock(status, block, capacity) {
   const regions = regionsOf(contract).map((region) => ({
     region, product: productName(productIn(contract, region)), product_before: productName(productIn(block, region) ?? productIn(contract, region)),
     before_w: sharesIn(contract, block)[region], after_w: contract.shares_w[region],
-    offered_w: capacity?.regions.find((r) => r.name === region && r.unknown_shards === 0)?.offered_w,
+    offered_w: onOffer(capacity?.regions.find((r) => r.name === region && r.unknown_shards === 0)),
   }));
   dialog("Cancel this block?",
     el("div.stack", { id: "preview" }, el("p", `From ${minute(block.from)} to ${minute(block.to)} the standing contract would apply.`), changeTable(regions)),

@@ -13,6 +13,9 @@ const FULL_SCALE = 1.3;
 // they are sums of nothing, and must not be shown as zeros.
 export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.devices.enrolled === 0;
 
+// What could fill no share is not on offer.
+export const onOffer = (reserve) => reserve && reserve.offered_w - (reserve.unsellable_w ?? 0);
+
 // judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
 // covered, though never short, while some of it is unheard.
 function judge({ armed_w, armed_earlier_w = 0, share_w, lent_w, unknown_shards }) {
@@ -70,7 +73,7 @@ export function verdictPanel({ capacity, cluster }, givesWay) {
       figures([
         ["Contract", power.text(fleet.share_w), power.unit],
         ["Ceiling", heard(fleet, power.text(fleet.ceiling_w)), power.unit],
-        ["On offer", heard(fleet, power.text(fleet.offered_w)), power.unit],
+        ["On offer", heard(fleet, power.text(onOffer(fleet))), power.unit],
         ["Devices armed", heard(fleet, count(armed)), fleet.unknown_shards ? "" : `of ${count(enrolled)}`],
         ["On fallback", heard(fleet, count(fallback)), "", fallbackTone(fleet)],
       ]),
