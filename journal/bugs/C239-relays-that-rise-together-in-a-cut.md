@@ -31,3 +31,8 @@ The first estimate counted on all of the batteries' offers, which the planner do
   The checker had judged true power only against the whole share, and passed a shallow dip that got 108%. It now counts what a load would shed in every sum, at every level.
 - **Cost.** Heaters alone, at 88% of their ratings, arm and report 90% of any share. Cars alone that charge slowly arm far less. Batteries carry more of a mixed fleet's duty.
 - **What is left** is a load that draws over its rating: [C491](C491-loads-just-over-their-ratings.md).
+
+## Attacked
+
+On real processes, 97% of what was called sellable was sold: it was armed to 98.7% under droop, and to 100% under static.
+Whatever else still went by raw offers was wrong: [C561](C561-a-share-was-divided-by-raw-offers.md), [C562](C562-a-loan-went-where-it-could-not-be-filled.md), [C563](C563-a-short-region-lends-nothing.md) and [C565](C565-forecast-and-console-showed-the-raw-offer.md). The estimate itself leapt: [C564](C564-one-home-made-a-tenth-unsellable.md).

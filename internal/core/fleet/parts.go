@@ -90,6 +90,7 @@ func (c *Config) steady(now Now) bool {
 // towards gives out what the last step freed, and frees some more. Every shard must be within its part.
 func (p Parts) towards(shards []shard.Summary, share unit.Watts) Parts {
 	due, calm := dueParts(shards)
+	due.relieve(shards, share)
 	free, lacking := allParts, 0
 	for i := range p {
 		free, lacking = free-p[i], lacking+max(due[i]-p[i], 0)
@@ -152,6 +153,29 @@ func dueParts(shards []shard.Summary) (due Parts, calm bool) {
 		due[0] -= due[i]
 	}
 	return due, calm
+}
+
+// relieve moves what is beyond a shard's sellable offer to the shards that have some of theirs to spare.
+func (p Parts) relieve(shards []shard.Summary, share unit.Watts) {
+	if share == 0 {
+		return
+	}
+	beyond, over, spare := make(Parts, len(p)), 0, 0
+	for i := range p {
+		sellable := min(max(shards[i].Offered-shards[i].Unsellable, 0), share)
+		beyond[i] = p[i] - int(handover.Portion(allParts, sellable, share))
+		over, spare = over+max(beyond[i], 0), spare-min(beyond[i], 0)
+	}
+	toTake, toGive := min(over, spare), min(over, spare)
+	for i, b := range beyond {
+		if b > 0 {
+			taken := portion(toTake, b, over)
+			p[i], toTake, over = p[i]-taken, toTake-taken, over-b
+		} else {
+			given := portion(toGive, -b, spare)
+			p[i], toGive, spare = p[i]+given, toGive-given, spare+b
+		}
+	}
 }
 
 func portion(amount, part, of int) int {

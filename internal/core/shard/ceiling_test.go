@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -53,7 +54,7 @@ func TestWhatIsCalledSellableCanBeArmed(t *testing.T) {
 }
 
 // shrinkBesideAFalseStep cuts a share to so many percent, after the sensor of a load on the line's first step has stuck (promise 8).
-func shrinkBesideAFalseStep(t *testing.T, percent int) {
+func shrinkBesideAFalseStep(t *testing.T, percent int, within time.Duration) {
 	w := armed(t, 1, droop(), 1500)
 	r := w.regions[0]
 	l := w.liar(slices.IndexFunc(r.homes, func(h *home) bool { return h.plan.Curve.Level == 1 }))
@@ -65,19 +66,44 @@ func shrinkBesideAFalseStep(t *testing.T, percent int) {
 	})
 	w.run(time.Minute, stuck)
 	w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(percent) })
-	w.run(2*static.Lease, stuck)
+	w.run(within, stuck)
 	if s := r.Summary(); !s.Shrunk || s.Floor[plan.Deepest] < r.assignment.Share.Percent(97)-l.Rating {
 		t.Errorf("%.1f%% of %d W are armed, and the change has ended: %v", r.floor(), r.assignment.Share, s.Shrunk)
 	}
 }
 
 func TestOneFalseStepTakesNoMoreThanItsRatingFromASmallerShare(t *testing.T) {
-	shrinkBesideAFalseStep(t, 15)
+	shrinkBesideAFalseStep(t, 15, 2*static.Lease)
 }
 
 func TestOneFalseStepDoesNotHoldUpAShareOfUnderThirtyRatings(t *testing.T) {
 	if !known.Bug(t, "C490", "the change has ended: false") {
-		shrinkBesideAFalseStep(t, 5)
+		shrinkBesideAFalseStep(t, 5, 2*static.Lease)
+	}
+}
+
+func TestAFalseStepIsBelievedOnlyAsLongAsAResponseCanLast(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	shrinkBesideAFalseStep(t, 5, static.Sustain+2*static.Lease)
+}
+
+func TestLoadsCountForTheMostThatTheyHaveDrawnOverTheirRatings(t *testing.T) {
+	w := newWorld(t, 1, static, 500)
+	r := w.regions[0]
+	offering(r, 0, 100)
+	percent := 0
+	for _, h := range r.homes {
+		h.speaks = func(q *checkin.Request) {
+			if !q.AckOnly {
+				q.Telemetry = checkin.Telemetry{Given: true, Draw: h.Rating.Percent(percent)}
+			}
+		}
+	}
+	for _, percent = range []int{105, 100} {
+		w.run(time.Minute)
+		if shed := w.inForce(r, plan.Full).Percent(105); shed > r.assignment.Share.Percent(contract.CeilingPercent) || r.floor() < 97 {
+			t.Errorf("they would shed %d W, and %.1f%% of %d W are armed", shed, r.floor(), r.assignment.Share)
+		}
 	}
 }
 
@@ -96,5 +122,68 @@ func TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling(t *testing.T) {
 	w.run(time.Minute)
 	if shed := w.inForce(r, plan.Full).Percent(100 + plan.DrawMarginPercent); shed > r.assignment.Share.Percent(contract.CeilingPercent) {
 		t.Errorf("they would shed %d W, for a share of %d W", shed, r.assignment.Share)
+	}
+}
+
+// offering has each battery offer so many watts, and each load so many percent of its rating.
+func offering(r *region, battery unit.Watts, percent int) {
+	for _, h := range r.homes {
+		if h.offer = battery; h.Kind.Switched() {
+			h.offer = h.Rating.Percent(percent)
+		}
+	}
+}
+
+func (w *world) floor() (sum unit.Watts) {
+	for _, r := range w.regions {
+		sum += r.Summary().Floor[plan.Deepest]
+	}
+	return sum
+}
+
+// Promise 8.
+func TestOneLoadMakesNoMoreUnsellableThanItsRating(t *testing.T) {
+	w := newWorld(t, 1, static, 500)
+	r := w.regions[0]
+	offering(r, 0, 96)
+	w.run(30 * time.Second)
+	for _, h := range r.homes[:20] {
+		before := r.Summary().Unsellable
+		h.offer, h.next = min(h.offer, 1), w.now
+		if w.run(time.Second); r.Summary().Unsellable > before+h.Rating {
+			t.Errorf("%d W were unsellable, and now %d W are", before, r.Summary().Unsellable)
+		}
+	}
+	if r.Summary().Unsellable == 0 {
+		t.Error("nothing became unsellable")
+	}
+}
+
+func TestALoanGoesFirstWhereItCanBeFilled(t *testing.T) {
+	for battery, least := range map[unit.Watts]int{4000: 97, 2000: 80} {
+		w := newWorld(t, 1, static, 200, 200, 200)
+		offering(w.regions[1], 2000, 50)
+		offering(w.regions[2], battery, 0)
+		for _, r := range w.regions {
+			w.reorder(r, func(o *shard.Assignment) { o.Cover = 100 })
+		}
+		w.run(time.Minute)
+		w.regions[0].cut = true
+		if w.run(static.Lease + time.Minute); w.floor() < (3 * w.regions[0].assignment.Share).Percent(least) {
+			t.Errorf("with batteries of %d W, %d W are armed", battery, w.floor())
+		}
+	}
+}
+
+func TestARegionLendsWhatOnlyWastefulLoadsCouldFill(t *testing.T) {
+	if known.Bug(t, "C563", "are armed") {
+		return
+	}
+	w := newWorld(t, 1, static, 200, 200)
+	offering(w.regions[0], 500, 50)
+	offering(w.regions[1], 4000, 0)
+	w.reorder(w.regions[1], func(o *shard.Assignment) { o.Cover = 100 })
+	if w.run(2 * static.Lease); w.floor() < (2 * w.regions[0].assignment.Share).Percent(97) {
+		t.Errorf("%d W are armed", w.floor())
 	}
 }

@@ -73,3 +73,13 @@ func TestARegionIsWholeOnceItsHomesHaveArrivedThoughOneShardIsHeardLate(t *testi
 		})
 	}
 }
+
+func TestAShareGoesToTheShardThatCanFillIt(t *testing.T) {
+	w := newWorld(t, 1, static, 300, 300)
+	offering(w.regions[0], 4000, 0)
+	offering(w.regions[1], 500, 50)
+	share := 2 * w.regions[0].assignment.Share
+	if w.run(5*time.Minute, dividing(t, w, tick)); w.floor() < share.Percent(97) {
+		t.Errorf("%d W of %d W are armed", w.floor(), share)
+	}
+}
