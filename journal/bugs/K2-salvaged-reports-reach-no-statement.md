@@ -10,3 +10,4 @@ Fixed.
 - **Cost.** A command and a route. The operator gives the time to begin at, since a shard remembers only a home's last 50 reports or so, and older copies would use up its quota. A report whose era was forgotten has only its shape to place it, unless wall clocks are trusted.
 - **Tests.** `apiserver.TestReportsThatWereSetAsideReachTheirStatement`, `shard.TestOnlyReportsThatTheAuthorityHasSignedAreSavedAgain`.
 - **Attacked.** On real processes, with 25 s reports, a revoked home and one that was leaving its shard: every record came back the same, and a second run changed nothing. It took another fleet's folder too: [O574](O574-resave-took-another-fleets-reports.md).
+  A file that the last release set aside was read after an upgrade. A forgotten shard's reports are saved, but not placed: [O576](O576-resaved-reports-are-unplaced.md).

@@ -10,3 +10,4 @@ Fixed.
   The fleet group's own timestamps: their eras are not in the shard's timeline, so nothing would bound the gap. The shard counts back on its first clock, as a home that has moved does. A field in the assignment: every entry would carry it.
 - **Cost.** One order for each new shard. The gaps are wrong by as much as cluster time was stepped since the restore.
 - **Test.** `apiserver.TestAShardThatIsMadeAgainHasTheForgottenTimeInItsPast`.
+- **Attacked.** On real processes with a live meter, every report that homes resent to a remade shard was placed, unless `device resave` came first: [O576](O576-resaved-reports-are-unplaced.md).

@@ -366,3 +366,43 @@ func TestNoReportOfAnotherFleetIsSavedAgain(t *testing.T) {
 		}
 	})
 }
+
+// No wall clock is trusted. The copy that was set aside is dated by the forgotten shard's clock, and the home's by the new one's.
+func TestAReportThatIsSavedAgainHidesNoBetterDateFromItsHome(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, resaves := range map[string]bool{"resent": false, "saved again first": true} {
+		t.Run(name, func(t *testing.T) {
+			if resaves && known.Bug(t, "O576", "Unplaced:1") {
+				return
+			}
+			inWorld(t, 5, func(w *world) {
+				w.copyEarly()
+				w.addRegion("hill", 0)
+				h := w.homes("hill", 1)[0]
+				trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), []float64{49.8}, steady(49.6, 4), steady(50, 15))...)
+				w.live([]*home{h}, 25*time.Second)
+				report := h.wholeReport(1, trace[4].Time, 5*time.Second)
+				w.checkIn(h, report)
+				w.goOnFromEarly()
+				w.stop(1)
+				w.startFrom("lost", 1)
+				w.awaitHealth()
+				w.addRegion("hill", h.ID.Shard())
+				w.enrolHeld(h)
+				w.postLive(recording(time.Now().Add(time.Second), steady(50, 10)...), 0, func(int) uint64 { return 1 })
+				w.ok(bootstrap.EachSalvage(w.bench.Disk, dataOf(1), func(_ string, s bootstrap.Salvage) (err error) {
+					if resaves {
+						_, err = s.Resave(w.ctx, w.authority, w.loadAuthority(), 0)
+					}
+					return err
+				}))
+				report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+				w.checkIn(h, report)
+				w.ok(w.ImportMeter(w.ctx, trace))
+				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() {
+					w.Errorf("the statement has %+v", s.Totals)
+				}
+			})
+		})
+	}
+}
