@@ -409,7 +409,7 @@ func (w *world) replay(records []record, host hostFile) {
 				break
 			}
 			// With no packets it marks a response's own release, so the next crossing is a new one.
-			if open == nil || !open.started || eye.failed == never && asked > 0 && now < open.kept.to {
+			if open == nil || !open.started || eye.failed == never && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
 				fail("manner", "released a response too soon")
 				break
 			}

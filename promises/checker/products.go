@@ -170,6 +170,13 @@ func (w *world) keptUntil(c curve, began int64) int64 {
 	return int64(i-1) * tick
 }
 
+// releasedTooSoon reports whether a sound sensor cannot have read a response's own release by now, or that response
+// has time left to run. It has none once its owner's limits have stopped it.
+func (w *world) releasedTooSoon(a *activation, now int64, stopped bool) bool {
+	f := a.curve.form()
+	return !stopped && now < a.kept.to || w.lowest(now-900*ms, now-500*ms) < float64(f.trigger+f.rise)/1000-2*w.margin
+}
+
 // releasedBetween reports whether any sound sensor must have read a curve's own release between two times.
 func (w *world) releasedBetween(c curve, from, to int64) bool {
 	f, high := c.form(), int64(0)

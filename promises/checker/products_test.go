@@ -25,6 +25,20 @@ func (f forger) handBack(sold func(form) bool, after int64) {
 	})
 }
 
+// releaseEarly has the first home that responded under a product mark its own release so long after it began, and give nothing from then on.
+func (f forger) releaseEarly(sold func(form) bool, after int64) {
+	f.handBack(sold, after)
+	f.homes(func(devices [][]record) {
+		for d, own := range devices {
+			if slices.ContainsFunc(own, func(r record) bool { return r.kind == began && curve(r.f[1]).watts() > 0 && sold(curve(r.f[1]).form()) }) {
+				at := own[slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[1] > 0 })].at + after
+				devices[d] = slices.Insert(own, slices.IndexFunc(own, func(r record) bool { return r.at > at }), record{kind: extra, at: at})
+				return
+			}
+		}
+	})
+}
+
 func isTimed(f form) bool { return f.manner == timed }
 
 // joiner returns the id of a home that was enrolled during the run.
@@ -46,12 +60,14 @@ var productForgeries = []forgery{
 		})
 	}},
 	{"a timed response ends as frequency recovers", "manner:", func(f forger) { f.handBack(isTimed, 7*second) }},
+	{"or calls that its own release", "manner:", func(f forger) { f.releaseEarly(isTimed, 20*second) }},
 	{"or goes on for 110 s", "handback:", func(f forger) { f.handBack(isTimed, 110*second) }},
 	{"a static one has no more than 45 s", "handback:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 55*second) }},
 	{"or 75 s, if the fleet chose that", "handback:", func(f forger) {
 		f.run(func(r *runFile) { r.Slow = true })
 		f.handBack(func(f form) bool { return f == static }, 85*second)
 	}},
+	{"a static response is released in mid-dip", "manner:", func(f forger) { f.releaseEarly(func(f form) bool { return f == static }, 3*second) }},
 	{"a latched response lets go", "act:", func(f forger) { f.handBack(func(f form) bool { return f == static }, 3*second) }},
 	{"a static response lasts through its own release, and answers the next crossing", "lease:", func(f forger) {
 		f.run(func(r *runFile) {
