@@ -6,3 +6,5 @@ A shard judged whether it was heard by its votes on calm, against all the homes 
 Its request now counts as heard, at the same rate as any other's, and still has no say on calm. It cost nothing.
 
 The test is `TestSuspendedHomesThatCheckInAreNotCutOff`.
+
+Attacked: a wholly suspended region then held up the others' hand-over ([C584](C584-suspended-homes-outweighed-the-word-of-calm.md)).

@@ -13,7 +13,8 @@ import (
 // the grid, so a shard that cannot hear its own devices can still learn that their responses have ended.
 //
 // Liars may control a small shard. So the evidence must come from shards that together have over a
-// quarter of the devices being heard, and a tenth of all that are enrolled. The caller holds n.mu.
+// quarter of the devices being heard, and a tenth of all that are enrolled. Suspended devices have no vote, and so no weight.
+// The caller holds n.mu.
 func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 	type word struct {
 		ledger.Calm
@@ -27,9 +28,10 @@ func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 		if b.Silent || b.AtRest || b.stopped(now) {
 			continue
 		}
-		heard += b.Present
+		voters := min(b.Present, b.Enrolled-b.Suspended)
+		heard += voters
 		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter && b.Calm.Band >= band {
-			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, b.Present})
+			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, voters})
 		}
 	}
 	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Age, b.Age) })

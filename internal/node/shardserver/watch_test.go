@@ -35,6 +35,8 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		"a handful that is left":    {shards: []shard.Summary{voice(20, fresh), cut(980)}},
 		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
 		"of a lower band":           {shards: []shard.Summary{voice(100, ledger.Calm{For: fresh.For, Band: plan.UsualBand - 1})}},
+		"beside suspended homes":    {shards: []shard.Summary{voice(200, fresh), {Enrolled: 800, Present: 800, Suspended: 800}}, want: fresh},
+		"a few among the suspended": {shards: []shard.Summary{voice(200, ledger.Calm{}), {Enrolled: 800, Present: 800, Suspended: 790, Calm: fresh}}},
 		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsTimeout + 1},
 	} {
 		n := news{heard: map[shard.ID]*bulletin{}}
