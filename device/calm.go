@@ -37,18 +37,22 @@ func (d *Device) takeWatch(trigger unit.Millihertz) {
 	case band > w.band:
 		d.restartWatch(band)
 	case band < w.band:
-		w.band, w.inDip = band, w.inDip && d.meter.frequency <= band.Release()
+		w.band, w.inDip = band, w.inDip && d.meter.frequency < band.Trigger()
 	}
 }
 
-// restartWatch goes on from what is known of the fleet's band.
+// restartWatch goes on from what is known of the fleet's band. It claims no dip whose crossing it has not seen,
+// since other homes may be calm in that band, and would belie it.
 func (d *Device) restartWatch(band plan.Band) {
-	d.watch = watch{band: band, inDip: d.activated, notCalm: d.notCalm, lastLow: d.meter.lastLowOrUnknown, calmSince: d.calmSince}
+	inDip := d.activated && (band == d.band || d.watch.inDip)
+	d.watch = watch{band: band, inDip: inDip, notCalm: d.notCalm, lastLow: d.meter.lastLowOrUnknown, calmSince: d.calmSince}
 }
 
 // shallow reports whether an activation is running that may be no dip in the band of the device's shard. Its first plan comes with that band.
+// A fallback's response shows no such dip, since it may begin over that band.
 func (d *Device) shallow() bool {
-	return d.activated && !d.activation.answered && (!d.watch.inDip || d.taken == d.booted)
+	onPlan := d.activation.answered && d.activation.version != 0
+	return d.activated && !onPlan && (!d.watch.inDip || d.taken == d.booted)
 }
 
 // reportCalm adds to q how long frequency has been normal, if it is, and the time of the reading that shows it.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -75,6 +76,50 @@ func TestCalmIsStatedOfTheHighestBandThatHasIt(t *testing.T) {
 	}{{plan.Nominal, plan.QuietAfter, wide}, {49_915, plan.QuietAfter, 0}, {49_880, plan.QuietAfter, 0}, {49_810, 0, 0}, {between, plan.QuietAfter, 0}, {plan.Nominal, plan.QuietAfter, wide}} {
 		if r.run(70*time.Second, c.f); r.request.Calm != c.calm || r.request.CalmBand != c.band {
 			t.Errorf("stage %d: it states %v of calm over %v", i+1, r.request.Calm, r.request.CalmBand.Trigger())
+		}
+	}
+}
+
+// The cluster takes any other activation for a false one, if its shard's band is calm (promise 8).
+func TestAnActivationIsShallowUntilTheWatchedTriggerIsCrossed(t *testing.T) {
+	for name, c := range map[string]struct {
+		product contract.Product
+		f       unit.Millihertz
+		boots   bool
+		want    bool
+	}{
+		"it boots under static's release":     {contract.Static, 49_835, true, true},
+		"it boots under static's trigger":     {contract.Static, 49_790, true, false},
+		"its fallback acts, and FFR does not": {contract.NordicFFR, 49_785, false, true},
+		"its fallback acts, and so would FFR": {contract.NordicFFR, 49_690, false, false},
+	} {
+		r := wideRig(c.product)
+		if r.run(130*time.Second, plan.Nominal); c.boots {
+			r.boot()
+		}
+		r.run(3*time.Second, c.f)
+		r.grantOf(c.product, 0)
+		r.run(10*time.Second, c.f)
+		r.grantOf(c.product, 1000)
+		if r.run(30*time.Second, c.f); !r.request.Frozen || r.request.Shallow != c.want {
+			t.Errorf("%s: it is frozen: %v, and shallow: %v", name, r.request.Frozen, r.request.Shallow)
+		}
+	}
+}
+
+// Promise 10.
+func TestAPlansEnergyIsNotReportedAsTheFallbacks(t *testing.T) {
+	if known.Bug(t, "B582", "as the fallback's") {
+		return
+	}
+	r := wideRig(contract.Static)
+	r.run(20*time.Second, plan.Full)
+	r.run(130*time.Second, between)
+	r.run(time.Second, plan.Full)
+	r.run(2*time.Second, plan.Nominal)
+	for _, report := range r.Device.disk.Reports {
+		if report.OnFallback() && report.Energy.Joules() > 1000 {
+			t.Errorf("%.0f J are reported as the fallback's, which gave 300 W for 2 s", report.Energy.Joules())
 		}
 	}
 }

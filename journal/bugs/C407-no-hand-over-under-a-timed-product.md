@@ -11,3 +11,6 @@ The calm now counts from its first evidence. Counting back by its stated length 
 The long wait still applies to a home that may have responded unheard.
 
 The test is `TestATimedPlanLeavesTheCeilingIfNoDipCameSinceItsHomeWasHeard`.
+
+Attacked, by reading: a gap that no clock bounds, as when all machines reboot, was taken to last for the lease or the sustain time. If both were under 50 s, calm seemed unbroken across it, and `neverCalled` could free a running response.
+Such a gap now always breaks the calm. Only `TestCalmIsNotTakenForUnbrokenAcrossAGapOfUnknownLength` has shown it.

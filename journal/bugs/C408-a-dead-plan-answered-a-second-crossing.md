@@ -42,3 +42,13 @@ The promise check has a forgery for it. A history marks the release with an `ext
 
 It cost two flags, 3 bytes in a request and 5 in a reply where a band is not the usual one. A report that holds several responses names only the last one's plan.
 After a dip that only a shallower product answered, a deeper product's shards give the others no evidence for 50 s, where it was 5 s.
+
+## Attacked
+
+A real agent of 01cbffce was cut off beside six new ones, between two dips. Its room was kept, and the fleet gave 105%. New agents also worked with a cluster of 01cbffce.
+Five regions hovered round their releases, with and without a cut, and kept every promise. Three swapped products at 49.88 Hz across a failover, and none passed 105%, though two stayed short, as reported, until FCR-D's release.
+
+The fix had caused [C580](C580-a-home-that-booted-between-levels-was-a-suspect.md), [C581](C581-a-true-fallback-was-a-false-response.md) and [B582](B582-a-plans-energy-is-booked-as-the-fallbacks.md).
+
+It had also loosened both checkers. The promise check took any release on the device's word once power had stopped, so a timed response could quit early. It now demands the true frequency, and an owner's limit; two forgeries hold it to that.
+The simulator's stopped judging a hand-back if a second dip began no response. It now goes on, by that dip's release.

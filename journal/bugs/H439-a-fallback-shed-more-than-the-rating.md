@@ -6,3 +6,5 @@ Only the offer asked `overRating`. Now the start of a fallback's response does t
 The test is `TestAFallbackShedsNoLoadThatDrawsMoreThanItsRating`.
 
 A load that passes its rating while it holds a valid plan is left as it was: it withdraws its offer at once, and sheds until it has another plan, since the cluster counts on it (promise 1, and `TestALoadThatHasOutgrownItsPlanStillSheds`).
+
+Attacked: a heater that came on after the crossing was still shed ([H583](H583-a-late-heater-was-shed-over-its-rating.md)).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
 	"prearm/protocol/checkin"
@@ -139,5 +140,49 @@ func TestOnlyHomesThatPlayATestCanSayThatItsSignalIsCalm(t *testing.T) {
 				t.Error("two minutes after the test, the silent home is still counted")
 			}
 		})
+	}
+}
+
+// Promise 8. A fallback begins at 49.8 Hz, which is calm for a deeper product.
+func TestAFallbackInAShallowDipIsNoFalseResponse(t *testing.T) {
+	for _, shallow := range []bool{true, false} {
+		w, r := firstHomeLeaves(t, contract.Static, watching(0), watching(0))
+		w.run(time.Minute)
+		r.homes[1].lying = !shallow
+		r.homes[1].speaks = func(q *checkin.Request) {
+			watching(0)(q)
+			q.Frozen, q.Shallow, q.Calm = true, shallow, 0
+		}
+		if w.run(static.Lease); (r.Summary().Suspects == 0) != shallow {
+			t.Errorf("shallow: %v, and there are %d suspects", shallow, r.Summary().Suspects)
+		}
+	}
+}
+
+// Promise 5. All machines were off for a time that no clock shows, and a dip came and went in it.
+func TestCalmIsNotTakenForUnbrokenAcrossAGapOfUnknownLength(t *testing.T) {
+	timed, err := contract.Definition{Name: "timed", Nominal: 50, Trigger: 49.8, Manner: "timed", Release: 49.85, Endurance: 30}.Product()
+	if err != nil {
+		t.Fatal(err)
+	}
+	terms := static.Under(timed)
+	terms.Lease, terms.CheckIn = 24*time.Second, 4*time.Second
+	w := armed(t, 1, terms, 40)
+	r := w.regions[0]
+	for _, h := range r.homes {
+		h.speaks = watching(0)
+	}
+	if w.run(3 * time.Minute); r.Summary().Ceiling[plan.Deepest] == 0 {
+		t.Fatal("no share was given")
+	}
+	r.cut = true
+	w.failover(r, time.Minute, true)
+	w.now += time.Minute
+	for range 30 {
+		w.now += time.Second
+		w.commit(r, shard.Entry{Calm: ledger.Calm{Age: time.Second, For: plan.QuietAfter}})
+	}
+	if r.Summary().Ceiling[plan.Deepest] == 0 {
+		t.Error("a response may have begun 90 s ago, and is not counted")
 	}
 }
