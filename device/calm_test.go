@@ -123,3 +123,19 @@ func TestAPlansEnergyIsNotReportedAsTheFallbacks(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10. The score allows what a dip asked for 75 s after its release.
+func TestShallowDipsDoNotKeepADeepOnesLoadOff(t *testing.T) {
+	if known.Bug(t, "B585", "after the deep dip") {
+		return
+	}
+	r := wideRig(contract.StaticFCRDUp)
+	r.run(3*time.Second, plan.Full)
+	for range 25 {
+		r.run(2*time.Second, plan.Nominal)
+		r.run(2*time.Second, 49_880)
+	}
+	if r.Setpoint() > 100 {
+		t.Errorf("100 s after the deep dip it gives %d W, and 50 W are owed", r.Setpoint())
+	}
+}

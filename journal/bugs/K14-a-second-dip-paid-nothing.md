@@ -9,3 +9,5 @@ Plain static hid this, since its whole share is owed at the crossing.
 We first meant to allow the ways back that homes had reported. A fleet could then have excused its own excess, so it goes by the meter's dips. Where a dip's depth is known only within bounds, as for a timed event, it takes the deepest.
 
 The test is `TestLoadThatIsComingBackFromTheLastEventIsNoError`, in which a fleet that is late, or gives more than either dip asked, still loses its pay. A revision now keeps the dips of the 76 s before it.
+
+Attacked: static and FFR were paid in full for six dips within one event. A third event in a chain still pays nothing ([B585](B585-a-third-dip-pays-nothing.md)).
