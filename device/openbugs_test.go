@@ -74,3 +74,16 @@ func TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes(t *testing.T)
 		t.Errorf("it delivered %.0f J, and reports %.0f J", c.joules, report.Energy.Joules())
 	}
 }
+
+// Promise 10. The battery comes back in one step, but its probe did not see that. The home's demand falls a second later.
+func TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld(t *testing.T) {
+	if known.Bug(t, "H70", "and reports") {
+		return
+	}
+	b := softBattery{perSecond: unit.Megawatt}.afterADip()
+	b.wants = -3000 + 175
+	b.drive(time.Second, plan.Nominal)
+	b.wants += 1063
+	b.drive(500*time.Millisecond, plan.Nominal)
+	b.answersTruly(t, "in the second dip")
+}

@@ -41,9 +41,9 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Attempt failed. Marked |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | No time. Marked |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
-| [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | No time, and no test |
+| [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | No time. Marked |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | No time. Marked |
-| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed, and no test |
+| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed. Marked |
 | [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | Attempt failed. Marked |
 | K12 | A car's record ignores the battery that fed it | No time, and no test |
 | [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
@@ -89,7 +89,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | No time. Marked |
 | K37 | A thief on a home's line keeps it | No time, and no test |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
-| [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time, and no test |
+| [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
 | [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time, and no test |
 | K39 | Some acts of a stolen token stay | No time, and no test |
 | [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | No time. Only the route is marked |

@@ -1,7 +1,7 @@
 # A slow clock ended a timed product in the past
 
 Open. A wrong meter's run that is taken out by several commands can leave an event with the wrong length. No time yet.
-No marked test shows it.
+`fleet.TestSeveralTrueRecordingsMoveATimedProductWithTheDips` is expected to fail.
 
 - **The first case.** Fixed, but for a wrong meter's run that is taken out by several commands.
 - **Found by** `TestProductSchedules/7100012` at 4bc3887d. All five nodes restarted with their clocks three days slow, and a second later a region was turned from `nordic-ffr` to droop.

@@ -5,4 +5,4 @@ Open. No time yet.
 - **Found by** a tester of suspected faults, who traced `TestRebootSchedules/7300020`. It has not been played on real processes.
 - **Symptom.** The meter had been 20 s fast, and a true recording replaced its trace. A sound home's report was dated sharply, and 20 s late. By reading, a dip at that time would have been given the report.
 - **Cause,** as read. `Map.redated` tests a bare timestamp against the replaced stretch, and `Placer.locate` adds the uncertainty only afterwards. So one of three dates, just past the stretch's end, was not widened, and `dateOf` overlapped it with the others.
-- **Test.** None yet.
+- **Test.** `settlement.TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime` is expected to fail.

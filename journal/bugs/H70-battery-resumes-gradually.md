@@ -1,7 +1,7 @@
 # A battery that resumed gradually took its own last response for its baseline
 
 Open. A step in demand can still read as a ramp, as [the last section](#a-fall-in-demand-that-read-as-a-ramp) says. The attempts below did not mend that.
-No marked test shows it.
+`device.TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld` is expected to fail.
 
 - **The first case.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). [The last section](#a-fall-in-demand-that-read-as-a-ramp) is later. The rest of this page is the history before that.
 - **Found by** a tester, on real processes.

@@ -1,6 +1,9 @@
 # N8: a node with an old disk honoured a revoked token
 
-- **Status.** Fixed: [until a restarted node has caught up, it tells tokens only why it waits](../answering-after-a-restart.md). Both marked tests pass with only their marks taken off. Found by the review of 4872d94. The rest of this page is about the earlier fixes.
+Open. A node that is cut off, and has not restarted, still lets a revoked token read. No time yet.
+`apiserver.TestACutOffNodeHonoursNoRevokedToken` is expected to fail.
+
+- **The first case.** Fixed: [until a restarted node has caught up, it tells tokens only why it waits](../answering-after-a-restart.md). Both marked tests pass with only their marks taken off. Found by the review of 4872d94. The rest of this page is about the earlier fixes.
 - **Symptom.** A node that was rolled back, and came up cut off, served its old contract, and took a token that it had earlier refused.
 - **Cause.** The API trusted the fleet config on the disk from the first moment, though a node cannot tell whether its disk is old.
 - **Fix.** A node has a *standing* (`apiserver/standing.go`). Until every other node has shown no newer config, or the fleet group's leader has, it answers no read but `cluster`, `capacity`, `clock` and `/metrics`.

@@ -185,3 +185,23 @@ func TestFiveLiarsDoNotMakeASavedReportMissing(t *testing.T) {
 		t.Error("the honest home is missing")
 	}
 }
+
+// Promise 10. The meter was 20 s fast, and a true recording has replaced its trace until 77.45 s. The home crossed at 77.2 s,
+// and each of its two dates allows that.
+func TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime(t *testing.T) {
+	if known.Bug(t, "B442", "the report is dated") {
+		return
+	}
+	var x shard.Extract
+	x.Timeline.Advance(timeline.Reading{Clock: 7, Time: at(0)})
+	var m Meter
+	_ = m.AddLive(boot(1), calmFrom(20, 150), []timeline.Tie{trip(7, 20, 30), trip(7, 20, 140)}, LastTime)
+	around := Surroundings{Clocks: m.Evidence()}
+	around.Clocks.Redated = []timeline.Break{{Range: timeline.Range{From: at(0), To: at(77.45)}, Slow: 20_000}}
+	r := square{77.2, 4, 49.6}.dated(77.2, 0.3)
+	r.Dating.Era = x.Timeline.Era()
+	r.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: r.Dating.Era, Time: at(78.4)}, Uncertainty: 1600 * time.Millisecond}}
+	if d := NewPlacer(around, &x).dateOf(&r); !d.Holds(at(77.2)) {
+		t.Errorf("the report is dated from %v to %v", d.From.Sub(zero), d.To.Sub(zero))
+	}
+}

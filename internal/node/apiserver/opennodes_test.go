@@ -249,3 +249,22 @@ func TestOneTokenKeepsNoOtherOfItsRoleFromARoute(t *testing.T) {
 		}
 	})
 }
+
+// Promise 6.
+func TestACutOffNodeHonoursNoRevokedToken(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "N8", "the revoked token still reads") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		defer w.bench.Net.Heal()
+		stolen := w.token("stolen", "read")
+		leader, follower, rest := w.roles()
+		w.isolate(follower, append(rest, leader)...)
+		w.ok(w.At(int(leader-1)).RevokeToken(w.ctx, "stolen"))
+		time.Sleep(lease)
+		if _, err := stolen.At(int(follower - 1)).Contract(w.ctx); err == nil {
+			w.Error("the revoked token still reads the contract")
+		}
+	})
+}
