@@ -1,0 +1,16 @@
+# What the fixes of format 3 cost a storm
+
+About 0.02 to 0.04 s of a wait of 0.9 s, which is less than one run differs from the next.
+
+Several fixes are on a check-in's path: a response's own release, the ceiling by ratings, endurance in a plan's curve, which grew from 16 bytes to 24, and an unsynced write after each sync of the log.
+We timed `experiments/row PREARM storm-kill 4` in turn, on 32 AMD EPYC cores that ran nothing else. That is 240,000 homes, with a leader killed at the peak. Every run kept every promise.
+
+| | 01cbffce | 5097f53a |
+|---|---|---|
+| p99 of the wait, s | 0.96, 0.92, 0.89 | 1.00, 0.94, 0.92 |
+| its median, s | 0.78, 0.72, 0.70 | 0.79, 0.72, 0.69 |
+| p99 until saved, s | 0.87, 0.80, 0.78 | 0.87, 0.83, 0.82 |
+| CPU for each home in the first 5 s, µs | 63, 61, 64 | 69, 61, 65 |
+| a node's peak memory, MB | 839, 809, 895 | 792, 857, 971 |
+
+The new commit was slower in all three pairs, so the cost is probably real. The fixes were not timed one by one.
