@@ -43,3 +43,5 @@ A step was granted under its shard's staircase. If that has since shrunk, as wit
 - **Fix.** Every room, and the budget that a shard keeps, now count the whole step where it rises. Only the laying of other loads round it goes by the line.
 - **Tests.** Two rows of `TestAFlattenedStepCountsWhereItRises` had demanded the undercount, and now demand the true one. `shard.TestOneFalseStepTakesNoMoreThanItsRatingFromASmallerShare` shows that other loads still make way when a share falls to 15%.
 - **Cost.** Where none can, promises 5 and 8 conflict, and the second now gives way: [C490](C490-a-false-step-holds-thirty-ratings.md).
+
+Attacked: by reading, and with every kind of liar under droop in virtual time. Nothing new showed. [C490](C490-a-false-step-holds-thirty-ratings.md) is now bounded in time.

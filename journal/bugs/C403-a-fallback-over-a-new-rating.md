@@ -9,3 +9,5 @@ Fixed.
   So the API rightly refuses only a rating under the *credential's* fallback, which some programs keep for good. A tester had suspected that check too.
 - **Test.** `shard.TestANewRatingBoundsAHomesFallback`.
 - **Cost.** A rerated load has no fallback, since it can take only its whole credential's rating or nothing.
+
+Attacked: on real processes, three runs rerated, suspended and moved homes among dips, faults and changes of contract. No later plan or fallback passed its limit.

@@ -23,3 +23,5 @@ The first three were rejected by reading.
   The checker had the same blindness. It now holds the responses that outlast a product to what is sold of longer ones, and a planted bug shows that.
 - **Cost.** A curve takes 24 bytes and not 16, so an account takes 32 more. A shard's snapshot has each curve's endurance. A change between such products now takes as long as any other.
 - **Limit.** A plan that a shard learns only from its home, after a restore, is taken for the present product's if it could be. So is one that was granted before an upgrade from format 2.
+
+Attacked: on real processes, a swap in a cut and a dip, with the leader killed, then all nodes, then a disk wiped, kept every promise that the checker judges. The reserve was short meanwhile, as in any swap round a timed response.
