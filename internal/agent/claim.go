@@ -40,7 +40,7 @@ func (c Config) claimFolders() error {
 	}
 	for i, d := range pair {
 		for _, either := range credentials {
-			if dir := folder(d.State); dir.hasState(either.ID) && !dir.keys().mayBeOf(credentials[i].Authority) {
+			if dir := folder(d.State); dir.hasState(either.ID) && !dir.keys().mayBeOf(credentials[i]) {
 				keys := dir.keys()
 				aside := fmt.Sprintf("%s%.4x", asidePrefix, sha256.Sum256(append(keys.Authority[:], keys.Directory...)))
 				if err := dir.moveState(either.ID, folder(top.path(aside))); err != nil {
@@ -67,7 +67,7 @@ func (f folder) claim(own api.Credential, top folder) error {
 	keys := f.keys()
 	if keys.Authority == own.Authority && !f.touched(keysFile+spareSuffix).IsZero() {
 		return nil
-	} else if !keys.mayBeOf(own.Authority) {
+	} else if !keys.mayBeOf(own) {
 		keys = keysRecord{}
 	}
 	keys.Authority = own.Authority
@@ -95,7 +95,7 @@ func (f folder) isInner() bool {
 func (f folder) findState(own api.Credential, among func(folder) bool) (folder, bool) {
 	entries, _ := os.ReadDir(string(f)) // a folder that is not there has none
 	for _, entry := range entries {
-		if in := folder(f.path(entry.Name())); among(in) && in.hasState(own.ID) && in.keys().mayBeOf(own.Authority) {
+		if in := folder(f.path(entry.Name())); among(in) && in.hasState(own.ID) && in.keys().mayBeOf(own) {
 			return in, true
 		}
 	}

@@ -158,3 +158,23 @@ func TestEachNewLimitActsThoughTheDiskHangs(t *testing.T) {
 		}
 	})
 }
+
+// Promises 3 and 10.
+func TestOneDamagedFieldOfItsKeysCostsNoState(t *testing.T) {
+	damaged := func(b []byte) []byte { return append([]byte{^b[0]}, b[1:]...) }
+	authority, sum, listed := enrolled.Authority, digest(enrolled), cluster.Directory.Signed
+	authority[0] ^= 1
+	for name, keys := range map[string]keysRecord{
+		"the authority":               {Authority: authority, Credential: sum, Directory: listed},
+		"that, with a new credential": {Authority: authority, Credential: damaged(sum), Directory: listed},
+		"a release's directory":       {Credential: sum, Directory: damaged(listed)},
+	} {
+		dir := folder(installed(t))
+		top := folder(dir.path("state"))
+		saveVersion(t, top, 7)
+		must(t, top.writeJSON(keysFile, keys), start(t, string(dir), batteryFile))
+		if v := savedVersion(t, top); v != 7 {
+			t.Errorf("%s: the plan's version went from 7 to %d", name, v)
+		}
+	}
+}

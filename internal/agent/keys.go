@@ -78,13 +78,12 @@ type keysRecord struct {
 // keysSize is what the file is padded to. It has room for the largest directory.
 const keysSize = directory.MaxSize * 3 / 2
 
-// mayBeOf reports whether nothing in the record is of another authority.
-func (r keysRecord) mayBeOf(authority checkin.PublicKey) bool {
-	if r.Authority != (checkin.PublicKey{}) {
-		return r.Authority == authority
-	}
-	_, err := directory.Open(authority, r.Directory)
-	return r.Directory == nil || err == nil
+// mayBeOf reports whether the record names a credential's cluster, or none. Three of its fields can, and any one is
+// enough, since the others may be damaged.
+func (r keysRecord) mayBeOf(own api.Credential) bool {
+	_, err := directory.Open(own.Authority, r.Directory)
+	namesNone := r.Authority == (checkin.PublicKey{}) && r.Directory == nil
+	return namesNone || r.Authority == own.Authority || err == nil || r.fetchedUnder(own)
 }
 
 // fetchedUnder reports whether the record was made under a credential, by this agent or by the first release's,
