@@ -1,6 +1,7 @@
 package regmap
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ type limits struct {
 	floorPercent              float64
 	chargesOnlyFromPanels     bool
 	unfit                     bool
+	// showsControls says that model 123 has been seen filled in. Some inverters leave it at zero, which then is no disconnection.
+	showsControls bool
 }
 
 // The SunSpec models of the 100 series. Any map that commands the last is bounded by them all.
@@ -49,6 +52,7 @@ func (b *Battery) readLimits(v *view) limits {
 		l.floorPercent = max(l.floorPercent, v.readOr(*b.Map.FloorPercent, 0))
 	}
 	if slices.Contains(b.Map.Held.Model, modelStorage) {
+		l.showsControls = b.limits.showsControls
 		l.readSunSpec(v)
 	}
 	if v.err == nil {
@@ -62,11 +66,11 @@ func (l *limits) readSunSpec(v *view) {
 		off, shuttingDown, fault = 1, 6, 7 // St
 		empty, full              = 2, 5    // ChaSt
 	)
-	l.discharge = v.least(point(modelStorage, 2, 18), point(modelNameplate, 25, 26))             // WChaMax, MaxDisChaRte
-	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18), point(modelNameplate, 23, 24))) // WChaMax, MaxChaRte
-	l.output = v.least(point(modelNameplate, 3, 4), point(modelSettings, 2, 22))                 // WRtg, WMax
-	l.floorPercent = max(l.floorPercent, v.readOr(point(modelStorage, 7, 21), 0))                // MinRsvPct
-	l.chargesOnlyFromPanels = v.readOr(point(modelStorage, 17), 1) == 0                          // ChaGriSet
+	l.discharge = min(v.least(point(modelStorage, 2, 18)), v.rating(25))          // WChaMax, MaxDisChaRte
+	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18)), v.rating(23))   // WChaMax, MaxChaRte
+	l.output = min(v.rating(3), v.least(point(modelSettings, 2, 22)))             // WRtg, WMax
+	l.floorPercent = max(l.floorPercent, v.readOr(point(modelStorage, 7, 21), 0)) // MinRsvPct
+	l.chargesOnlyFromPanels = v.readOr(point(modelStorage, 17), 1) == 0           // ChaGriSet
 
 	if percent := v.readOr(point(modelControls, 5, 23), 100); percent < 100 && v.readOr(point(modelControls, 9), 0) == 1 { // WMaxLimPct, WMaxLim_Ena
 		if math.IsInf(l.output, 1) { // a part of what is not known leaves nothing
@@ -81,7 +85,14 @@ func (l *limits) readSunSpec(v *view) {
 		l.charge = 0
 	}
 	state := v.least(Register{Model: []uint16{101, 102, 103}, At: 38}, Register{Model: []uint16{111, 112, 113}, At: 48})
-	l.unfit = state == off || state == shuttingDown || state == fault || v.readOr(point(modelControls, 4), 1) == 0 // Conn
+	connected := v.readOr(point(modelControls, 4), 1) != 0                                      // Conn
+	l.showsControls = l.showsControls || connected || v.readOr(point(modelControls, 5), 0) != 0 // WMaxLimPct
+	l.unfit = state == off || state == shuttingDown || state == fault || l.showsControls && !connected
+}
+
+// rating reads a figure of the nameplate. No battery is built for 0 W, so that is one which was left blank.
+func (v *view) rating(at uint16) float64 {
+	return cmp.Or(v.least(point(modelNameplate, at, at+1)), math.Inf(1))
 }
 
 // panels returns the power of the inverter's other modules, if the map finds the battery among them. It comes in the

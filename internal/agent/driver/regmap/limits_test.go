@@ -107,6 +107,18 @@ func TestEveryLimitThatAnInverterPublishesIsRead(t *testing.T) {
 	}
 }
 
+func TestRegistersThatWereNeverFilledInAreNoLimit(t *testing.T) {
+	m := hybrid()
+	m.set(points{{120, 3}: 0, {120, 23}: 0, {120, 25}: 0, {123, 4}: 0})
+	if s, err := m.battery(t, "sunspec-124").Read(t.Context()); err != nil || *s.MaxExport != 5000 || *s.MaxImport != 5000 {
+		t.Errorf("read %+v, %v", s, err)
+	}
+	m.set(points{{123, 5}: 100})
+	if _, err := m.battery(t, "sunspec-124").Read(t.Context()); !errors.Is(err, sunspec.ErrUnfit) {
+		t.Errorf("one that fills in its controls, and is off the grid from the start: %v", err)
+	}
+}
+
 func TestARateIsNeverOverItsWholeNorLeftBehind(t *testing.T) {
 	m := hybrid()
 	m.set(points{{124, 2}: 2560})
