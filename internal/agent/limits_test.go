@@ -28,6 +28,7 @@ func TestTheOwnersLimits(t *testing.T) {
 		{"less what the house takes during the lease", checkin.Battery, battery(2*kWh+kWh/2, -3000), "", -5000, -1600},
 		{"at the reserve even charging is left alone", checkin.Battery, battery(2*kWh, 2000), "", off, off},
 		{"at the inverter's own reserve", checkin.Battery, driver.State{Stored: 5 * kWh, Floor: 5 * kWh, Capacity: 10 * kWh}, "", off, off},
+		{"charging that the inverter could not pass on", checkin.Battery, driver.State{Draw: 4000, Stored: 5 * kWh, Capacity: 10 * kWh, MaxExport: new(unit.Watts(-3000))}, "", 3000, 3000},
 		{"hot water", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(55.0)}, "", 0, 0},
 		{"warm water may stay off, but is not offered", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(47.0)}, "", 0, off},
 		{"cool water", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(45.0)}, "", off, off},

@@ -73,7 +73,7 @@ func TestEveryLimitThatAnInverterPublishesIsRead(t *testing.T) {
 		"none":                      {nil, "5000 5000 0"},
 		"sunshine":                  {points{{160, 21}: 3000, {160, 41}: 2500}, "500 5000 0"},
 		"sunshine, in a response":   {points{{160, 21}: 5500, {160, 81}: 500}, "500 5000 0"},
-		"more sun than it can use":  {points{{160, 21}: 7000}, "0 5000 0"},
+		"more sun than it can use":  {points{{160, 21}: 7000}, "-1000 5000 0"},
 		"a reserve":                 {points{{124, 7}: 50}, "5000 5000 50"},
 		"a cold battery":            {points{{124, 2}: 2560}, "2560 2560 0"},
 		"its ratings":               {points{{120, 23}: 1000, {120, 25}: 2000}, "2000 1000 0"},
