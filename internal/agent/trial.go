@@ -38,7 +38,7 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	case t.Asked < enrolled.Rating/4 && state.Note != "":
 		return errors.New(state.Note)
 	case t.Asked < enrolled.Rating/4 && !enrolled.Kind.Switched() && state.MaxExport != nil && *state.MaxExport < enrolled.Rating:
-		return fmt.Errorf("the inverter's or the site's limit lets it %s only %d W, which leaves too little to measure: probe again while it is %s", way(state.Side), *state.MaxExport, busy)
+		return fmt.Errorf("the inverter's or the site's limit lets it %s only %d W, which leaves too little to measure: probe again while it is %s", way(state.Side), max(*state.MaxExport, 0), busy)
 	case t.Asked < enrolled.Rating/4 && state.Side == plan.High:
 		return errors.New("the battery is already charging hard, which leaves too little to measure: probe again later")
 	case t.Asked < enrolled.Rating/4:

@@ -115,12 +115,12 @@ func (l limits) beside(panels float64) (export, charge *unit.Watts) {
 	if l.chargesOnlyFromPanels {
 		l.charge = min(l.charge, panels)
 	}
-	return bound(min(l.discharge, l.output-panels)), bound(l.charge)
+	return bound(min(max(l.discharge, 0), l.output-panels)), bound(max(l.charge, 0))
 }
 
 func bound(w float64) *unit.Watts {
 	if math.IsInf(w, 1) {
 		return nil
 	}
-	return new(watts(min(max(w, 0), float64(unit.Megawatt))))
+	return new(watts(min(max(w, -float64(unit.Megawatt)), float64(unit.Megawatt))))
 }
