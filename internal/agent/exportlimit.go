@@ -73,6 +73,8 @@ type tap struct {
 	*connection
 	// battery is its rating, or zero for a load.
 	battery unit.Watts
+	// onlyHolds says that the battery never responds towards this limit. It needs no share, but only what it gives by itself.
+	onlyHolds bool
 	// It draws between what was last read and what it has been asked for.
 	draw, asked, baseline unit.Watts
 }
@@ -150,14 +152,16 @@ func (t *tap) note(draw, asked, baseline unit.Watts) {
 func (t *tap) left() unit.Watts {
 	var batteries unit.Watts
 	for _, other := range t.taps {
-		batteries += other.battery
+		if !other.onlyHolds {
+			batteries += other.battery
+		}
 	}
 	room := t.limit - t.otherExport()
 	left := room
 	for _, other := range t.taps {
 		switch {
 		case other == t, other.battery == 0:
-		case t.battery == 0:
+		case t.battery == 0, t.onlyHolds, other.onlyHolds:
 			left -= max(-other.baseline, 0)
 		default:
 			left -= max(-other.baseline, room*other.battery/batteries)

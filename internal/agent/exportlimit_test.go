@@ -120,3 +120,20 @@ func TestAProbeLeavesAnotherBatteryWhatItExports(t *testing.T) {
 		}
 	}
 }
+
+func TestABatteryTakesNoShareOfALimitThatItNeverRespondsTowards(t *testing.T) {
+	s := site{connections: []*connection{{limit: 3680}}}
+	forRises := setup{credential: enrolled, oneWay: true}
+	forRises.credential.Envelope.Side = plan.High
+	ahead, _ := s.connect(setup{credential: enrolled, oneWay: true})
+	_, back := s.connect(forRises)
+	for _, discharge := range []unit.Watts{0, 1000, 3000} {
+		back.note(-discharge, -discharge, -discharge)
+		if left, held := ahead.left(), back.mayHold(0); left != 3680-discharge || held != 3680 {
+			t.Errorf("it discharges %d W: it may be held at %d W, and leaves its neighbour %d W", discharge, held, left)
+		}
+	}
+	if ahead.note(-2000, -2000, -2000); back.mayHold(0) != 1680 {
+		t.Errorf("beside a discharge of 2000 W it may be held at %d W", back.mayHold(0))
+	}
+}

@@ -138,6 +138,7 @@ func (s *site) connect(d setup) (ahead, back *tap) {
 			ahead = c.addTap(battery)
 		} else if battery > 0 {
 			back = c.addTap(battery)
+			back.onlyHolds = d.oneWay
 		}
 	}
 	return ahead, back
