@@ -36,8 +36,9 @@ func (m sample) wattsPerAmp() float64 {
 	return 0
 }
 
-// phases returns how many a car uses, by the power of an ampere.
-func phases(wattsPerAmp float64) int {
+// phases returns how many a car uses, by the power of an ampere. The sum of several currents looks like one phase.
+func phases(wattsPerAmp float64, overall bool) (n int, known bool) {
 	const volts = 230
-	return min(max(int(math.Round(wattsPerAmp/volts)), 1), 3)
+	n = min(max(int(math.Round(wattsPerAmp/volts)), 1), 3)
+	return n, n > 1 || !overall
 }

@@ -33,6 +33,8 @@ type sample struct {
 	energy      *unit.Joules
 	// amps is the current on the busiest phase, or zero if the charger does not say.
 	amps float64
+	// ampsOverall says that the current names no phase, and so may be the sum of them.
+	ampsOverall bool
 
 	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
 	status  string
@@ -85,7 +87,7 @@ func parseSample(payload []byte, connector int) (sample, error) {
 		s.at, s.power = w.at, new(unit.Watts(math.Round(w.value)))
 	}
 	if a, ok := ofCar(m.MeterValue, measureCurrent, busiest); ok && a.at.Equal(s.at) {
-		s.amps = a.value
+		s.amps, s.ampsOverall = a.value, a.overall
 	}
 	if wh, ok := ofCar(m.MeterValue, measureEnergy, total); ok && wh.value < 1e12 {
 		s.energy = new(unit.Joules(wh.value) * driver.WattHour)
@@ -95,8 +97,9 @@ func parseSample(payload []byte, connector int) (sample, error) {
 
 // A measurement is in W, Wh or A.
 type measurement struct {
-	value float64
-	at    time.Time
+	value   float64
+	at      time.Time
+	overall bool // it names no phase
 }
 
 // ofCar returns the newest value of a measurand, at the best location that has it.
@@ -107,7 +110,7 @@ func ofCar(entries []meterValue, measurand string, combine func(map[string]measu
 			for _, v := range entry.SampledValue {
 				phase, at := strings.TrimSuffix(v.Phase, "-N"), time.Time(entry.Timestamp)
 				if x, ok := v.of(measurand); ok && v.Location == location && !at.Before(byPhase[phase].at) {
-					byPhase[phase] = measurement{x, at}
+					byPhase[phase] = measurement{x, at, phase == ""}
 				}
 			}
 		}
