@@ -21,3 +21,8 @@ The tests are `TestARecordingChangesNoEventOfATimeThatWasMeasured`, `TestTwoMete
 ## The cost
 
 A recording is sent twice. A finer recording no longer refines one that has a sample every 2 s or less: that takes `--replace`.
+
+## Attacked
+
+A second sensor's recording was imported twice over a live meter's event, under three products. It was taken, and the event did not change.
+Random recordings that filled holes or refined coarse ones gave the same events as before the fix. One lead is left, from the core alone: importing a dip of 0.3 s again changed its nadir. No grid falls so fast.

@@ -32,3 +32,8 @@ The tests are `TestEveryLimitThatAnInverterPublishesIsRead`, `TestARateIsNeverOv
 About 170 lines, and up to four more requests every 2.5 s. A hybrid inverter sells less in sunshine, and one that may not charge from the grid sells little for rises.
 
 The AlphaESS and FoxESS maps still read no fault or derating, and AlphaESS no reserve of its own. We could not confirm those registers from a source, and a wrong one would take every such home out. None of this has met real equipment.
+
+## Attacked
+
+The release probed each shipped map, and the new agent then ran it. At 40 ms a request, about the slowest that the release accepted, a dip that came as the limits were being read was answered in 0.42 s.
+Two things broke: [charging beside a clipped inverter](H591-a-clipped-inverter-offered-its-charging.md), and [blank registers](H592-blank-registers-took-an-upgraded-home-out.md).

@@ -10,3 +10,7 @@ Fixed. A tester of the connectors wrote mock chargers from OCPP 1.6, and from ot
 | H407 | A charger with the right key was turned away | OCPP-J has it send the bytes that the key's digits stand for. Both forms are now taken | `TestAKeyInHexadecimalMayComeAsItsBytes` |
 
 Counting the phases that report a current would not do for H412: many chargers send one figure. The fixes cost about 15 lines.
+
+## Attacked
+
+A charger that [sums its phases' currents](H593-a-summed-current-named-one-phase.md) was told of one phase, and shed nothing. So the number is now sent only where it is known.

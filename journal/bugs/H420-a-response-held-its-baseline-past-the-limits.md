@@ -29,3 +29,7 @@ The tests are `TestAResponseHoldsNoBaselineOverTheSitesLimit` and `TestARiseNeit
 
 Less is offered. With no meter, a battery offers nothing while it runs the other way by more than the site's limit leaves. It offers nothing downwards while it would reach its reserve within a lease and a response.
 With a meter, the site can be over its limit for two readings.
+
+## Attacked
+
+At a site that may export nothing, with 150 W of noise on its meter, the offer was withdrawn for 2% of the time, and a rise was answered in full. [A neighbour in the other fleet](H594-an-idle-battery-halved-its-neighbours-offer.md) lost half of its offer.

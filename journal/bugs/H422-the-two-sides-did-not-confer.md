@@ -20,3 +20,8 @@ The tests are `TestAnOvershootStartsFromWhatTheHomeWantsAfterTheDip` and `TestAR
 ## The cost
 
 More reads in a response. A test now ends at a crossing of either fleet's trigger. A rise that comes while the draw may still be on a ramp, for up to 1.5 s, keeps the old baseline.
+
+## Attacked
+
+A battery that ramps back at 1.5 kW a second met rises 0.3 to 3 s after a dip, with and without a noisy meter. Four seconds into each, it drew its share.
+A real dip ended the other fleet's test, and was answered and settled in full. But `prequalify` does not learn of that: it is one more way into [O520](O520-a-stopped-test-is-kept-as-played.md).

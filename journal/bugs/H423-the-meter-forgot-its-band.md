@@ -20,3 +20,7 @@ The tests are `TestARefusedDipIsRecordedWholeInAnyBand`, `TestWildReadingsCrowdO
 ## The cost
 
 One small file. A meter that has never reached its cluster writes to disk whenever frequency is under 49.965 Hz. One that is cut off while the envelope is widened cannot know, and keeps the old band.
+
+## Attacked
+
+The last release's meter saw an event while its cluster was away, and was killed and upgraded before that came back. Under the static product and FCR-D in both directions, there was one whole event.

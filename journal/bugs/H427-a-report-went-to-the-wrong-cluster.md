@@ -20,3 +20,8 @@ The tests are `TestAStateIsUsedOnlyWithItsOwnCluster` and `TestAnAgentStartsOnly
 ## What cannot be known
 
 A released agent that never reached its cluster left no sign of it, so its state goes to the credential under which it is first upgraded. A released probe does not say its direction, and is believed for both.
+
+## Attacked
+
+Folders of both releases, one of them in two fleets, went to the new agent, back to the last release's and forward again, with a kill at each step. No version went back, and no probe was needed.
+[One damaged character](H590-one-damaged-character-set-a-state-aside.md) in the keys set a state aside.
