@@ -10,7 +10,7 @@ Fixed.
   A block from format 2 is converted to one that names every region's product, since nothing records which of them were meant.
 - **Test.** `cli.TestRandomBookingsSellWhatAPlainModelDoes` holds 2,000 random rows, blocks, cancellations, stand-downs and changes of region against a table of hours, on days of 23 and 25 hours in two zones.
   It failed when this bug was put back, and when each of B401, B406 and B408 was. Also `cli.TestABookingChangesOnlyWhatItNames` and `fleet.TestBlocksFromBeforeTheUpgradeSellWhatTheyDid`.
-- **Cost.** The API shows a block's `product` only if it has one for every region. A block that names every region now stores each one's product, where it stored one.
+- **Cost.** The API shows a block's `product` only if it has one for every region.
 
 ## What lost
 
@@ -19,3 +19,7 @@ Fixed.
 - **Keeping one optional product for the whole block.** It needed no conversion, but a region that was added later would have sold it.
 
 Pieces must still last a lease, so a booking whose edge is within a lease of another's is refused, with that reason.
+
+## Attacked
+
+`01cbffce` booked 336 blocks of three products in 40 regions. Each sold the same after the switch, after `contract show` was set again, and after every node was killed. But the config grew 25 times ([O611](O611-one-product-was-copied-for-every-region.md)).
