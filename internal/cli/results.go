@@ -34,12 +34,15 @@ var readColumns = []column{
 
 // These match a plain heading, or a cell in lower case.
 var (
-	// asideHeading is that of a column which has no say in what was sold: money, the bid, references and remarks.
-	asideHeading = regexp.MustCompile(`price|pris|hinta|\p{Sc}|^per|(^|amount|total|value)(eur|sek|nok|dkk|gbp|usd|kr)|currency|revenue|income|mwh|` +
-		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|(^|[^bl])id$|reference|note|comment|remark|created|updated|published|submitted|(auction|trade)(date|time)`)
+	// asideHeading is that of a column which has no say in what was sold: money, the bid and remarks.
+	asideHeading = regexp.MustCompile(`price|pris|hinta|\p{Sc}|^per[kmg]?w|(^|amount|total|value)(eur|sek|nok|dkk|gbp|usd|kr)|currency|revenue|income|mwh|` +
+		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|created|updated|published|submitted|(auction|trade)(date|time)`)
 	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
 		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
 	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|rejected|cancell?ed|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
+	// A reference has no say either, unless it is to a product or a period, or is no reference: a Swedish time is a "tid".
+	referenceHeading = regexp.MustCompile(`(^|[^bl])id$|reference`)
+	tellingReference = regexp.MustCompile(`product|service|direction|period|position|mtu|^(start|slut|slutt|stopp|leverans)?tid$`)
 	// assumedCell says only what is taken for granted.
 	assumedCell = regexp.MustCompile(`^(ma?w|accepted|awarded|sold|won)$`)
 	lostCell    = regexp.MustCompile(`^(rejected|lost|not accepted)$`)
@@ -51,7 +54,11 @@ func checkUnread(heading, text string, cells []string) error {
 	if mw, _ := decimal(resultCell(cells, "mw")); asideHeading.MatchString(plain) || assumedCell.MatchString(cell) || mw == 0 && lostCell.MatchString(cell) {
 		return nil
 	}
-	if tellingHeading.MatchString(plain) || tellingCell.MatchString(cell) {
+	telling := tellingHeading.MatchString(plain) || tellingCell.MatchString(cell)
+	if referenceHeading.MatchString(plain) {
+		telling = tellingReference.MatchString(plain)
+	}
+	if telling {
 		return fmt.Errorf("%q in the column %q could change what was sold, and is not understood: if the other columns say it all, remove that one", text, heading)
 	}
 	return nil

@@ -93,6 +93,13 @@ func TestEachCellOfAResultIsUsedOrRefused(t *testing.T) {
 		{"date,hour,unit", "2030-01-09,13,kW", `column "unit"`},
 		{"date,hour,status", "2030-01-09,13,Rejected", `column "status"`},
 		{"date,from,slut", "2030-01-09,12:00,16:00", `column "slut"`},
+		{"from,Period end", "2030-01-09 12:00,2030-01-09 16:00", `column "Period end"`},
+		{"date,hour,Period", "2030-01-09,13,2", `column "Period"`},
+		{"date,hour,Period ID", "2030-01-09,13,2", `column "Period ID"`},
+		{"date,hour,Product ID", "2030-01-09,13,A52", `column "Product ID"`},
+		{"date,hour,Service ID", "2030-01-09,13,FFR", `column "Service ID"`},
+		{"date,from,Sluttid", "2030-01-09,12:00,16:00", `column "Sluttid"`},
+		{"date,hour,Auction ID,Result ID,Unit ID,Per MW", "2030-01-09,13,FCR-D-0109,7,BESS-1,2.75", noon},
 		{"date,hour,market", "2030-01-09,13,FCR-N", `column "market"`},
 		{"date,hour,unit,status,€/MW,EUR/MW,Offered MW,Bid ID,Created,Vendor", "2030-01-09,13,MW,Accepted,2.75,2.75,3,b7,2030-01-08 17:00,Acme", noon},
 	} {

@@ -10,3 +10,5 @@ Fixed.
 - **What lost.** To refuse every unknown column. That alone is sure, but nearly every market's file has prices and references, and would need editing each day. So a column of bare numbers under a heading in another language is still only listed as ignored.
 - **Test.** `cli.TestEachCellOfAResultIsUsedOrRefused`, `cli.TestARecordingIsReadAsItIsPublishedOrItsFaultNamed`.
 - **Cost.** A harmless column that looks telling must be removed.
+
+**Attacked** with headings that look like a price or a reference. Four were ignored, and the wrong sale was booked: [B610](B610-a-period-column-was-taken-for-a-price.md).
