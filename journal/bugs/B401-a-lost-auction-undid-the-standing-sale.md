@@ -9,3 +9,5 @@ Fixed.
 - **What lost.** To book the 0 unless the standing share was above 0. The same loss then came in the other order, when that share was raised after the row.
 - **Test.** `cli.TestABookingChangesOnlyWhatItNames`, `cli.TestRandomBookingsSellWhatAPlainModelDoes`.
 - **Cost.** Such a row is not remembered. If the standing product later becomes the row's, its hour has the standing share until the file is booked again.
+
+**Attacked** with the two changes in the other order, which still loses the hour: [B613](B613-a-lost-hour-follows-a-new-standing-product.md).

@@ -11,3 +11,5 @@ Fixed.
 - **A wrong guess.** At first a lengthened block stayed in two pieces, so that one cancellation would have left half of it. Pieces of one given block that come out alike are joined.
 - **Test.** `cli.TestABookingChangesOnlyWhatItNames`, `cli.TestRandomBookingsSellWhatAPlainModelDoes`.
 - **Cost.** To shorten a block takes `--overwrite`, or `replace_blocks`.
+
+**Attacked** with `--overwrite` on a block that another region's had cut in pieces. Only the first piece is replaced: [B612](B612-a-block-in-pieces-is-not-shortened.md).
