@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
@@ -135,5 +137,53 @@ func TestOneDeadShardDoesNotHoldTheOthersAfterALoss(t *testing.T) {
 	g.must(Command{Change: &Loss{Group: 1, Number: 7}})
 	if g.stepWithout(shard.Summary{Shard: 3}); g.Config.Assignment(2).Hold {
 		t.Error("shard 2 may raise no share")
+	}
+}
+
+// handedOn sells 1,000 W of droop in the north for the second hour, and in the coast for the third. At other times only the coast sells, static.
+func handedOn() *contract.Schedule {
+	s := soldApart(contract.Droop, 0, contract.Static, 1000)
+	s.Blocks = []contract.Block{
+		{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 1000}},
+		{From: zero.Add(2 * time.Hour), To: zero.Add(3 * time.Hour), Shares: map[string]unit.Watts{"coast": 1000}, Products: map[string]contract.Product{"coast": contract.Droop}},
+	}
+	return s
+}
+
+// Promise 5. The coast's shard hears no more, and the north's responses may run on into the third hour.
+func TestAShardThatTurnsByItselfLeavesRoomForGrowthThatItMissed(t *testing.T) {
+	for name, lastHeard := range map[string]func(*group){
+		"before the north's block": func(*group) {},
+		"as that block began":      func(g *group) { g.doAt(time.Hour, Command{Change: &Advance{}}) },
+		"with the north stood down": func(g *group) {
+			g.must(Command{Change: &Arming{Regions: []string{"north"}}})
+		},
+	} {
+		g := founded(t)
+		g.amend(handedOn())
+		g.stepWithout()
+		lastHeard(g)
+		if a := g.Config.AssignmentAt(3, Now{Cluster: zero.Add(2 * time.Hour)}); a.Terms.Product != contract.Droop || a.Share != 0 {
+			t.Errorf("%s: the coast takes %d W of %v", name, a.Share, a.Terms.Product)
+		}
+	}
+}
+
+func TestAShardThatTurnsByItselfLeavesRoomForASaleThatItMissed(t *testing.T) {
+	if known.Bug(t, "C623", "of the same 1000 W") {
+		return
+	}
+	g, lastBlock := founded(t), handedOn()
+	lastBlock.Blocks = lastBlock.Blocks[1:]
+	g.amend(lastBlock)
+	g.stepWithout()
+	coast := g.Config.AssignmentAt(3, Now{Cluster: zero.Add(2 * time.Hour)}).Share
+	if slices.Contains(g.Config.TakenFrom(*handedOn(), g.now), 3) {
+		return // the sale waits for the coast
+	}
+	g.amend(handedOn())
+	g.doAt(time.Hour, Command{Change: &Advance{}})
+	if north, _ := g.stepWithout(shard.Summary{Shard: 3}); north+coast > 1000 {
+		t.Errorf("the north has %d W and the coast %d W of the same 1000 W", north, coast)
 	}
 }
