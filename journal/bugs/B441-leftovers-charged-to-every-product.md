@@ -10,3 +10,4 @@ Fixed.
 - **Tests.** `shard.TestAResponseIsLeftOverOnlyInItsOwnProduct`, `fleet.TestOneProductsResponsesTakeNoRoomInAnother`, and that schedule, which is kept.
 - **Cost.** A summary is longer while a product changes. A check-in from a home that holds an earlier product's curve updates one more sum.
 - **What failed.** The first idea was to skip a product that was sold at 0 MW, or to cap the charge at what was sold of it. By reading, the south would still get nothing if the north had sold its whole share of FCR-D, and its responses had left no room to grant any. It was not built.
+- **Attacked.** Two drawn runs on nine real nodes passed three products round in five blocks, with a dip and cuts. No product passed 105% of the most that was sold since the dip.

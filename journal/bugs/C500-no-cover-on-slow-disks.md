@@ -9,3 +9,4 @@ Fixed.
 - **Test.** `shardserver.TestAShardOnSlowDisksOffersCoverAndCalmUntilItStopsCommitting` fails without the fix.
 - **Cost.** A slow shard that dies can be lent budget for up to 10 s, which is of no use until it is back.
 - **What failed.** Mending only the cover gave 88%. Without evidence of calm, the silent homes' plans never left the ceiling, so there was nothing to lend.
+- **Attacked.** On real nodes with syncs of 2 s, a dip of 50 s began just before a cut-off region's last leases ended. By the published loans, its share was not taken meanwhile. One run.

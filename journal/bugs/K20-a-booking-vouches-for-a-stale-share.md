@@ -9,3 +9,4 @@ Fixed.
 - **A wrong first try.** It took any setting that left the standing contract alone, but changed the books, for a booking. An added region or an ended block changes the books too, so the doubt never ended. A replay of O411 showed that.
 - **Cost.** No statement since a restore closes until the contract has been set again, which the guide already asked for.
 - **Test.** `fleet.TestOnlySettingTheStandingContractEndsTheDoubtAboutIt`.
+- **Attacked.** A file of terms alone still vouches for the share: [B621](B621-terms-vouch-for-a-stale-share.md).

@@ -9,3 +9,4 @@ Fixed.
 - **Cost.** A node that cannot write refuses the decision.
 - **Unchanged.** The leader still takes a line only from two peers, so that one stolen node cannot write in the authority's name. An enrolment's second entry can still be lost, but its first is committed with the change itself.
 - **Test.** `apiserver.TestADecisionReachesTheAuditLogThoughItsNodesRestartAtOnce`.
+- **Attacked.** On real processes: two decisions, each followed by a power cut, and then two disks from before their lines were written. Each decision is in the log once.

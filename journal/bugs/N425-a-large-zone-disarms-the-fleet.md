@@ -14,3 +14,4 @@ Fixed.
 - **What is left.** A taker that has lost its majority too cannot answer, and may be on the far side of a cut. The plans then still end together: [K61](K61-a-lease-needs-its-witnesses.md).
 - **What failed.** Two designs were dropped on paper. Letting the lease lapse early needs no new state, but withholds the share in a cut that the homes would have ridden out.
   Beginning the new series with no empty lease between would let a taker take its part twice, once in each.
+- **Attacked.** In two runs on nine real nodes, cuts of 4 to 8 s came again and again under a lease of 12 s, and then a long one. The homes never held over 105%. Only the ceiling was judged.

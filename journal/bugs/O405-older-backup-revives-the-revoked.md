@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The bridge's patch repeats the revocations. That is no rule of a running cluster, so it may differ from the release. The two commands say that the upgrade must be committed first.
 - **Not chosen.** Having `device confirm` speak format 1. The device would be served until then, with no warning.
 - **Test.** The end of `scripts/upgrade twice`.
+- **Attacked.** Backups of all three formats were restored on real processes, after revocations in the newest. Every device stayed revoked.

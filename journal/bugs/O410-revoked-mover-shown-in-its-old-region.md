@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The list goes by the routes.
 - **Not chosen.** Revoking only in the shard that serves it. A device that the backup caught between two shards would be adopted, and the bridge would still restore the old way.
 - **Test.** `apiserver.TestAMovedHomeThatARestoreRevokesAgainIsListedInItsNewRegion`.
+- **Attacked.** Homes were moved once, twice, there and back, and after the backup, in formats 2 and 3. The lists by region and by state agreed with the whole.

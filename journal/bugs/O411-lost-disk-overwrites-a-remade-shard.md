@@ -13,3 +13,4 @@ Fixed.
 - **Not chosen.** Seeding the new group with a `raftstore.Loss`. Every new shard would then begin an epoch for the whole fleet, and three old disks would still be a majority among themselves.
 - **Cost.** One byte in each message, and six for a group that is made after a loss. A spare's entries are set aside, where they were kept. A shard that format 2 made again has the same birth as its predecessor, and nothing can tell those apart.
 - **Tests.** `apiserver.TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain`, `TestARecoveryTakesNoForgottenShardForTheOneThatWasMadeAgain`, `TestARecoveryCountsNoDamagedDiskAsACopy`.
+- **Attacked.** On real processes, two losses were accepted from the same old disks, and the shard was made again each time. A disk from between them changed nothing, and `recover` from disks of all three histories took the last. A shard that the release made again is still overwritten: [O622](O622-a-shard-that-the-release-remade.md).

@@ -9,3 +9,4 @@ Fixed.
 - **Tried first.** A warning after the recovery. The files were lost all the same, below a line that said that nothing was.
 - **Cost.** In that case the operator must choose between the files and the newer folders' reports. The old rules cannot read the newer shards, so no recovery has both.
 - **Test.** `scripts/upgrade recover`.
+- **Attacked.** Two real folders of format 1 were recovered beside a whole or a seatless one of format 2 or 3. In all six cases the closed statement was the same, or `recover` refused.
