@@ -9,4 +9,5 @@ Fixed.
   Format 2's blocks are a case of that layout, so their own reader has gone. The same config is now 0.25 MB.
 - **Tests.** `contract.TestAProductThatMostRegionsSellIsStoredOnce` and `fleet.TestTheAuditLogNamesOnlyTheRegionsThatSellAnotherProductThanMost`.
 - **Cost.** A short text can stand for many entries, so the reader bounds them.
-  The API has no way to say "every region but". So once a region is added, its answer lists each region of the older blocks, until they have ended.
+- **What the first fix missed.** The API took a block's `product` from its first region. Where that was the exception it listed all the rest, so in 170 regions `contract show` printed 2.4 MB, which `contract set` had not read after two minutes.
+  It now shows the usual product (`reserve.TestABlockIsShownWithTheProductThatMostRegionsSell`), but [not once a region is added](O614-a-new-region-swells-the-shown-contract.md).

@@ -22,7 +22,11 @@ func ContractOf(s contract.Schedule) api.Contract {
 	for _, b := range s.Blocks {
 		block := api.Block{From: b.From.Time(), To: b.To.Time(), Products: b.Products, Shares: b.Shares}
 		if len(b.Products) == len(c.Shares) { // a block's one product would speak for every region
-			all := c.WithProducts(func(region string) contract.Product { return b.Products[region] })
+			all := c
+			if usual, _ := b.Usual(c); usual != nil {
+				all.Product = *usual
+			}
+			all = all.WithProducts(func(region string) contract.Product { return b.Products[region] })
 			block.Product, block.Products = &all.Product, all.Products
 		}
 		shown.Blocks = append(shown.Blocks, block)

@@ -62,3 +62,30 @@ func TestALostAuctionTakesNothingFromALaterSaleOfAnotherProduct(t *testing.T) {
 		t.Errorf("north sells %v in that hour", sale)
 	}
 }
+
+// mostlyDroop returns a schedule whose one block gives droop to every region but the first.
+func mostlyDroop() contract.Schedule {
+	s, products := nothingSold(), map[string]contract.Product{"coast": contract.NordicFFR}
+	for _, region := range []string{"east", "hill", "north", "south", "west"} {
+		s.Standing.Shares[region], products[region] = 0, contract.Droop
+	}
+	s.Blocks = []contract.Block{{From: oClock(8), To: oClock(9), Products: products}}
+	return s
+}
+
+func TestABlockIsShownWithTheProductThatMostRegionsSell(t *testing.T) {
+	if b := ContractOf(mostlyDroop()).Blocks[0]; *b.Product != contract.Droop || len(b.Products) != 1 || b.Products["coast"] != contract.NordicFFR {
+		t.Errorf("it has %v, and lists %v", b.Product, b.Products)
+	}
+}
+
+func TestABlockIsShownAsBrieflyOnceARegionIsAdded(t *testing.T) {
+	if known.Bug(t, "O614", "lists 6 regions") {
+		return
+	}
+	s := mostlyDroop()
+	s.Standing.Shares["new"] = 0
+	if listed := len(ContractOf(s).Blocks[0].Products); listed > 2 {
+		t.Errorf("it lists %d regions", listed)
+	}
+}
