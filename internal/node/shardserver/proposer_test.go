@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -31,11 +32,15 @@ type cluster struct {
 	sync    atomic.Int64
 	// starved makes each reading of a server's clock take a second.
 	starved atomic.Bool
+	net     *meshtest.Network
+	// stamped is called once, between an entry's stamp and its proposal.
+	stamped atomic.Pointer[func()]
 }
 
 // startCluster opens the shard, and waits for its leader.
 func startCluster(t *testing.T) *cluster {
 	c, meshes := &cluster{t: t}, meshtest.NewCluster(t, topology.Voters)
+	c.net = meshes.Net
 	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
 	layout.Regions = []topology.Region{{Name: "north", Shards: []shard.ID{theShard}}}
@@ -64,7 +69,7 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: &starvedClock{Clock: clock, starved: &c.starved}, Topology: layout, Keys: keysOf(id), Disk: vfs.NewMem(),
 		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
-		Build:      format.Shipped, Format: format.Shipped.Newest,
+		Build:      format.Shipped, Format: c.format,
 	})
 	c.t.Cleanup(func() {
 		k.Close()
@@ -73,6 +78,13 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	})
 	c.must(k.Open(theShard))
 	return k
+}
+
+func (c *cluster) format() *format.Format {
+	if f := c.stamped.Swap(nil); f != nil {
+		(*f)()
+	}
+	return format.Shipped.Newest()
 }
 
 func (c *cluster) must(err error) {
@@ -186,5 +198,34 @@ func TestAReaderWaitsForACommitThatBeginsAfterItsCall(t *testing.T) {
 		}
 		readers.Wait()
 		c.sync.Store(0)
+	})
+}
+
+func TestAnEntryFailsIfItsLeaderIsElectedAgainBeforeItIsProposed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		p := c.leader()
+		first, _ := p.group.Leading()
+		c.stamped.Store(new(func() {
+			self := p.server.cfg.Mesh.Self()
+			for from := range topology.NodeID(topology.Voters + 1) { // so that no other can win
+				for to := range topology.NodeID(topology.Voters + 1) {
+					if from != self && to != self {
+						c.net.Cut(from, to)
+					}
+				}
+			}
+			c.net.Pause(self)
+			time.Sleep(10 * time.Second)
+			c.net.Resume(self)
+			time.Sleep(20 * time.Second)
+			if term, _ := p.group.Leading(); term <= first {
+				t.Error("it was not elected again")
+			}
+		}))
+		if _, err := p.barrier(t.Context()); !errors.Is(err, multiraft.ErrNotLeader) {
+			t.Errorf("the entry gave %v", err)
+		}
+		c.ask()
 	})
 }
