@@ -21,3 +21,5 @@ Fixed.
   To judge by the files at every start would condemn a refilled disk for as long as the bad record stays in an old file.
 - **What no disk can show.** A whole folder that is put back from an older copy agrees with itself. So does a log whose last seconds vanish in a power cut, together with the tip, as on a disk that lies about syncs.
   Both are old disks, of which a group bears two. With two nodes declared stopped they are a third, unseen, and `cluster decide --help` now says so.
+- **Attacked** with over 60 power cuts of all nodes, on ext4 (also with `data=writeback`) and XFS, under enrolments, new regions, moving seats and the switch of format, and during starts. None was taken for damage, and nothing confirmed was lost.
+  Those cuts drop unsynced writes, and tear no sector. The audit's `TestPowerLoss`, `TestABadDisk` and `TestACorruptDisk` passed on one seed.

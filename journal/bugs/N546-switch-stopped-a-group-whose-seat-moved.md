@@ -11,3 +11,5 @@ Fixed.
 - **Left.** If the switch falls between a seat's passing and its heir's taking over, the heir takes a census, as after any restart then. With two nodes down that waits until one is back, or both are declared stopped.
 - **Tests.** `scripts/upgrade drain` shows the bug. `TestNodesSwitchAtAnyMomentOfAMove` checks that passes by this rule lose nothing.
 - **Cost.** None.
+- **Attacked,** by reading: the bridge stops its replicas before it reads the topology, so an heir's request either shows in that topology or is refused. A leaver with a pass is then as one that was paused.
+  Two runs on real nodes cut all power soon after the switch, during a drain, and lost nothing.

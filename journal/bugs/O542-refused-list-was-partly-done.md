@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** A dry run in the API, which a cluster would refuse until its upgrade is committed.
 - **Tests.** `TestALongListWithABadLastDeviceChangesNothing` and `TestARefusalOfALaterPartSaysWhatWasDone`.
 - **Cost.** One more read for each 10,000 devices of a long list. A long move also lists the revoked devices.
+- **Attacked** on real nodes, by giving one list of 1,100 devices to `move` three times, and then to `tag`, and twice to `revoke-list`. The new checks refused no repeat.
