@@ -2,7 +2,6 @@ package shard_test
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -437,7 +436,7 @@ func TestLiesDoNotPartTheReplicas(t *testing.T) {
 			e = w.stamped(r, e)
 			r.index++
 			ours, theirs := r.Apply(r.index, r.term, &e, true), twin.Apply(r.index, r.term, &e, true)
-			if !reflect.DeepEqual(ours, theirs) || !bytes.Equal(r.Snapshot(), twin.Snapshot()) || fmt.Sprint(r.Summary()) != fmt.Sprint(twin.Summary()) {
+			if !reflect.DeepEqual(ours, theirs) || !bytes.Equal(r.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(r.Summary(), twin.Summary()) {
 				t.Fatalf("seed %d: the replicas part at entry %d", seed, r.index)
 			}
 		}
