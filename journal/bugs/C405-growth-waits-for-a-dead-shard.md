@@ -17,4 +17,4 @@ Fixed.
 - **Cost.** A change can take a few more revisions, each with a line in the audit log. While a contract is only proposed, for 30 s at most unless a loss leaves it in doubt, growth still waits: an unheard shard may have turned to the proposal's product.
 - **What failed.** Counting the dead shard's excess once, before each step, was ruled out by arithmetic. Its own region takes a third of every step, so the others would get 67%, 89%, 96% and then stop short of their shares.
   The drawn test's first failure was its own: it took a region that turns to another product, and keeps its watts, for one that grows.
-- **Attacked.** On nine real nodes, three drawn runs of blocks, products, dips and cuts kept to 105%, by what the homes held. A run that was aimed at a cut-off shard which turns by itself reached 208%: [C620](C620-a-cut-off-shard-turns-into-taken-room.md) and [C623](C623-a-cut-off-shard-misses-a-sale.md). Regions of several shards were only read.
+- **Attacked.** On nine real nodes, six of seven drawn runs of blocks, products, dips and cuts kept to 105%, by what the homes held. The other is [C624](C624-a-cut-off-region-stays-over-a-block.md). A run that was aimed at a cut-off shard which turns by itself reached 208%: [C620](C620-a-cut-off-shard-turns-into-taken-room.md) and [C623](C623-a-cut-off-shard-misses-a-sale.md). Regions of several shards were only read.
