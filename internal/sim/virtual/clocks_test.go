@@ -179,6 +179,7 @@ func TestClockSchedules(t *testing.T) {
 		o := play(t, keptOr(t, parsed(t, clockSchedule(seed))), crash)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
 		o.demandRearming(t)
+		o.demandReserve(t)
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
 }
@@ -191,6 +192,7 @@ func TestRebootSchedules(t *testing.T) {
 		o := play(t, keptOr(t, rebootSchedule(t, seed)), powerLoss)
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
 		o.demandRearming(t)
+		o.demandReserve(t)
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
 }
