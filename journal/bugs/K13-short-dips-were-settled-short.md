@@ -9,3 +9,5 @@ The report's first point is now at the crossing, and all three count from there.
 The test is `TestALoadThatIsStillOffIsCountedFromTheCrossing`. Two tests of the device had demanded the short figure, and now demand the whole.
 
 Agents that are not upgraded go on reporting short, and saved reports do not change. The JavaScript device does not date its crossing back, so it has no such gap.
+
+Attacked: five short dips, 1.2 to 9 s apart, with the leader killed in one, kept every promise on real processes, under `static` and `nordic-fcr-d-up-static`.

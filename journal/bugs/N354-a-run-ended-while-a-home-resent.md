@@ -25,3 +25,5 @@ Fixed. An audit found it. A review of the loosened checks then found that its fa
 - **Cost.** After an election, acknowledgements are resent as soon as in any other storm. That was tried on full links only in virtual time.
 
 Drawn schedules did not assert the 30 s either: a planted delay of 34 s passed five runs of nine. That is [V7](V7-no-schedule-timed-the-rearming.md).
+
+Attacked: the fix covers only the wait for a gateway's first answer. In a unit test, one report that was answered before the election brought the delay of 4 s back. Killing every node at four moments round the release left no wait over 8 s, in virtual time.

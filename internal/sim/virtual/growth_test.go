@@ -151,3 +151,17 @@ func addNodes(s *scenario.Scenario) (chores []chore) {
 	}
 	return chores
 }
+
+// In a drawn schedule the homes that arrive last can be those that leave. Here every one of the added
+// region's own leaves first. So its share is sold only once the moves can have ended.
+func TestARegionIsEmptiedAndFilledAgainAmidFaults(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s, err := scenario.Load(failedFolder + "/TestGrowthSchedules/7300003.yaml")
+	must(t, err)
+	last := len(s.Growth) - 1
+	s.Growth[last-1], s.Growth[last] = s.Growth[last], s.Growth[last-1]
+	s.Amendments[0].At = s.Duration
+	s.Duration += 61 * time.Second
+	play(t, s, drawDeath(7300003), at(s.Duration-time.Second), hasShards(4)).demandTimelyRecovery(t)
+}
