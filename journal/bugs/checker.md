@@ -383,3 +383,18 @@ By someone who wrote none of them. Every verdict is by reading: nothing was run.
 | f55aa93c: the drill's thief sends `shard/suspend` in its new form | Accepted, and as strong. The order is the same, and names no token, so the shard checks none. The old form would have carried no order |
 | 1c8f70c8: `TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSecondsAheadOfTheMeter` | Accepted, and stricter. It keeps 5 s, adds 30 s and a minute, and must now pass. C220's mark moves to a new test of two minutes |
 | The marks of B112, B181, H55, H120, H131, H180, H181, O130, O201 and S80 are taken off | Accepted. Those tests are otherwise unchanged, and must now pass |
+
+## The checks changed with format 3
+
+Each was read by someone who had not written it.
+
+| change | verdict |
+|---|---|
+| 4b7c53e5, 73bc82bd: both checkers allow a new response after a product's own release | Looser at first. aa484ef0 put most of that back. **Two cases are still looser than 01cbffce,** both after a release and then a second dip that begins no response. `sim check` no longer demands a timed response's load back by its own sustain time, and the promise check demands no hand-back until the activation ends |
+| 43fd727c: a region's limit is the greater of two, and drawn schedules judge shortfalls | The limit was looser once most loads were back, until 73dff3c7. The check of shortfalls is new, but leaves V11, V13 and outages of nodes unjudged |
+| eb7a350c: Growth's last two moves change places | **Weaker:** no drawn schedule empties a region. One kept schedule and one test still do |
+| 131f56ca: line 23 accepts an id whose enrolment got no answer | **Looser,** but such a trial still fails line 51 |
+| 773ce2be: `TestAFewWattsAreAskedForOnlyInAGap` lost its loads | Weaker. 13154181 restored them, and demands all that counting by ratings permits |
+| ccbe2e82, a262ebf3: two tests of the meter count up to seven more samples | Accepted. Those are the calm that B532 needs |
+| 5bd1fa11, 1d59e399, 11af576d, 1881dda1, bbdc09fc, ad876494, c8f361bc, 58f92784, 36f1b99e, 48d026a0, 1b7ce8ab, 79b5d28d | Each test demanded a bug, or relied on one. As strict |
+| a6eb5878, 7a2cfcd5, 2f68768a, 3ccf8c16, 8e8b88de, 5942ec88 | Fitted to the new code. As strict |
