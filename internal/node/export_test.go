@@ -33,7 +33,10 @@ func (n *Node) WriteContents(ctx context.Context, w io.Writer) error {
 }
 
 // Adopt takes a fleet config as if the fleet group had agreed it. Store only puts it on the disk, as a crash may leave it.
-func (n *Node) Adopt(c *fleet.Config)       { n.adopt(c, nil) }
+func (n *Node) Adopt(c *fleet.Config) {
+	n.known.Store(&provenConfig{Config: c})
+	n.adopt(n.known.Load())
+}
 func (n *Node) Store(c *fleet.Config) error { return n.folder.SaveFleetConfig(c) }
 
 // An Offer is a fleet config on its way to a peer.

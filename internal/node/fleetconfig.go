@@ -31,34 +31,65 @@ func (n *Node) topology() topology.Topology { return n.fleetConfig.Load().Topolo
 func (n *Node) format() *format.Format {
 	committed, err := n.cfg.Build.Find(n.fleetConfig.Load().Format)
 	if err != nil {
-		return n.cfg.Build.Oldest() // its disk is empty; adopt keeps no config that the build lacks
+		return n.cfg.Build.Oldest() // its disk is empty; learn keeps no config that the build lacks
 	}
 	return committed
 }
 
-// adopt stores a committed fleet config, if it is newer than this node's. It syncs the config before
-// anything acts on it, so that a seat which was taken from a node stays fenced after a crash.
-func (n *Node) adopt(c *fleet.Config, proof []mesh.Signature) {
-	n.adopting <- struct{}{}
-	defer func() { <-n.adopting }()
-	if !c.Newer(n.fleetConfig.Load()) {
-		return
+// knownConfig returns the newest fleet config that this node knows to be committed, though its disk may not have it yet.
+// The API answers from it, so that a slow disk keeps no revoked token alive. It is nil while FleetConfig is.
+func (n *Node) knownConfig() *fleet.Config {
+	if n.FleetConfig() == nil {
+		return nil
 	}
+	return n.known.Load().Config
+}
+
+// learn takes note of a committed fleet config, and has it stored, if it is newer than any that this node knows.
+func (n *Node) learn(c *fleet.Config, proof []mesh.Signature) {
 	if err := n.cfg.Build.Check(c.Format); err != nil {
 		n.diskFault(fmt.Errorf("its cluster has been upgraded: %w", err))
 		return
 	}
-	if err := n.folder.SaveFleetConfig(c, proof...); err != nil {
+	for old := n.known.Load(); c.Newer(old.Config); old = n.known.Load() {
+		n.known.CompareAndSwap(old, &provenConfig{c, proof})
+	}
+	signal(n.configLearned)
+}
+
+// storeFleetConfigs adopts the newest known config, each time that there is one.
+func (n *Node) storeFleetConfigs() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.configLearned:
+			if known := n.known.Load(); known != n.proven.Load() {
+				n.adopt(known)
+			}
+		}
+	}
+}
+
+// adopt syncs a config before any seat acts on it, so that a seat which was taken from a node stays fenced after a crash.
+func (n *Node) adopt(known *provenConfig) {
+	c := known.Config
+	if err := n.folder.SaveFleetConfig(c, known.proof...); err != nil {
 		n.diskFault(nodedir.Explain(err))
 		return
 	}
 	if old := n.fleetConfig.Swap(c); c.Forgeries > old.Forgeries {
 		n.mesh.DisownMeter()
 	}
-	n.proven.Store(&provenConfig{c, proof})
+	n.proven.Store(known)
 	n.dialPeers()
 	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version, "format", c.Format)
-	for _, changed := range []chan struct{}{n.seatsChanged, n.configChanged, n.secretsChanged} {
+	signal(n.seatsChanged, n.configChanged, n.secretsChanged)
+}
+
+// signal wakes the readers of some channels that have room for one.
+func signal(channels ...chan struct{}) {
+	for _, changed := range channels {
 		select {
 		case changed <- struct{}{}:
 		default:
@@ -69,10 +100,7 @@ func (n *Node) adopt(c *fleet.Config, proof []mesh.Signature) {
 // noteApplied has the node offer a fleet config that its seat has applied.
 func (n *Node) noteApplied(c *fleet.Config) {
 	n.applied.Store(c)
-	select {
-	case n.configChanged <- struct{}{}:
-	default:
-	}
+	signal(n.configChanged)
 }
 
 func (n *Node) dialPeers() {

@@ -70,7 +70,7 @@ func (n *Node) catchUp() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(n.ctx, inForceTimeout)
-		if n.fleetServer.CatchUp(ctx) == nil {
+		if n.fleetServer.CatchUp(ctx, n.FleetConfig) == nil {
 			n.caughtUp.Store(true)
 		}
 		cancel()

@@ -95,7 +95,7 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (re
 		}
 	}
 	if proof := agreement.Proof(held, signers, n.vouchedFor.Load()); proof != nil {
-		n.adopt(text.Config, proof)
+		n.learn(text.Config, proof)
 	} else if held.Version == 0 {
 		return receipt{}, errors.New("its disk is empty, and it waits for more offers") // so that this one is made again
 	}

@@ -93,7 +93,8 @@ func (n *Node) leads(id shard.ID) bool {
 func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n, Earnings: n.earningsFiles(),
-		FleetConfig: n.FleetConfig, HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
+		FleetConfig: n.knownConfig, NewerMayBeInForce: func() bool { return n.configView().NewerMayBeInForce() },
+		HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
 		Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing, ClientSecret: os.Getenv("PREARM_OIDC_CLIENT_SECRET"),
 	})
 	server.HandleRelayed()

@@ -1,8 +1,10 @@
 # N423: a node that lacks the newest fleet config denies a confirmed token
 
-Open. No time yet.
+Fixed.
 
 - **Found by** a tester of nodes and disks.
 - **Symptom.** A token that was made while a node was paused got 401 from it as it resumed, 20 times of 20. So it did all through a stall of its disk.
-- **Cause,** as read. `Server.inTouch` takes knowing of a leader for having the newest config, so `authorize` gives 401 in place of 503.
-- **Test.** `apiserver.TestANodeThatLacksTheNewestConfigDoesNotDenyAConfirmedToken` is expected to fail.
+- **Cause.** Knowing of a leader was taken for having the newest config, so `authorize` gave 401.
+- **Fix.** A token is refused only after the leader has borne out the node's config. With no such word in a second, the answer is 503.
+- **Cost.** A 401 takes up to 50 ms and a commit. Strangers who come in the same 50 ms share one question, so that they cannot fill the log: `TestAFloodOfBadTokensAddsLittleToTheLog`.
+- **Test.** `apiserver.TestANodeThatLacksTheNewestConfigDoesNotDenyAConfirmedToken` fails without the fix.

@@ -1,8 +1,10 @@
 # N428: a node whose disk has stalled serves a revoked token
 
-Open. No time yet.
+Fixed.
 
 - **Found by** a tester of nodes and disks.
 - **Symptom.** For 18 s, until the node stopped, the token could read a device that was enrolled after the revocation. The node heard all four others.
-- **Cause,** as read. A node uses a fleet config only once it is synced. `authorize` goes on with the old one, though the node knows of a newer.
-- **Test.** `apiserver.TestANodeWithAStalledDiskHonoursNoRevokedToken` is expected to fail.
+- **Cause.** A node used a fleet config only once it was synced, and heard no later one meanwhile.
+- **Fix.** The API answers from the newest config that is proven to be committed, and one goroutine stores that. Seats still wait for the sync, which is what fences them. A node that restarts catches up before it answers, so it cannot go back.
+- **Cost.** None is known.
+- **Test.** `apiserver.TestANodeWithAStalledDiskHonoursNoRevokedToken` fails without the fix.

@@ -1,6 +1,7 @@
 # N8: a node with an old disk honoured a revoked token
 
-Open. A node that is cut off, and has not restarted, still lets a revoked token read. No time yet.
+Open. A node that is cut off, and has not restarted, still lets a revoked token read the routes that need no quorum. Since [N422](N422-a-cut-off-node-denies-a-device.md) it serves no other.
+No fix exists while line 49 stands: such a node hears the same silence as the last one running, which must answer.
 `apiserver.TestACutOffNodeHonoursNoRevokedToken` is expected to fail.
 
 - **The first case.** Fixed: [until a restarted node has caught up, it tells tokens only why it waits](../answering-after-a-restart.md). Both marked tests pass with only their marks taken off. Found by the review of 4872d94. The rest of this page is about the earlier fixes.

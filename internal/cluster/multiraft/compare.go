@@ -112,7 +112,7 @@ func (rep *Replica) beginComparison(history span) {
 		return // it is being replayed
 	}
 	c.newest.Store(history.to)
-	if !rep.caughtUp() || rep.host.Pruned(rep.id) > history.from { // it may have deleted some of that history
+	if !rep.CaughtUp() || rep.host.Pruned(rep.id) > history.from { // it may have deleted some of that history
 		return
 	}
 	state := xxhash.New()

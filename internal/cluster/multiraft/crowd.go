@@ -54,7 +54,7 @@ func (rep *Replica) awaitedAfter(index uint64) bool {
 func (rep *Replica) mayLag() bool {
 	applied := rep.lastApplied().Index
 	awaited := rep.awaitedAfter(applied) || rep.takingOver.Load() > 0
-	return !awaited && rep.phase() == Follower && rep.caughtUp() && rep.leaderCommit.Load() < applied+rep.host.limits.trailing
+	return !awaited && rep.phase() == Follower && rep.CaughtUp() && rep.leaderCommit.Load() < applied+rep.host.limits.trailing
 }
 
 // HurryFollowers has them apply what this leader has proposed, even if their nodes are crowded. It waits for nothing.

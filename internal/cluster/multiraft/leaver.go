@@ -105,7 +105,7 @@ func (rep *Replica) promiseEstate(q heirsRequest) bool {
 	if old != nil && old.move == q.move {
 		return true
 	}
-	if !rep.caughtUp() {
+	if !rep.CaughtUp() {
 		return false
 	}
 	s := rep.elector.surveyPeers(censusTimeout, func(survey) bool { return false })

@@ -13,7 +13,7 @@ import (
 // yieldToLeaders holds back a follower that is replaying, for as long as a leader on
 // its node is. The follower goes on copying the log, so no commit waits for it.
 func (rep *Replica) yieldToLeaders() {
-	for rep.leadership.Load() == nil && !rep.caughtUp() {
+	for rep.leadership.Load() == nil && !rep.CaughtUp() {
 		if !slices.ContainsFunc(rep.host.openReplicas(), (*Replica).replayingAsLeader) {
 			return
 		}
@@ -29,5 +29,5 @@ func (rep *Replica) replayingAsLeader() bool {
 	if rep.leadership.Load() == nil || rep.halted.Load() != nil {
 		return false
 	}
-	return !rep.caughtUp() && rep.lastApplied().Index < rep.consensus.commit.Load()
+	return !rep.CaughtUp() && rep.lastApplied().Index < rep.consensus.commit.Load()
 }

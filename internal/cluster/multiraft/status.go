@@ -45,7 +45,7 @@ func (rep *Replica) Status() Status {
 		w = cmp.Or(rep.elector.waiting.Load(), &waitReason{reason: "it is starting"})
 	case nobody(s.Leader):
 		w = rep.elector.whyLeaderless()
-	case !rep.caughtUp() || s.Applied+rep.host.limits.trailing < rep.leaderCommit.Load():
+	case !rep.CaughtUp() || s.Applied+rep.host.limits.trailing < rep.leaderCommit.Load():
 		w = &waitReason{reason: "it is copying the log and the history from the leader"}
 	default:
 		s.CaughtUp = true

@@ -46,9 +46,9 @@ type callerKey struct{}
 // caller returns who made the request.
 func caller(ctx context.Context) principal { return ctx.Value(callerKey{}).(principal) }
 
-// authorize checks the caller's token or certificate. It uses only this node's fleet config, so it
-// needs no quorum. A caller with both a token and the authority acts as the token, if that has the
-// role needed.
+// authorize checks the caller's token or certificate. A token that this node's fleet config has needs no
+// quorum. Any other may be new, so is refused only on the leader's word. A caller with both a token and the
+// authority acts as the token, if that has the role needed.
 func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.StatusError) {
 	secret, hasToken := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	isAuthority := mesh.HoldsAuthority(r.TLS)
@@ -59,19 +59,24 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	if config == nil {
 		return principal{}, huma.Error503ServiceUnavailable("this node's disk is empty, and it has yet to hear from the others: ask another")
 	}
-	token, refusal := config.Authorize(fleet.HashSecret(secret), need, s.now())
+	hash := fleet.HashSecret(secret)
+	token, refusal := config.Authorize(hash, need, s.now())
+	if refusal != nil && refusal.Ground == fleet.Unauthenticated && !isAuthority {
+		current := s.isCurrentForStranger(r.Context())
+		if token, refusal = s.cfg.FleetConfig().Authorize(hash, need, s.now()); refusal != nil && refusal.Ground == fleet.Unauthenticated && !current {
+			return principal{}, problem(errors.New("this node does not take the token, but it is out of touch with the others, and would not know a new one"))
+		}
+	}
 	switch {
 	case refusal == nil:
 		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
 	case isAuthority:
 		return theAuthority(r), nil
-	case refusal.Ground == fleet.Unauthenticated && !s.inTouch():
-		return principal{}, problem(errors.New("this node does not take the token, but it is out of touch with the others, and would not know a new one"))
 	}
 	return principal{}, problem(refusal)
 }
 
-// admitCaller is authorize, on a fleet config that is good enough for the route. No stranger is kept waiting.
+// admitCaller is authorize, on a fleet config that is good enough for the route.
 func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.StatusError) {
 	if r.id == "decide" && s.cfg.FleetConfig() == nil && mesh.HoldsAuthority(request.TLS) {
 		return theAuthority(request), nil

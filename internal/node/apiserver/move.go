@@ -49,10 +49,7 @@ func (s *Server) moveDevices(ctx context.Context, in *body[api.Move]) (*struct{}
 	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Move{Devices: in.Body.Devices, Region: in.Body.Region}})
 }
 
-func (s *Server) listMoves(ctx context.Context, _ *struct{}) (*body[[]api.Move], error) {
-	if err := s.cfg.Fleet.CatchUp(ctx); err != nil {
-		return nil, err
-	}
+func (s *Server) listMoves(context.Context, *struct{}) (*body[[]api.Move], error) {
 	t, bound := s.cfg.FleetConfig().Topology, make(map[shard.ID][]checkin.DeviceID)
 	for _, r := range t.Routes {
 		bound[r.To] = append(bound[r.To], r.Device)

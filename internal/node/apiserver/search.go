@@ -86,12 +86,6 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 		}
 	}
 	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
-	if !search.Enrolled {
-		// Only the fleet config says that a move has ended. Without the fleet group, none can end.
-		soon, cancel := context.WithTimeout(ctx, confirmTimeout)
-		_ = s.catchUp(soon)
-		cancel()
-	}
 	counts := countersOf(s.cfg.FleetConfig().Topology.Routes)
 	var asking sync.WaitGroup
 	ask := func(ctx context.Context, i, from, limit int) {

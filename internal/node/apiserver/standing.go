@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"prearm/api"
-	"prearm/api/topology"
 	"prearm/internal/core/health"
 	"prearm/internal/sys/clock"
 )
@@ -18,9 +17,6 @@ import (
 
 // standingTimeout is how long a request waits for a node to catch up.
 const standingTimeout = 2 * time.Second
-
-// confirmTimeout is how long a read that needs no quorum waits for the fleet group's leader to confirm it.
-const confirmTimeout = time.Second
 
 // servedEarly reports whether a route is served by a node that has not caught up.
 func (r route) servedEarly(toAuthority bool) bool {
@@ -56,15 +52,6 @@ func awaited(unheard []string) string {
 	return "it needs to hear from the fleet group's leader, or from " + strings.Join(unheard, " and ")
 }
 
-// restsOnConfig reports whether a route needs a quorum, and yet answers or refuses from this node's fleet config.
-func (r route) restsOnConfig() bool {
-	switch r.id {
-	case "set-contract", "preview-contract", "cancel-block", "add-node", "drain-node", "remove-node", "get-retention", "plan-export", "download-export", "confirm-export":
-		return true
-	}
-	return false
-}
-
 func (s *Server) caughtUp() bool {
 	caughtUp, _ := s.cfg.CaughtUp()
 	return caughtUp
@@ -82,23 +69,4 @@ func (s *Server) awaitCaughtUp(ctx context.Context) error {
 			return fmt.Errorf("this node has restarted, and its disk may be old: %s", awaited(unheard))
 		}
 	}
-}
-
-// catchUp gives this node's fleet config every change that was confirmed before the request came.
-func (s *Server) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
-	return s.cfg.Fleet.CatchUp(ctx)
-}
-
-// isCurrent is catchUp for a read that needs no quorum, and so waits only a moment for one.
-func (s *Server) isCurrent(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	return s.inTouch() && s.catchUp(ctx) == nil
-}
-
-// inTouch reports whether this node would have heard of a change: the leader hands on each config that it takes.
-func (s *Server) inTouch() bool {
-	return s.caughtUp() && s.cfg.Fleet.Leader() != topology.Nobody
 }

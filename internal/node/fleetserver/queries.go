@@ -42,7 +42,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, expiringCall, neverRefused((*fleet.Books).Expiring))
 	handleQuery(s, exportsCall, neverRefused(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports }))
 	handleQuery(s, frequencyCall, neverRefused((*fleet.Books).Frequency))
-	handleQuery(s, meterStateCall, neverRefused(func(b *fleet.Books, _ struct{}) fleet.MeterState { return b.MeterState() }))
+	handleQuery(s, meterStateCall, neverRefused(readMeterState))
 	auditCall.Handle(s.cfg.Host, s.readAudit)
 	s.handleWatching()
 }
@@ -156,21 +156,24 @@ func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
 	return exportsCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
 }
 
-// MeterState returns the state of the meter's feed. Like Frequency, it needs no quorum on a node with a seat.
-func (s *Server) MeterState(ctx context.Context) (fleet.MeterState, error) {
-	var meter fleet.MeterState
-	if s.read(ctx, func(state *fleet.State) { meter = state.MeterState() }) == nil {
-		return meter, nil
+// readNearest answers from this node's own seat, and so needs no quorum, if that has caught up since it started.
+// Otherwise it asks the leader. The answer must not point into the books.
+func readNearest[Q, A any](ctx context.Context, s *Server, c call[Q, A], question Q, read func(*fleet.Books, Q) A) (answer A, _ error) {
+	if seat := s.cfg.Host.Replica(topology.Fleet); seat != nil && seat.CaughtUp() &&
+		s.read(ctx, func(state *fleet.State) { answer = read(&state.Books, question) }) == nil {
+		return answer, nil
 	}
-	return meterStateCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
+	return c.Ask(ctx, s.cfg.Host, topology.Fleet, question)
 }
 
-// Frequency returns the meter's recent samples after t. They carry their times,
-// so a node with a seat answers from its own copy, and needs no quorum.
+func readMeterState(b *fleet.Books, _ struct{}) fleet.MeterState { return b.MeterState() }
+
+// MeterState returns the state of the meter's feed.
+func (s *Server) MeterState(ctx context.Context) (fleet.MeterState, error) {
+	return readNearest(ctx, s, meterStateCall, struct{}{}, readMeterState)
+}
+
+// Frequency returns the meter's recent samples after t. They carry their times.
 func (s *Server) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
-	var samples settlement.Trace
-	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
-		return samples, nil
-	}
-	return frequencyCall.Ask(ctx, s.cfg.Host, topology.Fleet, t)
+	return readNearest(ctx, s, frequencyCall, t, func(b *fleet.Books, t unit.UTC) settlement.Trace { return slices.Clone(b.Frequency(t)) })
 }

@@ -17,7 +17,7 @@ var (
 )
 
 func (s *Server) handleWatching() {
-	handleQuery(s, openAlarmsCall, neverRefused(func(b *fleet.Books, _ struct{}) []alarm.Alarm { return b.Alarms.Open() }))
+	handleQuery(s, openAlarmsCall, neverRefused(readOpenAlarms))
 	handleQuery(s, owingCall, neverRefused((*fleet.Books).Owing))
 	handleQuery(s, alarmsCall, neverRefused((*fleet.Books).AlarmHistory))
 	handleQuery(s, pastCall, neverRefused((*fleet.Books).Past))
@@ -33,18 +33,14 @@ func (s *Server) Past(ctx context.Context, q fleet.HistoryQuery) (fleet.Past, er
 	return pastCall.Ask(ctx, s.cfg.Host, topology.Fleet, q)
 }
 
-// OpenAlarms returns those that have not ended. Like Frequency, it needs no quorum on a node with a seat.
-func (s *Server) OpenAlarms(ctx context.Context) (open []alarm.Alarm, _ error) {
-	if s.read(ctx, func(state *fleet.State) { open = state.Alarms.Open() }) == nil {
-		return open, nil
-	}
-	return openAlarmsCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
+func readOpenAlarms(b *fleet.Books, _ struct{}) []alarm.Alarm { return b.Alarms.Open() }
+
+// OpenAlarms returns those that have not ended.
+func (s *Server) OpenAlarms(ctx context.Context) ([]alarm.Alarm, error) {
+	return readNearest(ctx, s, openAlarmsCall, struct{}{}, readOpenAlarms)
 }
 
-// Owing is [fleet.Books.Owing]. It too needs no quorum on a node with a seat.
-func (s *Server) Owing(ctx context.Context, q fleet.OwingQuery) (owing settlement.Owing, _ error) {
-	if s.read(ctx, func(state *fleet.State) { owing = state.Owing(q) }) == nil {
-		return owing, nil
-	}
-	return owingCall.Ask(ctx, s.cfg.Host, topology.Fleet, q)
+// Owing is [fleet.Books.Owing].
+func (s *Server) Owing(ctx context.Context, q fleet.OwingQuery) (settlement.Owing, error) {
+	return readNearest(ctx, s, owingCall, q, (*fleet.Books).Owing)
 }
