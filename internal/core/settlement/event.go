@@ -36,11 +36,6 @@ func (e Event) Reports() Span { return ReportsFor(e.stay()) }
 // Shown returns the time that the event's series covers.
 func (e Event) Shown() Span { return e.stay().widened(mergeGap) }
 
-// Prelude returns the time in which another event must end, for its responses to last into this one.
-func (e Event) Prelude() Span {
-	return Span{e.Start.Add(-plan.ReleaseDwell - plan.ReturnWindow), e.Start}
-}
-
 // stays finds the stays in a trace without holes. Those that never touch the trigger have no Crossing.
 func (ws Watches) stays(run Trace) []Event {
 	run = run.tamed()

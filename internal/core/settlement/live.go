@@ -37,7 +37,7 @@ func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
 	for region, share := range sold.Shares {
 		product := sold.ProductOf(region)
 		if _, known := perMegawatt[product]; !known {
-			perMegawatt[product], since[product] = productOf(product, e.Band).owedAfter(trace, unit.Megawatt)
+			perMegawatt[product], since[product] = productOf(product).owedAfter(trace, unit.Megawatt)
 		}
 		o.Owed[region] = share * perMegawatt[product] / unit.Megawatt
 		o.Since[region] = since[product]

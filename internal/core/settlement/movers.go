@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // Movers are the devices that have been both in one shard and in another. Each has its reports in all of its
@@ -20,6 +21,8 @@ type Movers struct {
 	devices map[checkin.DeviceID]*shard.Extract
 	// byRoute has the extracts by their devices' shards, in order of arrival.
 	byRoute map[string]*shard.Extract
+	// visits are those of the devices whose records the shard has.
+	visits map[checkin.DeviceID][]visit
 }
 
 // A visit is a stay, and the extract of its shard.
@@ -29,6 +32,8 @@ type visit struct {
 	member *shard.Member
 	// later says that it surely began after the event, so the rating that it brought may have been raised since.
 	later bool
+	// began is Since on the trace.
+	began unit.UTC
 }
 
 // DropStays takes some devices' stays out of the answers to a query for movers.
@@ -72,15 +77,16 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 			// The shard that enrolled a device gives it a record, unless that shard is read here too.
 			if members[s.Device] != nil && r.IsJoint(s.Device.Shard()) {
 				began := times.Locate(checkin.Moment{Era: times.EraOf(s.Index), Time: s.Since})
-				visits[s.Device] = append(visits[s.Device], visit{s, x, members[s.Device], began.From > r.Event.End})
+				visits[s.Device] = append(visits[s.Device], visit{s, x, members[s.Device], began.From > r.Event.End, began.Best})
 			}
 		}
 	}
-	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract)}
+	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
 		visits[id] = genuine(id, visits[id])
 		if m.devices[id] = nil; ownerOf(visits[id], r.Event) == own {
 			m.add(visits[id])
+			m.visits[id] = visits[id]
 		}
 	}
 	for i := range extracts {
@@ -139,6 +145,30 @@ func (m *Movers) add(visits []visit) {
 		m.Extracts, m.byRoute[key] = append(m.Extracts, x), x
 	}
 	x.Members, x.Overfull[member.ID], m.devices[member.ID] = append(x.Members, member), overfull, x
+}
+
+// A posting is a time for which a device was in a region.
+type posting struct {
+	Span
+	region string
+}
+
+// Post tells movers' records in which regions their devices were, and when. A home is stood down before
+// it moves, so its power counts for the region that it is in at each moment, whichever has its record.
+func (m *Movers) Post(f *Folded, regionOf func(shard.ID) string) *Folded {
+	for i := range f.Records {
+		record := &f.Records[i]
+		for j, v := range m.visits[record.ID] {
+			p := posting{Span{0, endOfTime}, regionOf(v.in.Shard)}
+			if j > 0 {
+				last := &record.postings[j-1]
+				last.To = max(last.From, v.began)
+				p.From = last.To
+			}
+			record.postings = append(record.postings, p)
+		}
+	}
+	return f
 }
 
 // LeaveOut takes the movers out of a shard's own extract.

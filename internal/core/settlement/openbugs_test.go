@@ -10,7 +10,6 @@ import (
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
-	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -53,41 +52,6 @@ func TestATimedResponseIsSettledWholeThoughTheMeterPausedAfterTheDip(t *testing.
 	trace := corners(0, 50, 20, 50, 21, 49.8, 21.5, 49.698, 25, 49.698, 26, 50, 120, 50).sampled(Tick)
 	if settled, given := timedEnergy(trace.silenced(31, 66), 21); settled != given {
 		t.Errorf("%v J were given, and %v J are settled", given.Joules(), settled.Joules())
-	}
-}
-
-// Frequency falls by 4 mHz a second, so sensors that are 4 mHz out cross a second before the meter does, at 35 s.
-func TestASoundFleetIsPaidForASlowFall(t *testing.T) {
-	if known.Bug(t, "B412", "the pay factor is") {
-		return
-	}
-	m := metered(corners(0, 50, 10, 49.9, 40, 49.78, 50, 49.78, 51, 50, 70, 50).sampled(Tick))
-	if k := payFactor(t, m, contract.Static, 0, aMegawatt(34, 52)); k != 1 {
-		t.Errorf("the pay factor is %.2f", k)
-	}
-}
-
-// The south's timed product keeps the event open. Frequency passes the release at 40 s, by 3 mHz a second, and the
-// north's sensors are 6 mHz out, so they release 2 s after the meter would.
-func TestAStaticRegionIsPaidAlikeBesideATimedProduct(t *testing.T) {
-	if known.Bug(t, "B404", "the north's pay factor is") {
-		return
-	}
-	sold := contract.Contract{
-		Shares:   map[string]unit.Watts{"north": unit.Megawatt, "south": unit.Megawatt},
-		Products: map[string]contract.Product{"south": contract.NordicFFR},
-	}
-	m := &Meter{Watches: Watches{WatchOf(0, sold, 0)}}
-	m.Add(corners(0, 50, 20, 50, 20.5, 49.6, 29, 49.6, 30, 49.82, 90, 50, 150, 50).sampled(Tick))
-	e := m.Events[0]
-	r := Revision{Event: e, Sale: Sale{Share: sold.Total(), Shares: sold.Shares, Products: sold.Products}, Around: m.Surroundings(e.Shown())}
-	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
-	north, gives := chart.parts[0], aMegawatt(20.6, 42+plan.ReleaseDwell.Seconds())
-	for i := range north.Response {
-		north.Response[i] = gives(north.Time(i))
-	}
-	if k := r.ScoreParts(chart)[0].Score.K(); k != 1 {
-		t.Errorf("the north's pay factor is %.2f", k)
 	}
 }
 

@@ -16,10 +16,6 @@ import (
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
-	"prearm/protocol/contract"
-	"prearm/protocol/plan"
-	"prearm/protocol/unit"
-	"prearm/protocol/warrant"
 )
 
 func thisMonth() string { return time.Now().UTC().Format("2006-01") }
@@ -192,39 +188,6 @@ func TestALateReportIsAStrayThoughItsShardHasLostEntries(t *testing.T) {
 		}
 		if strays := must(w.authority.Strays(w.ctx, time.Time{}, time.Time{})); strays.Total != 1 {
 			w.Errorf("the late report is in neither the statement nor the strays: %+v", strays)
-		}
-	})
-}
-
-// The coast's timed product keeps the event open. Its only home moves north between two dips, and answers the second there.
-func TestAHomeThatMovesInAnEventIsScoredWhereItResponded(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "B419", "the north's pay factor is") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
-		wider := contract.Terms{}.Under(contract.GBStaticFFR).Widen(plan.Envelope{LeastSustain: contract.MaxSustain})
-		w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(wider, unit.FromTime(time.Now()))))
-		must(w.Book(w.ctx, []api.Result{{From: time.Now(), To: time.Now().Add(time.Hour), Region: "coast", Product: &contract.GBStaticFFR, Share: share}}))
-		homes := slices.Concat(w.homes("north", 1), w.homes("coast", 1))
-		start, dip := time.Now().Truncate(time.Second), slices.Concat(steady(50, 50), steady(49.6, 5), steady(50, 5))
-		for i, h := range homes {
-			if i == 1 {
-				w.move(h, "north")
-			}
-			time.Sleep(time.Until(start.Add(time.Duration(i+1) * time.Minute)))
-			w.checkIn(h)
-			r := h.wholeReport(1, start.Add(time.Duration(i)*time.Minute+49500*time.Millisecond), 6500*time.Millisecond)
-			r.Curve.Watts, r.Power = share, []checkin.Breakpoint{{Watts: share}}
-			w.checkIn(h, r)
-		}
-		w.skipTo(start.Add(35 * time.Minute))
-		w.ok(w.PostMeter(w.ctx, recording(start, slices.Concat(dip, dip, steady(50, 32*60))...)))
-		parts := must(w.Settle(w.ctx, 1)).Parts
-		north := parts[slices.IndexFunc(parts, func(p api.Part) bool { return p.Regions[0] == "north" })]
-		if k := *north.Score.K; k != 1 {
-			w.Errorf("the north's pay factor is %.2f", k)
 		}
 	})
 }

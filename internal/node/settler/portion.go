@@ -62,6 +62,7 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 	fetch.Format, fetch.Revision.Number = settlement.CSV, t.Becomes
 	prepare := t.Becomes != 0 && !r.IsJoint(t.Cut.Shard) // a mover's name is in another shard
 	series, turnout, rows := settlement.NewSeries(r.Event), settlement.Turnout{}, s.rowWriter(&fetch)
+	series.Region = s.regionOf(t.Cut.Shard)
 	p, err := s.readPortion(ctx, r, t.Cut, func(records []settlement.Record) {
 		series.Add(records)
 		if turnout.Add(r, records); prepare {
@@ -101,7 +102,7 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 		}
 	}
 	for _, x := range p.movers.Extracts {
-		p.moved = append(p.moved, r.Fold(x))
+		p.moved = append(p.moved, p.movers.Post(r.Fold(x), s.regionOf))
 	}
 	var earnings settlement.Earnings
 	err := s.fill(ctx, r, &p, queryFor(r, cut), func(records []settlement.Record) {

@@ -1,0 +1,172 @@
+package settlement
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Frequency falls by 4 mHz a second, so sensors that are 4 mHz out cross a second before the meter does, at 35 s.
+func TestASoundFleetIsPaidForASlowFall(t *testing.T) {
+	m := metered(corners(0, 50, 10, 49.9, 40, 49.78, 50, 49.78, 51, 50, 70, 50).sampled(Tick))
+	if k := payFactor(t, m, contract.Static, 0, aMegawatt(34, 52)); k != 1 {
+		t.Errorf("the pay factor is %.2f", k)
+	}
+}
+
+// The south's timed product keeps the event open. Frequency passes the release at 40 s, by 3 mHz a second, and the
+// north's sensors are 6 mHz out, so they release 2 s after the meter would.
+func TestAStaticRegionIsPaidAlikeBesideATimedProduct(t *testing.T) {
+	sold := contract.Contract{
+		Shares:   map[string]unit.Watts{"north": unit.Megawatt, "south": unit.Megawatt},
+		Products: map[string]contract.Product{"south": contract.NordicFFR},
+	}
+	m := &Meter{Watches: Watches{WatchOf(0, sold, 0)}}
+	m.Add(corners(0, 50, 20, 50, 20.5, 49.6, 29, 49.6, 30, 49.82, 90, 50, 150, 50).sampled(Tick))
+	e := m.Events[0]
+	r := Revision{Event: e, Sale: Sale{Share: sold.Total(), Shares: sold.Shares, Products: sold.Products}, Around: m.Surroundings(e.Shown())}
+	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
+	north, gives := chart.parts[0], aMegawatt(20.6, 42+plan.ReleaseDwell.Seconds())
+	for i := range north.Response {
+		north.Response[i] = gives(north.Time(i))
+	}
+	if k := r.ScoreParts(chart)[0].Score.K(); k != 1 {
+		t.Errorf("the north's pay factor is %.2f", k)
+	}
+}
+
+// A payCase is a fleet that has sold a megawatt, and its pay factor in the last event of a trace.
+type payCase struct {
+	// gives lists seconds, each with the percent of the share that is given from then on.
+	gives []float64
+	k     float64
+}
+
+// checkPay scores each case under r. The product beside decides how long events last.
+func checkPay(t *testing.T, r Revision, beside contract.Product, trace Trace, cases map[string]payCase) {
+	t.Helper()
+	sold := contract.Contract{Terms: contract.Terms{Product: beside}, Shares: map[string]unit.Watts{"south": 1}}
+	m := &Meter{Watches: Watches{WatchOf(max(r.Sale.Product.Rules.Band(), plan.UsualBand), sold, 0)}}
+	m.Add(trace.sampled(Tick))
+	e := m.Events[len(m.Events)-1]
+	r.Event, r.Sale.Share, r.Sustain, r.Since, r.Around = e, unit.Megawatt, 15*time.Minute, m.Spell(e).Since, m.Surroundings(e.Shown())
+	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
+	for name, c := range cases {
+		for i := range chart.Response {
+			chart.Response[i] = 0
+			for j := 0; j < len(c.gives) && at(c.gives[j]) <= chart.Time(i); j += 2 {
+				chart.Response[i] = unit.Megawatt.Percent(int(c.gives[j+1]))
+			}
+		}
+		if k := chart.Score(e).K(); k != c.k || len(chart.Unscored) > 0 {
+			t.Errorf("%v, %s: the pay factor is %.2f, want %.0f; %v is unscored", r.Sale.Product, name, k, c.k, chart.Unscored)
+		}
+	}
+}
+
+func selling(p contract.Product) Revision { return Revision{Sale: Sale{Product: p}} }
+
+// Frequency falls by 4 mHz a second, and crosses at 35 s.
+func TestAStepIsOwedWithinASensorsAccuracyOfItsTrigger(t *testing.T) {
+	checkPay(t, selling(contract.Static), contract.Static, corners(0, 50, 10, 49.9, 45, 49.76, 50, 49.76, 51, 50, 70, 50), map[string]payCase{
+		"8 mHz early":  {[]float64{33, 100}, 1},
+		"8 mHz late":   {[]float64{37.4, 100}, 1},
+		"14 mHz early": {[]float64{31.5, 100}, 0},
+		"14 mHz late":  {[]float64{38.9, 100}, 0},
+		"short":        {[]float64{35, 92}, 0},
+		"over":         {[]float64{35, 108}, 0},
+	})
+}
+
+func TestASensorsAccuracyDoesNotWidenALinesTolerance(t *testing.T) {
+	checkPay(t, selling(contract.Droop), contract.Droop, corners(0, 50, 10, 50, 10.5, 49.65, 50, 49.65, 50.3, 50, 70, 50), map[string]payCase{
+		"on the line": {[]float64{10.5, 50}, 1},
+		"short":       {[]float64{10.5, 43}, 0},
+		"over":        {[]float64{10.5, 57}, 0},
+	})
+}
+
+// The dip stops 4 mHz short of the trigger at 11 s, and passes it at 30.5 s.
+func TestATimedResponseMayRunFromANearMissOrFromTheCrossing(t *testing.T) {
+	trace := corners(0, 50, 10, 50, 11, 49.704, 13, 49.704, 14, 49.78, 30, 49.78, 31, 49.62, 33, 49.62, 34, 50, 150, 50)
+	checkPay(t, selling(contract.NordicFFR), contract.NordicFFR, trace, map[string]payCase{
+		"from the near miss": {[]float64{11.3, 100, 41.3, 0}, 1},
+		"from the crossing":  {[]float64{30.9, 100, 61, 0}, 1},
+		"half from each":     {[]float64{11.3, 50, 30.9, 100, 41.3, 50, 61, 0}, 1},
+		"too briefly":        {[]float64{11.3, 100, 38, 0}, 0},
+		"late":               {[]float64{32, 100}, 0},
+	})
+}
+
+// Frequency passes the release at 20.7 s, and a timed product keeps the event open.
+func TestTheWayBackAfterAProductsOwnReleaseIsNoError(t *testing.T) {
+	for _, p := range []contract.Product{contract.Static, contract.Droop} {
+		checkPay(t, selling(p), contract.GBStaticFFR, corners(0, 50, 10, 50, 10.5, 49.4, 20.4, 49.4, 20.8, 50, 1900, 50), map[string]payCase{
+			"in a ramp": {[]float64{10.5, 100, 40, 50, 66, 0}, 1},
+			"too late":  {[]float64{10.5, 100, 100, 0}, 0},
+			"over":      {[]float64{10.5, 100, 30, 110, 40, 0}, 0},
+			"unasked":   {[]float64{10.5, 100, 40, 0, 500, 20, 510, 0}, 0},
+		})
+	}
+}
+
+// Frequency crosses at 100.25 s.
+func TestPlansOfAFormerSaleCountUntilTheirLeaseEnds(t *testing.T) {
+	trace := corners(0, 50, 100, 50, 100.5, 49.6, 150, 49.6, 151, 50, 300, 50)
+	after := func(p contract.Product, percent int, until float64) Revision {
+		return Revision{Former: []Former{{Sale{Product: p, Share: unit.Megawatt.Percent(percent)}, at(until)}}}
+	}
+	checkPay(t, after(contract.Static, 150, 120), contract.Static, trace, map[string]payCase{
+		"between the two": {[]float64{100.6, 130}, 1},
+		"over both":       {[]float64{100.6, 160}, 0},
+		"under both":      {[]float64{100.6, 90}, 0},
+		"late":            {[]float64{101.6, 130}, 0},
+	})
+	checkPay(t, after(contract.Static, 150, 99), contract.Static, trace, map[string]payCase{"after the lease": {[]float64{100.6, 130}, 0}})
+	checkPay(t, after(contract.Static, 50, 120), contract.Static, trace, map[string]payCase{
+		"it grows within the lease": {[]float64{100.6, 60, 119, 100}, 1},
+		"it never does":             {[]float64{100.6, 60}, 0},
+	})
+	checkPay(t, after(contract.Droop, 100, 200), contract.Static, trace, map[string]payCase{
+		"still on the line": {[]float64{100.6, 67}, 1},
+		"under it":          {[]float64{100.6, 55}, 0},
+	})
+	twice := corners(0, 50, 60, 50, 61, 49.6, 80, 49.6, 81, 50, 100, 50, 100.5, 49.6, 170, 49.6, 171, 50, 300, 50)
+	checkPay(t, after(contract.Static, 150, 70), contract.Static, twice, map[string]payCase{
+		"its load is coming back": {[]float64{100.3, 130, 125, 100}, 1},
+		"its load stays off":      {[]float64{100.3, 130}, 0},
+	})
+}
+
+func TestAProductThatBeginsInAnEventHasItsOwnTerms(t *testing.T) {
+	r := Revision{Changes: []Change{{Sale{From: at(200), Product: contract.NordicFFR, Share: unit.Megawatt}, time.Minute}}}
+	trace := corners(0, 50, 10, 50, 10.5, 49.6, 20, 49.6, 21, 50, 400, 50, 400.5, 49.6, 500, 49.6, 501, 50, 2400, 50)
+	checkPay(t, r, contract.GBStaticFFR, trace, map[string]payCase{
+		"its tolerance and its endurance": {[]float64{10.6, 100, 22, 0, 400.7, 115, 431, 0}, 1},
+		"that tolerance too soon":         {[]float64{10.6, 115, 22, 0, 400.7, 100, 431, 0}, 0},
+		"too briefly":                     {[]float64{10.6, 100, 22, 0, 400.7, 100, 425, 0}, 0},
+	})
+}
+
+// A deep dip is released at 22 s, and a shallow one at 52 s. Load may then stay off until 127 s.
+func TestEachReleaseBeginsTheWayBackAgain(t *testing.T) {
+	dips := func(second float64) Trace {
+		return corners(0, 50, 10, 50, 11, 49.5, 20, 49.5, 21, 50, second, 50, second+1, 49.88, second+10, 49.88, second+11, 50,
+			second+65, 50, second+66, 49.88, second+110, 49.88, second+111, 50, 400, 50)
+	}
+	p := contract.StaticFCRDUp
+	checkPay(t, selling(p), p, dips(40), map[string]payCase{
+		"in time":  {[]float64{0, 40, 126, 5}, 1},
+		"too late": {[]float64{0, 40, 130, 5}, 0},
+	})
+	checkPay(t, selling(p), p, dips(90), map[string]payCase{"it was due back before the second release": {[]float64{0, 40, 176, 5}, 0}})
+
+	oneEvent := corners(0, 50, 10, 50, 10.5, 49.4, 20.4, 49.4, 20.8, 50, 60, 50, 61, 49.79, 65, 49.79, 66, 50, 1900, 50)
+	checkPay(t, selling(p), contract.GBStaticFFR, oneEvent, map[string]payCase{
+		"in time, in one event":  {[]float64{10.5, 100, 22, 60, 141, 0}, 1},
+		"too late, in one event": {[]float64{10.5, 100, 22, 60, 145, 0}, 0},
+	})
+}
