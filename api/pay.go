@@ -18,12 +18,21 @@ type Month struct {
 
 // A RegionMonth adds up one region's hours. A sum is null if any hour's figure is.
 type RegionMonth struct {
-	Region    string   `json:"region"`
-	Products  []string `json:"products"`
-	Sold      *int64   `json:"sold_wh"`
-	Held      int64    `json:"held_wh"`
-	Delivered *int64   `json:"delivered_mj"`
-	Payable   *int64   `json:"payable_wh"`
+	Region    string    `json:"region"`
+	Products  []string  `json:"products"`
+	Sold      *int64    `json:"sold_wh"`
+	Held      int64     `json:"held_wh"`
+	Delivered *int64    `json:"delivered_mj"`
+	Payable   *int64    `json:"payable_wh"`
+	Known     KnownSums `json:"known" doc:"The sums of the hours that have each figure."`
+	Undecided int64     `json:"undecided_wh" doc:"What was held in the hours whose payable_wh is null."`
+}
+
+// KnownSums leave out the hours whose figure is null.
+type KnownSums struct {
+	Sold      int64 `json:"sold_wh"`
+	Delivered int64 `json:"delivered_mj"`
+	Payable   int64 `json:"payable_wh"`
 }
 
 // A RegionHour is one region's part of one hour. Capacity is in watt-hours: a megawatt for the whole hour is 1,000,000.
@@ -34,8 +43,8 @@ type RegionHour struct {
 	Sold      *int64    `json:"sold_wh" doc:"Null if the books have forgotten what was sold, or have only the fleet's total."`
 	Held      int64     `json:"held_wh" doc:"What was surely armed, any cover for other regions included."`
 	Delivered *int64    `json:"delivered_mj" doc:"In millijoules: the energy in the statements of the events that began in the hour. Null until those are settled."`
-	Factor    *float64  `json:"pay_factor" doc:"The least of those of the events that meet the hour; 1 with none. Null if one has none."`
-	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold, here or in a region that it covered for, times the factor."`
+	Factor    *float64  `json:"pay_factor" doc:"The least of those of the events in the hour for which the region had sold anything, or gave cover; 1 with none. Null if one has none."`
+	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold at the time, here or in a region that it covered for, times the factor. Each product has the factor of its own events."`
 }
 
 // A MonthEvent names the revision of an event's statement that a Month was made from.
@@ -45,7 +54,7 @@ type MonthEvent struct {
 	Closed   bool   `json:"closed"`
 }
 
-// A HoldersPage lists how much some of a region's homes held in a month. A home's part of its region's month is in proportion to that.
+// A HoldersPage lists how much some of a region's homes held in a month. A home's part of each of its region's figures is in proportion to its own.
 type HoldersPage struct {
 	Homes []Holder `json:"homes"`
 	Next  string   `json:"next,omitempty" doc:"Pass as after for the next page."`
@@ -53,7 +62,9 @@ type HoldersPage struct {
 
 // A Holder is one of them. A home that moved between shards is listed once for each.
 type Holder struct {
-	ID   checkin.DeviceID `json:"id"`
-	Name string           `json:"name"`
-	Held int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
+	ID        checkin.DeviceID `json:"id"`
+	Name      string           `json:"name"`
+	Held      int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
+	Payable   int64            `json:"payable_ws" doc:"As much of that as was payable, by the sale and the pay factor at each look."`
+	Undecided int64            `json:"undecided_ws" doc:"As much of it as lies in hours whose pay is not known."`
 }

@@ -53,12 +53,20 @@ func scaled[T int64 | float64](figure *T, unit float64, decimals int, unknown st
 	return strconv.FormatFloat(float64(*figure)/unit, 'f', decimals, 64)
 }
 
+// summed writes a month's figure or, if some hours lack theirs, the sum of the rest.
+func summed(whole *int64, known int64, unit float64, decimals int) string {
+	if known == 0 {
+		return scaled(whole, unit, decimals, "UNKNOWN")
+	}
+	return scaled(whole, unit, decimals, scaled(&known, unit, decimals, "")+"+UNKNOWN")
+}
+
 func printMonth(t table, m *api.Month) {
 	t.line("from %s to %s, by the clocks of %s\n", when(m.From), when(m.To), m.TimeZone)
 	t.row("REGION", "SOLD MW·H", "HELD", "PAYABLE", "DELIVERED KWH")
 	for _, sum := range m.Regions {
-		const unknown = "UNKNOWN"
-		t.row(sum.Region, scaled(sum.Sold, 1e6, 3, unknown), scaled(&sum.Held, 1e6, 3, unknown), scaled(sum.Payable, 1e6, 3, unknown), scaled(sum.Delivered, 3.6e9, 2, unknown))
+		t.row(sum.Region, summed(sum.Sold, sum.Known.Sold, 1e6, 3), scaled(&sum.Held, 1e6, 3, ""),
+			summed(sum.Payable, sum.Known.Payable, 1e6, 3), summed(sum.Delivered, sum.Known.Delivered, 3.6e9, 2))
 	}
 	var unsettled, open []uint64
 	for _, e := range m.Events {
@@ -100,7 +108,7 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""))
 		}
 	}), write("-homes.csv", func(row func(...string)) {
-		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j")
+		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j", "undecided_wh")
 		for _, sum := range m.Regions {
 			region := sum.Region
 			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
@@ -108,7 +116,7 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 				if h == (pay.Home{}) {
 					device = ""
 				}
-				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""))
+				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""), scaled(part.Undecided, 1, 0, ""))
 			})
 		}
 	}))
@@ -126,7 +134,7 @@ func (s session) homesOf(m *api.Month, month string) (map[string]pay.Homes, erro
 				return nil, err
 			}
 			for _, h := range page.Homes {
-				homes[region].Add(pay.Home{ID: h.ID, Name: h.Name, Seen: h.Held})
+				homes[region].Add(pay.HomeOf(h))
 			}
 			after, more = page.Next, page.Next != ""
 		}

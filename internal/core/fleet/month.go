@@ -9,7 +9,7 @@ import (
 
 // A Month is what the books hold of a period that is to be paid for.
 type Month struct {
-	// Sales are in order of time. The first is from the period's start.
+	// Sales are in order of time. They cover each half hour that the period meets.
 	Sales []settlement.Sale
 	// Events are as from [Books.Latest].
 	Events []Case
@@ -21,7 +21,8 @@ type Month struct {
 func (b *Books) Month(span settlement.Span) Month {
 	sales := b.Sales.history(b.Meter.Evidence())
 	m := Month{Floors: b.FloorsQuery(settlement.Span{From: span.From, To: span.To - 1})}
-	for _, t := range sales.edgesWithForgotten(span.From, span.To-1) {
+	m.Floors.FloorParts = true
+	for _, t := range sales.edgesWithForgotten(m.Floors.From, m.Floors.To) {
 		sale := sales.at(t)
 		if sale.From = t; len(m.Sales) == 0 || !sale.SameByRegion(m.Sales[len(m.Sales)-1]) {
 			m.Sales = append(m.Sales, sale)

@@ -12,49 +12,126 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/protocol/unit"
+	"prearm/protocol/contract"
 )
 
 const millisPerHour = int64(time.Hour / time.Millisecond)
 
+// A Reckoning is a month's figures, with the rates by which each region's homes divide them.
+type Reckoning struct {
+	api.Month
+	Rates map[string]shard.Rates
+}
+
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
-func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]shard.PeriodFloor) api.Month {
+func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]shard.PeriodFloor) Reckoning {
 	m := api.Month{From: span.From.Time(), To: span.To.Time(), Regions: []api.RegionMonth{}, Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
-	held := make([]map[unit.UTC]int64, len(regions))
-	for i, region := range regions {
-		m.Regions = append(m.Regions, api.RegionMonth{Region: region.Name, Products: []string{}, Sold: new(int64), Delivered: new(int64), Payable: new(int64)})
-		held[i] = make(map[unit.UTC]int64)
-		for _, id := range region.Shards {
-			for _, floor := range floors[id] {
-				held[i][span.From.Add(floor.From.Sub(span.From).Truncate(time.Hour))] += floor.WattMillis
-			}
-		}
+	for _, region := range regions {
+		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
-	for from := span.From; from < span.To; from = from.Add(time.Hour) {
-		hour, rows := settlement.Span{From: from, To: min(from.Add(time.Hour), span.To)}, make([]api.RegionHour, len(regions))
-		sales, events := salesIn(books.Sales, hour), eventsIn(books.Events, hour)
+	rates := make(map[string]shard.Rates)
+	for rest := stretchesOf(span, regions, books.Sales, floors); len(rest) > 0; {
+		hour := settlement.Span{From: rest[0].From, To: min(rest[0].From.Add(time.Hour), span.To)}
+		n, events := sort.Search(len(rest), func(i int) bool { return rest[i].From >= hour.To }), eventsIn(books.Events, hour)
 		for i, region := range regions {
-			row := &rows[i]
-			*row = api.RegionHour{From: from.Time(), Region: region.Name, Held: held[i][from] / millisPerHour}
-			row.Products, row.Sold = sold(sales, region.Name, hour)
-			row.Delivered, row.Factor = performed(events, region, hour)
+			row, own := rest[:n].hour(i, region.Name, events)
+			row.Delivered = delivered(events, region, hour)
+			addHour(&m.Regions[i], &row)
+			m.Hours, rates[region.Name] = append(m.Hours, row), append(rates[region.Name], own...)
 		}
-		findPayable(rows)
-		for i := range rows {
-			addHour(&m.Regions[i], &rows[i])
-		}
-		m.Hours = append(m.Hours, rows...)
+		rest = rest[n:]
 	}
 	for i := range books.Events {
 		if c := &books.Events[i]; c.Event.Crossing >= span.From {
 			m.Events = append(m.Events, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
 		}
 	}
-	return m
+	return Reckoning{m, rates}
+}
+
+// hour adds up a region's figures in the stretches of one hour.
+func (all stretches) hour(region int, name string, events []*fleet.Case) (api.RegionHour, shard.Rates) {
+	row, rates := api.RegionHour{From: all[0].From.Time(), Region: name, Factor: new(1.0)}, make(shard.Rates, len(all))
+	factors := all.factors(region, name, events)
+	var sold, held, payable int64
+	soldKnown, payKnown := true, true
+	for i := range all {
+		s, rate := &all[i], &rates[i]
+		product := s.sale.ProductOf(name)
+		if s.sold(name) > 0 && !slices.Contains(row.Products, product.String()) {
+			row.Products = append(row.Products, product.String())
+		}
+		*rate = shard.Rate{From: s.From, To: s.To, Held: s.held[region]}
+		switch k := factors[product]; {
+		case !s.known():
+			soldKnown, payKnown = false, payKnown && rate.Held == 0
+		case k == nil:
+			payKnown = payKnown && s.counted[region] == 0
+		default:
+			rate.Payable = int64(math.Round(float64(s.counted[region]) * *k))
+		}
+		row.Factor = least(row.Factor, factors[product])
+		sold, held, payable = sold+s.sold(name), held+rate.Held, payable+rate.Payable
+	}
+	if row.Held = held / millisPerHour; soldKnown {
+		row.Sold = new(sold / millisPerHour)
+	}
+	if payKnown {
+		row.Payable = new(payable / millisPerHour)
+		return row, rates
+	}
+	for i := range rates {
+		rates[i].Payable, rates[i].Undecided = 0, true
+	}
+	return row, rates
+}
+
+// factors returns a region's pay factor for each product in an hour: the least of the events in which it answered for that product.
+func (all stretches) factors(region int, name string, events []*fleet.Case) map[contract.Product]*float64 {
+	factors := make(map[contract.Product]*float64)
+	for i := range all {
+		factors[all[i].sale.ProductOf(name)] = new(1.0)
+	}
+	for i := range all {
+		s := &all[i]
+		if s.known() && s.sold(name) == 0 && s.counted[region] < millisPerHour {
+			continue
+		}
+		for _, c := range events {
+			if product := s.sale.ProductOf(name); meets(&c.Event, s.Span) {
+				factors[product] = least(factors[product], factorOf(c, name))
+			}
+		}
+	}
+	return factors
+}
+
+func factorOf(c *fleet.Case, region string) *float64 {
+	if k, known := settled(c).FactorOf(region); known {
+		return &k
+	}
+	return nil
+}
+
+// least returns the lower factor, which is not known if either is not.
+func least(a, b *float64) *float64 {
+	if a == nil || b == nil {
+		return nil
+	}
+	return new(min(*a, *b))
+}
+
+func emptyMonth(region string) api.RegionMonth {
+	return api.RegionMonth{Region: region, Products: []string{}, Sold: new(int64), Delivered: new(int64), Payable: new(int64)}
 }
 
 func addHour(sum *api.RegionMonth, h *api.RegionHour) {
 	sum.Sold, sum.Held, sum.Delivered, sum.Payable = plus(sum.Sold, h.Sold), sum.Held+h.Held, plus(sum.Delivered, h.Delivered), plus(sum.Payable, h.Payable)
+	plus(&sum.Known.Sold, h.Sold)
+	plus(&sum.Known.Delivered, h.Delivered)
+	if plus(&sum.Known.Payable, h.Payable) == nil {
+		sum.Undecided += h.Held
+	}
 	for _, name := range h.Products {
 		if !slices.Contains(sum.Products, name) {
 			sum.Products = append(sum.Products, name)
@@ -81,41 +158,17 @@ func Statements(span settlement.Span, books *fleet.Month) (revisions []*settleme
 	return revisions
 }
 
-func salesIn(sales []settlement.Sale, hour settlement.Span) []settlement.Sale {
-	from := func(t unit.UTC) int { return sort.Search(len(sales), func(i int) bool { return sales[i].From >= t }) }
-	return sales[max(from(hour.From+1)-1, 0):from(hour.To)]
+func meets(e *settlement.Event, span settlement.Span) bool {
+	return e.Crossing < span.To && e.End >= span.From
 }
 
 func eventsIn(events []fleet.Case, hour settlement.Span) (meeting []*fleet.Case) {
 	for i := range events {
-		if e := &events[i].Event; e.Crossing < hour.To && e.End >= hour.From {
+		if meets(&events[i].Event, hour) {
 			meeting = append(meeting, &events[i])
 		}
 	}
 	return meeting
-}
-
-func sold(sales []settlement.Sale, region string, hour settlement.Span) (products []string, wattHours *int64) {
-	var wattMillis int64
-	known := true
-	for i, sale := range sales {
-		from, to := max(sale.From, hour.From), hour.To
-		if i+1 < len(sales) {
-			to = min(to, sales[i+1].From)
-		}
-		if from >= to {
-			continue
-		}
-		known = known && sale.Source != settlement.Assumed && (sale.Shares != nil || sale.Share == 0)
-		wattMillis += int64(sale.Shares[region]) * to.Sub(from).Milliseconds()
-		if name := sale.ProductOf(region).String(); sale.Shares[region] > 0 && !slices.Contains(products, name) {
-			products = append(products, name)
-		}
-	}
-	if !known {
-		return products, nil
-	}
-	return products, new(wattMillis / millisPerHour)
 }
 
 // settled returns an event's latest revision, or the zero one if that is not of the whole event and every shard.
@@ -126,50 +179,21 @@ func settled(c *fleet.Case) *settlement.Revision {
 	return new(settlement.Revision)
 }
 
-func performed(events []*fleet.Case, region topology.Region, hour settlement.Span) (millijoules *int64, factor *float64) {
-	millijoules, factor = new(int64), new(1.0)
+// delivered returns a region's energy in the events that began in an hour, or nil if one is not settled.
+func delivered(events []*fleet.Case, region topology.Region, hour settlement.Span) *int64 {
+	var millijoules int64
 	for _, c := range events {
-		e, r := &c.Event, settled(c)
-		if k, known := r.FactorOf(region.Name); !known {
-			factor = nil
-		} else if factor != nil {
-			*factor = min(*factor, k)
+		if c.Event.Crossing < hour.From {
+			continue
 		}
-		switch {
-		case e.Crossing < hour.From || millijoules == nil:
-		case r.Number == 0:
-			millijoules = nil
-		default:
-			for _, id := range region.Shards {
-				cut, _ := r.Cut(id)
-				*millijoules += int64(cut.Totals.Energy)
-			}
+		r := settled(c)
+		if r.Number == 0 {
+			return nil
+		}
+		for _, id := range region.Shards {
+			cut, _ := r.Cut(id)
+			millijoules += int64(cut.Totals.Energy)
 		}
 	}
-	return millijoules, factor
-}
-
-// findPayable pays each region for what it held of its own sale. What regions of one product lack together is then made
-// up from what others of them held beyond theirs, since a loan is for just that.
-func findPayable(rows []api.RegionHour) {
-	if slices.ContainsFunc(rows, func(r api.RegionHour) bool { return r.Sold == nil }) {
-		return
-	}
-	for i, row := range rows {
-		var lacking, beyond float64
-		for _, other := range rows {
-			if slices.Equal(other.Products, row.Products) {
-				lacking, beyond = lacking+float64(max(*other.Sold-other.Held, 0)), beyond+float64(max(other.Held-*other.Sold, 0))
-			}
-		}
-		counted := float64(min(row.Held, *row.Sold))
-		if row.Held > *row.Sold {
-			counted += float64(row.Held-*row.Sold) * min(lacking, beyond) / beyond
-		}
-		if row.Factor != nil {
-			rows[i].Payable = new(int64(math.Floor(counted * *row.Factor)))
-		} else if counted == 0 {
-			rows[i].Payable = new(int64)
-		}
-	}
+	return &millijoules
 }

@@ -30,20 +30,38 @@ func (p armedPart) joined(next armedPart) armedPart {
 func (p armedPart) slack() int64 { return int64(p.highest)*p.length.Milliseconds() - p.wattMillis }
 
 // with adds a part. If that makes too many, it joins the two that lose least for their age: most news is only a moment late.
-func (parts armedParts) with(next armedPart) armedParts {
+// Two that meet at seam, from the span's start, stay apart.
+func (parts armedParts) with(next armedPart, seam time.Duration) armedParts {
 	if parts = append(parts, next); len(parts) <= maxArmedParts {
 		return parts
 	}
-	var age time.Duration
+	var age, length time.Duration
+	for _, p := range parts {
+		length += p.length
+	}
 	best, least := 0, math.Inf(1)
 	for i := len(parts) - 2; i >= 0; i-- {
 		age += parts[i+1].length
-		if loss := float64(parts[i].joined(parts[i+1]).slack()) / float64(age+time.Millisecond); loss <= least {
+		if loss := float64(parts[i].joined(parts[i+1]).slack()) / float64(age+time.Millisecond); loss <= least && length-age != seam {
 			best, least = i, loss
 		}
 	}
 	parts[best] = parts[best].joined(parts[best+1])
 	return slices.Delete(parts, best+1, best+2)
+}
+
+// coarse joins the parts over which the floor was steady to within a five-hundredth, but for two that meet at seam.
+func (parts armedParts) coarse(seam time.Duration) (kept armedParts) {
+	var at time.Duration
+	for _, p := range parts {
+		if last := len(kept) - 1; last >= 0 && at != seam && kept[last].joined(p).slack() <= kept[last].joined(p).wattMillis/500 {
+			kept[last] = kept[last].joined(p)
+		} else {
+			kept = append(kept, p)
+		}
+		at += p.length
+	}
+	return kept
 }
 
 // leastIntegral returns the least that the floor's integral can be between two true times, leaving out static time.

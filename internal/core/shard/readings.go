@@ -63,13 +63,13 @@ func (s *Shard) metered() Metered {
 
 // appendSelling appends what the shard keeps for the month's end and for telemetry.
 func (s *Shard) appendSelling(b []byte) []byte {
-	return wire.List(s.heldMonths.append(b), s.readings.each, func(b []byte, r reading) []byte {
+	return wire.List(s.looks.append(b), s.readings.each, func(b []byte, r reading) []byte {
 		return wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at)
 	})
 }
 
-func (s *Shard) readSelling(r *wire.Reader) {
-	s.heldMonths.read(r, len(s.contacts))
+func (s *Shard) readSelling(r *wire.Reader, read layout) {
+	read.looks(s, r)
 	s.readings = readings{each: make([]reading, r.UpTo(uint64(len(s.contacts))))}
 	for i := range s.readings.each {
 		s.readings.set(i, reading{int32(r.Within(int64(checkin.MaxWatts))), int32(r.UpTo(uint64(checkin.MaxWatts))), uint32(r.UpTo(1<<32 - 1))})

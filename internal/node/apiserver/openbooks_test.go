@@ -12,7 +12,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/core/pay"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
@@ -65,34 +64,6 @@ func TestAMonthsEnergyOutlastsAnExport(t *testing.T) {
 		if got := addEnergy(map[string]float64{}, io.NopCloser(bytes.NewReader(text))); !maps.Equal(got, want) {
 			w.Errorf("the month had %v, and has %v", want, got)
 		}
-	})
-}
-
-// The first home holds the coast's share only in an hour whose dip nobody answers. The second holds it in the next.
-func TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "K24", "earned nothing, is paid") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
-		homes := w.homes("coast", 2)
-		w.live(homes[:1], 8*lease)
-		w.dip()
-		must(w.Settle(w.ctx, 1))
-		time.Sleep(2 * lease)
-		w.skipTo(time.Now().Truncate(time.Hour).Add(time.Hour))
-		w.live(homes[1:], 12*lease)
-
-		all := pay.Homes{}
-		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
-			all.Add(pay.Home{ID: h.ID, Name: h.Name, Seen: h.Held})
-		}
-		all.Divide(must(w.Month(w.ctx, thisMonth())).Hours, "coast", func(h pay.Home, part pay.Sums) {
-			if h.ID == homes[0].ID && *part.Payable > 0 {
-				w.Errorf("the first home, whose hour earned nothing, is paid for %d Wh", *part.Payable)
-			}
-		})
 	})
 }
 

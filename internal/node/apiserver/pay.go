@@ -14,6 +14,7 @@ import (
 	"prearm/internal/core/pay"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
 )
 
 func (s *Server) payRoutes() {
@@ -57,18 +58,27 @@ type monthQuery struct {
 	Bare bool `query:"bare" doc:"Leave out the hours."`
 }
 
+// reckon works out a month. It also returns what dates the shards' times in it.
+func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, clocks timeline.Evidence, _ error) {
+	span, books, err := s.booksOf(ctx, in)
+	if err != nil {
+		return none, clocks, err
+	}
+	t := s.cfg.FleetConfig().Topology
+	floors, err := s.floors(ctx, t.Shards(), books.Floors)
+	if err != nil {
+		return none, clocks, err // a sum without that shard would look like a shortfall
+	}
+	return pay.Month(span, t.Regions, &books, floors), books.Floors.Clocks, nil
+}
+
 func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], error) {
-	span, books, err := s.booksOf(ctx, in.MonthPath)
+	reckoning, _, err := s.reckon(ctx, in.MonthPath)
 	if err != nil {
 		return nil, err
 	}
-	config := s.cfg.FleetConfig()
-	floors, err := s.floors(ctx, config.Topology.Shards(), books.Floors)
-	if err != nil {
-		return nil, err // a sum without that shard would look like a shortfall
-	}
-	m := pay.Month(span, config.Topology.Regions, &books, floors)
-	m.TimeZone = cmp.Or(config.TimeZone, "UTC")
+	m := reckoning.Month
+	m.TimeZone = cmp.Or(s.cfg.FleetConfig().TimeZone, "UTC")
 	if in.Bare {
 		m.Hours = m.Hours[:0]
 	}
@@ -98,20 +108,26 @@ type holdersQuery struct {
 }
 
 func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.HoldersPage], error) {
-	month, err := in.parse()
-	if err != nil {
+	if _, err := in.parse(); err != nil {
 		return nil, err
 	}
 	region, exists := s.cfg.FleetConfig().Topology.Region(in.Region)
 	if exists && len(region.Shards) == 0 && in.After == "" {
 		return reply(api.HoldersPage{Homes: []api.Holder{}}, nil)
 	}
-	place, q := uint(0), shard.HeldQuery{Month: month}
+	place, q := uint(0), shard.HeldQuery{}
 	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
 		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())
 	}
+	reckoning, clocks, err := s.reckon(ctx, in.MonthPath)
+	if err != nil {
+		return nil, err
+	}
+	q.Rates, q.Clocks = reckoning.Rates[region.Name], clocks
 	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
-	page := api.HoldersPage{Homes: each(found.Homes, func(h shard.Holder) api.Holder { return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules} })}
+	page := api.HoldersPage{Homes: each(found.Homes, func(h shard.Holder) api.Holder {
+		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: h.Payable, Undecided: h.Undecided}
+	})}
 	if found.Next == 0 {
 		place++
 	}

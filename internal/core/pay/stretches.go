@@ -1,0 +1,118 @@
+package pay
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A stretch is a time within one hour in which no region's sale changes.
+type stretch struct {
+	settlement.Span
+	sale *settlement.Sale
+	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
+	held, counted []int64
+}
+
+// stretches follow each other with no gap.
+type stretches []stretch
+
+// stretchesOf cuts a span at each of its hours and sales, and finds what each region held and can count in each piece.
+func stretchesOf(span settlement.Span, regions []topology.Region, sales []settlement.Sale, floors map[shard.ID][]shard.PeriodFloor) (all stretches) {
+	// The half hours at its ends may be shared with other months, which must divide them alike.
+	sale, end := new(settlement.Sale), shard.PeriodOf(span.To-1).Add(shard.Period)
+	for from := shard.PeriodOf(span.From); from < end; from = all[len(all)-1].To {
+		for ; len(sales) > 0 && sales[0].From <= from; sales = sales[1:] {
+			sale = &sales[0]
+		}
+		to := min(span.From.Add(from.Sub(span.From).Truncate(time.Hour)+time.Hour), span.To)
+		if from < span.From {
+			to = span.From
+		} else if from >= span.To {
+			to = end
+		}
+		if len(sales) > 0 {
+			to = min(to, sales[0].From)
+		}
+		all = append(all, stretch{settlement.Span{From: from, To: to}, sale, make([]int64, len(regions)), make([]int64, len(regions))})
+	}
+	for i, region := range regions {
+		for _, id := range region.Shards {
+			for _, floor := range floors[id] {
+				for _, part := range partsOf(floor) {
+					all.place(part, i, region.Name)
+				}
+			}
+		}
+	}
+	for i := range all {
+		all[i].count(regions)
+	}
+	return slices.DeleteFunc(all, func(s stretch) bool { return s.From < span.From || s.From >= span.To })
+}
+
+// partsOf returns parts that add up to a period's figure. A shard's own say only how that was spread.
+func partsOf(floor shard.PeriodFloor) []shard.FloorPart {
+	parts, weights := slices.Clone(floor.Parts), make([]int64, len(floor.Parts))
+	for i, p := range parts {
+		weights[i] = p.WattMillis
+	}
+	if total(weights) == 0 {
+		return []shard.FloorPart{{From: floor.From, To: floor.From.Add(shard.Period), WattMillis: floor.WattMillis, Highest: contract.MaxShare}}
+	}
+	for i, own := range apportion(floor.WattMillis, weights) {
+		parts[i].WattMillis = own
+	}
+	return parts
+}
+
+// place adds a part of a floor to the stretches that it meets. If the floor varied within it, then it is taken to have
+// followed the region's sales, as far as its highest allows.
+func (all stretches) place(part shard.FloorPart, region int, name string) {
+	met := all[sort.Search(len(all), func(i int) bool { return all[i].To > part.From }):]
+	met = met[:sort.Search(len(met), func(i int) bool { return met[i].From >= part.To })]
+	sold, room := make([]int64, len(met)), make([]int64, len(met))
+	for i, s := range met {
+		from, to := max(s.From, part.From), min(s.To, part.To)
+		if sold[i] = wattMillis(part.Highest, from, to); s.known() {
+			sold[i] = min(sold[i], wattMillis(s.sale.Shares[name], from, to))
+		}
+		room[i] = wattMillis(part.Highest, from, to) - sold[i]
+	}
+	within := min(part.WattMillis, total(sold))
+	sold, room = apportion(within, sold), apportion(part.WattMillis-within, room)
+	for i := range met {
+		met[i].held[region] += sold[i] + room[i]
+	}
+}
+
+func wattMillis(w unit.Watts, from, to unit.UTC) int64 { return int64(w) * to.Sub(from).Milliseconds() }
+
+// known reports whether the books say what each region had sold.
+func (s *stretch) known() bool {
+	return s.sale.Source != settlement.Assumed && (s.sale.Shares != nil || s.sale.Share == 0)
+}
+
+func (s *stretch) sold(region string) int64 { return wattMillis(s.sale.Shares[region], s.From, s.To) }
+
+// count gives each region what it held of its own sale. What regions of one product lack together is then made
+// up from what others of them held beyond theirs, since a loan is for just that.
+func (s *stretch) count(regions []topology.Region) {
+	lacking, beyond := map[contract.Product]int64{}, map[contract.Product]int64{}
+	for i, r := range regions {
+		product, sold := s.sale.ProductOf(r.Name), s.sold(r.Name)
+		s.counted[i] = min(s.held[i], sold)
+		lacking[product] += sold - s.counted[i]
+		beyond[product] += s.held[i] - s.counted[i]
+	}
+	for i, r := range regions {
+		product := s.sale.ProductOf(r.Name)
+		s.counted[i] += portion(min(lacking[product], beyond[product]), s.held[i]-s.counted[i], beyond[product])
+	}
+}

@@ -1,0 +1,35 @@
+package apiserver_test
+
+import (
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/pay"
+	"prearm/internal/sys/depth"
+)
+
+// The first home holds the coast's share only in an hour whose dip nobody answers. The second holds it in the next.
+func TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		homes := w.homes("coast", 2)
+		w.live(homes[:1], 8*lease)
+		w.dip()
+		must(w.Settle(w.ctx, 1))
+		time.Sleep(2 * lease)
+		w.skipTo(time.Now().Truncate(time.Hour).Add(time.Hour))
+		w.live(homes[1:], 12*lease)
+
+		all := pay.Homes{}
+		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
+			all.Add(pay.HomeOf(h))
+		}
+		all.Divide(must(w.Month(w.ctx, thisMonth())).Hours, "coast", func(h pay.Home, part pay.Sums) {
+			if h.ID == homes[0].ID && *part.Payable > 0 {
+				w.Errorf("the first home, whose hour earned nothing, is paid for %d Wh", *part.Payable)
+			}
+		})
+	})
+}
