@@ -23,7 +23,7 @@ const (
 
 // weights returns what an order counts towards each bound.
 func weights(o *shard.Order) (arrivals, changes int) {
-	arrivals, changes = len(o.Enroll)+len(o.Resave)/applicantBytes, len(o.Revoke)
+	arrivals, changes = len(o.Enroll)+len(o.Resave)/applicantBytes, len(o.Revoke)+len(o.Former)
 	if o.Edit != nil {
 		changes += len(o.Edit.Devices)
 	}

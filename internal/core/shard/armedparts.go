@@ -17,13 +17,15 @@ type armedPart struct {
 	length     time.Duration
 	wattMillis int64
 	highest    unit.Watts
+	// disowned is the most of wattMillis that devices held which were disowned since.
+	disowned int64
 }
 
 // armedParts follow each other from the start of their span to its end.
 type armedParts []armedPart
 
 func (p armedPart) joined(next armedPart) armedPart {
-	return armedPart{p.length + next.length, p.wattMillis + next.wattMillis, max(p.highest, next.highest)}
+	return armedPart{p.length + next.length, p.wattMillis + next.wattMillis, max(p.highest, next.highest), p.disowned + next.disowned}
 }
 
 // slack is the most by which a piece of it can be overstated by its highest floor.
@@ -64,6 +66,15 @@ func (parts armedParts) coarse(seam time.Duration) (kept armedParts) {
 	return kept
 }
 
+// disown notes some watts as disowned between two times from the span's start.
+func (parts armedParts) disown(from, to time.Duration, most unit.Watts) {
+	for i := range parts {
+		p := &parts[i]
+		p.disowned += int64(most) * max(min(to, p.length)-max(from, 0), 0).Milliseconds()
+		from, to = from-p.length, to-p.length
+	}
+}
+
 // leastIntegral returns the least that the floor's integral can be between two true times, leaving out static time.
 func (parts armedParts) leastIntegral(begins, first, last unit.UTC, static StaticTimes) (sum int64) {
 	for _, p := range parts {
@@ -79,12 +90,10 @@ func (parts armedParts) leastIntegral(begins, first, last unit.UTC, static Stati
 
 func (parts armedParts) append(b []byte) []byte {
 	return wire.List(b, parts, func(b []byte, p armedPart) []byte {
-		return wire.Uint(wire.Uint(wire.Millis(b, p.length), p.wattMillis), p.highest)
+		return wire.Uint(wire.Uint(wire.Uint(wire.Millis(b, p.length), p.wattMillis), p.highest), p.disowned)
 	})
 }
 
-func readArmedParts(r *wire.Reader) armedParts {
-	return wire.ReadList(r, func(r *wire.Reader) armedPart {
-		return armedPart{length: r.Millis(), wattMillis: int64(r.Uint()), highest: unit.Watts(r.Uint())}
-	})
+func readArmedPart(r *wire.Reader) armedPart {
+	return armedPart{length: r.Millis(), wattMillis: int64(r.Uint()), highest: unit.Watts(r.Uint()), disowned: int64(r.Uint())}
 }

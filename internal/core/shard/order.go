@@ -32,6 +32,8 @@ type Order struct {
 	Revoke []Revoked `json:",omitempty"`
 	// Disown says that the revoked devices were never the fleet's, so their shares are free at once.
 	Disown bool `json:",omitempty"`
+	// Former, with or without Revoke, are devices that are disowned in other shards, and may once have been in this one.
+	Former []checkin.DeviceID `json:",omitempty"`
 
 	Suspension Suspension `json:",omitzero"`
 	Transfer   *Transfer  `json:",omitempty"`
@@ -106,6 +108,7 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		return nil, ErrOutOfTurn
 	}
 	s.lastOrder = place
+	s.disownFormer(o.Former)
 	switch {
 	case len(o.Enroll) > 0:
 		if o.Repeats != (Place{}) {
@@ -142,7 +145,7 @@ func appendOrder(b []byte, o *Order) []byte {
 		return b
 	}
 	b = wire.Uint(wire.List(o.Repeats.append(o.Place.append(b)), o.Enroll, appendApplication), o.LeastShare)
-	b = wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown)
+	b = wire.List(wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown), o.Former, wire.Fixed)
 	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
 
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
@@ -156,6 +159,7 @@ func readOrder(r *wire.Reader) *Order {
 	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
+	o.Former = wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })
 	o.Transfer, o.Past, o.Resave = readTransfer(r), wire.ReadList(r, readRange), append(Resaving(nil), r.Bytes()...)
 
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}

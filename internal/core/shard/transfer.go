@@ -112,6 +112,7 @@ func (s *Shard) transfer(t *Transfer) {
 			c := &s.contacts[i]
 			c.travel.presence, c.travel.suspended = Gone, c.suspended
 			s.stopServing(i)
+			s.departures = append(s.departures, Stay{Device: id, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
 			if c.travel.moves == 0 {
 				s.roster.stays = append(s.roster.stays, Stay{Device: id, Index: s.index})
 			}

@@ -19,24 +19,6 @@ import (
 
 func thisMonth() string { return time.Now().UTC().Format("2006-01") }
 
-func TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "B402", "the disowned home is still paid") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		homes := w.homes("coast", 1)
-		w.live(homes, 3*lease)
-		w.move(homes[0], "north")
-		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
-		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
-			if h.Held > 0 {
-				w.Errorf("the disowned home is still paid for %d J", h.Held)
-			}
-		}
-	})
-}
-
 func TestAMonthsEnergyOutlastsAnExport(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	if known.Bug(t, "B415", "the month's energy cannot be read") {

@@ -33,3 +33,18 @@ func TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower(t *testing.T) {
 		})
 	})
 }
+
+func TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 1)
+		w.live(homes, 3*lease)
+		w.move(homes[0], "north")
+		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
+		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
+			if h.Held > 0 {
+				w.Errorf("the disowned home is still paid for %d J", h.Held)
+			}
+		}
+	})
+}

@@ -60,15 +60,24 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations) error {
 		verb = "revoked and disowned"
 	}
 	var notes []string
-	byShard := map[shard.ID][]shard.Revoked{}
+	byShard := map[shard.ID]shard.Order{}
 	for _, r := range due {
-		id := config.Topology.ShardOf(r.Device)
-		byShard[id] = append(byShard[id], r)
+		route := config.Topology.Routes.Of(r.Device)
+		present := byShard[route.At]
+		present.Revoke, present.Disown = append(present.Revoke, r), in.Disown
+		byShard[route.At] = present
+		for _, id := range route.Shards {
+			if _, exists := config.Topology.RegionOf(id); exists && in.Disown && id != route.At {
+				earlier := byShard[id]
+				earlier.Former = append(earlier.Former, r.Device)
+				byShard[id] = earlier
+			}
+		}
 		notes = append(notes, fmt.Sprintf("%s device %q (%v)", verb, members[r.Device].Name, r.Device))
 	}
 	x := fleet.Ordering{Note: strings.Join(notes, "; ")}
 	for _, id := range slices.Sorted(maps.Keys(byShard)) {
-		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Revoke: byShard[id], Disown: in.Disown}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: byShard[id]})
 	}
 	return s.order(ctx, changeID(ctx, x.Note, config.Epoch), x) // in a new epoch, the shards may have lost the first try
 }
