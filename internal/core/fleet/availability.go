@@ -21,6 +21,16 @@ type Availability struct {
 type HalfHour struct {
 	Period
 	Armed armed.Record `json:",omitempty"`
+	// Unfounded says that it had ended when the cluster began.
+	Unfounded bool `json:",omitempty"`
+}
+
+// Began returns the true time of the first contract.
+func (b *Books) Began() unit.UTC {
+	if sales := b.Sales.history(b.Meter.Evidence()).standing; len(sales) > 0 {
+		return sales[0].From
+	}
+	return 0
 }
 
 // Armed adds figures to the record of availability.

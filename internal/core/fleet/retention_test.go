@@ -165,3 +165,10 @@ func TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused(t *testing.T) {
 	g.refuses(Command{Change: &Revise{Revision: *begun}}, "settle again")
 	g.must(Command{Change: &Revise{Revision: *g.cut(1, 2, 2, 2)}})
 }
+
+func TestAPeriodOfWholeDaysIsAuditedInDays(t *testing.T) {
+	g := founded(t)
+	if g.doAt(time.Minute, Command{Change: &Retain{Period: 1100 * 24 * time.Hour}}); g.LastAudit.Action != "set a retention period of 1100d" {
+		t.Errorf("the audit log says %q", g.LastAudit.Action)
+	}
+}

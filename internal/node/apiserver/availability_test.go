@@ -103,3 +103,13 @@ func TestAvailabilityNeverFallsForReadersAtEveryNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAvailabilityListsNoTimeBeforeTheFoundingUnasked(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		var listed []api.HalfHour
+		if w.ok(w.Call(w.ctx, http.MethodGet, "/v1/availability", nil, &listed)); len(listed) > 1 {
+			w.Errorf("a new cluster lists %d half hours", len(listed))
+		}
+	})
+}

@@ -165,16 +165,3 @@ func TestArmedTimeFromBeforeEveryNodeRebootedMovesWhenTheClocksAreSet(t *testing
 		}
 	})
 }
-
-func TestAvailabilityListsNoTimeBeforeTheFoundingUnasked(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "K73", "half hours") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		var listed []api.HalfHour
-		if w.ok(w.Call(w.ctx, http.MethodGet, "/v1/availability", nil, &listed)); len(listed) > 1 {
-			w.Errorf("a new cluster lists %d half hours", len(listed))
-		}
-	})
-}

@@ -66,8 +66,9 @@ func (s *Server) recordAvailability(ctx context.Context, _ topology.GroupID, spa
 		return nil, err
 	}
 	err = s.read(ctx, func(state *fleet.State) {
+		first := shard.PeriodOf(state.Began())
 		for i, p := range state.Periods(span) {
-			periods = append(periods, fleet.HalfHour{Period: p, Armed: state.Availability.Record.Answer(figures[i])})
+			periods = append(periods, fleet.HalfHour{Period: p, Armed: state.Availability.Record.Answer(figures[i]), Unfounded: p.From < first})
 		}
 	})
 	return periods, err
