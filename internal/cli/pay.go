@@ -113,7 +113,7 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 			region := sum.Region
 			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
 				device := h.ID.String()
-				if h == (pay.Home{}) {
+				if h.ID == 0 {
 					device = ""
 				}
 				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""), scaled(part.Undecided, 1, 0, ""))
@@ -165,7 +165,10 @@ func readEnergy(records io.Reader, visit func(region string, h pay.Home)) error 
 	err := file.read(records, []column{headed("device"), headed("name"), headed("region"), headed("energy_j")}, func(cells []string) error {
 		joules, err := strconv.ParseFloat(cells[3], 64)
 		var id checkin.DeviceID
-		if err = errors.Join(err, id.UnmarshalText([]byte(cells[0]))); err == nil {
+		if cells[0] != "" {
+			err = errors.Join(err, id.UnmarshalText([]byte(cells[0])))
+		}
+		if err == nil {
 			visit(cells[2], pay.Home{ID: id, Name: strings.Clone(cells[1]), Delivered: int64(math.Round(joules * 1000))})
 		}
 		return err

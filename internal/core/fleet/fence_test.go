@@ -72,7 +72,7 @@ func TestOnlyChangesThatHaveNoOppositePassTheFenceUnjudged(t *testing.T) {
 			unfenced = append(unfenced, nameOf(x))
 		}
 	}
-	if slices.Sort(unfenced); !slices.Equal(unfenced, []string{"Expire", "Publish", "Rekey", "Retract", "Revise", "SignIn", "Upgrade"}) {
+	if slices.Sort(unfenced); !slices.Equal(unfenced, []string{"Expire", "FileEarnings", "Publish", "Rekey", "Retract", "Revise", "SignIn", "Upgrade"}) {
 		t.Errorf("these have no fence: %v", unfenced)
 	}
 }

@@ -115,6 +115,7 @@ var kinds = []anyKind{
 		begins: "Retain", config: true, about: "retention/",
 		do: plainly(func(s *State, x *Retain) (string, *Refusal) { return s.retain(x.Period) }),
 	},
+	kind[FileEarnings]{under: "FileEarnings", anyOrder: true, do: quietly((*State).fileEarnings)},
 	kind[Expire]{under: "Expire", config: true, anyOrder: true, do: plainly((*State).expire)},
 
 	// Devices
@@ -144,6 +145,7 @@ func (*Declare) isChange()      {}
 func (*Division) isChange()     {}
 func (*Exclude) isChange()      {}
 func (*Expire) isChange()       {}
+func (*FileEarnings) isChange() {}
 func (*Extension) isChange()    {}
 func (*Founding) isChange()     {}
 func (*Grant) isChange()        {}

@@ -56,10 +56,11 @@ func (hs Homes) Add(more Home) {
 
 // Divide visits each home, in order of name, with its part of a region's month. The parts add up to the region's sums exactly.
 // If the homes were not seen for all that the region held, as before an upgrade, their parts of that are unknown,
-// and the zero Home is visited first with the whole of it.
+// and the zero Home is visited first with the whole of it. It also has any energy whose homes are not known.
 func (hs Homes) Divide(hours []api.RegionHour, region string, visit func(Home, Sums)) {
 	whole := Sum(hours, region)
 	homes := slices.SortedFunc(maps.Values(hs), func(a, b Home) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	homes = slices.DeleteFunc(homes, func(h Home) bool { return h.ID == 0 })
 	var held, payable, undecided []int64
 	for _, h := range homes {
 		held, payable, undecided = append(held, h.Seen), append(payable, h.Payable), append(undecided, h.Undecided)
@@ -71,18 +72,21 @@ func (hs Homes) Divide(hours []api.RegionHour, region string, visit func(Home, S
 	} else {
 		held, payable, undecided = nil, nil, nil
 	}
-	if rest := *whole.Held - total(held); rest > 0 {
-		visit(Home{}, Sums{Held: &rest, Payable: new(*whole.Payable - total(payable)), Undecided: new(*whole.Undecided - total(undecided))})
-	}
-	for i, h := range homes {
-		var part Sums
-		if divisible {
-			part = Sums{Held: &held[i], Payable: &payable[i], Undecided: &undecided[i]}
-		}
+	give := func(h Home, part Sums) {
 		if whole.Delivered != nil {
 			part.Delivered = &h.Delivered
 		}
 		visit(h, part)
+	}
+	if rest := *whole.Held - total(held); rest > 0 || hs[0].Delivered != 0 {
+		give(hs[0], Sums{Held: &rest, Payable: new(*whole.Payable - total(payable)), Undecided: new(*whole.Undecided - total(undecided))})
+	}
+	for i, h := range homes {
+		if divisible {
+			give(h, Sums{Held: &held[i], Payable: &payable[i], Undecided: &undecided[i]})
+		} else {
+			give(h, Sums{})
+		}
 	}
 }
 

@@ -88,3 +88,33 @@ func TestARestoredClusterRegainsItsEarningsUnasked(t *testing.T) {
 		}
 	})
 }
+
+func TestAMonthsEnergyOutlastsAnExport(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.settledDip(homes, 1)
+		must(w.CloseStatement(w.ctx, 1, 1))
+		want := addEnergy(map[string]float64{}, must(w.Energy(w.ctx, thisMonth())))
+		time.Sleep(3 * time.Minute)
+		w.dip()
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		for n := 1; n <= 5; n++ {
+			w.ok(w.bench.Disk.RemoveAll(fmt.Sprintf("%s/n%d/data/%s", folder, n, nodedir.EarningsDir)))
+		}
+		var text []byte
+		file, err := w.Energy(w.ctx, thisMonth())
+		if err == nil {
+			defer file.Close()
+			text, err = io.ReadAll(file)
+		}
+		if err != nil {
+			w.Fatalf("the month's energy cannot be read: %v", err)
+		}
+		if got := addEnergy(map[string]float64{}, io.NopCloser(bytes.NewReader(text))); !maps.Equal(got, want) {
+			w.Errorf("the month had %v, and has %v", want, got)
+		}
+	})
+}

@@ -19,36 +19,6 @@ import (
 
 func thisMonth() string { return time.Now().UTC().Format("2006-01") }
 
-func TestAMonthsEnergyOutlastsAnExport(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "B415", "the month's energy cannot be read") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		homes := w.armedFleet()
-		w.settledDip(homes, 1)
-		must(w.CloseStatement(w.ctx, 1, 1))
-		want := addEnergy(map[string]float64{}, must(w.Energy(w.ctx, thisMonth())))
-		time.Sleep(3 * time.Minute)
-		w.dip()
-		must(w.authority.SetRetention(w.ctx, 90*time.Second))
-		_, receipt := w.exportNext()
-		must(w.authority.ConfirmExport(w.ctx, receipt))
-		var text []byte
-		file, err := w.Energy(w.ctx, thisMonth())
-		if err == nil {
-			defer file.Close()
-			text, err = io.ReadAll(file)
-		}
-		if err != nil {
-			w.Fatalf("the month's energy cannot be read: %v", err)
-		}
-		if got := addEnergy(map[string]float64{}, io.NopCloser(bytes.NewReader(text))); !maps.Equal(got, want) {
-			w.Errorf("the month had %v, and has %v", want, got)
-		}
-	})
-}
-
 // Two homes of 101 have all of the coast's share, and their reports fit no dip's length.
 func TestAStatementThatLacksAFewLargeHomesClosesOnlyWithAReason(t *testing.T) {
 	depth.SkipUnlessLong(t)

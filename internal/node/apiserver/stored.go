@@ -31,6 +31,13 @@ func (s *Server) stored(ctx context.Context, r *settlement.Revision, name string
 		if err := s.checkStored(r); err != nil {
 			return err
 		}
+		return s.outlasting(ctx, r, name)(w)
+	}
+}
+
+// outlasting is stored for a revision that has files, whether or not it has been exported.
+func (s *Server) outlasting(ctx context.Context, r *settlement.Revision, name string) func(io.Writer) error {
+	return func(w io.Writer) error {
 		file, hash := r.Stored.Files[name], sha256.New()
 		plain, err := gzip.NewReader(&partReader{ctx: ctx, from: s.cfg.Fleet, left: file.Parts})
 		if err == nil {
