@@ -17,7 +17,8 @@ const (
 	LeastDays = 9
 )
 
-// A Past is the lowest that a region's offer was in each hour of UTC, by the hour's start.
+// A Past is the lowest that a region's offer was in each hour that was observed, by the hour's start.
+// An hour of the market that is not there goes by the two of UTC that it meets.
 type Past map[unit.UTC]unit.Watts
 
 // Sellable returns the forecast for the hour that begins at a time, and how many days it rests on. It is zero with under LeastDays.
@@ -30,6 +31,9 @@ func (p Past) Sellable(hour time.Time) (_ unit.Watts, days int) {
 			continue
 		}
 		if local.Minute() != 0 { // the zone's hour began in the one before
+			if _, own := p[from.Add(-time.Duration(local.Minute())*time.Minute)]; own {
+				continue
+			}
 			before, seen := p[from.Add(-time.Hour)]
 			if !seen {
 				continue

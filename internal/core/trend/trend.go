@@ -14,7 +14,14 @@ import (
 // A Tier is a length of bucket, and how long buckets of that length are kept.
 type Tier struct{ Step, Kept time.Duration }
 
-var tiers = [...]Tier{{time.Minute, 6 * time.Hour}, {10 * time.Minute, 3 * 24 * time.Hour}, {time.Hour, 91 * 24 * time.Hour}}
+var tiers = [...]Tier{{time.Minute, 6 * time.Hour}, {10 * time.Minute, 3 * 24 * time.Hour}, {time.Hour, 91 * 24 * time.Hour}, quarters: {Quarter, 29 * 24 * time.Hour}}
+
+const (
+	// Quarter divides the hours of every time zone.
+	Quarter = 15 * time.Minute
+	// quarters is the tier that is read only if it is asked for.
+	quarters = 3
+)
 
 func (t Tier) start(at unit.UTC) unit.UTC { return at - at%unit.UTC(t.Step.Milliseconds()) }
 
@@ -76,10 +83,17 @@ func (t *Trend) Add(b Bucket) {
 }
 
 // A Query asks for the buckets that meet a span. They come from the finest tier that reaches back so far from Now.
-type Query struct{ From, To, Now unit.UTC }
+type Query struct {
+	From, To, Now unit.UTC
+	// Quarters asks for quarters of an hour instead, which are kept for four weeks.
+	Quarters bool `json:",omitempty"`
+}
 
 func (q Query) tier() (n int) {
-	for n < len(tiers)-1 && q.From < q.Now.Add(-tiers[n].Kept) {
+	if q.Quarters {
+		return quarters
+	}
+	for n < quarters-1 && q.From < q.Now.Add(-tiers[n].Kept) {
 		n++
 	}
 	return n
@@ -117,6 +131,9 @@ func (t Trend) MarshalText() ([]byte, error) {
 func (t *Trend) UnmarshalText(text []byte) error {
 	return wire.ReadText(text, func(r *wire.Reader) {
 		for n := range t {
+			if n == quarters && !r.More() { // the previous format had none
+				return
+			}
 			var last unit.UTC
 			t[n] = wire.ReadList(r, func(r *wire.Reader) Bucket {
 				last += unit.UTC(r.Int() * tiers[n].Step.Milliseconds())

@@ -36,15 +36,9 @@ func (s *Server) forecast(ctx context.Context, in *forecastQuery) (*body[[]api.F
 	var hours []api.ForecastHour
 	for _, region := range config.Regions() {
 		product := cmp.Or(in.Product, config.Schedule.Standing.ProductOf(region).String())
-		offers, err := s.cfg.Fleet.Past(ctx, fleet.HistoryQuery{Query: trend.Query{From: now.Add(-forecast.Days * day), To: now, Now: now}, Region: fleet.OffersOf(region, product)})
+		past, err := s.pastOffers(ctx, fleet.OffersOf(region, product), zone, now)
 		if err != nil {
 			return nil, err
-		}
-		past := forecast.Past{}
-		for _, b := range offers.Reserve {
-			if b.Readings >= leastReadings {
-				past[b.From] = unit.Watts(b.Lowest)
-			}
 		}
 		for from := start; from.Before(end); from = from.Add(time.Hour) {
 			sellable, days := past.Sellable(from)
@@ -54,4 +48,28 @@ func (s *Server) forecast(ctx context.Context, in *forecastQuery) (*body[[]api.F
 		}
 	}
 	return reply(hours, nil)
+}
+
+// pastOffers returns the lowest offer in each of the market's hours, and in UTC's, which are all that an earlier version kept.
+func (s *Server) pastOffers(ctx context.Context, name string, zone *time.Location, now unit.UTC) (forecast.Past, error) {
+	past := forecast.Past{}
+	for _, quarters := range []bool{false, true} {
+		offers, err := s.cfg.Fleet.Past(ctx, fleet.HistoryQuery{Query: trend.Query{From: now.Add(-forecast.Days * day), To: now, Now: now, Quarters: quarters}, Region: name})
+		if err != nil {
+			return nil, err
+		}
+		hours := map[unit.UTC]trend.Bucket{}
+		for _, b := range offers.Reserve {
+			if quarters {
+				b.From = b.From.Add(-time.Duration(b.From.Time().In(zone).Minute()) * time.Minute)
+			}
+			hours[b.From] = hours[b.From].Plus(b)
+		}
+		for from, b := range hours {
+			if b.Readings >= leastReadings {
+				past[from] = unit.Watts(b.Lowest)
+			}
+		}
+	}
+	return past, nil
 }
