@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"prearm/internal/core/alarm"
 	"prearm/internal/core/settlement"
@@ -22,6 +23,8 @@ type History struct {
 
 // OffersOf names the part of History.Reserve that has only a region's offer under one product. No region's name has a space.
 func OffersOf(region, product string) string { return region + " " + product }
+
+func isOffers(name string) bool { return strings.Contains(name, " ") }
 
 // A Minute is the readings of one minute of History.
 type Minute struct {
@@ -50,7 +53,11 @@ func (s *State) recordSeen(seen *Seen) {
 			s.History.Reserve = make(map[string]trend.Trend)
 		}
 		own := s.History.Reserve[region]
-		own.Add(readings)
+		if isOffers(region) {
+			own.AddWithQuarters(readings)
+		} else {
+			own.Add(readings)
+		}
 		s.History.Reserve[region] = own
 	}
 	if seen.Minute.Frequency.Readings > 0 {

@@ -70,9 +70,15 @@ func find(buckets []Bucket, from unit.UTC) (int, bool) {
 }
 
 // Add takes in readings from within one minute. Old buckets go by their count and not by their age, so a clock that leaps erases nothing.
-func (t *Trend) Add(b Bucket) {
+func (t *Trend) Add(b Bucket) { t.add(b, tiers[:quarters]) }
+
+// AddWithQuarters is Add for a trend that is also read by the quarter of an hour.
+func (t *Trend) AddWithQuarters(b Bucket) { t.add(b, tiers[:]) }
+
+func (t *Trend) add(b Bucket, tiers []Tier) {
+	at := b.From
 	for n, tier := range tiers {
-		b.From = tier.start(b.From)
+		b.From = tier.start(at)
 		if i, found := find(t[n], b.From); found {
 			t[n][i] = t[n][i].Plus(b)
 		} else {

@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"net/http"
 	"sync"
 	"testing"
 	"time"

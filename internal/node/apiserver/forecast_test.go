@@ -1,24 +1,14 @@
 package apiserver
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/csv"
-	"fmt"
-	"io"
-	"strings"
 	"testing"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/internal/core/trend"
-	"prearm/internal/sys/known"
-	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -41,7 +31,7 @@ func TestAForecastGoesByTheHoursOfAZoneThatIsThreeQuartersOff(t *testing.T) {
 	}
 	offers, now := new(trend.Trend), time.Date(2030, 1, 20, 12, 0, 0, 0, zone)
 	for at := now.AddDate(0, 0, -14); at.Before(now); at = at.Add(recordInterval) {
-		offers.Add(trend.Reading(unit.FromTime(at), map[int]unit.Watts{17: 1000}[at.Hour()]))
+		offers.AddWithQuarters(trend.Reading(unit.FromTime(at), map[int]unit.Watts{17: 1000}[at.Hour()]))
 	}
 	config := &fleet.Config{TimeZone: zone.String(), Topology: topology.Topology{Regions: []topology.Region{{Name: "north"}}}}
 	clocks := func() mesh.Clocks { return mesh.Clocks{Cluster: unit.FromTime(now)} }

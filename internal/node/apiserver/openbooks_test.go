@@ -1,10 +1,6 @@
 package apiserver_test
 
 import (
-	"bytes"
-	"io"
-	"maps"
-	"net/http"
 	"slices"
 	"testing"
 	"time"

@@ -9,17 +9,12 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"time"
 
-	"prearm/api/topology"
-	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/internal/core/trend"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 )
 
 // forgetfulShards have forgotten every device's name.
