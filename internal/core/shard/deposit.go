@@ -27,7 +27,7 @@ const (
 func Vague(r *checkin.Report) bool { return r.Crossing == 0 || r.Dating.Uncertainty > MaxUncertainty }
 
 // A Deposit is the reports that one log entry saved. They are archived together,
-// which makes a storm a few hundred writes instead of one for each device.
+// which makes a storm a few hundred writes instead of one for each device. An entry that saved none may deposit tallies.
 type Deposit struct {
 	Data []byte
 	// Minutes are the deposit's keys in the archive's index: the minute of each report's crossing, as
@@ -78,6 +78,9 @@ func ReadDeposit(data []byte, visit func(checkin.DeviceID, *checkin.Report)) err
 
 // readDeposit also gives the bytes of each report.
 func readDeposit(data []byte, visit func(checkin.DeviceID, *checkin.Report, []byte)) error {
+	if !HasReports(data) {
+		return nil
+	}
 	data, err := unpackDeposit(data)
 	if err != nil {
 		return err

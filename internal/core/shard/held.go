@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"prearm/internal/core/piecewise"
-	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -42,6 +39,12 @@ func (o MonthOffsets) MonthAt(t unit.UTC) Month {
 	return m
 }
 
+// hourAt returns when the market's hour at a time began.
+func (o MonthOffsets) hourAt(t unit.UTC) unit.UTC {
+	start := o.Start(o.MonthAt(t))
+	return start.Add(t.Sub(start).Truncate(time.Hour))
+}
+
 func (o MonthOffsets) append(b []byte) []byte {
 	for _, minutes := range o {
 		b = wire.Int(b, int(minutes))
@@ -58,10 +61,10 @@ func readMonthOffsets(r *wire.Reader) (o MonthOffsets) {
 
 // looks are what each home has been seen to hold, and when.
 type looks struct {
-	tallies tallies
-	// since is the time that has passed since the last look, and reports is how many had been saved by then.
-	since   time.Duration
-	reports uint64
+	// running are the tallies of the market's present hour, and ended those that have yet to be deposited.
+	running, ended tallies
+	// since is the time that has passed since the last look.
+	since time.Duration
 	// next is the seam before the next tally.
 	next seam
 	// resold says that the share or the product has changed since the last look.
@@ -84,131 +87,42 @@ func (s *Shard) lookAtHomes(elapsed time.Duration) {
 			s.readings.set(i, reading{})
 		}
 	}
-	months := s.assignment.Months
-	t := tally{from: from, to: now, month: months.MonthAt(from.Time), seam: l.next, reports: s.reports - l.reports, packed: packJoules(joules)}
-	if n := len(l.tallies); n > 0 && l.tallies[n-1].to.Era != now.Era {
+	l.add(tally{from: from, to: now, seam: l.next, packed: packJoules(joules)}, s.assignment.Months, len(joules))
+	switch {
+	case l.resold:
+		l.next = saleSeam
+	case quarterOf(now.Time) > from.Time:
+		l.next = quarterSeam
+	default:
+		l.next = lookSeam
+	}
+	l.since, l.resold = 0, false
+}
+
+func (l *looks) add(t tally, months MonthOffsets, homes int) {
+	if n := len(l.running); n > 0 && months.hourAt(l.running[0].from.Time) != months.hourAt(t.from.Time) {
+		l.running[0].seam = hourSeam
+		l.ended = append(l.ended, slices.DeleteFunc(l.running, func(t tally) bool { return t.packed == nil })...).within(maxUnfiledBytes, homes)
+		l.running = nil
+	} else if n > 0 && l.running[n-1].to.Era != t.from.Era {
 		t.seam = saleSeam
 	}
-	next, hourOf := lookSeam, func(at unit.UTC) time.Duration { return at.Sub(months.Start(t.month)).Truncate(time.Hour) }
-	if l.resold || hourOf(from.Time) != hourOf(now.Time) {
-		next = saleSeam
-	} else if quarterOf(now.Time) > from.Time {
-		next = quarterSeam
-	}
-	*l = looks{tallies: l.tallies.with(t, len(joules)), reports: s.reports, next: next}
-}
-
-// A Rate is how many watt-milliseconds a region held in some time, and how many of those are payable.
-type Rate struct {
-	From, To      unit.UTC
-	Held, Payable int64
-	// Undecided says that its pay is not known.
-	Undecided bool
-}
-
-// Rates follow each other with no gap.
-type Rates []Rate
-
-// A worth is some of what was held, with its parts that are payable and undecided.
-type worth struct{ held, payable, undecided float64 }
-
-// worthOf returns what a watt-second counts for, if it was held between two times.
-func (rates Rates) worthOf(from, to unit.UTC) worth {
-	var sum worth
-	var inside float64
-	for _, r := range rates[sort.Search(len(rates), func(i int) bool { return rates[i].To > from }):] {
-		if r.From >= to {
-			break
-		}
-		common := float64(min(r.To, to) - max(r.From, from))
-		part := common / float64(r.To-r.From)
-		inside += common / float64(to-from)
-		sum.held += part * float64(r.Held)
-		sum.payable += part * float64(r.Payable)
-		if r.Undecided {
-			sum.undecided += part * float64(r.Held)
-		}
-	}
-	if sum.held <= 0 {
-		return worth{}
-	}
-	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held}
-}
-
-// A HeldQuery asks for a page of homes, from a position in the roster on.
-type HeldQuery struct {
-	// Rates are those of the shard's region, for all of the time that is asked about.
-	Rates  Rates
-	Clocks timeline.Evidence
-	From   uint32
-}
-
-// A Holder is how many watt-seconds one home held, and how many of those are payable and undecided.
-type Holder struct {
-	ID                         checkin.DeviceID
-	Name                       string
-	Joules, Payable, Undecided int64
-}
-
-// Holders answer a HeldQuery. Next, unless zero, is the From of the next page.
-type Holders struct {
-	Homes []Holder
-	Next  uint32
-}
-
-// Holders lists the homes that held anything, but for those that were never the fleet's.
-func (s *Shard) Holders(q HeldQuery) (page Holders) {
-	const pageSize = 20_000
-	worths := s.looks.tallies.worths(q.Rates, s.timeline.Map(q.Clocks), len(s.contacts))
-	whole := func(joules float64) int64 { return int64(math.Round(joules)) }
-	for i := int(q.From); i < len(worths); i++ {
-		if len(page.Homes) == pageSize {
-			page.Next = uint32(i)
-			break
-		}
-		if m, w := &s.roster.members[i], worths[i]; whole(w.held) > 0 && m.DisownedIndex == 0 {
-			page.Homes = append(page.Homes, Holder{m.ID, s.roster.labels[i].name, whole(w.held), whole(w.payable), whole(w.undecided)})
-		}
-	}
-	return page
-}
-
-// worths returns each home's, by the rates at the true times at which it held power.
-func (ts tallies) worths(rates Rates, times *timeline.Map, homes int) []worth {
-	sums := make([]worth, homes)
-	for _, t := range ts {
-		from, to := t.from.Time, t.to.Time
-		if !t.undated {
-			from, to = times.Locate(t.from).Best, times.Locate(t.to).Best
-		}
-		if t.from.Era == t.to.Era { // as with availability, its start dates all of it
-			to = from + t.to.Time - t.from.Time
-		}
-		w := rates.worthOf(from, max(to, from+1))
-		if w.held == 0 {
-			continue
-		}
-		for i, joules := range t.joules(homes) {
-			sum, j := &sums[i], float64(joules)
-			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided}
-		}
-	}
-	return sums
+	l.running = append(l.running, t).within(hourBytes, homes)
 }
 
 func (l *looks) append(b []byte) []byte {
-	return wire.Flags(wire.Uint(wire.Uint(wire.Int(b, l.since), l.reports), l.next), l.resold)
+	return wire.Flags(wire.Uint(wire.Int(b, l.since), l.next), l.resold)
 }
 
 func (s *Shard) readLooks(r *wire.Reader) {
-	s.looks = looks{since: time.Duration(r.Int()), reports: r.Uint(), next: seam(r.UpTo(uint64(monthSeam)))}
+	s.looks = looks{since: time.Duration(r.Int()), next: seam(r.UpTo(uint64(hourSeam)))}
 	r.Flags(&s.looks.resold)
 }
 
 func (ts tallies) stream(b []byte, drain func([]byte) []byte) []byte {
 	b = wire.Uint(b, len(ts))
 	for i := range ts {
-		b = drain(ts[i].append(b))
+		b = drain(appendTally(b, ts[i]))
 	}
 	return b
 }

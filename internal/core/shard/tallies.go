@@ -1,19 +1,33 @@
 package shard
 
 import (
+	"bytes"
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
+// A shard's state has only the running hour's tallies. Earlier ones are deposits in its history.
+
 const (
-	// keptMonths is how many months are kept, besides the one that is running.
-	keptMonths = 13
-	// Beyond either of these bounds, neighbouring tallies are joined.
-	maxTallies, maxTallyBytes = 1 << 14, 16 << 20
+	// An hour's tallies are joined while they take over hourBytes, until there is one for each sale, or maxSales.
+	hourBytes, maxSales = 8 << 10, 16
+	// maxUnfiledBytes bounds those that wait for an entry with no reports.
+	maxUnfiledBytes = 32 << 20
+	// tallyBytes is about what one takes beside its figures.
+	tallyBytes = 24
+
+	// talliesMark begins a deposit of tallies. It is that of a packed deposit with no reports.
+	talliesMark = packedMark + "\x00"
+	// tallyMinutes is added to the minute in which a tally's hour of UTC began, to index it.
+	tallyMinutes = -1 << 40
+	// TalliesKept is how much longer than reports they are kept, at least: 13 months, besides the one that is running.
+	TalliesKept = 14 * 31 * 24 * time.Hour
 )
 
 // A seam says what divides a tally from the one before. Pay is the likelier to differ across it, the higher it is.
@@ -22,19 +36,16 @@ type seam uint8
 const (
 	lookSeam    seam = iota
 	quarterSeam      // an hour begins in some time zone
-	saleSeam         // an hour of the market begins, or another sale, or another era
-	monthSeam
+	saleSeam         // another sale begins, or another era
+	hourSeam         // an hour of the market begins
 )
 
 // A tally is how many watt-seconds each home was seen to hold in some time.
 type tally struct {
 	from, to checkin.Moment
-	month    Month
 	seam     seam
 	// undated says that it was kept by the month alone, so no clock corrects its times.
 	undated bool
-	// reports counts those that were saved meanwhile.
-	reports uint64
 	packed  []byte
 }
 
@@ -70,14 +81,11 @@ func (t *tally) joules(homes int) iter.Seq2[int, int64] {
 // tallies are in the order of the log, which a wrong clock may not have kept to.
 type tallies []tally
 
-// with adds the latest, within the bounds.
-func (ts tallies) with(next tally, homes int) tallies {
-	if len(ts) > 0 && ts[len(ts)-1].month != next.month {
-		next.seam, ts = monthSeam, ts.withRoomFor(next.month)
-	}
-	for ts = append(ts, next); len(ts) > maxTallies || ts.size() > maxTallyBytes; {
+// within joins neighbours until they take no more than some bytes. It leaves up to maxSales sales apart, whatever they take.
+func (ts tallies) within(bytes, homes int) tallies {
+	for len(ts) > 1 && ts.size() > bytes {
 		i := ts.idlestSeam()
-		if i == 0 {
+		if ts[i].seam >= saleSeam && len(ts) <= maxSales {
 			break
 		}
 		ts = ts.joinedAt(i, homes)
@@ -85,38 +93,19 @@ func (ts tallies) with(next tally, homes int) tallies {
 	return ts
 }
 
-// withRoomFor drops a month by their count and not by its age, so a clock that leaps erases no more than one.
-func (ts tallies) withRoomFor(running Month) tallies {
-	past := map[Month]bool{}
-	for _, t := range slices.Backward(ts) {
-		if t.month != running && len(past) < keptMonths {
-			past[t.month] = true
-		}
-	}
-	return slices.DeleteFunc(ts, func(t tally) bool { return t.month != running && !past[t.month] })
-}
-
 func (ts tallies) size() (bytes int) {
 	for i := range ts {
-		bytes += len(ts[i].packed)
+		bytes += tallyBytes + len(ts[i].packed)
 	}
 	return bytes
 }
 
-// idlestSeam returns the tally that pay is least likely to need apart from the one before, or zero if each begins a month.
-// Hours are paid alike unless they have a dip, which shows as reports. Old months have been paid already.
+// idlestSeam returns the tally that pay is least likely to need apart from the one before.
 func (ts tallies) idlestSeam() (best int) {
-	least, months := math.Inf(1), 0
-	for i := len(ts) - 1; i > 0; i-- {
-		if ts[i].seam == monthSeam {
-			months++
-			continue
-		}
-		reports := ts[i-1].reports + ts[i].reports + ts[min(i+1, len(ts)-1)].reports
-		length := max(ts[i].to.Time-ts[i-1].from.Time, ts[i-1].to.Time-ts[i].from.Time)
-		worth := math.Ldexp(float64(length)*float64(1+reports), 64*int(ts[i].seam)-max(months-1, 0))
-		if worth <= least {
-			best, least = i, worth
+	lowest, shortest := hourSeam, time.Duration(math.MaxInt64)
+	for i := 1; i < len(ts); i++ {
+		if length := ts[i].to.Time.Sub(ts[i-1].from.Time).Abs(); ts[i].seam < lowest || ts[i].seam == lowest && length <= shortest {
+			best, lowest, shortest = i, ts[i].seam, length
 		}
 	}
 	return best
@@ -129,18 +118,30 @@ func (ts tallies) joinedAt(i, homes int) tallies {
 			sum[position] += j
 		}
 	}
-	joined.to, joined.reports, joined.packed = ts[i].to, joined.reports+ts[i].reports, packJoules(sum)
+	joined.to, joined.packed = ts[i].to, packJoules(sum)
 	return slices.Delete(ts, i, i+1)
 }
 
-func (t *tally) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(t.to.Append(t.from.Append(b)), t.month), t.seam)
-	return wire.Bytes(wire.Uint(wire.Flags(b, t.undated), t.reports), t.packed)
+func appendTally(b []byte, t tally) []byte {
+	return wire.Bytes(wire.Flags(wire.Uint(t.to.Append(t.from.Append(b)), t.seam), t.undated), t.packed)
 }
 
 func readTally(r *wire.Reader) tally {
-	t := tally{from: checkin.ReadMoment(r), to: checkin.ReadMoment(r), month: Month(r.Uint()), seam: seam(r.UpTo(uint64(monthSeam)))}
+	t := tally{from: checkin.ReadMoment(r), to: checkin.ReadMoment(r), seam: seam(r.UpTo(uint64(hourSeam)))}
 	r.Flags(&t.undated)
-	t.reports, t.packed = r.Uint(), append([]byte(nil), r.Bytes()...)
+	t.packed = append([]byte(nil), r.Bytes()...)
 	return t
 }
+
+func tallyMinute(t unit.UTC) int64 { return tallyMinutes + Minute(t)/60*60 }
+
+func (ts tallies) deposit() Deposit {
+	b := Deposit{Data: wire.List([]byte(talliesMark), ts, appendTally)}
+	for _, t := range ts {
+		b.index(tallyMinute(t.from.Time))
+	}
+	return b
+}
+
+// HasReports reports whether a deposit is of reports, and not of tallies.
+func HasReports(deposit []byte) bool { return !bytes.HasPrefix(deposit, []byte(talliesMark)) }

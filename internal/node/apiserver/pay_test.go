@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,51 @@ func TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion(t *testing.T) {
 			if h.Held > 0 {
 				w.Errorf("the disowned home is still paid for %d J", h.Held)
 			}
+		}
+	})
+}
+
+// The false home holds the coast's share, leaves while a true one holds it, and comes back.
+func TestDisowningAMoverTakesOffOnlyTheTimeForWhichItWasThere(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 2)
+		held := func() int64 { return must(w.Month(w.ctx, thisMonth())).Regions[1].Held }
+		w.live(homes[:1], 2*lease)
+		w.move(homes[0], "north")
+		byFalse := held()
+		w.live(homes[1:], 6*lease)
+		time.Sleep(lease)
+		byTrue := held() - byFalse
+		w.move(homes[0], "coast")
+		w.live(homes[:1], 2*lease)
+		w.move(homes[0], "north")
+		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
+		if left := held(); left > byTrue || left < byTrue*95/100 {
+			w.Errorf("the true home held %d Wh, and the coast is left with %d", byTrue, left)
+		}
+	})
+}
+
+func TestAnHourWhosePayIsNotKnownLeavesTheOthersPaid(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		homes, all := w.homes("coast", 2), pay.Homes{}
+		w.live(homes[:1], 4*lease)
+		w.dip() // which is never settled
+		time.Sleep(2 * lease)
+		w.skipTo(time.Now().Truncate(time.Hour).Add(time.Hour))
+		w.live(homes[1:], 2*lease)
+		m := must(w.Month(w.ctx, thisMonth()))
+		for _, h := range must(w.Holders(w.ctx, thisMonth(), "coast", "")).Homes {
+			all.Add(pay.HomeOf(h))
+		}
+		var got [][2]int64
+		all.Divide(m.Hours, "coast", func(_ pay.Home, part pay.Sums) { got = append(got, [2]int64{*part.Payable, *part.Undecided}) })
+		first, second := m.Hours[1], m.Hours[3]
+		if want := [][2]int64{{0, first.Held}, {*second.Payable, 0}}; first.Payable != nil || *second.Payable == 0 || !slices.Equal(got, want) {
+			w.Errorf("the homes have %v Wh payable and undecided, want %v", got, want)
 		}
 	})
 }

@@ -74,6 +74,7 @@ func (s *Server) handleCalls() {
 	s.cfg.Host.HandleLeader(methodExtract, onSeat(s, serveExtract))
 	s.cfg.Host.HandleLeader(methodAdmissions, onSeat(s, serveAdmissions))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
+	holdersCall.Handle(s.cfg.Host, onSeat(s, serveHolders))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
 	handleQuery(s, lookupCall, (*shard.Shard).Lookup)
@@ -84,7 +85,6 @@ func (s *Server) handleCalls() {
 	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
 		return state.Suspects(limit), nil
 	})
-	handleQuery(s, holdersCall, func(state *shard.Shard, q shard.HeldQuery) (shard.Holders, error) { return state.Holders(q), nil })
 	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
 		return state.Availability(q), nil
 	})

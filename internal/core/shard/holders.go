@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+	"sort"
+	"time"
+
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// A Rate is how many watt-milliseconds a region held in some time, and how many of those are payable.
+type Rate struct {
+	From, To      unit.UTC
+	Held, Payable int64
+	// Undecided says that its pay is not known.
+	Undecided bool
+}
+
+// Rates follow each other with no gap.
+type Rates []Rate
+
+// A worth is some of what was held, with its parts that are payable and undecided.
+type worth struct{ held, payable, undecided float64 }
+
+// worthOf returns what a watt-second counts for, if it was held between two times.
+func (rates Rates) worthOf(from, to unit.UTC) worth {
+	var sum worth
+	var inside float64
+	for _, r := range rates[sort.Search(len(rates), func(i int) bool { return rates[i].To > from }):] {
+		if r.From >= to {
+			break
+		}
+		common := float64(min(r.To, to) - max(r.From, from))
+		part := common / float64(r.To-r.From)
+		inside += common / float64(to-from)
+		sum.held += part * float64(r.Held)
+		sum.payable += part * float64(r.Payable)
+		if r.Undecided {
+			sum.undecided += part * float64(r.Held)
+		}
+	}
+	if sum.held <= 0 {
+		return worth{}
+	}
+	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held}
+}
+
+// A HeldQuery asks for a page of homes, from a position in the roster on.
+type HeldQuery struct {
+	// Rates are those of the shard's region, for all of the time that is asked about.
+	Rates  Rates
+	Clocks timeline.Evidence
+	From   uint32
+}
+
+// A Holder is how many watt-seconds one home held, and how many of those are payable and undecided.
+type Holder struct {
+	ID                         checkin.DeviceID
+	Name                       string
+	Joules, Payable, Undecided int64
+}
+
+// Holders answer a HeldQuery. Next, unless zero, is the From of the next page.
+type Holders struct {
+	Homes []Holder
+	Next  uint32
+}
+
+// A HeldSum adds up each home's tallies, by the rates at the true times at which it held power.
+type HeldSum struct {
+	// Through is the last log entry whose deposit is to be added.
+	Through uint64
+	query   HeldQuery
+	times   *timeline.Map
+	worths  []worth
+}
+
+// BeginHeldSum returns the sum of the tallies that are not yet in the history.
+func (s *Shard) BeginHeldSum(q HeldQuery) *HeldSum {
+	t := s.timeline.AsOf(s.index)
+	sum := &HeldSum{s.index, q, t.Map(q.Clocks), make([]worth, len(s.contacts))}
+	sum.add(s.looks.ended)
+	sum.add(s.looks.running)
+	return sum
+}
+
+// Minutes returns the ranges of the archive's index, both ends included, that hold the deposits to pass to Add.
+func (h *HeldSum) Minutes() (ranges [][2]int64) {
+	const margin = 27 * time.Hour // an undated month may have begun in any time zone
+	rates := h.query.Rates
+	if len(rates) == 0 {
+		return nil
+	}
+	asked := timeline.Range{From: rates[0].From.Add(-margin), To: rates[len(rates)-1].To}
+	for _, told := range append(h.times.Told(asked, 0), asked) {
+		ranges = append(ranges, [2]int64{tallyMinute(max(told.From, 0)), tallyMinute(min(told.To, unit.LastUTC))})
+	}
+	return ranges
+}
+
+// Add adds a deposit's tallies.
+func (h *HeldSum) Add(deposit []byte) error {
+	r := wire.NewReader(bytes.TrimPrefix(deposit, []byte(talliesMark)))
+	h.add(wire.ReadList(&r, readTally))
+	return r.End()
+}
+
+func (h *HeldSum) add(ts tallies) {
+	for _, t := range ts {
+		from, to := t.from.Time, t.to.Time
+		if !t.undated {
+			from, to = h.times.Locate(t.from).Best, h.times.Locate(t.to).Best
+		}
+		if t.from.Era == t.to.Era { // as with availability, its start dates all of it
+			to = from + t.to.Time - t.from.Time
+		}
+		w := h.query.Rates.worthOf(from, max(to, from+1))
+		for i, joules := range t.joules(len(h.worths)) {
+			sum, j := &h.worths[i], float64(joules)
+			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided}
+		}
+	}
+}
+
+// Holders lists the homes that held anything in a sum, but for those that were never the fleet's.
+func (s *Shard) Holders(sum *HeldSum) (page Holders) {
+	const pageSize = 30_000
+	whole := func(joules float64) int64 { return int64(math.Round(joules)) }
+	for i := int(sum.query.From); i < min(len(sum.worths), len(s.contacts)); i++ {
+		if len(page.Homes) == pageSize {
+			page.Next = uint32(i)
+			break
+		}
+		if m, w := &s.roster.members[i], sum.worths[i]; whole(w.held) > 0 && m.DisownedIndex == 0 {
+			page.Homes = append(page.Homes, Holder{m.ID, s.roster.labels[i].name, whole(w.held), whole(w.payable), whole(w.undecided)})
+		}
+	}
+	return page
+}
