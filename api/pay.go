@@ -65,6 +65,6 @@ type Holder struct {
 	ID        checkin.DeviceID `json:"id"`
 	Name      string           `json:"name"`
 	Held      int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
-	Payable   int64            `json:"payable_ws" doc:"As much of that as was payable, by the sale and the pay factor at each look."`
+	Payable   *int64           `json:"payable_ws,omitempty" doc:"As much of that as was payable, by the sale and the pay factor at each look. Earlier versions leave it out."`
 	Undecided int64            `json:"undecided_ws" doc:"As much of it as lies in hours whose pay is not known."`
 }

@@ -65,7 +65,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K22 | A record says `delivered`, with no energy | No time, and no test |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | No time. Marked |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
-| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | No time. Marked |
+| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
 | K92 | Solar panels move a battery's baseline | No time, and no test |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | No time, and no test |
@@ -154,4 +154,4 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time, and no test |
 | K71 | An import or an enrolment is partly done | Fixed for imports. An enrolment that fails part way says so, and has no marked test |
 | K72 | A driver's bad setting is refused with no line | No time, and no test |
-| [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | No time. Marked |
+| [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | Fixed |

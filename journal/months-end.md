@@ -1,6 +1,6 @@
 # The month's end
 
-**Today** a region's hours come from its availability, and homes divide its month by how much each was *seen* to hold. [The guide](../docs/guides/sell.md#the-months-end) has the columns.
+**Today** a region's hours come from its availability, and homes divide each sale by how much each was *seen* to hold in it. [The guide](../docs/guides/sell.md#the-months-end) has the columns.
 
 ## The problem
 
@@ -14,13 +14,20 @@ Markets pay for hours armed. We had energy by event, and availability for the wh
 | An exact integral by month, in the ledger | 8 bytes in each account | two multiplications, and a larger account | Built once, in [the shelved work](shelved-work.md). It did not add up to availability once a clock was corrected or a device disowned |
 | **A look at every floor each 20 s, used only as weights** | 8 bytes, and about 5 for each past month | none | Chosen. The parts add up by construction, to the watt-hour |
 
-A month has 130,000 looks, so chance is far below a tenth of a percent for a home that holds anything most days. The price is that a home which held only in cheap hours is paid at the month's mean price.
+A month has 130,000 looks, so chance is far below a tenth of a percent for a home that holds anything most days. At first they were added up by the month, so a home was paid at the month's mean ([K24](bugs/K24-a-home-is-paid-at-the-months-mean.md)). They are now kept by the hour and the sale, in the archive, as the first row foresaw.
 
 A core cannot read the time-zone database, and two nodes' might differ. So the API works out the zone's offset at the start of each of the twelve months, and the log carries those.
 
 ## Loans
 
-To cap each region at its own sale would pay nobody for a hand-over. So what regions of one product lack together is made up from what others of them held beyond theirs. That is by the hour, so a region's usual 2% extra can also make up for a minute in which another was short.
+To cap each region at its own sale would pay nobody for a hand-over. So what regions of one product lack together is made up from what others of them held beyond theirs. A region's usual 2% extra counts too, with no loan. Capping cover at what was borrowed would leave a hand-over unpaid, and the buyer scores those regions together.
+
+## Each sale by itself
+
+Pay was first pooled by the hour, which gave [B405](bugs/B405-cover-unpaid-after-a-change-of-product.md), [B411](bugs/B411-quarter-hour-zone-pays-the-wrong-hour.md) and [B414](bugs/B414-factor-of-a-product-that-was-not-sold.md). The month is now cut into stretches, at each hour and wherever any region's sale changes.
+
+A shard cannot know those cuts: they depend on other regions, on declarations and on clocks that are corrected later. So it keeps up to 16 parts of each half hour, divided where its floor moved most and at the quarter.
+The half hour's figure is still that of availability, and the parts only spread it. Within a part that meets two stretches, the floor is taken to have followed the sales, as far as the part's highest floor allows.
 
 ## What it takes
 

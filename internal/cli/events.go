@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sys/command"
+	"prearm/internal/sys/timetext"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -162,9 +163,31 @@ func printEvents(t table, events []api.Event) {
 // overPeriod makes a command that takes --from and --to.
 func overPeriod(cmd *cobra.Command, run func(s session, from, to time.Time) error) *cobra.Command {
 	var from, to timeFlag
-	cmd.Flags().Var(&from, "from", "the start of the period (default a day before its end)")
-	cmd.Flags().Var(&to, "to", "the end of the period (default now)")
-	return remote(cmd, func(s session, _ []string) error { return run(s, from.Time, to.Time) })
+	cmd.Flags().Var(&from, "from", "the start of the period; a date is the market's (default a day before its end)")
+	cmd.Flags().Var(&to, "to", "the end of the period; a date is the first day to leave out (default now)")
+	return remote(cmd, func(s session, _ []string) (err error) {
+		zone := time.UTC
+		if from.bare || to.bare {
+			if zone, err = s.marketZone(); err != nil {
+				return err
+			}
+		}
+		first, last := marketPeriod(from, to, zone)
+		return run(s, first, last)
+	})
+}
+
+// marketPeriod returns a period's first and last moments. Two periods that meet at a date have none in common.
+func marketPeriod(from, to timeFlag, zone *time.Location) (first, last time.Time) {
+	if first = from.Time; from.bare {
+		first, _ = timetext.Day(first, zone)
+	}
+	if last = to.Time; to.bare {
+		if last, _ = timetext.Day(last, zone); !last.Equal(first) {
+			last = last.Add(-time.Millisecond)
+		}
+	}
+	return first, last
 }
 
 func straysCommand() *cobra.Command {

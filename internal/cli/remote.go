@@ -179,10 +179,15 @@ func (s session) progress(format string) func(args ...any) {
 }
 
 // timeFlag reads a time with its zone, or a date in UTC.
-type timeFlag struct{ time.Time }
+type timeFlag struct {
+	time.Time
+	// bare says that it was only a date.
+	bare bool
+}
 
 func (f *timeFlag) Set(text string) (err error) {
-	if f.Time, err = time.Parse(time.DateOnly, text); err != nil {
+	f.Time, err = time.Parse(time.DateOnly, text)
+	if f.bare = err == nil; !f.bare {
 		f.Time, err = timetext.Parse(text)
 	}
 	if err != nil {

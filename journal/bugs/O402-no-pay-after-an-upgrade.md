@@ -1,8 +1,11 @@
 # O402: after an upgrade from the first release, `pay` knows no hour until the contract is set
 
-Open. No time yet.
+Fixed.
 
 - **Found by** a tester of the operator's tools.
 - **Symptom.** No later hour had `sold_wh` or `payable_wh`. Setting the contract did not mend the hours between.
-- **Cause,** as read. The upgrade leaves the last sale without `Shares`, though the schedule has them, and `pay.sold` calls such a sale unknown.
-- **Test.** `fleet.TestTheStandingSaleHasItsRegionsAfterAnUpgrade` is expected to fail.
+- **Cause.** The upgrade left the last sale without `Shares`, though the schedule has them, and `pay` calls such a sale unknown.
+- **Fix.** `Inherit` records the schedule again, with its blocks, from the earliest time at which it is known to have been in force. So a cluster that has run format 2 without setting its contract gets those hours back too.
+- **What stays unknown.** Format 1 recorded only the fleet's total, so shares may have moved between regions before that time. If the contract was set under format 2, the earlier schedule is gone. Those hours stay empty, and no longer blank the month ([B781](B781-one-unknown-hour-blanked-the-month.md)).
+- **Test.** `fleet.TestTheStandingSaleHasItsRegionsAfterAnUpgrade`.
+- **Cost.** One more sale in the books.

@@ -145,8 +145,8 @@ func (*Declare) isChange()      {}
 func (*Division) isChange()     {}
 func (*Exclude) isChange()      {}
 func (*Expire) isChange()       {}
-func (*FileEarnings) isChange() {}
 func (*Extension) isChange()    {}
+func (*FileEarnings) isChange() {}
 func (*Founding) isChange()     {}
 func (*Grant) isChange()        {}
 func (*Link) isChange()         {}

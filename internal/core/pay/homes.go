@@ -42,7 +42,10 @@ type Home struct {
 
 // HomeOf returns a home as the API lists it.
 func HomeOf(h api.Holder) Home {
-	return Home{ID: h.ID, Name: h.Name, Seen: h.Held, Payable: h.Payable, Undecided: h.Undecided}
+	if h.Payable == nil { // the cluster has yet to be upgraded, and has one weight for the month
+		h.Payable, h.Undecided = &h.Held, h.Held
+	}
+	return Home{ID: h.ID, Name: h.Name, Seen: h.Held, Payable: *h.Payable, Undecided: h.Undecided}
 }
 
 // Homes are a region's.

@@ -137,3 +137,12 @@ func TestAnHourIsPaidWholeInAZoneThatIsThreeQuartersOff(t *testing.T) {
 		t.Errorf("the north sold and held 1000 Wh, and %d Wh are payable", *north.Payable)
 	}
 }
+
+func TestAnEarlierVersionsHomesDivideTheMonthByTheirOneWeight(t *testing.T) {
+	homes, hours := Homes{}, []api.RegionHour{{Region: "north", Held: 1000, Payable: new(int64(900))}}
+	homes.Add(HomeOf(api.Holder{ID: 1, Held: 3600 * 1000}))
+	var paid [][2]int64
+	if homes.Divide(hours, "north", func(h Home, part Sums) { paid = append(paid, [2]int64{int64(h.ID), *part.Payable}) }); fmt.Sprint(paid) != "[[1 900]]" {
+		t.Errorf("the homes and their pay are %v", paid)
+	}
+}

@@ -19,8 +19,15 @@ import (
 
 // checkStored says why such a revision has no files, if so.
 func (s *Server) checkStored(r *settlement.Revision) error {
-	if err := s.settler.CheckKept(r); err != nil || r.HasFiles() {
+	if err := s.settler.CheckKept(r); err != nil {
 		return err
+	}
+	return checkFiles(r)
+}
+
+func checkFiles(r *settlement.Revision) error {
+	if r.HasFiles() {
+		return nil
 	}
 	return fmt.Errorf("a shard %w that revision %d was made from, as after a restore or an accepted loss: make a new revision", settler.ErrLost, r.Number)
 }
@@ -35,9 +42,12 @@ func (s *Server) stored(ctx context.Context, r *settlement.Revision, name string
 	}
 }
 
-// outlasting is stored for a revision that has files, whether or not it has been exported.
+// outlasting is stored, whether or not the revision has been exported.
 func (s *Server) outlasting(ctx context.Context, r *settlement.Revision, name string) func(io.Writer) error {
 	return func(w io.Writer) error {
+		if err := checkFiles(r); err != nil {
+			return err
+		}
 		file, hash := r.Stored.Files[name], sha256.New()
 		plain, err := gzip.NewReader(&partReader{ctx: ctx, from: s.cfg.Fleet, left: file.Parts})
 		if err == nil {

@@ -32,10 +32,13 @@ export function monthPanel({ watch, follow, argument }) {
 
 function monthTable({ regions, events }) {
   const scale = powerScale(sum(regions, "held_wh"));
-  const cell = (text) => el(`span.${text === UNKNOWN ? "stale" : ""}`, text);
+  function cell(own, figure, write) {
+    const [text, known] = [write(sum(own, figure)), sum(own.map((region) => region.known ?? {}), figure)];
+    return el(`span.${text === UNKNOWN ? "stale" : ""}`, text === UNKNOWN && known ? `${write(known)} + ${UNKNOWN}` : text);
+  }
   const row = (name, own) => [
     name, [...new Set(own.flatMap((region) => region.products))].join(", "),
-    ...["sold_wh", "held_wh", "payable_wh"].map((figure) => cell(scale.text(sum(own, figure)))), cell(fixed(sum(own, "delivered_mj") / 3.6e9, 1)),
+    ...["sold_wh", "held_wh", "payable_wh"].map((figure) => cell(own, figure, (wh) => scale.text(wh))), cell(own, "delivered_mj", (mj) => fixed(mj / 3.6e9, 1)),
   ];
   const open = events?.filter((event) => !event.closed) ?? [];
   return [

@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestAPeriodOfDatesIsJustTheMarketsDays(t *testing.T) {
+	var from, to timeFlag
+	zone, err := time.LoadLocation("Europe/Stockholm")
+	if err := errors.Join(err, from.Set("2027-03-28"), to.Set("2027-03-29")); err != nil {
+		t.Fatal(err)
+	}
+	first, last := marketPeriod(from, to, zone)
+	if got := first.UTC().Format(time.RFC3339Nano) + " " + last.UTC().Format(time.RFC3339Nano); got != "2027-03-27T23:00:00Z 2027-03-28T21:59:59.999Z" {
+		t.Errorf("the day on which the clocks go forward is %s", got)
+	}
+}
