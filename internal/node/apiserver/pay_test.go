@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/pay"
 	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
 )
 
 // The first home holds the coast's share only in an hour whose dip nobody answers. The second holds it in the next.
@@ -56,18 +57,28 @@ func TestDisowningAMoverTakesOffOnlyTheTimeForWhichItWasThere(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.homes("coast", 2)
 		held := func() int64 { return must(w.Month(w.ctx, thisMonth())).Regions[1].Held }
+		came := time.Now()
 		w.live(homes[:1], 2*lease)
 		w.move(homes[0], "north")
-		byFalse := held()
+		there := time.Since(came)
 		w.live(homes[1:], 6*lease)
 		time.Sleep(lease)
-		byTrue := held() - byFalse
+		came = time.Now()
 		w.move(homes[0], "coast")
 		w.live(homes[:1], 2*lease)
-		w.move(homes[0], "north")
+		w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{homes[0].ID}, "north"))
+		w.await("it has left again", func() bool {
+			if homes[0].plan.Curve.Watts > 0 { // nobody answers it once it is on its way
+				w.checkIn(homes[0])
+			}
+			return len(must(w.Moves(w.ctx))) == 0
+		})
+		there += time.Since(came)
+		before := held()
 		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
-		if left := held(); left > byTrue || left < byTrue*95/100 {
-			w.Errorf("the true home held %d Wh, and the coast is left with %d", byTrue, left)
+		// It loses its largest share, whatever it held at the time.
+		if lost, want := before-held(), int64(float64(share)*there.Hours()); lost > want || lost < want*95/100 {
+			w.Errorf("the coast has lost %d Wh of %d, want %d", lost, before, want)
 		}
 	})
 }
