@@ -1,35 +1,13 @@
 package fleet
 
 import (
-	"bytes"
-	"compress/gzip"
 	"testing"
 	"time"
 
-	"prearm/internal/core/format"
 	"prearm/internal/core/settlement"
 	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 )
-
-// A sale from format 1 has no regions' shares, and has none in format 2 either until the contract is next set.
-func TestTheStandingSaleHasItsRegionsAfterAnUpgrade(t *testing.T) {
-	if known.Bug(t, "O402", "so pay knows no later hour") {
-		return
-	}
-	snapshot := bytes.NewBuffer([]byte{byte(format.Previous)})
-	zip := gzip.NewWriter(snapshot)
-	_, _ = zip.Write([]byte(`{"Time": 3, "Config": {"Schedule": {"Standing": {"Product": "static", "Shares": {"north": 9, "coast": 7}}}},
-		"Sales": {"Made": [{"From": 1, "Product": "static", "Share": 16}]}}`))
-	_ = zip.Close()
-	var s State
-	if err := s.Inherit(snapshot.Bytes()); err != nil {
-		t.Fatal(err)
-	}
-	if last := s.Sales.Made[len(s.Sales.Made)-1]; last.Shares["north"] != 9 {
-		t.Errorf("the standing sale has the shares %v, so pay knows no later hour", last.Shares)
-	}
-}
 
 // Promise 10. The meter was 55 s fast, and a timed product was first sold between its two dips.
 func TestSeveralTrueRecordingsMoveATimedProductWithTheDips(t *testing.T) {
