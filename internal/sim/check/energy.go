@@ -56,6 +56,7 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	settled := row.Energy.Joules()
 	if d.capped(event, row) {
 		// The rest was delivered after the event.
+		sums.CappedJ += max(most-settled, 0)
 		least = min(least, settled)
 		most = min(most, settled)
 	}

@@ -115,6 +115,7 @@ func (f *findings) add(o *findings) {
 		f.statements[i].SettledJ += s.SettledJ
 		f.statements[i].DeliveredJ += s.DeliveredJ
 		f.statements[i].UnknownJ += s.UnknownJ
+		f.statements[i].CappedJ += s.CappedJ
 	}
 	f.liars += o.liars
 	f.faultySensors += o.faultySensors

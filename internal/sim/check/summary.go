@@ -102,6 +102,8 @@ type Statement struct {
 	// UnknownJ is the part of DeliveredJ that no statement could hold, for the reasons that
 	// Promises.Energy.Unjudged gives.
 	UnknownJ float64 `json:"unknown_j"`
+	// CappedJ is what homes gave beyond DeliveredJ, in activations that outlasted any sound sensor's.
+	CappedJ float64 `json:"capped_j,omitzero"`
 }
 
 // A Spread describes times in milliseconds. Where a rank falls on a device
