@@ -183,6 +183,7 @@ var lookalikes = []doctoring{
 
 	{"an old checkpoint is saved in place of its report", "", "", func(s *story, h *home) { olderFormSaved(s, h, history.NoShare) }},
 	{"and is recorded with the report's outcome", "settlement", "is recorded as fallback", func(s *story, h *home) { olderFormSaved(s, h, history.Fallback) }},
+	{"or as if its plan had had a share", "settlement", "is recorded as delivered", func(s *story, h *home) { olderFormSaved(s, h, history.Delivered) }},
 	{"a later checkpoint with no more energy shows the turn to the fallback", "", "", func(s *story, h *home) { bothFormsSaved(s, h, 10, 0, history.Fallback) }},
 	{"or an earlier one hides it again", "settlement", "is recorded as no_share", func(s *story, h *home) { bothFormsSaved(s, h, 0, 10, history.NoShare) }},
 
