@@ -56,7 +56,9 @@ func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	for _, f := range x.Reports {
 		reports[f.Device]++
 	}
-	if flooded.largest > 9<<20 || len(reports) != 101 || len(x.Reports)-reports[floodingHome] != 100 || reports[floodingHome] > 300 {
+	// An honest home can save 470 such reports at once, as many bytes again from its backlog, and 205 more in a week.
+	const honest = 470 + 470 + 205
+	if flooded.largest > 9<<20 || len(reports) != 101 || len(x.Reports)-reports[floodingHome] != 100 || reports[floodingHome] != honest {
 		t.Errorf("answers of up to %d bytes gave %d reports of %d devices, %d of them the liar's", flooded.largest, len(x.Reports), len(reports), reports[floodingHome])
 	}
 }
