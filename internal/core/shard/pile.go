@@ -8,13 +8,12 @@ import (
 )
 
 const (
-	// A device's allowance bounds the memory that it can take in a reader (promise 8). It is counted in points of power, with
-	// reportWeight more for each report. It fits a backlog of 1,024 reports, or the parts of two of the longest, and takes 336 KiB once decoded.
-	allowance    = 21_504
-	reportWeight = 8
+	// A device's allowance bounds the memory that it can take in a reader (promise 8). It is counted as its quota is, and is more than
+	// an honest home can have made in the time that a query asks for: all that it could save in a week, and the fullest backlog.
+	allowance = QuotaBurst + 7*QuotaPerDay + QuotaBurst
 
-	// A bundle has one home for each bytesPerHome that the pile may hold, so even a bundle of liars is not much over that.
-	bytesPerHome = 128 << 10
+	// A bundle has one home for each bytesPerHome that the pile may hold, so even a bundle of liars fits, with their parts.
+	bytesPerHome = 3 * allowance
 )
 
 // A Pile sorts the answer to a query into bundles of homes, in order of enrolment, and decodes one bundle at a time. A report takes
@@ -85,7 +84,7 @@ func (p *Pile) count(place int, f *frame) bool {
 	} else if f.undated {
 		c.undated++
 	}
-	if *used = min(*used+int32(reportWeight+f.points), allowance+1); *used <= allowance || p.query.Device != 0 {
+	if *used = min(*used+int32(len(f.report)+reportOverhead), allowance+1); *used <= allowance || p.query.Device != 0 {
 		return true
 	}
 	if !f.partial {

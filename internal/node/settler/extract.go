@@ -28,7 +28,7 @@ const (
 // ErrUndated is returned if months of reports may all be of the time that was asked for.
 var ErrUndated = errors.New("no meter read the nodes' clocks while they were made")
 
-// Bundles visits the reports that a query asks for, a few hundred homes at a time: see [shard.Pile]. Nearly always the shard is read
+// Bundles visits the reports that a query asks for, a few dozen homes at a time: see [shard.Pile]. Nearly always the shard is read
 // once. If its reports do not fit, it is read again for each slice of its homes, so that memory does not grow with what is stored.
 // visit may change q.NoParts for the later slices, and must not keep the reports.
 func (s *Settler) Bundles(ctx context.Context, id shard.ID, q *shard.Query, visit func(*shard.Extract)) error {
