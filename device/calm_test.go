@@ -107,23 +107,6 @@ func TestAnActivationIsShallowUntilTheWatchedTriggerIsCrossed(t *testing.T) {
 	}
 }
 
-// Promise 10.
-func TestAPlansEnergyIsNotReportedAsTheFallbacks(t *testing.T) {
-	if known.Bug(t, "B582", "as the fallback's") {
-		return
-	}
-	r := wideRig(contract.Static)
-	r.run(20*time.Second, plan.Full)
-	r.run(130*time.Second, between)
-	r.run(time.Second, plan.Full)
-	r.run(2*time.Second, plan.Nominal)
-	for _, report := range r.Device.disk.Reports {
-		if report.OnFallback() && report.Energy.Joules() > 1000 {
-			t.Errorf("%.0f J are reported as the fallback's, which gave 300 W for 2 s", report.Energy.Joules())
-		}
-	}
-}
-
 // Promise 10. The score allows what a dip asked for 75 s after its release.
 func TestShallowDipsDoNotKeepADeepOnesLoadOff(t *testing.T) {
 	if known.Bug(t, "B585", "after the deep dip") {

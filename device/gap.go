@@ -39,7 +39,7 @@ func (d *Device) bridgeGap(now unit.Instant, e Equipment, delivered unit.Watts) 
 		d.dropGap()
 	case e.Unread && g == nil && d.obeysUnseen():
 		// The command may be an earlier dip's.
-		d.openGap(max(d.resumption.obeyedBy(), d.activation.crossed.Add(filterDelay)), d.setpoint)
+		d.openGap(max(d.resumption.obeyedBy(), d.activation.crossed.Add(filterDelay)), d.credited(d.setpoint))
 	case e.Unread && g == nil && delivered > 0:
 		d.openGap(now, delivered)
 	case !e.Unread && g != nil:
@@ -144,6 +144,7 @@ func (d *Device) amendReport() {
 	if k := &d.disk; k.heldBack {
 		filed, amended := &k.Reports[len(k.Reports)-1], d.activation.report(d.activation.gap.released)
 		filed.Energy, filed.Power, filed.Notes.Assumed = amended.Energy, amended.Power, amended.Notes.Assumed
+		filed.Notes.Other = amended.Notes.Other
 		k.changes++
 	}
 }

@@ -32,6 +32,7 @@ func (d *Device) measure(now unit.Instant, setpoint unit.Watts) {
 	a.assumedWatts = d.assumedWatts()
 	if d.setpoint > 0 {
 		a.commanded = true
+		a.rebased = a.rebased || d.delivered(now) > 0 && max(d.baseline-a.baseline, a.baseline-d.baseline) > d.config.Rating.Percent(2)
 		a.unsettled = a.unsettled || d.start.unsettled
 		a.unmeasured.set(now, d.equipment.Unread)
 	}
@@ -42,7 +43,10 @@ func (d *Device) planWayBack(now unit.Instant) {
 	r, power := d.response, d.delivered(now)
 	r.release(now) // a copy: the response itself is released once the report is filed
 	if d.equipment.Unread || power > d.setpoint && !d.config.Switched {
-		power = d.setpoint
+		power = d.credited(d.setpoint)
+	}
+	if r.earlier.test && !r.test {
+		r.earlier = remainder{}
 	}
 	if r.watts == 0 {
 		r.ends = min(r.ends, r.earlier.ends) // only the last response's remainder holds the equipment
@@ -63,6 +67,7 @@ func (a *activation) notes(now unit.Instant) checkin.Notes {
 	return checkin.Notes{
 		Given:        true,
 		Unsettled:    a.unsettled,
+		Rebased:      a.rebased,
 		Assumed:      min(unit.FromJoules(a.assumed), checkin.MaxEnergy),
 		Unmeasured:   min(a.unmeasured.read(now), a.age(now)),
 		WayBack:      a.wayBack,

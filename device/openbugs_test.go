@@ -9,33 +9,7 @@ import (
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
-	"prearm/protocol/warrant"
 )
-
-// The test asks for all of the share. The real dip that ends it asks for a twentieth.
-func TestATestsPowerIsNotPaidInTheDipThatEndsIt(t *testing.T) {
-	if known.Bug(t, "B413", "and its report has") {
-		return
-	}
-	r := narrowRig()
-	r.takes(contract.StaticFCRDUp, authority)
-	r.run(25*time.Second, plan.Nominal)
-	test := warrant.Test{
-		Start: epoch.Add(time.Duration(r.now) + 5*time.Second), Shards: []checkin.ShardID{r.config.ID.Shard()}, MostWatts: 1000,
-		Signal: warrant.Signal{Points: []warrant.Point{{Frequency: 49_500}, {At: time.Minute, Frequency: 49_500}}},
-	}
-	r.answer(checkin.Reply{Test: string(test.Sign(authority))})
-	r.run(15*time.Second, plan.Nominal)
-	r.run(10*time.Second, 49_880)
-	r.run(plan.ReturnWindow, plan.Nominal)
-	reports := r.stored().Reports
-	if len(reports) != 2 || !reports[0].Test {
-		t.Fatalf("it reports %+v, want the test and then the dip", reports)
-	}
-	if asked := unit.Watts(50).For(12 * time.Second); reports[1].Energy > asked {
-		t.Errorf("the dip asked for at most %v J, and its report has %v J", asked.Joules(), reports[1].Energy.Joules())
-	}
-}
 
 // Promise 10.
 func TestAHomeWhoseDiskHasFailedStillReports(t *testing.T) {

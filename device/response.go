@@ -29,6 +29,7 @@ type response struct {
 	curve   plan.Curve
 	ending
 	released bool
+	test     bool // it answers a test's signal
 	// dipOver is set from each release until frequency crosses the curve's trigger again.
 	// lastLow is when frequency was last at or below that release, or was not being read.
 	dipOver bool
@@ -72,6 +73,7 @@ func (e *ending) release(now unit.Instant) {
 type remainder struct {
 	watts unit.Watts // zero if there is none
 	curve plan.Curve // zero if it is the fallback's
+	test  bool
 	ending
 }
 

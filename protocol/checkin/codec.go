@@ -115,7 +115,7 @@ func Confirms(reply []byte) (confirm bool) {
 // Append appends the report to b, as it is stored: as in a request, but with its notes at the end.
 func (p *Report) Append(b []byte) []byte {
 	if b = p.appendFigures(b, p.Notes.Given); p.Notes.Given {
-		b = p.Notes.append(b)
+		b = p.Notes.append(b, p.Notes.HasFurther())
 	}
 	return b
 }

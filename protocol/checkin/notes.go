@@ -26,14 +26,34 @@ type Notes struct {
 	// the mean of what it is set to deliver until then. The report does not wait for that time.
 	WayBack      time.Duration
 	WayBackPower unit.Watts
+
+	// The further notes are for an activation that held more than one response, or what was left of the last dip's.
+
+	// Rebased says that some of the energy was measured against another baseline than the report's.
+	Rebased bool
+	// Other is the part of the energy that the fallback gave, if the report names a plan, and that plans gave if it does not.
+	Other unit.Millijoules
+}
+
+// HasFurther reports whether there are any further notes.
+func (n *Notes) HasFurther() bool { return n.Given && (n.Rebased || n.Other > 0) }
+
+// FallbackEnergy returns the part of the energy that was given without a valid plan.
+func (r *Report) FallbackEnergy() unit.Millijoules {
+	other := min(r.Notes.Other, max(r.Energy, 0))
+	if r.OnFallback() {
+		return r.Energy - other
+	}
+	return other
 }
 
 // WayBackEnergy returns what the equipment is set to deliver after the release.
 func (n *Notes) WayBackEnergy() unit.Millijoules { return n.WayBackPower.For(n.WayBack) }
 
-func (n *Notes) append(b []byte) []byte {
+// append appends the notes. The further ones follow only where a report is stored.
+func (n *Notes) append(b []byte, further bool) []byte {
 	assumes, unmeasured, holds := n.Assumed > 0, n.Unmeasured >= time.Millisecond, n.WayBack >= time.Millisecond
-	b = wire.Flags(b, n.Given, n.Unsettled, assumes, unmeasured, holds)
+	b = wire.Flags(b, n.Given, n.Unsettled, assumes, unmeasured, holds, further)
 	if assumes {
 		b = wire.Uint(b, n.Assumed)
 	}
@@ -43,12 +63,33 @@ func (n *Notes) append(b []byte) []byte {
 	if holds {
 		b = wire.Uint(wire.Millis(b, n.WayBack), n.WayBackPower)
 	}
+	if further {
+		b = n.appendFurther(b)
+	}
 	return b
 }
 
+func (n *Notes) appendFurther(b []byte) []byte {
+	mixed := n.Given && n.Other > 0
+	if b = wire.Flags(b, n.Given && n.Rebased, mixed); mixed {
+		b = wire.Uint(b, n.Other)
+	}
+	return b
+}
+
+func (n *Notes) readFurther(r *wire.Reader) {
+	var mixed bool
+	if r.Flags(&n.Rebased, &mixed); mixed {
+		n.Other = unit.Millijoules(r.UpTo(uint64(MaxEnergy)))
+	}
+	if !n.Given && *n != (Notes{}) {
+		r.Fail()
+	}
+}
+
 func (n *Notes) read(r *wire.Reader) {
-	var assumes, unmeasured, holds bool
-	r.Flags(&n.Given, &n.Unsettled, &assumes, &unmeasured, &holds)
+	var assumes, unmeasured, holds, further bool
+	r.Flags(&n.Given, &n.Unsettled, &assumes, &unmeasured, &holds, &further)
 	if assumes {
 		n.Assumed = unit.Millijoules(r.UpTo(uint64(MaxEnergy)))
 	}
@@ -59,12 +100,15 @@ func (n *Notes) read(r *wire.Reader) {
 		n.WayBack = time.Duration(r.UpTo(uint64(MaxWayBack/time.Millisecond))) * time.Millisecond
 		n.WayBackPower = unit.Watts(r.UpTo(uint64(MaxWatts)))
 	}
+	if further {
+		n.readFurther(r)
+	}
 	if !n.Given && *n != (Notes{}) || holds && n.WayBack == 0 {
 		r.Fail()
 	}
 }
 
-// appendNotes appends the option that has the notes of all of a request's reports. They do not
+// appendNotes appends the options that have the notes of all of a request's reports. They do not
 // travel in the reports, so that a cluster which does not know of notes can skip them.
 func (q *Request) appendNotes(b []byte) []byte {
 	if !slices.ContainsFunc(q.Reports, func(r Report) bool { return r.Notes.Given }) {
@@ -72,7 +116,15 @@ func (q *Request) appendNotes(b []byte) []byte {
 	}
 	value := make([]byte, 0, 64)
 	for i := range q.Reports {
-		value = q.Reports[i].Notes.append(value)
+		value = q.Reports[i].Notes.append(value, false)
 	}
-	return appendOption(b, optionNotes, value)
+	b = appendOption(b, optionNotes, value)
+	if !slices.ContainsFunc(q.Reports, func(r Report) bool { return r.Notes.HasFurther() }) {
+		return b
+	}
+	value = value[:0]
+	for i := range q.Reports {
+		value = q.Reports[i].Notes.appendFurther(value)
+	}
+	return appendOption(b, optionFurtherNotes, value)
 }

@@ -38,3 +38,23 @@ func TestAStoredReportKeepsItsNotesOrItsLackOfThem(t *testing.T) {
 		}
 	}
 }
+
+// A cluster that knows only the first notes must find those as they always were.
+func TestFurtherNotesTravelInAnotherOptionAndAreStored(t *testing.T) {
+	q := Request{Number: 1, Reports: []Report{{Number: 1}, {Number: 2, Notes: someNotes}}}
+	plain, notes := q.Append(nil), &q.Reports[1].Notes
+	notes.Rebased, notes.Other = true, 4000
+	body := q.Append(nil)
+	if want := append(bytes.Clone(plain[:len(plain)-1]), 9, 4, 0, 3, 0xa0, 0x1f, 0); !bytes.Equal(body, want) {
+		t.Fatalf("got % x, want % x", body, want)
+	}
+	var got Request
+	if err := got.Decode(body); err != nil || got.Reports[1].Notes != *notes {
+		t.Errorf("decoded as %+v: %v", got.Reports, err)
+	}
+	var stored Report
+	r := wire.NewReader(q.Reports[1].Append(nil))
+	if stored.Read(&r); r.End() != nil || stored.Notes != *notes {
+		t.Errorf("stored as %+v", stored.Notes)
+	}
+}
