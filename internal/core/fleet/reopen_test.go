@@ -137,3 +137,20 @@ func TestNoRevisionOfAnEarlierEpochOvertakesANewOne(t *testing.T) {
 	g.must(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1, 1))}})
 	g.must(Command{Change: g.closing(1, 2)})
 }
+
+// Promise 10. The event is over, but a few homes may have begun a long response that the meter's readings would not.
+func TestAStatementDoesNotCloseUnaskedWhileMissingHomesMayStillRespond(t *testing.T) {
+	g := founded(t)
+	g.Meter.Watches = settlement.Watches{{TimedAt: 49_597, Timed: 30 * time.Minute}}
+	g.Meter.Add(lowBetween(10*time.Minute, 11*time.Minute).record(0, 20*time.Minute, time.Second))
+	for _, minute := range []time.Duration{20, 42} {
+		r := g.cut(1, 1, 1, 1)
+		r.Awaited = g.Meter.Spell(r.Event).Awaited(zero.Add(minute * time.Minute))
+		r.Cuts[0].Totals.Devices[settlement.Missing], r.Cuts[0].Totals.Devices[settlement.Delivered] = 1, 9
+		g.must(Command{Change: &Revise{Revision: *r}})
+		g.Apply(g.entry(Command{Change: g.closing(1, len(g.Statements[1]))}))
+		if closed := g.Meter.Event(1).Closed; closed != (minute > 41) {
+			t.Errorf("at minute %d it is closed: %v", minute, closed)
+		}
+	}
+}

@@ -46,6 +46,18 @@ func (r Record) caveats() (words []string) {
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Unsettled }) {
 		words = append(words, "unsettled_baseline")
 	}
+	stated := r.Main().Baseline
+	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool {
+		return p.Notes.Rebased || p.Energy > 0 && max(p.Baseline-stated, stated-p.Baseline) > r.Rating.Percent(2)
+	}) {
+		words = append(words, "several_baselines")
+	}
+	if r.capped {
+		words = append(words, "capped")
+	}
+	if r.unread {
+		words = append(words, "too_many_reports")
+	}
 	return words
 }
 
@@ -59,10 +71,15 @@ func limitNotes(r *checkin.Report, rating unit.Watts) {
 // way back could reach from one to the next. It returns the zero Span if there are none so near.
 func (s Surroundings) Neighbours(e Event) (near Span) {
 	near = Span{e.Start, e.Start}
-	for _, dip := range s.meeting(e.Shown().widened(releaseDelay + plan.ReturnWindow)) {
-		if dip.Stay.From < e.Start {
-			near.From = dip.Stay.From
-		} else if dip.Event != e.ID && near.To == e.Start {
+	fromTimed := false // a timed response may run across the events between
+	for _, dip := range s.Dips {
+		switch held := (Span{dip.Stay.From, max(dip.Stay.To, dip.Timed)}); {
+		case dip.Event == e.ID:
+			e.End = max(e.End, dip.Timed)
+		case !held.meets(e.Shown().widened(releaseDelay + plan.ReturnWindow)):
+		case dip.Stay.From < e.Start && !fromTimed:
+			near.From, fromTimed = dip.Stay.From, dip.Timed > dip.Stay.To
+		case dip.Stay.From >= e.Start && near.To <= e.End:
 			near.To = dip.Begins.To
 		}
 	}

@@ -98,3 +98,20 @@ func TestAWayBackEndsWhereTheNextActivationBegins(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordOfSeveralResponsesSaysWhatEachGave(t *testing.T) {
+	mixed, carried, lie := heldOn(1, 21), heldOn(1, 21), heldOn(1, 21)
+	mixed.Notes.Other, mixed.Notes.Rebased = 4000*unit.Joule, true
+	carried.Version, carried.Notes.Other = 0, 4000*unit.Joule
+	lie.Version, lie.Notes.Other = 0, checkin.MaxEnergy
+	var x extract
+	for _, report := range []checkin.Report{mixed, carried, lie} {
+		x.device("home", report)
+	}
+	rows := new(Sheet).Rows(&Revision{Event: theDip}, "north", fold(x.Extract), plan.Low)
+	for i, want := range []float64{4000, 20_000, 0} {
+		if row := rows[i]; *row.Energy != 24_000 || *row.FallbackEnergy != want || (row.Caveats == "several_baselines") != (i == 0) {
+			t.Errorf("record %d has %v J, %v J of them the fallback's, and the caveats %q", i, *row.Energy, *row.FallbackEnergy, row.Caveats)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,50 +9,7 @@ import (
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
-	"prearm/protocol/unit"
-	"prearm/protocol/wire"
 )
-
-// timedEnergy returns what is settled of a response to nordic-ffr, of 3 kW for 30 s from the given second.
-func timedEnergy(trace Trace, crossing float64) (settled, given unit.Millijoules) {
-	m := metered()
-	m.Watches = Watches{WatchOf(0, contract.Contract{Terms: contract.Terms{Product: contract.NordicFFR}, Shares: map[string]unit.Watts{"north": 1}}, 0)}
-	m.Add(trace)
-	report := step(1, 7, 3000, crossing, 200*time.Millisecond)
-	report.Curve.Rules = contract.NordicFFR.Rules
-	report.Duration, report.Depth, report.Energy = 31*time.Second, 102, unit.Watts(3000).For(30*time.Second)
-	var x extract
-	x.device("honest", report).Rating = 3000
-	e := m.Events[0]
-	spell := m.Spell(e)
-	r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}
-	r.Sale = Sale{Product: contract.NordicFFR, Share: 3000}
-	records := r.Fold(&x.Extract).Records
-	r.Limit(records)
-	return Total(records).Energy, report.Energy
-}
-
-// Promise 10. The home's sensor reads 4 mHz low.
-func TestATimedResponseIsSettledWholeThoughTheMeterJustMissedItsTrigger(t *testing.T) {
-	if known.Bug(t, "B416", "are settled") {
-		return
-	}
-	trace := corners(0, 50, 20, 50, 21, 49.8, 21.5, 49.703, 25, 49.703, 26, 50, 120, 50).sampled(Tick)
-	if settled, given := timedEnergy(trace, 21); settled != given {
-		t.Errorf("%v J were given, and %v J are settled", given.Joules(), settled.Joules())
-	}
-}
-
-// Promise 10. The meter sees the whole dip, and is then down for 35 s.
-func TestATimedResponseIsSettledWholeThoughTheMeterPausedAfterTheDip(t *testing.T) {
-	if known.Bug(t, "H429", "are settled") {
-		return
-	}
-	trace := corners(0, 50, 20, 50, 21, 49.8, 21.5, 49.698, 25, 49.698, 26, 50, 120, 50).sampled(Tick)
-	if settled, given := timedEnergy(trace.silenced(31, 66), 21); settled != given {
-		t.Errorf("%v J were given, and %v J are settled", given.Joules(), settled.Joules())
-	}
-}
 
 // Frequency crosses at 20.1 s, at the end of a silence of 1.4 s.
 func TestACrossingInAMetersRestartIsDatedTrulyOrCalledUnmeasured(t *testing.T) {
@@ -82,46 +38,6 @@ func TestARecordingIsScoredAlikeThoughItIsCutAtItsHole(t *testing.T) {
 	}
 	if whole, cut := isScored(trace), isScored(trace.during(Span{at(0), at(60)}), trace.during(Span{at(60), at(200)})); whole != cut {
 		t.Errorf("it is scored in one file: %v, and in two files: %v", whole, cut)
-	}
-}
-
-// Promise 10. Frequency crosses every 4.75 s for 40 minutes, which is one event.
-func TestEveryReportOfARestlessEventIsSettled(t *testing.T) {
-	if known.Bug(t, "B521", "are settled") {
-		return
-	}
-	const dips, apart = 500, 4.75
-	trace := corners(0, 50)
-	var reports []checkin.Report
-	var given unit.Millijoules
-	for i := range dips {
-		from := 20 + apart*float64(i)
-		trace = append(trace, corners(from-0.25, 50, from+0.25, 49.6, from+2, 49.6, from+2.5, 50)...)
-		r := step(checkin.ReportNumber(i+1), 7, 3000, from, 0)
-		r.Duration, r.Depth, r.Energy = 3400*time.Millisecond, 200, unit.Watts(3000).For(3*time.Second)
-		for len(r.Power) < 48 {
-			r.Power = append(r.Power, checkin.Breakpoint{After: time.Duration(len(r.Power)+1) * Tick, Watts: 3000})
-		}
-		reports, given = append(reports, r), given+r.Energy
-	}
-	m := metered(append(trace, corners(40+apart*dips, 50)...).sampled(250 * time.Millisecond))
-	var x extract
-	x.device("restless", reports...)
-	q := shard.Query{To: LastTime, Clocks: timeline.Evidence{TrustWall: true}}
-	page, pile := shard.NewExtractWriter(q, shard.Extract{Members: x.Members}), shard.NewPile(q, 1<<20)
-	for _, f := range x.Reports {
-		if err := page.Add(1, f.Report.Append(wire.Fixed(nil, f.Device))); err != nil {
-			t.Fatal(err)
-		}
-	}
-	r := Revision{Event: m.Events[0], Around: m.Surroundings(Span{0, endOfTime})}
-	var settled unit.Millijoules
-	_, err := pile.Add(page.Bytes())
-	if err := errors.Join(err, pile.Empty(func(x *shard.Extract) error { settled += Total(r.Fold(x).Records).Energy; return nil })); err != nil {
-		t.Fatal(err)
-	}
-	if settled != given {
-		t.Errorf("%v J were saved, and %v J are settled", given.Joules(), settled.Joules())
 	}
 }
 

@@ -53,14 +53,14 @@ func (s *Server) settleDue(ctx context.Context, due map[settlement.EventID]time.
 	return next
 }
 
-// settleFirst keeps only a revision that lacks no shard.
+// settleFirst keeps only a revision that lacks no shard, and awaits no timed response.
 func (s *Server) settleFirst(ctx context.Context, event settlement.EventID) error {
 	c, err := s.caseOf(ctx, event)
 	if err != nil {
 		return err
 	}
 	draft, err := s.draft(ctx, &c)
-	if err != nil || len(draft.Revision.Lacking) > 0 {
+	if err != nil || len(draft.Revision.Lacking) > 0 || draft.Revision.Awaited != 0 {
 		return err
 	}
 	return s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &fleet.Revise{Revision: draft.Revision}})
