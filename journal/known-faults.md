@@ -57,12 +57,12 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | No time. Marked |
 | [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |
 | [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |
-| [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | No time, and no test |
+| [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | Fixed |
 | K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | No time, and no test |
 | [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time, and no test |
 | [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time, and no test |
-| K22 | A record says `delivered`, with no energy | No time, and no test |
+| K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | No time. Marked |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |

@@ -21,6 +21,6 @@ We first suspected [B350](B350-three-from-starved-trials.md)'s change to when a 
 
 The test is `TestAResponseThatCommandsNothingLeavesTheReportsBaseline`. Without the fix the schedule passes orders 1 to 17, and fails order 18 with the audit's message. With it, orders 1 to 3 and 18 pass. It is kept.
 
-A report has only one baseline. If the later response does command, the report states that command's, and the last dip's remainder was still measured against the earlier one. The checker accepts either.
+A later response that did command still replaced the baseline of the last dip's remainder. Now the first stays once energy has been measured against it, and the record says `several_baselines`, by [B582](B582-a-plans-energy-is-booked-as-the-fallbacks.md)'s further notes. The test is `TestAReportStatesItsFirstBaselineAndThatThereWasAnother`.
 
 The same audit had one other failure, [N354](N354-a-run-ended-while-a-home-resent.md).
