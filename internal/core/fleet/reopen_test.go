@@ -148,9 +148,9 @@ func TestAStatementDoesNotCloseUnaskedWhileMissingHomesMayStillRespond(t *testin
 		r.Awaited = g.Meter.Spell(r.Event).Awaited(zero.Add(minute * time.Minute))
 		r.Cuts[0].Totals.Devices[settlement.Missing], r.Cuts[0].Totals.Devices[settlement.Delivered] = 1, 9
 		g.must(Command{Change: &Revise{Revision: *r}})
-		g.Apply(g.entry(Command{Change: g.closing(1, len(g.Statements[1]))}))
+		refusal := g.Apply(g.entry(Command{Change: g.closing(1, len(g.Statements[1]))}))
 		if closed := g.Meter.Event(1).Closed; closed != (minute > 41) {
-			t.Errorf("at minute %d it is closed: %v", minute, closed)
+			t.Errorf("at minute %d it is closed: %v (%v)", minute, closed, refusal)
 		}
 	}
 }
