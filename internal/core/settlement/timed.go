@@ -21,10 +21,15 @@ func (ws Watches) timedUntil(tr Trace, s Span) (until unit.UTC) {
 		next := min(i+1, len(tr)-1)
 		unseen := next > i && tr.silent(next) && (ws.low(sample) || ws.low(tr[next]))
 		for _, t := range []unit.UTC{sample.At, tr[next].At} {
-			t = s.nearest(t)
-			if w := ws.inForce(t); w.Timed > 0 && (unseen || sample.Frequency <= w.TimedAt+levelMargin) {
-				until = max(until, t.Add(w.Timed))
+			w := ws.inForce(s.nearest(t))
+			level := w.TimedAt + levelMargin
+			if w.Timed == 0 || !unseen && sample.Frequency > level {
+				continue
 			}
+			if !unseen && tr[next].Frequency > level {
+				t = min(t, tr.passing(next, level))
+			}
+			until = max(until, s.nearest(t).Add(w.Timed))
 		}
 	}
 	return until
