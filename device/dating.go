@@ -32,11 +32,11 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	report.Number = number
 	for _, fix := range c.earlier {
 		if fix.reaches(a.crossed) {
-			addDate(&report, fix.extrapolate(a.crossed))
+			addDate(&report, c.dateCrossing(fix, a.crossed))
 		}
 	}
 	if c.best.known() {
-		addDate(&report, c.best.extrapolate(a.crossed))
+		addDate(&report, c.dateCrossing(c.best, a.crossed))
 	} else {
 		report.Dating.NotBefore = c.earliest(a.crossed)
 	}
@@ -111,6 +111,9 @@ func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool
 	good := c.learn(x.opened, max(x.opened, x.sentTo[gateway%len(x.sentTo)]), now, checkin.Moment{Era: a.Era, Time: a.Time})
 	if !c.best.known() {
 		return false
+	}
+	if d.activated {
+		c.keepCrossing(d.activation.crossed)
 	}
 	// This does not start a write: every renewal starts one anyway.
 	k.Passed = c.earliest(now)

@@ -193,3 +193,23 @@ func TestAnUnsavedReportIsDatedAgainInANewEra(t *testing.T) {
 		t.Errorf("after a reboot the request is %+v", r.request)
 	}
 }
+
+// Promise 10. By the release, the device's clock has gained or lost 0.7 s on the cluster's.
+func TestALongActivationIsDatedByTheTimeHeardNearItsCrossing(t *testing.T) {
+	for _, ppm := range []int64{-400, 400} {
+		r := &timedRig{rig: newRig(1), ppm: ppm}
+		r.boot()
+		r.online()
+		crossed := r.trueTime()
+		for asked := r.request.Number; r.trueTime().Sub(crossed) < 30*time.Minute; {
+			if r.run(SamplePeriod, 49_600); r.request.Number != asked {
+				asked = r.request.Number
+				r.Receive(r.now, r.retry.home, &checkin.Reply{Number: asked, Time: r.trueTime(), Era: 3, Next: 20 * time.Second})
+			}
+		}
+		r.run(2*time.Second, plan.Nominal)
+		if out := r.newestReport().Crossing.Sub(crossed); out.Abs() > 100*time.Millisecond {
+			t.Errorf("at %d ppm its crossing is out by %v", ppm, out)
+		}
+	}
+}
