@@ -1,0 +1,47 @@
+package check
+
+import (
+	"testing"
+
+	"prearm/internal/sim/history"
+	"prearm/protocol/plan"
+)
+
+// Beside FCR-D, an activation lasts while frequency rests at 49.9 Hz. One home's own product releases it, and it then
+// answers none of the dips that come every 30 s.
+func TestLaterDipsDoNotKeepLoadOffPastItsSustainTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		manner         plan.Manner
+		released, back float64
+		late           bool
+	}{
+		"a timed load is back 75 s after its time": {plan.Timed, 41.2, 116, false},
+		"or 78 s":              {plan.Timed, 41.2, 119, true},
+		"so is a latched one":  {plan.Follow, 19.5, 116, false},
+		"or it is as late too": {plan.Follow, 19.5, 119, true},
+	} {
+		s := faultless()
+		s.run.Duration = after(130)
+		s.run.Frequency[4].Hz = 49.9
+		for _, dip := range []float64{45, 75, 105} {
+			for i, hz := range []float64{49.9, 49.6, 49.9} {
+				s.run.Frequency = append(s.run.Frequency, history.Point{At: after(dip + float64(i)/2), Hz: hz})
+			}
+		}
+		s.run.Products = []history.Product{
+			{Trigger: 49.8, Release: 49.85, Manner: map[plan.Manner]string{plan.Timed: "timed", plan.Follow: "latch"}[c.manner], Endurance: 30},
+			{Trigger: 49.9, Full: 49.5, Release: 49.95, Manner: "follow"},
+		}
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south"})
+		for i := range s.calls {
+			s.calls[i].Regions = append(s.calls[i].Regions, history.Capacity{Region: "south"})
+		}
+		h, curve := s.homes[0], kilowatt
+		curve.Rules, _ = plan.NewRules(49_800, 49_500, 49_850, c.manner)
+		h.arm(curve, 120)
+		h.facts["ended"], h.facts["restored"] = fact{c.released, (*history.Lane).Released}, power(c.back, 0)
+		if got := s.judge(t).Promises.Owner; (got.Broken > 0) != c.late {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
