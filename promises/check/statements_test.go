@@ -1,22 +1,27 @@
 package main
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
-func TestOnlyAnUnansweredEnrolmentExplainsAnUnknownRecord(t *testing.T) {
+// A statement is what is being judged, so it cannot be the only evidence of a device's id.
+func TestARecordNeedsAnIdThatAnotherAnswerGave(t *testing.T) {
 	for name, c := range map[string]struct {
-		then      func(j *judge)
-		explained bool
+		names    map[string]string
+		stranger bool
 	}{
-		"it got no answer":         {func(*judge) {}, true},
-		"it was refused":           {func(j *judge) { j.registers["device a"].writes = nil }, false},
-		"it was sent later":        {func(j *judge) { j.registers["device a"].writes[0].start = 3 }, false},
-		"an answer gave an id":     {func(j *judge) { j.names["2"] = "a" }, false},
-		"a record gave another id": {func(j *judge) { j.enrolledUnheard(&Call{End: 2}, "2", "a") }, false},
-		"the last roster lacks it": {func(j *judge) { j.routes = map[string][]*Call{"GET devices": {{Tag: final, Status: 200}}} }, false},
+		"an answer gave its id":       {map[string]string{"1": "a"}, false},
+		"an answer gave another":      {map[string]string{"2": "a"}, true},
+		"its enrolment got no answer": {nil, true},
 	} {
-		j := &judge{names: map[string]string{}, unheard: map[string]string{}, registers: map[string]*register{"device a": {writes: []access{{start: 1, end: never}}}}}
-		if c.then(j); j.enrolledUnheard(&Call{End: 2}, "1", "a") != c.explained {
-			t.Errorf("%s: want %v", name, c.explained)
+		j := &judge{
+			record: &record{files: map[string][]byte{"f": []byte("device,name\n1,a\n")}}, verdict: newVerdict(), names: c.names,
+			registers: map[string]*register{"device a": {writes: []access{{start: 1, end: never}}}},
+		}
+		j.records(&Call{End: 2, File: "f"}, statement{Records: 1}, event{}, 0)
+		if broken := slices.Contains(j.brokenPromises(), 23); broken != c.stranger {
+			t.Errorf("%s: line 23 is broken: %v, want %v", name, broken, c.stranger)
 		}
 	}
 }
