@@ -123,9 +123,12 @@ func (w *world) replay(records []record, host hostFile) {
 		running                            curve    // of a response under a plan, until its load is restored
 		forced                             [2]curve // the valid plan and that response, as last published
 		runningSince                       int64
+		answering                          bool
+		answeredAt, dueBack                = int64(0), int64(never) // of its last response
+		letGoOf                            form
 		outlasting                         = make([]int64, len(w.Changes))
 	)
-	battery, handBack := records[0].f[2] == 0, w.restoreWithin()
+	battery, driftPPM, handBack := records[0].f[2] == 0, records[0].f[5], w.restoreWithin()
 	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
 	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
 	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
@@ -227,12 +230,16 @@ func (w *world) replay(records []record, host hostFile) {
 			} else if asked > 0 && !overheld && open == nil && t-handBack-w.lag > released {
 				overheld = true
 				fail("handback", fmt.Sprintf("still asks for power %.0f s after the release", seconds(handBack)))
-			} else if asked > 0 && !overheld && open != nil && open.curve.form().manner == timed && open.started && t-78*second-w.lag > max(open.kept.to, w.lastLow(t)) {
-				overheld = true
-				fail("handback", "still gives a timed response 75 s after its time")
-			} else if asked > 0 && !overheld && open != nil && !open.started && open.letGo != 0 && t-handBack-w.lag > open.letGo && eye.lowest(w, open.letGo, t)-2*w.margin > float64(running.rules().trigger)/1000 {
+			} else if asked > 0 && !overheld && open != nil && !open.started && open.letGo != 0 && t-handBack-w.lag > open.letGo && w.heldPastRelease(letGoOf, eye, open.letGo, t, handBack+w.lag) {
 				overheld = true
 				fail("handback", fmt.Sprintf("still asks for power %.0f s after its product's release", seconds(handBack)))
+			} else if asked > 0 && !overheld && t-w.lag > dueBack {
+				overheld = true
+				fail("handback", "still asks for power 75 s after its product's endurance")
+			}
+			if 0 < asked && asked <= running.watts() {
+				w.addLong(running, answeredAt, driftPPM, span{now, t})
+				w.addGiven(running, delivered*count(eye.failed == never), span{now, t})
 			}
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
@@ -416,6 +423,7 @@ func (w *world) replay(records []record, host hostFile) {
 			if open.curve.form().manner == timed {
 				handBack = 76 * second
 			}
+			letGoOf = open.curve.form()
 			open.started, open.excused, open.kept, open.letGo, onSince = false, false, span{}, now, now
 			open.version, open.curve = held.version, held.curve
 		case power:
@@ -435,7 +443,8 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			if f[0] > asked && open != nil {
 				if open.kept.to == 0 && eye.failed == never {
-					open.startedAt, open.kept = now, span{now + second, w.keptUntil(open.curve, now)}
+					least, _ := w.enduranceOf(grants[open.version], region)
+					open.startedAt, open.kept = now, span{now + second, w.keptUntil(open.curve, now, least)}
 				}
 				if asked == 0 {
 					handBack = w.restoreWithin()
@@ -519,6 +528,12 @@ func (w *world) replay(records []record, host hostFile) {
 		case on:
 			powered, onSince, booted = true, now, now
 		}
+		started := open != nil && open.started
+		if started && !answering {
+			_, most := w.enduranceOf(grants[open.version], region)
+			answeredAt, dueBack = now, backBy(now, most, driftPPM)
+		}
+		answering = started
 		publish(now)
 	}
 	expire(never)

@@ -15,6 +15,7 @@ type runFile struct {
 	Name     string
 	Zero     int64
 	Lease    int64 `json:"lease_ns"`
+	Sustain  int64 `json:"sustain_ns"`
 	Reboots  bool
 	Slow     bool `json:"slow_restore"`
 	Droop    bool

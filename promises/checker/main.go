@@ -69,6 +69,8 @@ type world struct {
 	parts      []part
 	byLevel    [][levels]series // the fleet's plans in force, for each part
 	outlasting [][]series       // for each change and region: the responses that began before its one lease was over
+	given      map[form]series  // what homes with sound sensors truly gave under each product's plans
+	outlasted  []outlasted
 	requests   series
 	disks      map[[2]int64]int
 	syncs      map[[2]int64][]int64 // when each node first synced a report; nil if nobody watched
@@ -283,7 +285,10 @@ func main() {
 	newSeries := func(step int64) series { return series{from, step, make([]int64, (end-from)/step+2)} }
 	w.requests = newSeries(ms)
 	w.byLevel = make([][levels]series, len(w.parts))
-	for p := range w.parts {
+	w.given = map[form]series{}
+	w.findOutlasted(newSeries)
+	for p, part := range w.parts {
+		w.given[part.form] = newSeries(tick)
 		for k := range levels {
 			w.byLevel[p][k] = newSeries(tick)
 		}
@@ -393,7 +398,10 @@ func main() {
 		}
 	}
 
-	rest := slices.Concat(w.outlasting...)
+	rest := slices.AppendSeq(slices.Concat(w.outlasting...), maps.Values(w.given))
+	for _, short := range w.outlasted {
+		rest = append(rest, short.watts)
+	}
 	for _, sums := range w.byLevel {
 		rest = append(rest, sums[:]...)
 	}
@@ -442,6 +450,8 @@ func main() {
 	}
 	most, score := slices.Max(w.sum[inForce][len(w.Regions)].v), w.score(settlement, contract)
 	w.overshoot(calls)
+	w.truePower()
+	w.endurances()
 	w.reserve(calls)
 	var acknowledgedJ float64
 	for _, watts := range w.sum[acknowledged][len(w.Regions)].v {

@@ -146,3 +146,34 @@ func (w *world) overshoot(calls []call) {
 		}
 	}
 }
+
+// addGiven counts what a home truly gave for a stretch, under a plan.
+func (w *world) addGiven(c curve, watts int64, s span) {
+	if given, sold := w.given[c.form()]; sold {
+		given.add(s.from, watts)
+		given.add(s.to, -watts)
+	}
+}
+
+// truePower holds what homes gave under each product to its curve, at the deepest level that they can have read since they last gave nothing.
+func (w *world) truePower() {
+	for f, given := range w.given {
+		low := w.hz[0]
+		for t := int64(0); t <= w.Duration; t += tick {
+			watts := given.at(t)
+			if watts == 0 {
+				low = w.lowest(t-2*second, t)
+				continue
+			}
+			low = min(low, w.lowest(t, t))
+			var limit int64
+			if depth := f.trigger - int64(1000*(low-2*w.margin)); depth >= 0 {
+				limit = w.curveOf(part{f, true}, t)[min(depth*(levels-1)/max(f.span, 1)+1, levels-1)]
+			}
+			if watts*100 > limit*105 {
+				w.fail("power", "homes truly gave %d W under %v plans at %.2f s, and %.3f Hz asks for %d W", watts, f, seconds(t), low, limit)
+				break
+			}
+		}
+	}
+}

@@ -118,7 +118,7 @@ func (w *world) learnProducts() {
 				forms = append(forms, f)
 			}
 			if f.manner == timed {
-				w.endurance[f] = int64(p.Endurance * 1e9)
+				w.endurance[f] = max(w.endurance[f], w.lasts(p))
 			}
 			if p.Release > release {
 				trigger, release = float64(f.trigger+f.rise-50)/1000, p.Release
@@ -132,12 +132,17 @@ func (w *world) learnProducts() {
 	}
 }
 
+// mayHaveGranted reports whether a plan may be of a contract: any from a lease before it was asked for until a lease after.
+func (w *world) mayHaveGranted(i int, g grant) bool {
+	return w.contracts[i].At <= g.expires && (i+1 == len(w.contracts) || w.contracts[i+1].At >= g.asked-w.Lease)
+}
+
 // foreign says why a home may not have a plan with a share, if the plan is of a product with rules of its own, or its region sells one.
-// A plan may be of any contract from a lease before it was asked for until a lease after. Static and droop are judged by their sums.
+// Static and droop are judged by their sums.
 func (w *world) foreign(g grant, region int, battery, basic bool) string {
 	f, usual, sold := g.curve.form(), g.curve>>26 == 0, false
 	for i, c := range w.contracts {
-		if c.At > g.expires || i+1 < len(w.contracts) && w.contracts[i+1].At < g.asked-w.Lease {
+		if !w.mayHaveGranted(i, g) {
 			continue
 		}
 		p := c.product(region)
@@ -156,10 +161,10 @@ func (w *world) foreign(g grant, region int, battery, basic bool) string {
 
 // keptUntil returns until when a response that began at a time must be given whatever its curve asks: a timed one for its
 // endurance, and one that latches until noise could have released it.
-func (w *world) keptUntil(c curve, began int64) int64 {
+func (w *world) keptUntil(c curve, began, endurance int64) int64 {
 	f := c.form()
 	if f.manner == timed {
-		return began + w.endurance[f] - w.endurance[f]/1000 - second
+		return began + endurance - endurance/1000 - second
 	} else if f.manner != latches || c.line() {
 		return began
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -39,6 +40,70 @@ func (f forger) releaseEarly(sold func(form) bool, after int64) {
 	})
 }
 
+// holdThrough has the first home that responded under a product mark its own release at a time, and keep its load off
+// until another. Its activation lasts as long, and it answers none of the later dips, of 2 s each.
+func (f forger) holdThrough(sold func(form) bool, released, back int64, dips ...int64) {
+	var zero int64
+	f.run(func(r *runFile) {
+		zero = r.Zero
+		for _, at := range dips {
+			dip := slices.Clone(r.Frequency[1:5])
+			for i, after := range []int64{0, 100 * ms, 2 * second, 2100 * ms} {
+				dip[i].At = at + after
+			}
+			r.Frequency = append(r.Frequency, dip...)
+		}
+	})
+	f.home(func(r record) bool { return r.kind == began && curve(r.f[1]).watts() > 0 && sold(curve(r.f[1]).form()) }, func(own []record) {
+		gave := slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[1] > 0 })
+		for i := gave + 1; i < len(own); i++ {
+			switch own[i].kind {
+			case power:
+				own[i].at = zero + back
+			case ended:
+				own[i] = record{kind: extra, at: zero + released}
+			}
+		}
+		slices.SortStableFunc(own, func(a, b record) int { return int(a.at - b.at) })
+	})
+}
+
+// The other homes answer no forged dip, so other rules break too.
+func TestASecondDipExcusesNoLateHandBack(t *testing.T) {
+	isStatic := func(f form) bool { return f == static }
+	for name, c := range map[string]struct {
+		sold           func(form) bool
+		released, back int64
+		dips           []int64
+		late           bool
+	}{
+		"a static load is back 45 s after the second release": {isStatic, 29, 108, []int64{60 * second}, false},
+		"or 48 s":                                  {isStatic, 29, 111, []int64{60 * second}, true},
+		"or is overdue when a third dip comes":     {isStatic, 29, 120, []int64{60 * second, 111 * second}, true},
+		"a timed load is back 75 s after its time": {isTimed, 53, 127, []int64{100 * second}, false},
+		"or 78 s": {isTimed, 53, 131, []int64{100 * second}, true},
+	} {
+		said, _ := judgeForged(t, "testdata/products", func(f forger) { f.holdThrough(c.sold, c.released*second, c.back*second, c.dips...) })
+		if strings.Contains(said, "handback: ") != c.late || strings.Contains(said, "manner: ") {
+			t.Errorf("%s: want late to be %v, but the checker said:\n%s", name, c.late, said)
+		}
+	}
+}
+
+// giveMore has every home that responded under a product deliver a fifth more than it was asked for.
+func (f forger) giveMore(sold func(form) bool) {
+	f.homes(func(devices [][]record) {
+		for _, own := range devices {
+			serves := false
+			for i, r := range own {
+				if serves = serves || r.kind == began && sold(curve(r.f[1]).form()); serves && r.kind == power {
+					own[i].f[1] += r.f[1] / 5
+				}
+			}
+		}
+	})
+}
+
 func isTimed(f form) bool { return f.manner == timed }
 
 // joiner returns the id of a home that was enrolled during the run.
@@ -57,6 +122,17 @@ var productForgeries = []forgery{
 	{"one product is over its share, and the fleet is not", "overshoot: the 49.90 Hz line plans in force", func(f forger) {
 		f.run(func(r *runFile) {
 			r.Regions[fcr].Share, r.Regions[ffr].Share = r.Regions[fcr].Share*9/10, r.Regions[ffr].Share*11/10
+		})
+	}},
+	{"loads shed a fifth more than their plans say", "power: ", func(f forger) { f.giveMore(isTimed) }},
+	{"batteries do, part of the way down a line, and stay under its full watts", "power: ", func(f forger) { f.giveMore(func(f form) bool { return f.span > 0 }) }},
+	{"a region's responses outlast its product, though another sells a longer one", "handback:", func(f forger) {
+		f.run(func(r *runFile) { r.Products[plain], r.Products[ffr].Endurance = r.Products[ffr], 5 })
+	}},
+	{"it turns to a small share of the longer one, and all its responses last", "endurance:", func(f forger) {
+		f.run(func(r *runFile) {
+			r.Changes = []change{{At: 20 * second, Shares: []int64{r.Regions[fcr].Share, 2000, r.Regions[plain].Share}, Products: slices.Clone(r.Products)}}
+			r.Products[ffr].Endurance = 5
 		})
 	}},
 	{"a timed response ends as frequency recovers", "manner:", func(f forger) { f.handBack(isTimed, 7*second) }},

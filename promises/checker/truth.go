@@ -101,13 +101,3 @@ func (w *world) cut(region int, t int64) bool {
 	}
 	return false
 }
-
-// lastLow returns when the truth was last under the release, up to t.
-func (w *world) lastLow(t int64) (last int64) {
-	for _, d := range w.dips {
-		if d.from <= t {
-			last = min(d.to, t)
-		}
-	}
-	return last
-}
