@@ -1,10 +1,9 @@
 # V13: a second change of product keeps no earlier plans
 
-Open. [The new check of shortfalls](V2-no-schedule-judged-a-shortfall.md) found it in Product/2493502, under some orders. The south fell to 36% of its share for a second or two, which is more than any response held. That was reported.
+Fixed. [The check of shortfalls](V2-no-schedule-judged-a-shortfall.md) found it in Product/2493502, under some orders. The south fell to 36% of its share for a second or two, which is more than any response held.
 
-By reading, a region that must wait for room in its new product keeps its earlier plans only if it has left at most one product since the last change finished (`Config`'s assignment of `Kept`).
-A change lasts until its responses end. So after a second one the region is ordered nothing, and gives up its plans until the others have let go of the product.
+A region that must wait for room in its new product renews its earlier plans meanwhile. It did so only if it had left one product since the last change finished, because a shard that had missed a turn could not tell which product the assignment meant.
 
-No fix has been tried: the shard would have to bound the plans of two earlier products, for promise 5. [V1](V1-a-small-regions-staircase-lost-pay.md)'s fix made that schedule show it more often, under 6 orders of 8 where it had been 2 of 10.
+The assignment now names the product that the region left last, and a shard renews plans only if that is the one it had. That costs a product's few bytes in an assignment, during a swap.
 
-`TestARegionKeepsItsReserveThroughASecondChangeOfProduct` shows it. The checker demands that such a shortfall be reported, and over within the change's lease, and counts it as unjudged. `turnsAgain` should go with the bug.
+The tests are `TestARegionKeepsItsReserveThroughASecondChangeOfProduct` and `TestAShardThatMissedATurnRenewsNoEarlierPlan`. The checker's allowance for this bug is gone.

@@ -66,7 +66,7 @@ func (c *Config) HeldAt(now Now) *Config {
 	least, kept := c.proposed(now)
 	held, begun := *c, c.Rollout.begin(least, c.Proposal.Since)
 	if held.Rollout.Ordered = begun.Ordered; begun.Turns.Mixed {
-		held.Rollout.Kept, held.Rollout.TurnedAt = kept, begun.TurnedAt
+		held.Rollout.Kept, held.Rollout.TurnedAt, held.Rollout.TurnedFrom = kept, begun.TurnedAt, begun.TurnedFrom
 	}
 	due := &held.Rollout.Due
 	due.Shares, due.Product, due.Products = least.Shares, least.Product, least.Products

@@ -43,11 +43,11 @@ func readSwap(r *wire.Reader) (w swap) {
 }
 
 // swapTo returns the swap that an assignment of another product begins. There is none if the plans have yet to
-// follow an earlier change, whose lease ends sooner.
+// follow an earlier change, whose lease ends sooner, or if the shard has missed one.
 func (s *Shard) swapTo(o *Assignment) swap {
 	from, lease := s.assignment.Terms.Product, min(s.assignment.Terms.Lease, o.Terms.Lease)
 	left := lease - swapMargin - max(0, s.timeline.Now.Sub(o.TurnedAt))
-	if o.Kept == 0 || left <= 0 || s.budgetFor(s.ledger.Leased.Needs(from)) > s.budget().Target {
+	if o.Kept == 0 || from != o.TurnedFrom || left <= 0 || s.budgetFor(s.ledger.Leased.Needs(from)) > s.budget().Target {
 		return swap{}
 	}
 	return swap{from, s.age + left}
