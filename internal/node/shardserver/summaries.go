@@ -3,6 +3,7 @@ package shardserver
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/plan"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	summaryTimeout = 9 * time.Second
 	// summaryPatience is how long one shard's summary waits for another's.
 	summaryPatience = shard.CommitInterval / 2
+	// together is the longest round of summaries whose floors are added up as they are.
+	together = 2 * shard.CommitInterval
 	// letRest is the question that a resting shard answers without an entry. The other question is empty.
 	letRest = "rest"
 )
@@ -29,7 +33,7 @@ const (
 // cannot report a floor (promise 2). It waits for the given time in any case. After that it waits only while
 // the shard has a leader and a majority, whose disks may be slow, and for 9 s at most.
 func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration) (shard.Summary, error) {
-	if summary := s.summaries(ctx, []shard.ID{id}, "", timeout)[id]; summary != nil {
+	if summary := s.Summaries(ctx, []shard.ID{id}, timeout)[id]; summary != nil {
 		return *summary, nil
 	}
 	return shard.Summary{}, fmt.Errorf("shard %d did not answer", id)
@@ -37,15 +41,37 @@ func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration
 
 // Summaries is [Server.Summary] for many shards, and leaves out those that do not answer.
 func (s *Server) Summaries(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
-	return s.summaries(ctx, ids, "", timeout)
+	heard, _ := s.summaries(ctx, ids, "", timeout)
+	return heard
 }
 
 // Floors is [Server.Summaries] for a reading of the reserve. A shard that is at rest has no floor, and so answers without an entry.
 func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
-	return s.summaries(ctx, ids, letRest, timeout)
+	return readTogether(ids, func(ids []shard.ID, most time.Duration) (map[shard.ID]*shard.Summary, time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, most)
+		defer cancel()
+		return s.summaries(ctx, ids, letRest, timeout)
+	})
 }
 
-func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) map[shard.ID]*shard.Summary {
+// readTogether returns floors that can be added up. Those that were read far apart can count the same watts in two
+// shards (promise 2). So a slow round is followed by a quick one, and each shard counts for the lesser of its answers.
+func readTogether(ids []shard.ID, round func(ids []shard.ID, most time.Duration) (map[shard.ID]*shard.Summary, time.Duration)) map[shard.ID]*shard.Summary {
+	heard, took := round(ids, summaryTimeout)
+	if len(heard) < 2 || took <= together {
+		return heard
+	}
+	again, _ := round(slices.Sorted(maps.Keys(heard)), together)
+	for id, later := range again {
+		if later.Floor[plan.Deepest] <= heard[id].Floor[plan.Deepest] {
+			heard[id] = later
+		}
+	}
+	return heard
+}
+
+// summaries also returns how long the last answer took.
+func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) (_ map[shard.ID]*shard.Summary, took time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -72,11 +98,11 @@ func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string,
 			leader, _ := s.cfg.Host.Leader(a.Group)
 			s.news.note(*summary, asked, leader)
 			mu.Lock()
-			heard[summary.Shard] = summary
+			heard[summary.Shard], took = summary, s.cfg.Clock.Now().Sub(asked)
 			mu.Unlock()
 		}
 	})
-	return heard
+	return heard, took
 }
 
 // awaitWhile waits for the least time, and then for as long as an answer may come.
