@@ -1,7 +1,7 @@
 # K89: false alarms of the promise check
 
-Open. They were found by reading, and in trials that were starved of processor. One of the three is mended.
+Open. They were found by reading, and in trials that were starved of processor. Each cure that we see would pass records that now fail.
 
-- **Line 23, mended.** An enrolment took effect but got no answer, and the last roster was never read, so the device's record seemed a stranger's. The check now takes the first id that a statement gives such a name.
-  A second id, a refused enrolment, or a last roster that lacks the device still fails. The test is `TestOnlyAnUnansweredEnrolmentExplainsAnUnknownRecord`.
-- **Line 12, when an election or [a slow majority](C351-no-time-for-a-slow-majority.md) delays a change.** The only cure that we see is to start the change's lease later, which would pass histories that now fail. So [the rule](../promise-check/two-rulings.md) stays.
+- **Line 23.** An enrolment takes effect but gets no answer, and the last roster is never read, so the device's record seems a stranger's. Such a trial fails line 51 anyway.
+  We tried taking the id from the first statement that gave one. That let a stranger's record pass under the name, so it was undone. `TestARecordNeedsAnIdThatAnotherAnswerGave` holds the rule.
+- **Line 12, when an election or [a slow majority](C351-no-time-for-a-slow-majority.md) delays a change.** The cure would be to start the change's lease later. So [the rule](../promise-check/two-rulings.md) stays.

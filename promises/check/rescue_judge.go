@@ -102,21 +102,33 @@ func (j *judge) rescued() {
 	j.halfHoursAcrossClusters()
 }
 
-// armedBefore returns what the last answer about capacity before a time called armed.
-func (j *judge) armedBefore(at int64) (watts int64) {
+// owedAt returns what the batteries owe a dip: all that the last answer about capacity, or about the homes, called armed.
+// Capacity is a lower bound, and the last answer can predate every plan of a new cluster. Then the next 2 s must bring one that is not 0.
+func (j *judge) owedAt(at int64) (watts int64, reported bool) {
 	for _, c := range j.confirmed("GET capacity") {
-		if c.End < at {
+		if c.End < at || watts == 0 && c.End < at+2*second {
 			watts = decode[struct{ Fleet pilotDevice }](c.Answer).Fleet.Armed
 		}
 	}
-	return watts
+	var listed int64
+	for _, c := range j.confirmed("GET devices") {
+		if c.End < at {
+			listed = 0
+			for _, d := range pilotDevices(c) {
+				listed += d.Armed
+			}
+		}
+	}
+	return max(watts, listed), watts > 0
 }
 
 func (j *judge) batteries() {
 	test, dips, killed := j.ran(startsTest)[0].Start, j.ran(playsDip), j.ran(killsAgents)[0].Start
 	delivers := func(promise int, what string, from int64) {
-		armed, given := j.armedBefore(from), j.giving(from+2*second)
-		j.check(promise, armed > 0 && 100*given >= 97*armed, "the batteries did not answer "+what, "%d W of %d W, 2 s after %.3f s", given, armed, j.at(from))
+		armed, reported := j.owedAt(from)
+		given := j.giving(from + 2*second)
+		j.check(promise, reported, "nothing was reported as armed for "+what, "at %.3f s", j.at(from))
+		j.check(promise, 100*given >= 97*armed, "the batteries did not answer "+what, "%d W of %d W, 2 s after %.3f s", given, armed, j.at(from))
 	}
 	rests := func(promise int, kind string, at int64) {
 		j.check(promise, j.giving(at) == 0, kind, "%d W at %.3f s", j.giving(at), j.at(at))

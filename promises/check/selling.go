@@ -320,6 +320,7 @@ func (j *judge) months() {
 			j.check(123, r.String() == sum.String(), "a region's month is not the sum of its hours", "%v, of %v, in %s", r, sum, j.name(c))
 		}
 		for _, h := range month.Hours {
+			j.check(123, slices.ContainsFunc(month.Regions, func(r account) bool { return r.Region == h.Region }), "a region is left out of a month's totals", "%s in %s", h.Region, j.name(c))
 			if j.check(123, h.Payable == nil || *h.Payable <= h.Held, "more is payable than was held", "%v in %s", h, j.name(c)); h.Delivered == nil {
 				empty = true
 			} else {
