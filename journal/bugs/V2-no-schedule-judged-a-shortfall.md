@@ -8,4 +8,4 @@ The checker now has [`shortfalls`](../../docs/checker.md#shortfalls), which the 
 and each answer of the API must show it. `TestAShortfallIsReportedAndNoWorseThanResponsesForce` has the forgeries. The forced shortfalls themselves stay open, as [C7](C7-loan-grew-as-a-cut-healed.md) and [C22](C22-growth-waits-for-responses.md).
 
 We judged some 170 recorded schedules with each draft. The first left out a fault of nodes only while answers were slow. That failed the schedules of lost sites, in which homes are answered though their own shard has no majority.
-So the time with three nodes down is left out too. It also found [V11](V11-dark-homes-hold-their-shares.md) and [V13](V13-a-second-change-of-product-keeps-no-plans.md), which it counts as unjudged while they are open.
+So the time with three nodes down counts as an outage too. It also found [V11](V11-dark-homes-hold-their-shares.md) and [V13](V13-a-second-change-of-product-keeps-no-plans.md).

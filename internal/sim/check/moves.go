@@ -24,10 +24,13 @@ func (w *world) takeMoves() error {
 func (d *device) inEachRegion(add func()) {
 	moments, now, first := d.moments, d.now, d.life.Region
 	stay := span{-forever, forever}
+	d.totals.regions[first].came.add(0, 1)
 	for _, move := range d.moves[d.life.ID] {
 		stay.to = max(stay.from, d.firstHeldAfter(move.After))
 		d.moments, d.now.acked = only(moments, stay), now.acked*int32(count(stay.from < forever && stay.to == forever))
 		add()
+		d.totals.regions[d.life.Region].left.add(d.totals.tick(stay.to), 1)
+		d.totals.regions[move.Region].came.add(d.totals.tick(stay.to), 1)
 		stay, d.life.Region = span{stay.to, forever}, move.Region
 		region := &d.findings.regions[move.Region]
 		region.rating = max(region.rating, float64(d.life.Rating))

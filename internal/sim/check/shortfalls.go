@@ -1,24 +1,26 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
-
-	"prearm/internal/sim/history"
 )
 
 // This file judges the 97% rule in a run with any faults. No server can end a response, and promise 5 counts it, so
 // running responses can force a shortfall. That must be reported, and be no larger or longer than they force.
 
 func (f *fleet) checkShortfalls() (tally Tally) {
-	var unjudged [][]span
+	var outages, disturbed [][]span
 	leaderless := f.withoutMajority()
 	for i := range f.Regions {
-		unjudged = append(unjudged, slices.Concat(f.excused(i), f.outages(i), leaderless))
+		all := slices.Concat(f.outages(i), leaderless)
+		slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+		outages = append(outages, merged(all, tickInterval))
+		disturbed = append(disturbed, slices.Concat(f.excused(i), outages[i]))
 	}
 	for i := range f.Regions {
-		f.checkShortfallsOf(i, unjudged, &tally)
+		f.checkShortfallsOf(i, outages[i], disturbed, &tally)
 	}
 	return tally
 }
@@ -33,51 +35,86 @@ func (w *world) withoutMajority() (spans []span) {
 	return merged(spans, tickInterval)
 }
 
-// inDoubt is why [Summary.Shortfalls] leaves a shortfall unjudged. It still keeps the waits from counting.
-const inDoubt = "homes have lost power, and no node can tell that from a cut, behind which they could respond"
-
 // addDark adds the home's last share to its region's sums while it has no power, and until it can have been heard again.
+// No node can tell it from a home that is cut off, so it counts for as long as such a home could hold that share.
 func (d *device) addDark() {
-	dark, counted := d.totals.regions[d.life.Region].dark, -forever
+	dark, counted, mayHold := d.totals.regions[d.life.Region].dark, -forever, -forever
 	for i := range d.moments {
-		if m := &d.moments[i]; !m.on {
-			dark.add(d.totals.tick(max(m.from, counted)), int64(m.planned))
-			counted = m.to + handBackWithin
-			dark.add(d.totals.tick(counted), -int64(m.planned))
+		m := &d.moments[i]
+		if m.on {
+			continue
+		}
+		if i > 0 && d.moments[i-1].on {
+			mayHold = d.heldUnheard(m.from + d.Lease)
+		}
+		if from, to := max(m.from, counted), min(m.to+handBackWithin, mayHold); from < to {
+			dark.add(d.totals.tick(from), int64(m.planned))
+			dark.add(d.totals.tick(to), -int64(m.planned))
+			counted = to
 		}
 	}
 }
 
-// heldInDoubt returns the shares of a region's dark homes, for as long as a response that they began could last,
-// or until others can have taken the room of their leases.
-func (f *fleet) heldInDoubt(region, tick int) float64 {
-	at := f.totals.time(tick)
-	justEnded := func(fault history.Fault) bool {
-		from := f.lasting(fault).from
-		return f.cutsPower(fault, region) && span{from, from + f.Lease + handBackWithin}.has(at)
+// heldUnheard returns by when others can have the room of a lease that ends at a time, and of any response under it.
+func (w *world) heldUnheard(expiry time.Duration) time.Duration {
+	held, free := expiry, expiry+handBackWithin
+	for _, s := range w.unsettled {
+		if s.from <= held {
+			restored := s.to + releaseDwell + w.restoreTime()
+			held, free = max(held, restored), max(free, restored+backWithin)
+		}
 	}
-	if !slices.ContainsFunc(f.Faults, justEnded) && !slices.ContainsFunc(f.unsettled, span{at - f.restoreTime() - releaseDwell - backWithin, at}.meets) {
-		return 0
-	}
-	return float64(f.totals.regions[region].dark[tick])
+	return free
 }
 
-// turnsAgain reports whether a region is in the lease of a change of product that came while its last could be unfinished.
-func (f *fleet) turnsAgain(region int, at time.Duration) bool {
-	due, old := f.contractsAt(at)
-	if old.index == 0 || due.products[region] == old.products[region] || old.products[region] == f.contracts[old.index-1].products[region] {
-		return false
+// addLost adds each fall in the home's reserve that no new plan caused.
+func (d *device) addLost() {
+	for i := 1; i < len(d.moments); i++ {
+		if last, m := &d.moments[i-1], &d.moments[i]; !m.leased || m.planVersion == last.planVersion {
+			d.totals.regions[d.life.Region].lost.add(d.totals.tick(m.from-d.host.Offset), int64(max(last.deliverable(deepest)-m.deliverable(deepest), 0)))
+		}
 	}
-	return due.from < old.binds || len(f.outlasting.earlier[f.totals.tick(max(old.from, due.from-f.Lease))]) > 0
 }
 
-// checkShortfallsOf counts one unbroken stretch as one breach. unjudged is by region.
-func (f *fleet) checkShortfallsOf(i int, unjudged [][]span, tally *Tally) {
+// forcedByOutages returns, by tick, how short a region may be because faults of nodes keep the cluster from planning. That is
+// what it lacked as they began, what its homes have lost by themselves since, and any rise in its share.
+func (f *fleet) forcedByOutages(region int, outages []span) []float64 {
+	forced, r := make([]float64, f.totals.ticks), &f.totals.regions[region]
+	for _, outage := range outages {
+		first, least := f.totals.tick(outage.from), f.share(region, outage.from)
+		for tick := first; tick < min(f.totals.tick(min(outage.to, f.Duration)), len(forced)); tick++ {
+			at := f.totals.time(tick)
+			least = min(least, f.share(region, at))
+			had := min(least, float64(r.deliverable(f.droopAt(region, at))[first]))
+			forced[tick] = max(0, enough*f.share(region, at)-had+float64(r.lost[tick]-r.lost[first]))
+		}
+	}
+	return forced
+}
+
+// emptied returns when a region can hold no share because its operator has moved every home out. A home gives up its
+// share once it is to move, and goes when its load is back. That lasts until those that replace them have all come.
+func (f *fleet) emptied(region int) span {
+	r, end := &f.totals.regions[region], f.totals.ticks-1
+	first := slices.IndexFunc(r.left, func(homes int64) bool { return homes > 0 })
+	if first < 0 || r.left[end] < r.came[first] {
+		return span{}
+	}
+	refilled := forever
+	if last := slices.Index(r.came, r.came[end]); last > first {
+		refilled = f.totals.time(last) + handBackWithin
+	}
+	return span{f.totals.time(first) - f.restoreTime(), refilled}
+}
+
+// checkShortfallsOf counts one unbroken stretch as one breach. disturbed is by region.
+func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tally *Tally) {
 	found, lent, name := f.findings.regions[i], f.heldByBorrowers(i), f.Regions[i].Name
+	excused, unplanned, emptied := f.excused(i), f.forcedByOutages(i, outages), f.emptied(i)
 	short, brokenAt := make([]float64, f.totals.ticks), -2
 	for tick := f.totals.tick(0); tick < f.totals.ticks; tick++ {
 		at := f.totals.time(tick)
-		if anyHas(unjudged[i], at) {
+		if anyHas(excused, at) {
 			continue
 		}
 		tally.Checked++
@@ -85,20 +122,16 @@ func (f *fleet) checkShortfallsOf(i int, unjudged [][]span, tally *Tally) {
 		if short[tick] = f.shortfall(i, tick) - found.liars; short[tick] <= 0 {
 			continue
 		}
-		switch held := max(f.heldByOldResponses(i, at, unjudged), lent[tick]); {
-		case short[tick] <= held:
-		case short[tick] <= held+f.heldInDoubt(i, tick):
-			tally.cannotJudge(inDoubt)
-		case f.turnsAgain(i, at):
-			tally.cannotJudge("a region changed its product again before the last change was over, and then keeps no earlier plans")
-		default:
-			if brokenAt < tick-1 {
-				tally.breaks(func() string {
-					return fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W", seconds(at), name, short[tick], held)
-				})
-			}
-			brokenAt = tick
+		held, faults := max(f.heldByOldResponses(i, at, disturbed), lent[tick]), float64(f.totals.regions[i].dark[tick])+unplanned[tick]
+		if short[tick] <= held+faults || emptied.has(at) {
+			continue
 		}
+		if brokenAt < tick-1 {
+			tally.breaks(func() string {
+				return fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W and faults force %.0f W", seconds(at), name, short[tick], held, faults)
+			})
+		}
+		brokenAt = tick
 	}
 	for _, call := range f.answers(span{0, f.Duration}) {
 		from, to := f.totals.tick(call.from), f.totals.tick(call.to)

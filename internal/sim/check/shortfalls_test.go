@@ -5,12 +5,38 @@ import (
 	"testing"
 
 	"prearm/internal/sim/history"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // lentAndHealed is healedBeforeADip, with a cut whose 30 s end as the loads begin to come back.
 func lentAndHealed(s *story, returnLag, planLag float64) {
 	healedBeforeADip(s, returnLag, planLag)
 	s.run.Faults[0].Until = at(-8)
+}
+
+// inOutage changes ten homes while three nodes are down, from 65 s on. So much is then reported.
+func inOutage(s *story, change func(*home), reported unit.Watts) {
+	s.run.Faults = []history.Fault{{Do: "kill", Nodes: []int{0, 1, 2}, From: at(65)}}
+	for _, h := range s.homes[:10] {
+		change(h)
+	}
+	for _, call := range s.calls[65:] {
+		call.Regions[0].Armed = reported
+	}
+}
+
+// darkFrom has ten homes lose power for the rest of a run, under a lease of 5 s. No others take their shares.
+func darkFrom(s *story, from, end float64) {
+	s.run.Lease, s.run.Duration = after(5), after(end)
+	s.run.Faults = []history.Fault{{Do: "reboot_devices", From: at(from)}}
+	for _, h := range s.homes[:10] {
+		h.forget(from, end)
+		h.facts["off"] = fact{from, (*history.Lane).Off}
+	}
+	for _, call := range s.calls {
+		call.Regions[0].Armed = 90_000
+	}
 }
 
 func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
@@ -24,8 +50,18 @@ func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 				h.facts["empty"] = able(40, 0)
 			}
 		}},
-		"while borrowers respond": {"", func(s *story) { lentAndHealed(s, 3, 3.5) }},
-		"for longer":              {"where running responses hold", func(s *story) { lentAndHealed(s, 7, 7) }},
+		"as homes drop out with no majority": {"", func(s *story) { inOutage(s, func(h *home) { h.facts["empty"] = able(70, 0) }, 0) }},
+		"which is hidden":                    {"but 99000 W were reported", func(s *story) { inOutage(s, func(h *home) { h.facts["empty"] = able(70, 0) }, 99_000) }},
+		"as plans are taken away in it": {"at 70.100 s north was 5000 W short", func(s *story) {
+			inOutage(s, func(h *home) {
+				h.facts["asks"], h.facts["cut"], h.facts["takes"] = sent(70, 5, 20), got(70.05, granting(5, 30, plan.Curve{}, 120)), holds(70.1, 30, plan.Curve{})
+			}, 0)
+		}},
+		"while dark homes could be responding": {"", func(s *story) { darkFrom(s, 30, 72) }},
+		"and after that":                       {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 30, 80) }},
+		"or in a dip that their leases missed": {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 1, 72) }},
+		"while borrowers respond":              {"", func(s *story) { lentAndHealed(s, 3, 3.5) }},
+		"for longer":                           {"where running responses hold", func(s *story) { lentAndHealed(s, 7, 7) }},
 		"and hidden": {"but 50000 W were reported", func(s *story) {
 			lentAndHealed(s, 3, 3.5)
 			s.calls[30].Regions[1].Armed = 50_000
@@ -36,6 +72,15 @@ func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 		got := s.judge(t).Shortfalls
 		if (got.Broken > 0) != (c.breach != "") || !strings.Contains(strings.Join(got.Examples, "\n"), c.breach) {
 			t.Errorf("%s: got %+v, want %q", name, got, c.breach)
+		}
+	}
+}
+
+func TestOnlyARegionThatEveryHomeLeftMayBeShortForThat(t *testing.T) {
+	for left, want := range map[int64]span{3: {after(0.01 - 45), after(0.02 + 4)}, 2: {}} {
+		f := fleet{world: new(world), totals: &totals{ticks: 4, regions: []regionTotals{{came: sum{3, 3, 5, 5}, left: sum{0, 1, left, left}}}}}
+		if got := f.emptied(0); got != want {
+			t.Errorf("with %d of 3 homes gone: got %v, want %v", left, got, want)
 		}
 	}
 }
