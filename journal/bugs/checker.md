@@ -398,3 +398,21 @@ Each was read by someone who had not written it.
 | ccbe2e82, a262ebf3: two tests of the meter count up to seven more samples | Accepted. Those are the calm that B532 needs |
 | 5bd1fa11, 1d59e399, 11af576d, 1881dda1, bbdc09fc, ad876494, c8f361bc, 58f92784, 36f1b99e, 48d026a0, 1b7ce8ab, 79b5d28d | Each test demanded a bug, or relied on one. As strict |
 | a6eb5878, 7a2cfcd5, 2f68768a, 3ccf8c16, 8e8b88de, 5942ec88 | Fitted to the new code. As strict |
+
+## Those three, made strict again
+
+Nobody but their author has read these yet.
+
+| check | now | what fails it |
+|---|---|---|
+| `sim check`, the hand-back | Load is back 75 s after its sustain time, however many dips follow its release | `TestLaterDipsDoNotKeepLoadOffPastItsSustainTime` |
+| The second checker's | The same, and 45 s after its own product's last release | `TestASecondDipExcusesNoLateHandBack` |
+| Emptied regions | `TestEmptyingSchedules` draws the moves in 01cbffce's order, at its times. The emptied region may be short until it is refilled, but must report that | |
+| Line 23 | 131f56ca is undone | `TestARecordNeedsAnIdThatAnotherAnswerGave` |
+| `shortfalls` | It judges outages of nodes and dark homes by what they force, and allows nothing for V13 | `TestAShortfallIsReportedAndNoWorseThanResponsesForce` |
+| The second checker's `power` and `endurance` | New: true power at each depth, and each product's endurance | `TestForgedProductsAndMoves` |
+
+Some 500 recorded schedules were judged again, and none broke the new rules of `sim check`. The first bound for outages failed three of them, since it took a loan that was being repaid, or a share that had since shrunk, for reserve that must stay.
+
+`TestSellingSchedules` adds rests between the products' levels, stand-downs, blocks over a standing share of 0, and rerating. It found [V801](V801-a-region-armed-in-a-dip-fills-late.md) and [V802](V802-a-region-stays-short-after-a-cut-and-a-rest.md).
+No drawn schedule has a released agent's code. The promise check plays those homes, but not in `products`.

@@ -13,6 +13,15 @@ import (
 // DrawGrowth is Draw for a fleet that grows meanwhile. Among the dips and the faults its first region splits, a
 // region is added, and homes move on, and back. base needs two regions with power to spare.
 func DrawGrowth(base *scenario.Scenario, seed uint64) *scenario.Scenario {
+	return drawGrowth(base, seed, false)
+}
+
+// DrawEmptying is DrawGrowth where every home leaves the added region before others fill it. It may have its share by then.
+func DrawEmptying(base *scenario.Scenario, seed uint64) *scenario.Scenario {
+	return drawGrowth(base, seed, true)
+}
+
+func drawGrowth(base *scenario.Scenario, seed uint64, empties bool) *scenario.Scenario {
 	d := drawing{Scenario: Draw(base, seed), rng: rand.New(rand.NewPCG(seed, 0x67726f77))} // "grow"
 	// The checker cannot follow a liar to another region, and a meddler would undo the new region's share.
 	d.Fleet.Hostile = scenario.Hostile{}
@@ -35,13 +44,15 @@ func DrawGrowth(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	}
 	slices.SortStableFunc(d.Growth, func(a, b scenario.Step) int { return cmp.Compare(a.At, b.At) })
 	last := d.Growth[len(d.Growth)-1].At
-	if d.oneIn(2) {
-		// As many leave as the new region had, so that some homes come back to their first shard. Others
-		// arrive first: faults can hold the moves up until it has a share, which a region with no homes cannot hold.
+	if d.oneIn(2) || empties {
+		// As many leave as the new region had, so that some homes come back to their first shard.
 		had := second.Devices/2 + 1 + second.Devices/8
 		d.Growth = append(d.Growth,
 			scenario.Step{At: last, Move: &scenario.Move{From: first.Name, To: added, Devices: second.Devices / 2}},
 			scenario.Step{At: last, Move: &scenario.Move{From: added, To: second.Name, Devices: had}})
+		if empties {
+			slices.Reverse(d.Growth[len(d.Growth)-2:])
+		}
 	}
 	sold := max(last+recovery/2, d.Duration-recovery)
 	d.Amendments = []scenario.Amendment{{At: sold, MW: map[string]float64{added: second.Share().Percent(40).MW()}}}

@@ -22,30 +22,37 @@ func (o *Observer) amend(ctx context.Context) {
 	sales := o.scenario.Sales()
 	var blocks []api.Block
 	for _, sale := range sales {
-		if sale.Until != 0 {
+		if sale.Until != 0 && len(sale.StandDown) == 0 {
 			blocks = append(blocks, api.Block{From: o.zero.Add(sale.At), To: o.zero.Add(sale.Until), Product: &sale.Product, Products: ownProducts(o.scenario, sale), Shares: sale.Shares})
 		}
 	}
 	for _, sale := range sales {
-		if sale.Until == 0 && clock.Sleep(ctx, time.Until(o.zero.Add(sale.At))) {
-			o.sell(ctx, sale.At, api.Contract{
+		if len(sale.StandDown) > 0 {
+			o.change(ctx, sale.At, func() (api.ContractStatus, error) { return o.client.SetArmed(ctx, false, sale.StandDown...) })
+			o.change(ctx, sale.Until, func() (api.ContractStatus, error) { return o.client.SetArmed(ctx, true, sale.StandDown...) })
+		} else if sale.Until == 0 {
+			c := api.Contract{
 				Product: sale.Product, Products: ownProducts(o.scenario, sale), Shares: sale.Shares, Blocks: blocks,
 				Lease: api.InSeconds(o.scenario.Contract.Lease), Sustain: api.InSeconds(o.scenario.Contract.Sustain),
-			})
+			}
+			o.change(ctx, sale.At, func() (api.ContractStatus, error) { return o.client.SetContract(ctx, o.forRegionsSoFar(ctx, c)) })
 		}
 	}
 }
 
-// sell sets a contract, and retries every second. The checker applies a contract from when it was due,
+// change makes a change of contract when it is due, and retries every second. The checker applies a contract from when it was due,
 // so one that the cluster never accepts fails the run.
-func (o *Observer) sell(ctx context.Context, due time.Duration, c api.Contract) {
+func (o *Observer) change(ctx context.Context, due time.Duration, call func() (api.ContractStatus, error)) {
+	if !clock.Sleep(ctx, time.Until(o.zero.Add(due))) {
+		return
+	}
 	for {
-		_, err := o.client.SetContract(ctx, o.forRegionsSoFar(ctx, c))
+		status, err := call()
 		if err == nil {
 			o.mu.Lock()
 			o.taken[due] = time.Since(o.zero)
 			o.mu.Unlock()
-			o.log.Printf("%7.2f s  contract set, with %d blocks", time.Since(o.zero).Seconds(), len(c.Blocks))
+			o.log.Printf("%7.2f s  contract set, with %d blocks", time.Since(o.zero).Seconds(), len(status.Contract.Blocks))
 			return
 		}
 		if !clock.Sleep(ctx, time.Second) {
@@ -58,7 +65,7 @@ func (o *Observer) sell(ctx context.Context, due time.Duration, c api.Contract) 
 // changes lists every moment at which another contract falls due.
 func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all []history.Change) {
 	note := func(at time.Duration, sale scenario.Sale) {
-		change := history.Change{At: at, Droop: sale.Product == contract.Droop, Products: definitions(s, sale)}
+		change := history.Change{At: at, Taken: taken[at], Droop: sale.Product == contract.Droop, Products: definitions(s, sale)}
 		for _, r := range s.Regions {
 			change.Shares = append(change.Shares, sale.Shares[r.Name])
 		}
@@ -70,7 +77,6 @@ func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all [
 		note(sale.At, sale)
 		if sale.Until == 0 {
 			standing = sale
-			all[len(all)-1].Taken = taken[sale.At]
 		} else {
 			note(sale.Until, standing)
 		}

@@ -23,6 +23,8 @@ type Amendment struct {
 	MW      map[string]float64 `yaml:"mw,omitempty"`
 	// Products are for single regions. Product is for all.
 	Products map[string]contract.Product `yaml:"products,omitempty"`
+	// StandDown names regions that the operator disarms, and arms again after For. It is then no block.
+	StandDown []string `yaml:"stand_down,omitempty,flow"`
 }
 
 // A Sale is what is sold from one time on.
@@ -34,6 +36,8 @@ type Sale struct {
 	Products map[string]contract.Product
 	// Until is when a block ends, and zero for a standing contract.
 	Until time.Duration
+	// StandDown names the regions whose shares are 0 until then because they are disarmed.
+	StandDown []string
 }
 
 // undoes reports whether s follows the change last, and sells again just what was sold before it. None may be a block.
@@ -60,6 +64,10 @@ func (s *Scenario) Sales() []Sale {
 		maps.Copy(sale.Products, a.Products)
 		for region, mw := range a.MW {
 			sale.Shares[region] = unit.FromMW(mw)
+		}
+		sale.StandDown = a.StandDown
+		for _, region := range a.StandDown {
+			sale.Shares[region] = 0
 		}
 		if a.For > 0 {
 			sale.Until = a.At + a.For
@@ -115,6 +123,10 @@ func (s *Scenario) reviewAmendments(r *review) {
 		}
 		for _, region := range slices.Sorted(maps.Keys(a.Products)) {
 			r.need(s.Region(region) >= 0, key+".products", "there is no region %q", region)
+		}
+		for _, region := range a.StandDown {
+			r.need(s.Region(region) >= 0, key+".stand_down", "there is no region %q", region)
+			r.need(a.For > 0 && a.Product == nil && len(a.MW)+len(a.Products) == 0, key+".stand_down", "give it only at and for")
 		}
 		free = a.At + a.For + lease
 	}

@@ -18,13 +18,17 @@ import (
 	"prearm/protocol/checkin"
 )
 
-func TestGrowthSchedules(t *testing.T) {
+func TestGrowthSchedules(t *testing.T) { playGrowth(t, chaos.DrawGrowth) }
+
+func TestEmptyingSchedules(t *testing.T) { playGrowth(t, chaos.DrawEmptying) }
+
+func playGrowth(t *testing.T, draw func(*scenario.Scenario, uint64) *scenario.Scenario) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		s := chaos.Small(seed)
 		s.Name, s.Contract.Lease = "growth", min(s.Contract.Lease, 24*time.Second)
 		s.Regions = []scenario.Region{{Name: "north", Devices: 160, MW: 0.09}, {Name: "south", Devices: 80, MW: 0.04}}
-		s = keptOr(t, chaos.DrawGrowth(s, seed))
+		s = keptOr(t, draw(s, seed))
 		o := play(t, s, drawDeath(seed), at(s.Duration-time.Second), hasShards(4))
 		o.demandTimelyRecovery(t)
 		// The run goes on until its moves can have ended, but the reserve may not wait for those.

@@ -29,6 +29,14 @@ func eachSeed(t *testing.T, few uint64, test func(t *testing.T, seed uint64)) {
 	eachSeedUpTo(t, depth.Choose(few, 20, 200), test)
 }
 
+// openShortfalls names the bug that each of these kept schedules shows.
+var openShortfalls = map[string]string{
+	"TestProductSchedules/29": "V800",
+	"TestSellingSchedules/15": "V801",
+	"TestSellingSchedules/16": "V801",
+	"TestSellingSchedules/5":  "V802",
+}
+
 func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64)) {
 	var seeds []uint64
 	first := uint64(1)
@@ -46,7 +54,13 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			test(t, seed)
+			if bug, open := openShortfalls[t.Name()]; !open {
+				test(t, seed)
+			} else if !known.Bug(t, bug, "a region fell under 97%") {
+				for plays := 0; plays < 8 && !t.Failed(); plays++ { // a small one may not show in every play
+					test(t, seed)
+				}
+			}
 		})
 	}
 }

@@ -1,0 +1,7 @@
+# V802: a region stays short after a cut and a rest
+
+Open, and no fix has been tried. `TestSellingSchedules/5` found it, and is kept and marked.
+
+The north sells static FCR-D, and some of its loads' draw varies. It is cut off through a dip, a fifth of its homes' disks go back, and frequency rests at 49.925 Hz until a second dip. It then stays near 85% of its share for 30 s. That is reported.
+
+It has not been traced. It may be [C563](C563-a-short-region-lends-nothing.md)'s cause, that loads count at their ratings.
