@@ -1,6 +1,6 @@
 # V802: a region stays short after a cut and a rest
 
-Open, and no fix has been tried. `TestSellingSchedules/5` found it, and is kept and marked.
+Open, and no fix has been tried. `TestSellingSchedules/5` found it, and is kept. It is not marked: it showed under one order of three, and at a later commit not in eight plays of that one.
 
 The north sells static FCR-D, and some of its loads' draw varies. It is cut off through a dip, a fifth of its homes' disks go back, and frequency rests at 49.925 Hz until a second dip. It then stays near 85% of its share for 30 s. That is reported.
 

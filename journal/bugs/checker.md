@@ -407,7 +407,7 @@ Nobody but their author has read these yet.
 |---|---|---|
 | `sim check`, the hand-back | Load is back 75 s after its sustain time, however many dips follow its release | `TestLaterDipsDoNotKeepLoadOffPastItsSustainTime` |
 | The second checker's | The same, and 45 s after its own product's last release | `TestASecondDipExcusesNoLateHandBack` |
-| Emptied regions | `TestEmptyingSchedules` draws the moves in 01cbffce's order, at its times. The emptied region may be short until it is refilled, but must report that | |
+| Emptied regions | `TestEmptyingSchedules` draws the moves in 01cbffce's order, at its times. The emptied region may be short until it is refilled, but must report that | [V805](V805-refilling-an-emptied-region-is-late-or-short.md) |
 | Line 23 | 131f56ca is undone | `TestARecordNeedsAnIdThatAnotherAnswerGave` |
 | `shortfalls` | It judges outages of nodes and dark homes by what they force, and allows nothing for V13 | `TestAShortfallIsReportedAndNoWorseThanResponsesForce` |
 | The second checker's `power` and `endurance` | New: true power at each depth, and each product's endurance | `TestForgedProductsAndMoves` |

@@ -30,11 +30,12 @@ func eachSeed(t *testing.T, few uint64, test func(t *testing.T, seed uint64)) {
 }
 
 // openShortfalls names the bug that each of these kept schedules shows.
-var openShortfalls = map[string]string{
-	"TestProductSchedules/29": "V800",
-	"TestSellingSchedules/15": "V801",
-	"TestSellingSchedules/16": "V801",
-	"TestSellingSchedules/5":  "V802",
+var openShortfalls = map[string]struct{ name, symptom string }{
+	"TestProductSchedules/29":  {"V800", "south was"},
+	"TestSellingSchedules/15":  {"V801", "south was"},
+	"TestSellingSchedules/16":  {"V801", "north was"},
+	"TestEmptyingSchedules/9":  {"V805", "north was"},
+	"TestEmptyingSchedules/11": {"V805", "added is reported at"},
 }
 
 func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64)) {
@@ -56,7 +57,7 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 			t.Parallel()
 			if bug, open := openShortfalls[t.Name()]; !open {
 				test(t, seed)
-			} else if !known.Bug(t, bug, "a region fell under 97%") {
+			} else if !known.Bug(t, bug.name, bug.symptom) {
 				for plays := 0; plays < 8 && !t.Failed(); plays++ { // a small one may not show in every play
 					test(t, seed)
 				}
