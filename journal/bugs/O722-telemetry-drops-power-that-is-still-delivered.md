@@ -1,0 +1,7 @@
+# O722: telemetry drops power that is still delivered after a change of contract
+
+Open.
+
+- **Found by** a tester of homes and clients, on real processes.
+- **Symptom.** A region's share was cut from 12 to 4 kW in a dip. Its homes went on giving 12,240 W. Of 40 readings of telemetry, 38 were over 20% out, and marked valid. The lowest was 4,040 W. After a change of product they were 0 to 360 W. `GET /v1/response` has the same estimate. With no change all were right.
+- **Cause.** `reserve.estimate` scales a sample up to the floor, which leaves out responses whose plans have been cut. `Shard.sample` also skips homes with no floor. `reserve.Telemetry` puts the estimate in place of the homes' measured sum, which was right.
