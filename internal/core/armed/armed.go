@@ -72,6 +72,8 @@ type Revision struct {
 	Number int
 	Cause  Cause    `json:",omitempty"` // of all but the first
 	Begun  unit.UTC `json:",omitempty"` // likewise
+	// MeanDated and LowestDated are the datings that gave each figure, if newer ones give less.
+	MeanDated, LowestDated []Dating `json:",omitempty"`
 }
 
 // A Record has the revisions of each half hour in which anything was armed, in order of time and then of number.
@@ -135,7 +137,10 @@ func (r *Record) Add(f Figures, now unit.UTC, gaps Gaps) {
 
 // followedBy returns the revision raised to newer figures, or else the next revision.
 func (v Revision) followedBy(f Figures, now unit.UTC, gaps Gaps) Revision {
-	if cause := v.outdatedBy(&f.Basis); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
+	v.MeanDated, v.LowestDated = v.datingsOfHeld(v.MeanDated, f.Mean < v.Mean), v.datingsOfHeld(v.LowestDated, f.Lowest < v.Lowest)
+	restsOn := v.Basis
+	restsOn.Datings = slices.Concat(v.MeanDated, v.LowestDated)
+	if cause := restsOn.outdatedBy(&f.Basis); cause != "" && (f.Mean < v.Mean || f.Lowest < v.Lowest) {
 		return Revision{Figures: f, Number: max(v.Number+1, gaps.least(f.From, true)), Cause: cause, Begun: now}
 	} else if cause == "" {
 		f.Until = max(f.Until, v.Until)
@@ -146,4 +151,16 @@ func (v Revision) followedBy(f Figures, now unit.UTC, gaps Gaps) Revision {
 	}
 	v.Figures = f
 	return v
+}
+
+// datingsOfHeld returns what one figure rests on, if it is held above a newer one. Each correction is measured from there,
+// and not from the last, so that small ones add up.
+func (v Revision) datingsOfHeld(earlier []Dating, held bool) []Dating {
+	switch {
+	case !held:
+		return nil
+	case earlier != nil:
+		return earlier
+	}
+	return v.Datings
 }

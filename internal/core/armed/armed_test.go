@@ -100,3 +100,30 @@ func TestNoForgottenRevisionsNumberIsGivenToOtherFigures(t *testing.T) {
 		}
 	}
 }
+
+// Sixty corrections, of 0.9 s each, move 54 s of armed time into the half hour before.
+func TestManySmallCorrectionsOfAClockCountNoTimeTwice(t *testing.T) {
+	var r Record
+	for moved := timeline.Millis(0); moved <= 54_000; moved += 900 {
+		left := 60_000 - moved
+		r.Add(Figures{From: noon, Mean: unit.Watts(left / 100), Basis: Basis{Datings: []Dating{{Era: 1, Ahead: moved, Length: left}}}}, 1, nil)
+	}
+	if mean := r[len(r)-1].Mean; mean > 70 {
+		t.Errorf("the half hour still has %d W, where 60 W are left, and a second is worth 10", mean)
+	}
+}
+
+// The mean goes on rising, as in a half hour that is still running.
+func TestManySmallCorrectionsLowerTheLowestFigureToo(t *testing.T) {
+	var r Record
+	for i := range 4 {
+		f := Figures{From: noon, Mean: unit.Watts(100 + i), Lowest: unit.Watts(50 - i)}
+		f.Datings = []Dating{{Era: 1, Ahead: timeline.Millis(400 * i), Length: 60_000}}
+		if r.Add(f, 1, nil); r.Changes(f, nil) {
+			t.Error("the same figures would be recorded again and again")
+		}
+	}
+	if len(r) != 2 || r[1].Lowest != 47 || r[1].Cause != Clock {
+		t.Errorf("the record is %+v", r)
+	}
+}
