@@ -468,3 +468,34 @@ func TestADipJustAfterARecordingIsNotMovedUnderIt(t *testing.T) {
 }
 
 func (s Span) covers(other Span) bool { return s.From <= other.From && other.To <= s.To }
+
+// Promise 10. The meter was 20 s fast, and a true recording has replaced its trace until 77.45 s. The home crossed at 77.2 s,
+// and each of its two dates allows that.
+func TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime(t *testing.T) {
+	var x shard.Extract
+	x.Timeline.Advance(timeline.Reading{Clock: 7, Time: at(0)})
+	var m Meter
+	_ = m.AddLive(boot(1), calmFrom(20, 150), []timeline.Tie{trip(7, 20, 30), trip(7, 20, 140)}, LastTime)
+	around := Surroundings{Clocks: m.Evidence()}
+	around.Clocks.Redated = []timeline.Break{{Range: timeline.Range{From: at(0), To: at(77.45)}, Slow: 20_000}}
+	r := square{77.2, 4, 49.6}.dated(77.2, 0.3)
+	r.Dating.Era = x.Timeline.Era()
+	r.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: r.Dating.Era, Time: at(78.4)}, Uncertainty: 1600 * time.Millisecond}}
+	if d := NewPlacer(around, &x).dateOf(&r); !d.Holds(at(77.2)) {
+		t.Errorf("the report is dated from %v to %v", d.From.Sub(zero), d.To.Sub(zero))
+	}
+}
+
+// Promise 10. At 50 s the meter restarts, 20 s fast. The home crossed at 51 s, and a slow round trip made that 48.5 s.
+func TestADateThatMayLieBeyondAChangeOfTheMetersClockAllowsTheTrueTime(t *testing.T) {
+	var x shard.Extract
+	x.Timeline.Advance(timeline.Reading{Clock: 7, Time: at(0)})
+	var m Meter
+	_ = m.AddLive(boot(1), calmFrom(1, 50), []timeline.Tie{trip(7, 0, 2), trip(7, 0, 49)}, LastTime)
+	_ = m.AddLive(boot(2), calmFrom(70.5, 150), []timeline.Tie{trip(7, 20, 70.6), trip(7, 20, 140)}, LastTime)
+	r := square{71, 4, 49.6}.dated(48.5, 3)
+	r.Dating.Era = x.Timeline.Era()
+	if d := NewPlacer(Surroundings{Clocks: m.Evidence()}, &x).dateOf(&r); !d.Holds(at(71)) {
+		t.Errorf("the report is dated from %v to %v", d.From.Sub(zero), d.To.Sub(zero))
+	}
+}
