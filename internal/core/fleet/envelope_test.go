@@ -125,3 +125,37 @@ func TestATrueRecordingMovesATimedProductWithTheDips(t *testing.T) {
 		})
 	}
 }
+
+// Promise 10. The meter was 55 s fast, and a timed product was first sold between its two dips.
+func TestSeveralTrueRecordingsMoveATimedProductWithTheDips(t *testing.T) {
+	s := newSeller(t, 0)
+	s.post(1, 10, 100, 55)
+	s.sell(100, contract.NordicFFR)
+	s.post(1, 101, 194, 55)
+	for _, part := range [][2]int{{10, 190}, {190, 249}} {
+		span := settlement.Span{From: afterZero(part[0]), To: afterZero(part[1])}
+		s.apply(300, &Replace{Span: span, Whole: span, Samples: traceOf(part[0], part[1], 0), Reason: "the meter was fast"})
+	}
+	s.wantTimed(t, false, true)
+}
+
+// Promise 10. The response outlasts the margin that is kept round an event that is not timed.
+func TestSeveralTrueRecordingsMoveALongTimedProductInAnyOrder(t *testing.T) {
+	for _, parts := range [][][2]int{{{10, 245}, {245, 1000}, {1000, 1055}}, {{1000, 1055}, {10, 245}, {245, 1000}}} {
+		s, long := newSeller(t, 0), sold(contract.NordicFFR, 1000, 100)
+		d := contract.NordicFFR.Definition()
+		d.Name, d.Endurance = "long", 70
+		long.Product, _ = d.Product()
+		s.Config.Envelope.Timed = long.Product.Endurance
+		s.post(1, 10, 100, 55)
+		s.apply(100, &Amend{Schedule: contract.Schedule{Standing: long}, IfVersion: s.Config.Version})
+		s.post(1, 101, 1000, 55)
+		for _, part := range parts {
+			span := settlement.Span{From: afterZero(part[0]), To: afterZero(part[1])}
+			s.apply(1100, &Replace{Span: span, Samples: traceOf(part[0], part[1], 0), Reason: "the meter was fast"})
+		}
+		if e := s.Meter.Events[1]; !e.Over || e.End.Sub(e.Crossing).Round(time.Second) != 75*time.Second || s.Meter.Events[0].Timed {
+			t.Errorf("after %v, the first events are %+v", parts, s.Meter.Events[:2])
+		}
+	}
+}

@@ -6,24 +6,7 @@ import (
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/sys/known"
-	"prearm/protocol/contract"
 )
-
-// Promise 10. The meter was 55 s fast, and a timed product was first sold between its two dips.
-func TestSeveralTrueRecordingsMoveATimedProductWithTheDips(t *testing.T) {
-	if known.Bug(t, "B301", "the events are") {
-		return
-	}
-	s := newSeller(t, 0)
-	s.post(1, 10, 100, 55)
-	s.sell(100, contract.NordicFFR)
-	s.post(1, 101, 194, 55)
-	for _, part := range [][2]int{{10, 190}, {190, 249}} {
-		span := settlement.Span{From: afterZero(part[0]), To: afterZero(part[1])}
-		s.apply(300, &Replace{Span: span, Whole: span, Samples: traceOf(part[0], part[1], 0), Reason: "the meter was fast"})
-	}
-	s.wantTimed(t, false, true)
-}
 
 // A file that names only the fallback leaves the restored shares as they are, and says nothing of them.
 func TestAChangeOfTermsAloneVouchesForNoRestoredShare(t *testing.T) {

@@ -42,7 +42,7 @@ func (m *Meter) review(touched []Span, samples Trace) {
 
 	var kept Trace
 	for i, s := range spans {
-		wanted := union(append(m.spellsIn(traces[i]), open...), 0)
+		wanted := union(slices.Concat(m.spellsIn(traces[i]), m.replacedTails(withContext(s)), open), 0)
 		for _, run := range traces[i].runs() {
 			kept = m.appendThinned(kept, run, s.widened(margin), wanted)
 		}

@@ -84,14 +84,6 @@ func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) contract.Contract) W
 	return ws.Then(next)
 }
 
-// Rewatch changes the watches, and finds the events again in a span, which may just have been given some samples.
-func (m *Meter) Rewatch(watches Watches, s Span, samples Trace) {
-	if !slices.Equal(watches, m.Watches) {
-		m.Watches = watches
-		m.review([]Span{s}, samples)
-	}
-}
-
 // low reports whether a sample is below its band's release.
 func (ws Watches) low(s Sample) bool { return s.Frequency < ws.at(s.At).Band.Release() }
 
