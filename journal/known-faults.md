@@ -41,7 +41,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Attempt failed. Marked |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | No time. Marked |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
-| [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | No time. Marked |
+| [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | No time. Marked |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed. Marked |
 | [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | Attempt failed. Marked |
@@ -49,12 +49,12 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
 | [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
 | [K14](bugs/K14-a-second-dip-paid-nothing.md) | A second dip pays nothing | Fixed |
-| [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | No time. Marked |
+| [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | Fixed |
 | K16 | Up to 1 s too much is paid as a load leaves | No time, and no test |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | K18 | Clocks that are out by the time between twin dips | No time, and no test |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | No time. Marked |
-| [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | No time. Marked |
+| [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | Fixed |
 | [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |
 | [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |
 | [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | Fixed |
@@ -63,7 +63,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time, and no test |
 | [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time, and no test |
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
-| [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | No time. Marked |
+| [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
 | K92 | Solar panels move a battery's baseline | No time, and no test |
@@ -71,7 +71,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K25 | A leader whose state differs answers for a minute | No time, and no test |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | No time. The promise check's trial `links` shows it |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
-| [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | No time. Marked |
+| [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | No time, and no test |
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No time, and no test |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | No time, and no test |

@@ -1,8 +1,12 @@
 # K23: a recording with a hole is scored if it is cut there
 
-Open. No time yet.
+Fixed.
 
 - **Found by** a tester of suspected faults.
 - **Symptom.** The hole was 40 s long, and ended just before a dip. As one file, the statement did not close without a reason. As two, it had a pay factor of 1, and closed.
-- **Cause,** as read. In `Revision.Chart`, the start of any import vouches for the hole before it. `TestOnlyARecordingsStartMayComeJustBeforeAScoredEvent` demands that of a recording which follows a live trace.
-- **Test.** `settlement.TestARecordingIsScoredAlikeThoughItIsCutAtItsHole` is expected to fail.
+- **Cause.** In `Revision.Chart`, the start of any import vouches for the hole before it. `TestOnlyARecordingsStartMayComeJustBeforeAScoredEvent` demands that of a recording which follows a live trace.
+- **Fix.** The books no longer note where an import began. The score depends on the samples, and not on how they were divided among posts.
+  A hole that ends under 5 s before an event leaves it unscored. A recording is excused only if the trace has nothing in the hour before it, which is as long as an event is ever taken to run unseen.
+- **Test.** `settlement.TestARecordingIsScoredAlikeThoughItIsCutAtItsHole` failed before.
+- **Checks changed.** That older test's row demanded the bug, and now demands no score. A new row has a hole of an hour. The test of the deleted list's upgrade went with the list.
+- **Cost.** A recording that begins under 5 s before its event, and within an hour of other samples, gives no pay factor until those seconds are imported.

@@ -1,0 +1,37 @@
+package apiserver_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+)
+
+// Two homes of 101 have all of the coast's share, and their reports fit no dip's length.
+func TestAStatementThatLacksAFewLargeHomesClosesOnlyWithAReason(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		small, large := w.homes("north", 99), w.homes("coast", 2)
+		w.live(slices.Concat(small, large), time.Second)
+		crossing := w.dip()
+		for _, h := range small {
+			w.exchange(h, checkin.Request{Reports: []checkin.Report{h.report(1, crossing)}})
+		}
+		for _, h := range large {
+			r := h.report(1, time.Time{})
+			r.Duration = 2 * time.Second
+			w.checkIn(h, r)
+		}
+		s := must(w.Settle(w.ctx, 1))
+		if s.Unplaced != 2 || *s.Score.K == 1 || s.Peak > s.Share.Percent(75) {
+			w.Fatalf("%d records are unplaced, the peak is %d W, and the score %+v", s.Unplaced, s.Peak, s.Score)
+		}
+		if _, err := w.Client.CloseStatement(w.ctx, 1, s.Revision); err == nil {
+			w.Errorf("it has %d W of %d, and was closed with no reason", s.Peak, s.Share)
+		}
+	})
+}
