@@ -2,6 +2,7 @@ package settler
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type portion struct {
 	Cut settlement.Cut
 	// Reach holds the times at which placing looked for events.
 	Reach settlement.Span
+	// Offsets are those by which its reports were placed.
+	Offsets []settlement.Offset `json:",omitempty"`
 	// Series is an encoded [settlement.Series], and TooSoon is [settlement.Turnout.TooSoon].
 	Series  []byte `json:",omitempty"`
 	TooSoon bool   `json:",omitempty"`
@@ -95,15 +98,6 @@ func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
 // readPortion folds one shard's reports, and gives the records to keep.
 func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut settlement.Cut, keep keeper) (portion, error) {
 	p := portion{Cut: settlement.Cut{Shard: cut.Shard, Expired: cut.Expired}, movers: new(settlement.Movers)}
-	if r.IsJoint(cut.Shard) {
-		var err error
-		if p.movers, err = s.readMovers(ctx, r, cut.Shard); err != nil {
-			return p, err
-		}
-	}
-	for _, x := range p.movers.Extracts {
-		p.moved = append(p.moved, p.movers.Post(r.Fold(x), s.regionOf))
-	}
 	var earnings settlement.Earnings
 	err := s.fill(ctx, r, &p, queryFor(r, cut), func(records []settlement.Record) {
 		earnings = earnings.With(records)
@@ -116,7 +110,10 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 
 // fill first counts what the whole shard says of the event, and then makes its records final. If their dates alone
 // do not place all of the reports, it counts again with the reports before and after them, which may rule some events out.
+// If the homes then agree on how far a clock was out, it counts once more by that.
 func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query, keep keeper) error {
+	r = new(*r)
+	r.Around.Offsets = nil
 	tally, whole, err := s.count(ctx, r, p, q)
 	q.Through = p.Cut.Through
 	if err == nil && tally.Doubt {
@@ -127,12 +124,23 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 	if err != nil {
 		return err
 	}
+	if p.Reach, p.Offsets = tally.Reach, tally.Offsets(); len(p.Offsets) > 0 {
+		r.Around.Offsets = p.Offsets
+		if tally, whole, err = s.count(ctx, r, p, q); err != nil {
+			return err
+		}
+	}
+	if made, replayed := r.Cut(p.Cut.Shard); !replayed || made.Misdated {
+		if err := s.compare(ctx, r, p, tally); err != nil {
+			return err
+		}
+	}
 	if search := tally.Search(); search != nil {
 		if err := s.search(ctx, r, p, search); err != nil {
 			return err
 		}
 	}
-	p.Reach = tally.Reach
+	p.Reach = p.Reach.Hull(tally.Reach)
 
 	finish := func(f *settlement.Folded) {
 		tally.Apply(f)
@@ -156,8 +164,15 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 // count tallies a shard's records. It returns them too, unless they take too much memory.
 func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole []*settlement.Folded, err error) {
 	tally = r.NewTally()
-	for _, f := range p.moved {
-		tally.Add(f)
+	if r.IsJoint(p.Cut.Shard) { // they are read afresh, since folding changes their dates
+		if p.movers, err = s.readMovers(ctx, r, p.Cut.Shard); err != nil {
+			return nil, nil, err
+		}
+	}
+	p.moved = nil
+	for _, x := range p.movers.Extracts {
+		p.moved = append(p.moved, p.movers.Post(r.Fold(x), s.regionOf))
+		tally.Add(p.moved[len(p.moved)-1])
 	}
 	bundles, held := 0, 0
 	err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) {
@@ -177,6 +192,27 @@ func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion,
 		p.Cut.FirstMinute -= int64(contextMargin / time.Minute) // its movers are read with that margin
 	}
 	return tally, whole, err
+}
+
+// compare reads the reports round an event that trusts a clock, in case that was out by the time between two like dips.
+func (s *Settler) compare(ctx context.Context, r *settlement.Revision, p *portion, tally *settlement.Tally) error {
+	c := tally.Compare()
+	if c == nil {
+		return nil
+	}
+	q := shard.Query{From: c.Span.From, To: c.Span.To, Through: p.Cut.Through, Expired: p.Cut.Expired, NoParts: true, Clocks: r.Around.Clocks}
+	first := p.Cut.FirstMinute
+	err := s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) {
+		first = min(first, x.FirstMinute(q))
+		c.Add(x)
+	})
+	if errors.Is(err, ErrUndated) {
+		return nil // the times around the event have no clock to compare
+	}
+	if p.Cut.Misdated = err == nil && c.Finish(); p.Cut.Misdated {
+		p.Cut.FirstMinute = first
+	}
+	return err
 }
 
 // search allows for an event whose clock was wrong. It reads the shard's whole archive for the reports that a portion misses.

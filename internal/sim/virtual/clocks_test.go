@@ -11,7 +11,6 @@ import (
 	"prearm/api"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -212,12 +211,9 @@ func rebootSchedule(t *testing.T, seed uint64) *scenario.Scenario {
 }
 
 // An import replaces all that the meter's first boot posted, and every node reboots while the meter is off. Sensors that read
-// low must be paid all the same. Two that stuck in the first dip are not, and the checker holds that the clocks dated them.
+// low must be paid all the same, and so must two that stuck in the first dip.
 func TestFaultySensorsArePaidThoughNoClockConnectsTheMetersBoots(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	if known.Bug(t, "B271", "broken: [settlement]") {
-		return
-	}
 	o := play(t, rebootSchedule(t, 5200032), powerLoss)
 	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }

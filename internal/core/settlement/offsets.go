@@ -1,0 +1,136 @@
+package settlement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+)
+
+// Where no meter read a node's clock, all the homes that had the time from it share its error. So that error is solved for once,
+// from the shapes of most of their reports, and then dates each of them, whatever its own sensor read (promise 10).
+
+const (
+	// maxVotes bounds what one home says of its clocks in one statement.
+	maxVotes = 32
+	// MaxOffsets bounds those of one shard's cut.
+	MaxOffsets = 64
+)
+
+// An Offset is how far an era's time was from the trace's during one event.
+type Offset struct {
+	Era   checkin.Era
+	Event EventID
+	// A timestamp in Told is on the trace at its own time plus one in By.
+	Told, By Span
+}
+
+// A vote is one home's report, by one era's time. Unless event is zero, its shape puts it there, and its time needs an offset in by.
+type vote struct {
+	home  checkin.DeviceID
+	told  checkin.Moment
+	event EventID
+	by    Span
+}
+
+// appendVotes appends those of one home. Only a report of a whole dip has one, and only for a clock that leaves its event in doubt.
+func (p *Placer) appendVotes(votes []vote, placements []Placement) []vote {
+	most := len(votes) + maxVotes
+	for i := range placements {
+		this := &placements[i]
+		r := &this.Report
+		if !this.date.loose || r.Crossing == 0 || !whole(r) {
+			continue
+		}
+		for _, told := range append([]checkin.Date{r.Date()}, r.Dating.Others...) {
+			if len(votes) == most || told.Uncertainty > dateMargin || Span(p.times.Locate(told.Moment).Range).length() <= sharpShape {
+				continue
+			}
+			v := vote{home: this.Device, told: told.Moment}
+			if this.Event != 0 && len(this.options) == 1 {
+				v.event, v.by = this.Event, this.options[0].crossing.widened(told.Uncertainty).shifted(-told.Time.Sub(0))
+			}
+			votes = append(votes, v)
+		}
+	}
+	return votes
+}
+
+func whole(r *checkin.Report) bool { return !r.LateStart && !r.EarlyEnd && r.Merged == 0 }
+
+// Offsets returns those on which the homes agree. The records should then be folded again, with these in their [Surroundings].
+func (t *Tally) Offsets() (offsets []Offset) {
+	byEra := map[checkin.Era][]vote{}
+	for _, v := range t.votes {
+		byEra[v.told.Era] = append(byEra[v.told.Era], v)
+	}
+	for _, era := range slices.Sorted(maps.Keys(byEra)) {
+		votes, byEvent := byEra[era], map[EventID][]Span{}
+		slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.told.Time, b.told.Time) })
+		for _, v := range votes {
+			byEvent[v.event] = append(byEvent[v.event], v.by)
+		}
+		for _, dip := range t.revision.Around.Dips {
+			if spans := byEvent[dip.Event]; len(spans) > 0 {
+				delete(byEvent, dip.Event)
+				by, stay := median(spans), dip.Stay.widened(edgeMargin)
+				if o := (Offset{era, dip.Event, Span{stay.From - by.To, stay.To - by.From}, by}); o.carriedBy(votes) {
+					offsets = append(offsets, o)
+				}
+			}
+		}
+	}
+	distance := func(o Offset) time.Duration { return (o.Told.From + o.By.To).Sub(t.revision.Event.Start).Abs() }
+	slices.SortStableFunc(offsets, func(a, b Offset) int { return cmp.Compare(distance(a), distance(b)) })
+	return offsets[:min(len(offsets), MaxOffsets)]
+}
+
+// median returns the span from the middle start to the middle end.
+func median(spans []Span) (middle Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(b.From, a.From) })
+	middle.From = spans[len(spans)/2].From
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.To, b.To) })
+	middle.To = spans[len(spans)/2].To
+	return middle
+}
+
+// carriedBy reports whether most of the homes that it would date agree with it, even with any one left out (promise 8).
+// The votes are its era's, in order of time.
+func (o Offset) carriedBy(votes []vote) bool {
+	from, to := bounds(votes, o.Told, func(v vote) Span { return Span{v.told.Time, v.told.Time} })
+	all, inFavour := map[checkin.DeviceID]bool{}, map[checkin.DeviceID]bool{}
+	for _, v := range votes[from:to] {
+		if all[v.home] = true; v.event == o.Event && v.by.meets(o.By) {
+			inFavour[v.home] = true
+		}
+	}
+	return 2*(len(inFavour)-1) > len(all)-1
+}
+
+// narrowed cuts a loose date to what an offset allows, if it has just one. It stays loose, so a false trip beside an event stays out of it.
+func (p *Placer) narrowed(d date) date {
+	applies := func(o Offset) bool { return o.Era == d.told.Era && o.Told.Holds(d.told.Time) }
+	offsets := p.around.Offsets
+	i := slices.IndexFunc(offsets, applies)
+	if !d.loose || i < 0 || slices.ContainsFunc(offsets[i+1:], applies) {
+		return d
+	}
+	allowed := offsets[i].By.shifted(d.told.Time.Sub(0)).widened(d.told.Uncertainty)
+	if !d.meets(allowed) {
+		return d
+	}
+	if d.Span = d.overlap(allowed); d.best != 0 && (d.best != d.told.Time || !d.Holds(d.best)) {
+		d.best = d.nearest(((allowed.From + allowed.To) / 2).Add(sensorLag))
+	}
+	return d
+}
+
+// TakeOffsets lets reports be placed as an event's latest revision did, unless the event has moved since.
+func (s *Surroundings) TakeOffsets(r *Revision) {
+	stands := slices.ContainsFunc(s.meeting(r.Event.stay()), func(d Dip) bool { return d.Event == r.Event.ID && d.Stay.From == r.Event.Start })
+	if stands && !slices.ContainsFunc(s.Offsets, func(o Offset) bool { return o.Event == r.Event.ID }) {
+		s.Offsets = append(s.Offsets, r.Around.Offsets...)
+	}
+}
