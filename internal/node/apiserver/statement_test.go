@@ -24,11 +24,11 @@ func (w *world) dip() time.Time {
 	start := time.Now().Truncate(time.Second).Add(time.Second)
 	time.Sleep(14 * time.Second)
 	var samples []api.Sample
-	for second, hz := range []float64{50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50} {
-		samples = append(samples, api.Sample{Time: start.Add(time.Duration(second) * time.Second), Hz: hz})
+	for second, hz := range []float64{50, 50, 50, 50, 50, 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50} {
+		samples = append(samples, api.Sample{Time: start.Add(time.Duration(second-5) * time.Second), Hz: hz})
 	}
 	w.ok(w.PostMeter(w.ctx, samples))
-	return samples[1].Time
+	return start.Add(time.Second)
 }
 
 func (h *home) report(number checkin.ReportNumber, crossing time.Time) checkin.Report {
