@@ -98,7 +98,7 @@ func TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed(t *test
 	}
 
 	g.must(Command{Change: &Reopen{Event: 1}})
-	if c, _ := g.Case(1); !c.Unmeasured.SameHoles(settlement.Unmeasured{}) || c.Event.End.Sub(c.Event.Start) < to-from-time.Second {
+	if c, _ := g.Case(1); c.Unmeasured != (settlement.Unmeasured{}) || c.Event.End.Sub(c.Event.Start) < to-from-time.Second {
 		t.Errorf("the whole dip of two minutes was posted, and the event lasts %v, with %+v unmeasured", c.Event.End.Sub(c.Event.Start), c.Unmeasured)
 	}
 }
