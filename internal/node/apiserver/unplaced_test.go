@@ -2,10 +2,12 @@ package apiserver_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 )
@@ -32,6 +34,28 @@ func TestAStatementThatLacksAFewLargeHomesClosesOnlyWithAReason(t *testing.T) {
 		}
 		if _, err := w.Client.CloseStatement(w.ctx, 1, s.Revision); err == nil {
 			w.Errorf("it has %d W of %d, and was closed with no reason", s.Peak, s.Share)
+		}
+	})
+}
+
+// Promise 10. The recording is a minute slow, which is just the time between its two like dips.
+func TestARecordingThatIsOutByTheTimeBetweenLikeDipsPlacesNoReport(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes, first := w.armedFleet(), w.dip()
+		time.Sleep(time.Until(first.Add(time.Minute - 2*time.Second)))
+		second := w.dip()
+		time.Sleep(time.Minute)
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, second), h.report(2, second.Add(second.Sub(first))))
+		}
+		for event := range uint64(2) {
+			if s := must(w.Settle(w.ctx, event+1)); s.Activations > 0 || s.Unplaced != len(homes) {
+				w.Errorf("event %d has the totals %+v", s.Event, s.Totals)
+			}
+		}
+		var records strings.Builder
+		if w.ok(w.Export(w.ctx, 2, 1, client.RecordsCSV, &records)); strings.Count(records.String(), ",unplaced,") != len(homes) {
+			w.Errorf("the records are %s", &records)
 		}
 	})
 }
