@@ -47,7 +47,7 @@ func alikeHomes(n int, reports ...checkin.Report) [][]checkin.Report {
 func TestMostHomesDateTheReportOfAFaultySensor(t *testing.T) {
 	dip, deeper := square{100, 6, 49.6}, square{200, 6, 49.3}
 	around := surroundingsOf(dip, deeper)
-	around.Holes = nil
+	around.Holes, around.Clocks.TrustWall = nil, false
 	unread := func(s square, date float64) checkin.Report {
 		return changed(s.dated(date, 0.02), func(r *checkin.Report) { r.Dating.Era = 7 })
 	}

@@ -27,7 +27,7 @@ func (w *world) dip() time.Time {
 	for second, hz := range []float64{50, 50, 50, 50, 50, 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50} {
 		samples = append(samples, api.Sample{Time: start.Add(time.Duration(second-5) * time.Second), Hz: hz})
 	}
-	w.ok(w.PostMeter(w.ctx, samples))
+	w.ok(w.PostMeter(w.ctx, slices.DeleteFunc(samples, func(s api.Sample) bool { return s.Time.Year() < 2000 }))) // when virtual time begins
 	return start.Add(time.Second)
 }
 
