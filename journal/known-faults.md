@@ -52,7 +52,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | Fixed |
 | K16 | Up to 1 s too much is paid as a load leaves | No time, and no test |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
-| K18 | Clocks that are out by the time between twin dips | No time, and no test |
+| [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | No time. Marked |
 | [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | Fixed |
 | [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |

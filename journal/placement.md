@@ -58,11 +58,11 @@ If any report's date alone does not place it, the shard is read again for ten mi
 Holes count from the meter's first sample on, and a gap of under 30 s is not one.
 An event that is already running when a hole ends may have begun anywhere in it, so a report from the hole's last hour makes the record unplaced.
 
-**A clock that the meter never read.** Its dates lie anywhere between the eras on each side. All of that time is read, and a report that fits several events in it is `unplaced` until the operator [links the clock](ties.md#how-it-works).
+**A clock that the meter never read.** Its dates lie anywhere between the eras on each side. All of that time is read. If most homes' shapes [agree on its error](bugs/B271-scored-outside-its-own-date.md), that dates them all. Otherwise a report that fits several events in it is `unplaced` until the operator [links the clock](ties.md#how-it-works).
 
 **A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's, but a shard's reports together can show that it was out. If most of those at the event's time have another shape, they are of another dip, and
 their records are made `unplaced`. If more records are missing than hold a dated report that fits, settling searches the shard's whole archive, a page at a time. Reports with this event's shape and no event of their own then make their records `unplaced`, if they
-outnumber those that fit, and are not [outvoted](bugs/B305-one-sensor-outvoted-a-shard.md) by the others from the same time. We do not always search, since nearly every shard misses some home. If most dates are only a little out of step with the recording, they are moved to fit it. None of this ever places a report.
+outnumber those that fit, and are not [outvoted](bugs/B305-one-sensor-outvoted-a-shard.md) by the others from the same time. We do not always search, since nearly every shard misses some home. If most dates are only a little out of step with the recording, they are moved to fit it. If [another offset fits the homes' reports better](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md), they are `unplaced` too. None of this ever places a report.
 
 **A statement that was closed by a wrong clock.** It stays the same bytes, so it may hold a report that now belongs to a twin event. Closing therefore replays each closed statement that could have
 placed one of the revision's reports, and is refused if they share one. The error names the statement to reopen. Leaving the report out of the second statement would have kept the false one, and made the true one wrong.
