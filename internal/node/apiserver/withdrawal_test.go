@@ -25,7 +25,7 @@ func (w *world) answerSecondDip(skew time.Duration) *runningHome {
 	victim.run(w, 49_600, 4*time.Second)
 	victim.run(w, 50_000, 20*time.Second)
 	for _, crossing := range []time.Time{first, first.Add(dipsApart)} {
-		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-6*time.Second), 50, 50, 50, 50, 50, 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
 	}
 	return victim
 }
