@@ -53,6 +53,7 @@ func checkPay(t *testing.T, r Revision, beside contract.Product, trace Trace, ca
 	m.Add(trace.sampled(Tick))
 	e := m.Events[len(m.Events)-1]
 	r.Event, r.Sale.Share, r.Sustain, r.Since, r.Around = e, unit.Megawatt, 15*time.Minute, m.Spell(e).Since, m.Surroundings(e.Shown())
+	r.Prelude = m.Prelude(e)
 	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
 	for name, c := range cases {
 		for i := range chart.Response {
@@ -153,16 +154,19 @@ func TestAProductThatBeginsInAnEventHasItsOwnTerms(t *testing.T) {
 
 // A deep dip is released at 22 s, and a shallow one at 52 s. Load may then stay off until 127 s.
 func TestEachReleaseBeginsTheWayBackAgain(t *testing.T) {
-	dips := func(second float64) Trace {
-		return corners(0, 50, 10, 50, 11, 49.5, 20, 49.5, 21, 50, second, 50, second+1, 49.88, second+10, 49.88, second+11, 50,
-			second+65, 50, second+66, 49.88, second+110, 49.88, second+111, 50, 400, 50)
+	dips := func(second, hz float64) Trace {
+		return corners(0, 50, 10, 50, 11, 49.5, 20, 49.5, 21, 50, second, 50, second+1, hz, second+10, hz, second+11, 50,
+			second+65, 50, second+66, 49.88, second+110, 49.88, second+111, 50, 2000, 50)
 	}
 	p := contract.StaticFCRDUp
-	checkPay(t, selling(p), p, dips(40), map[string]payCase{
-		"in time":  {[]float64{0, 40, 126, 5}, 1},
-		"too late": {[]float64{0, 40, 130, 5}, 0},
-	})
-	checkPay(t, selling(p), p, dips(90), map[string]payCase{"it was due back before the second release": {[]float64{0, 40, 176, 5}, 0}})
+	for _, hz := range []float64{49.88, 49.904} {
+		checkPay(t, selling(p), p, dips(40, hz), map[string]payCase{
+			"in time":  {[]float64{0, 40, 126, 5}, 1},
+			"too late": {[]float64{0, 40, 130, 5}, 0},
+		})
+	}
+	checkPay(t, selling(p), p, dips(40, 49.915), map[string]payCase{"no sound sensor saw a second dip": {[]float64{0, 40, 126, 5}, 0}})
+	checkPay(t, selling(p), p, dips(90, 49.88), map[string]payCase{"it was due back before the second release": {[]float64{0, 40, 176, 5}, 0}})
 
 	oneEvent := corners(0, 50, 10, 50, 10.5, 49.4, 20.4, 49.4, 20.8, 50, 60, 50, 61, 49.79, 65, 49.79, 66, 50, 1900, 50)
 	checkPay(t, selling(p), contract.GBStaticFFR, oneEvent, map[string]payCase{

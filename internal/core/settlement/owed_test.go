@@ -174,7 +174,7 @@ func payFactor(t *testing.T, m *Meter, product contract.Product, sustain time.Du
 func scored(m *Meter, e Event, product contract.Product, sustain time.Duration, gives func(unit.UTC) unit.Watts) *Revision {
 	r := &Revision{
 		Event: e, Sale: Sale{Product: product, Share: unit.Megawatt}, Sustain: sustain,
-		Unmeasured: m.Trace.Unmeasured(e), Since: m.Spell(e).Since, Around: m.Surroundings(e.Shown()),
+		Unmeasured: m.Trace.Unmeasured(e), Since: m.Spell(e).Since, Prelude: m.Prelude(e), Around: m.Surroundings(e.Shown()),
 	}
 	chart := r.Chart(NewSeries(r.Event), m.Trace.Around(e.Shown()))
 	for i := range chart.Response {

@@ -19,30 +19,55 @@ const (
 	readyWithin = 15 * time.Minute
 )
 
-// prelude returns the time from the start of the first event whose responses may last into e, until e starts. Since is its [Spell]'s.
-func prelude[T any](e Event, since unit.UTC, list []T, stayOf func(T) Span) Span {
-	first := cmp.Or(since, e.Start)
-	from, to := bounds(list, Span{first.Add(-readyWithin), e.Start}, stayOf)
-	release := e.Start
-	for _, item := range slices.Backward(list[from:to]) {
-		if stay := stayOf(item); stay.To < e.Start && (stay.From >= first || stay.To.Add(wayBackLasts) >= release) {
-			first, release = min(first, stay.From), stay.From
+// A Prelude is what came before an event, as far back as responses may have lasted into it.
+type Prelude struct {
+	// From is when the first such event began, or else the event itself.
+	From unit.UTC
+	// NearMisses are the stays since then that were no events, though a sound sensor may have taken them for dips.
+	NearMisses []Span `json:",omitempty"`
+}
+
+// mayHaveCrossed reports whether a sound sensor can have read a stay as reaching the trigger.
+func (e Event) mayHaveCrossed() bool { return e.Nadir <= e.Band.Trigger()+accuracy }
+
+// prolongs reports whether a stay that is no event may have put off the way back from one of some events.
+func (e Event) prolongs(events []Event) bool {
+	return e.mayHaveCrossed() && len(meeting(events, Span{e.Start.Add(-readyWithin), e.Start})) > 0
+}
+
+// Prelude returns an event's.
+func (m *Meter) Prelude(e Event) Prelude {
+	p := Prelude{From: cmp.Or(m.Spell(e).Since, e.Start)}
+	reach, release := Span{p.From.Add(-readyWithin), e.Start}, e.Start
+	stays := slices.DeleteFunc(slices.Concat(meeting(m.Events, reach), meeting(m.NearMisses, reach)), func(stay Event) bool {
+		return stay.End >= e.Start || !stay.mayHaveCrossed()
+	})
+	slices.SortFunc(stays, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	for _, stay := range slices.Backward(stays) {
+		if stay.Start < p.From && stay.End.Add(wayBackLasts) < release {
+			break
+		}
+		if release = stay.Start; stay.Crossing != 0 {
+			p.From = min(p.From, stay.Start)
 		}
 	}
-	return Span{first, e.Start}
+	for _, stay := range stays {
+		if stay.Crossing == 0 && stay.Start > p.From {
+			p.NearMisses = append(p.NearMisses, stay.stay())
+		}
+	}
+	return p
 }
 
-// Prelude returns the time of the earlier events whose responses may last into e.
-func (m *Meter) Prelude(e Event) Span { return prelude(e, m.Spell(e).Since, m.Events, Event.stay) }
-
-// Prelude is [Meter.Prelude], given the [Spell.Since] of e.
-func (s Surroundings) Prelude(e Event, since unit.UTC) Span {
-	return prelude(e, since, s.Dips, func(d Dip) Span { return d.Stay })
-}
-
-// before returns the dips of an event's prelude.
-func (s Surroundings) before(e Event, since unit.UTC) []Dip {
-	return slices.DeleteFunc(slices.Clone(s.meeting(s.Prelude(e, since))), func(d Dip) bool { return d.Stay.To >= e.Start })
+// dipsBefore returns the dips of the revision's prelude, in order. One of a near miss has no depth.
+func (r *Revision) dipsBefore() []Dip {
+	prelude := Span{r.Prelude.From, r.Event.Start}
+	dips := slices.DeleteFunc(slices.Clone(r.Around.meeting(prelude)), func(d Dip) bool { return d.Stay.To >= prelude.To })
+	for _, stay := range r.Prelude.NearMisses {
+		dips = append(dips, Dip{Stay: stay, Begins: stay, Ends: stay.shifted(plan.ReleaseDwell)})
+	}
+	slices.SortStableFunc(dips, func(a, b Dip) int { return cmp.Compare(a.Stay.From, b.Stay.From) })
+	return dips
 }
 
 // A leftover is power that was last asked for at one time, and may go on until another.

@@ -24,7 +24,7 @@ func (m *Meter) review(touched []Span, samples Trace) {
 			events = append(events, openWithin(stay, run, meeting(m.Events, reviewed))...)
 		case stay.Crossing != 0:
 			events = append(events, stay)
-		case anyMeets(open, stay.stay()):
+		case anyMeets(open, stay.stay()), stay.prolongs(m.Events), stay.prolongs(events):
 			nearMisses = append(nearMisses, stay)
 		}
 	}
