@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -107,18 +106,18 @@ func TestAnActivationIsShallowUntilTheWatchedTriggerIsCrossed(t *testing.T) {
 	}
 }
 
-// Promise 10. The score allows what a dip asked for 75 s after its release.
-func TestShallowDipsDoNotKeepADeepOnesLoadOff(t *testing.T) {
-	if known.Bug(t, "B585", "after the deep dip") {
-		return
-	}
+// Rule 15: the delay counts from the last release. The score allows just that (promise 10).
+func TestADeepDipsLoadIsBackWithinTheWindowOfTheLastRelease(t *testing.T) {
 	r := wideRig(contract.StaticFCRDUp)
 	r.run(3*time.Second, plan.Full)
 	for range 25 {
 		r.run(2*time.Second, plan.Nominal)
 		r.run(2*time.Second, 49_880)
 	}
-	if r.Setpoint() > 100 {
-		t.Errorf("100 s after the deep dip it gives %d W, and 50 W are owed", r.Setpoint())
+	if r.Setpoint() <= 100 {
+		t.Errorf("it gives %d W, so it has kept to the ramp of an earlier release", r.Setpoint())
+	}
+	if r.run(plan.ReleaseDwell+plan.ReturnWindow, plan.Nominal); r.Setpoint() > 0 {
+		t.Errorf("75 s after the last release it gives %d W", r.Setpoint())
 	}
 }
