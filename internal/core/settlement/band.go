@@ -135,6 +135,9 @@ func (c *Chart) owed(d duty, depths []unit.Millihertz, from int) []unit.Watts {
 			owed[i] = 0
 		}
 	}
+	for _, spent := range c.terms.spent(d) {
+		clear(owed[c.tickAt(spent.From):c.tickAt(spent.To)])
+	}
 	return owed
 }
 

@@ -102,6 +102,23 @@ func TestATimedResponseMayRunFromANearMissOrFromTheCrossing(t *testing.T) {
 	})
 }
 
+// The first event stops 4 mHz short of the trigger from 11 s to 13 s.
+func TestATimedResponseMayRunFromAnEarlierEventsNearMiss(t *testing.T) {
+	then := func(s, hz float64) Trace {
+		return corners(0, 50, 10, 50, 11, 49.704, 13, 49.704, 14, 50, s, 50, s+1, hz, s+3, hz, s+4, 50, 2500, 50)
+	}
+	p := contract.NordicFFR
+	checkPay(t, selling(p), p, then(30, 49.6), map[string]payCase{
+		"half from each": {[]float64{11.3, 50, 31.2, 100, 41.3, 50, 61.3, 0}, 1},
+		"too briefly":    {[]float64{11.3, 100, 38, 0}, 0},
+	})
+	checkPay(t, selling(p), p, then(50, 49.6), map[string]payCase{"the first had ended": {[]float64{51.2, 100, 65, 0}, 0}})
+	p = contract.GBStaticFFR
+	checkPay(t, selling(p), p, then(600, 49.78), map[string]payCase{"it runs on": {[]float64{11.3, 60}, 1}})
+	checkPay(t, selling(p), p, then(1860, 49.78), map[string]payCase{"it is coming back": {[]float64{11.3, 60}, 1}})
+	checkPay(t, selling(p), p, then(1900, 49.78), map[string]payCase{"for too long": {[]float64{11.3, 60}, 0}})
+}
+
 // Frequency passes the release at 20.7 s, and a timed product keeps the event open.
 func TestTheWayBackAfterAProductsOwnReleaseIsNoError(t *testing.T) {
 	for _, p := range []contract.Product{contract.Static, contract.Droop} {

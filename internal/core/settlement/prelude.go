@@ -38,14 +38,14 @@ func (e Event) prolongs(events []Event) bool {
 // Prelude returns an event's.
 func (m *Meter) Prelude(e Event) Prelude {
 	p := Prelude{From: cmp.Or(m.Spell(e).Since, e.Start)}
-	reach, release := Span{p.From.Add(-readyWithin), e.Start}, e.Start
+	reach, release := Span{p.From.Add(-readyWithin - m.Watches.longestTimed()), e.Start}, e.Start
 	stays := slices.DeleteFunc(slices.Concat(meeting(m.Events, reach), meeting(m.NearMisses, reach)), func(stay Event) bool {
 		return stay.End >= e.Start || !stay.mayHaveCrossed()
 	})
 	slices.SortFunc(stays, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 	for _, stay := range slices.Backward(stays) {
-		if stay.Start < p.From && stay.End.Add(wayBackLasts) < release {
-			break
+		if stay.Start < p.From && max(stay.End, m.spellOn(m.Trace, stay, release).Timed).Add(wayBackLasts) < release {
+			continue
 		}
 		if release = stay.Start; stay.Crossing != 0 {
 			p.From = min(p.From, stay.Start)
@@ -83,11 +83,27 @@ func (l *leftover) released(in Span) {
 	}
 }
 
+// askedIn returns the most that a dip of the prelude asked of a duty.
+func (t terms) askedIn(dip Dip, d duty) unit.Watts {
+	nadir := t.event.Band.Trigger() - cmp.Or(dip.Depth, dip.MaxDepth)
+	return d.asks(d.depth(nadir)+d.Sensor, d.share)
+}
+
+// spent returns the times at which a timed duty owes nothing, since its response began at a near miss in the prelude,
+// and has run its time. A crossing that came while it ran began no other.
+func (t terms) spent(d duty) (spans []Span) {
+	for _, dip := range t.before {
+		if ends := dip.Ends.From.Add(d.Timed); d.Timed > 0 && ends > t.event.Start && t.askedIn(dip, d) > 0 {
+			spans = append(spans, Span{dip.Begins.From.Add(d.Timed), ends.Add(d.Timed)})
+		}
+	}
+	return spans
+}
+
 // leftovers returns what a duty was asked in each dip of the prelude that began before its plans ended.
 func (t terms) leftovers(d duty, until unit.UTC) (left []leftover) {
 	for i, dip := range t.before {
-		nadir := t.event.Band.Trigger() - cmp.Or(dip.Depth, dip.MaxDepth)
-		l := leftover{watts: d.asks(d.depth(nadir)+d.Sensor, d.share), asked: dip.Stay.To.Add(d.Dwell)}
+		l := leftover{watts: t.askedIn(dip, d), asked: max(dip.Stay.To.Add(d.Dwell), dip.Ends.From.Add(d.Timed))}
 		if d.Held && dip.Ends.To != endOfTime {
 			l.asked = max(l.asked, dip.Ends.To) // frequency may have rested too near the release for a sensor to tell
 		}
