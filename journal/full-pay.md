@@ -23,7 +23,7 @@ The four were not measured one by one.
 
 **Not taken.** Paying in full up to 105% would move the buyer's measure to suit us. A ceiling of 103% would leave no room to refill a gap while old plans are in force.
 
-**What is left.** In a hand-over shards still fill the ceiling, so a dip then may lose pay: we prefer that to a hole in the reserve. A small fleet with no batteries can pass 103% by one load.
+**What is left.** In a hand-over shards still filled the ceiling, until [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md). A small fleet with no batteries can pass 103% by one load.
 
 **A side effect.** `TestPlannedPowerWouldComeBackEvenly` allows the busiest ten seconds 8% over an even ramp, and one of its four seeds went to 8.9%. Over more seeds the old planner passed that limit as often.
 

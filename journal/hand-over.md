@@ -1,7 +1,7 @@
 # A hand-over with no hole
 
 **Today** a silent region lends each watt of its share about 2 s after the lease that held it has ended, and the others arm it at their next
-check-in. Once its homes are overdue, everyone plans for 104.9%, which pays for that lag, and homes with power to spare check in three times as often.
+check-in. Once its homes are overdue, everyone plans for 104.9%, or [102.9% where more would lose pay](bugs/K59-a-dip-in-a-hand-over-lost-pay.md), which pays for that lag, and homes with power to spare check in three times as often.
 Where much may move, [leases end at half the pace](#staggered-leases). The share comes back only as fast as the region refills it. The policy is [on one page](../internal/core/handover/handover.go).
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.

@@ -132,9 +132,9 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
 | [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time, and no test |
-| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No time, and no test |
+| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
 | K58 | Cut-off loads draw less | No time, and no test |
-| K59 | A dip in a hand-over loses pay | No time, and no test |
+| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet with no batteries |
 | K60 | A fast hand-over leaves a hole | No time, and no test |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed while every shard runs. For the rest, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |

@@ -1,8 +1,10 @@
 # B403: a dip just after a smaller block begins pays nothing
 
-Open. No time yet.
+Fixed.
 
 - **Found by** a tester of the books.
 - **Symptom.** A block lowered 1.0 MW to 0.8, and a dip crossed 4 s later. The sound fleet still held some old plans, and got an error of 7 to 9%, so a pay factor of 0 for the hour. A dip 2 s before the block got 1.
-- **Cause,** as read. `salesHistory.during` lists only the changes after the crossing, so the score does not allow for the lease that follows an earlier one.
-- **Test.** `fleet.TestADipJustAfterASmallerBlockBeginsIsPaid` is expected to fail.
+- **Cause.** A revision knew of no sale from before the crossing.
+- **Fix.** It keeps each former sale whose plans lasted into the event, or into an earlier one whose load may still be off. The band holds both contracts until that lease ends, for a larger share and another product too. Each contract now has its own product's tolerances, speed and endurance, where all had those of the crossing's.
+- **Tests.** `fleet.TestADipJustAfterASmallerBlockBeginsIsPaid`. In `settlement.TestPlansOfAFormerSaleCountUntilTheirLeaseEnds` and `TestAProductThatBeginsInAnEventHasItsOwnTerms`, a fleet that is outside both contracts, or keeps the old one after its lease, gets nothing. The tester's script and its control both give 1.
+- **Cost.** Revisions are larger after a change. A sale that was declared or assumed gives no such lease, since nothing says what plans there were.
