@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
-	"strings"
 	"time"
 
 	"prearm/api/topology"
@@ -53,13 +52,11 @@ func (r route) surety() surety {
 		return ifPossible
 	case "enroll-devices", "edit-devices", "suspend-device", "resume-device":
 		return toRefuse
-	case "get-retention", "plan-export", "list-moves":
-		return byLeader
+	case "set-contract", "preview-contract", "cancel-block", "add-node", "drain-node", "remove-node", "list-moves",
+		"get-retention", "plan-export", "download-export", "confirm-export":
+		return byLeader // they must also see a change that is committed, and not yet in force
 	}
-	if strings.HasPrefix(r.pattern, "GET ") {
-		return byLeaderOrPeers
-	}
-	return byLeader
+	return byLeaderOrPeers
 }
 
 // makeSure returns once the node is as sure of its fleet config as it must be.
@@ -93,8 +90,8 @@ func (s *Server) stand(ctx context.Context, err error, began *fleet.Config) erro
 	if err == nil || problem(err).GetStatus() >= http.StatusInternalServerError {
 		return err
 	}
-	if unsure := s.makeSure(ctx, byLeader); unsure != nil {
-		return unsure
+	if doubt := s.makeSure(ctx, byLeaderOrPeers); doubt != nil {
+		return doubt
 	}
 	if !reflect.DeepEqual(began.Topology, s.cfg.FleetConfig().Topology) {
 		return errors.New("the regions or their shards have changed since this node took the request")
