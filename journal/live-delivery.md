@@ -30,4 +30,4 @@ With FCR-D in one region and static in the others, the console first said 64% of
 A sample now counts only if it began after its region last started to owe.
 
 ## What it leaves out
-Homes on their fallback, and those that send no telemetry. A shard that is cut off from its homes is taken to be like the others. A liar can spoil its own part of one sample in every ten seconds. That can move the estimate, by up to that home's rating times the scale.
+Homes that send no telemetry. A response that no plan covers, such as a fallback's, counts only once its home has checked in. A shard that is cut off from its homes is taken to be like the others. A liar can spoil its own part of one sample in every ten seconds. That can move the estimate, by up to that home's rating times the scale.

@@ -14,14 +14,16 @@ type Metered struct {
 
 	Homes           int
 	Draw, Delivered unit.Watts
+	// Unplanned is the part of Delivered that comes from responses whose plans have since been cut. No floor has it.
+	Unplanned unit.Watts
 	// Age is the mean time since those readings arrived.
 	Age time.Duration
 }
 
 // A reading is one home's. at counts seconds on the ledger's slow clock, from 1. The zero reading is none.
 type reading struct {
-	draw, delivered int32
-	at              uint32
+	draw, delivered, unplanned int32
+	at                         uint32
 }
 
 // readings are by position in the roster.
@@ -41,16 +43,23 @@ func (rs *readings) set(position int, r reading) {
 	rs.sum.Homes += int(min(r.at, 1)) - int(min(old.at, 1))
 	rs.sum.Draw += unit.Watts(r.draw - old.draw)
 	rs.sum.Delivered += unit.Watts(r.delivered - old.delivered)
+	rs.sum.Unplanned += unit.Watts(r.unplanned - old.unplanned)
 	rs.at += int64(r.at) - int64(old.at)
 }
 
 func (s *Shard) second() uint32 { return uint32(time.Duration(s.ledger.Now.Slow)/time.Second) + 1 }
 
 // noteReading believes a home as far as its rating (promise 8).
-func (s *Shard) noteReading(position int, t *checkin.Telemetry, rating unit.Watts) {
-	if t.Given {
-		s.readings.set(position, reading{int32(min(max(t.Draw, -rating), rating)), int32(min(t.Delivered, rating)), s.second()})
+func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts) {
+	t := &q.Telemetry
+	if !t.Given {
+		return
 	}
+	r := reading{draw: int32(min(max(t.Draw, -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second()}
+	if cut := q.Holding.Watts - s.ledger.Account(position).Floor().Watts; q.Frozen && cut > 0 {
+		r.unplanned = int32(unit.Watts(r.delivered) * cut / q.Holding.Watts)
+	}
+	s.readings.set(position, r)
 }
 
 func (s *Shard) metered() Metered {
@@ -64,7 +73,7 @@ func (s *Shard) metered() Metered {
 // appendSelling appends what the shard keeps for the month's end and for telemetry.
 func (s *Shard) appendSelling(b []byte) []byte {
 	return wire.List(s.looks.append(b), s.readings.each, func(b []byte, r reading) []byte {
-		return wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at)
+		return wire.Uint(wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at), r.unplanned)
 	})
 }
 
@@ -72,6 +81,16 @@ func (s *Shard) readSelling(r *wire.Reader, read layout) {
 	read.looks(s, r)
 	s.readings = readings{each: make([]reading, r.UpTo(uint64(len(s.contacts))))}
 	for i := range s.readings.each {
-		s.readings.set(i, reading{int32(r.Within(int64(checkin.MaxWatts))), int32(r.UpTo(uint64(checkin.MaxWatts))), uint32(r.UpTo(1<<32 - 1))})
+		s.readings.set(i, read.reading(r))
 	}
+}
+
+func readReading(r *wire.Reader) reading {
+	whole := readMeasured(r)
+	whole.unplanned = int32(r.UpTo(uint64(checkin.MaxWatts)))
+	return whole
+}
+
+func readMeasured(r *wire.Reader) reading {
+	return reading{draw: int32(r.Within(int64(checkin.MaxWatts))), delivered: int32(r.UpTo(uint64(checkin.MaxWatts))), at: uint32(r.UpTo(1<<32 - 1))}
 }

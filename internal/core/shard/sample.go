@@ -27,7 +27,7 @@ type Sample struct {
 	// From is when the first of them checked in.
 	From                unit.UTC
 	Devices, Responding int
-	// Delivered sums what they measured, and Floor their floors.
+	// Delivered sums what they measured, but for any [Metered.Unplanned], and Floor their floors.
 	Delivered unit.Watts
 	Floor     Profile
 }
@@ -36,8 +36,8 @@ type Sample struct {
 type samples struct{ open, last *Sample }
 
 // sample counts the request that is being served, if it has just counted as a vote. So a chatty device cannot fill a sample.
-func (s *Shard) sample(c *contact, a *ledger.Account) {
-	q, floor := &s.request, a.Floor()
+func (s *Shard) sample(position int, a *ledger.Account) {
+	c, q, floor := &s.contacts[position], &s.request, a.Floor()
 	responding := q.Frozen && q.Holding.Watts > 0
 	voted := max(c.voter.votedAgainstAt, c.voter.votedCalmAt) == s.ledger.Now.Fast
 	if !voted || q.HasReports() || floor.Watts == 0 || !q.Telemetry.Given {
@@ -53,7 +53,8 @@ func (s *Shard) sample(c *contact, a *ledger.Account) {
 	}
 	if responding {
 		open.Responding++
-		open.Delivered += min(max(q.Telemetry.Delivered, 0), c.rating)
+		r := s.readings.each[position]
+		open.Delivered += unit.Watts(r.delivered - r.unplanned)
 	}
 }
 

@@ -183,3 +183,15 @@ func TestANodeThatMissedAMoveListsTheHomeInItsNewRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestAHomeThatHasMovedIsNotInItsOldRegionsTelemetry(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.homes("coast", 1)[0]
+		w.exchange(h, checkin.Request{Telemetry: checkin.Telemetry{Given: true, Draw: 700}})
+		w.checkIn(h)
+		w.move(h, "north")
+		if coast := must(w.Telemetry(w.ctx)).Regions[1]; coast.Metered != 0 || coast.Power != 0 {
+			w.Errorf("the coast's telemetry is %+v", coast)
+		}
+	})
+}

@@ -87,3 +87,24 @@ func TestASilentRegionRaisesItsAlarmWithinAPeriodAndAHalf(t *testing.T) {
 	s := parsed(t, "name: silent\nduration: 34s\nfaults: [{at: 1s, do: cut_region, region: south, for: 31s}]"+shippedTerms)
 	play(t, s, crash, at(31*time.Second), isRecorded)
 }
+
+// No server ends a response, so the homes go on giving the old share.
+func TestTheOperatorSeesResponsesThatOutlastTheirPlans(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	const sold = 600 * unit.Kilowatt
+	s := parsed(t, `name: outlasting
+duration: 50s
+contract: {lease: 24s, sustain: 15m}
+regions: [{name: north, devices: 800, mw: 0.6}]
+frequency: {points: [[0s, 50.0], [2s, 50.0], [3s, 49.6], [44s, 49.6], [44.4s, 50.0]]}`)
+	halve := func(o *operator) error {
+		status, err := o.client.Contract(o.ctx)
+		if err == nil {
+			status.Contract.Shares["north"] = sold / 2
+			_, err = o.client.SetContract(o.ctx, status.Contract)
+		}
+		return err
+	}
+	play(t, s, crash, at(10*time.Second), halve, at(40*time.Second), estimateIsNear(t, sold/2, sold, 0.05))
+}
