@@ -565,3 +565,24 @@ func TestAMetersTimeThatHoldsTheFleetDownIsShownUntilItIsCalledForged(t *testing
 		}
 	})
 }
+
+func TestAContractOfAnEarlierLeaderMovesWhenTheClocksAreSet(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(day)
+		w.armedFleet()
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.Shares["north"] /= 2
+		must(w.SetContract(w.ctx, sold))
+		leader := topology.NodeID(*must(w.Cluster(w.ctx)).Groups[topology.Fleet].Leader)
+		w.stop(leader)
+		time.Sleep(3 * time.Second)
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		w.bench.Clock.Jump(-day)
+		time.Sleep(10 * time.Second)
+		w.dip()
+		if s := must(w.Settle(w.ctx, 1)); s.Share != share+share/2 {
+			w.Errorf("the dip is scored against %d W", s.Share)
+		}
+	})
+}
