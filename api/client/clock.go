@@ -85,6 +85,11 @@ func (r *ClockReader) PostLive(ctx context.Context, trace api.Trace) error {
 	return cmp.Or(r.successors.Load(), r.client).PostLive(ctx, trace)
 }
 
+// PostUndated is [Client.PostUndated], by the same nodes as PostLive.
+func (r *ClockReader) PostUndated(ctx context.Context, recording api.Undated) error {
+	return cmp.Or(r.successors.Load(), r.client).PostUndated(ctx, recording)
+}
+
 func withoutRepeats(addresses []string) (once []string) {
 	for _, address := range addresses {
 		if !slices.Contains(once, address) {

@@ -9,10 +9,10 @@ import (
 
 // This file encodes the part of the backlog that is kept on disk.
 
-// encode writes as much as a flash ring holds, oldest first: some 25 minutes of dips. With no dips it writes nothing.
+// encode writes as much as a flash ring holds, oldest first: some 25 minutes of dips. With no dips it writes only the clock that was last taken.
 func encode(taken runID, stretches []stretch) []byte {
 	const longestSample = 2 * 10
-	if len(stretches) == 0 {
+	if len(stretches) == 0 && taken.boot == 0 {
 		return nil
 	}
 	b := appendRun(nil, taken)

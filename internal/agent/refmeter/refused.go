@@ -17,9 +17,11 @@ import (
 const refusedFolder = "refused"
 
 // holdsRefused reports whether any recording waits for the operator.
-func (m *Meter) holdsRefused() bool {
+func (m *Meter) holdsRefused() bool { return len(m.refusedFiles()) > 0 }
+
+func (m *Meter) refusedFiles() []string {
 	kept, _ := fs.Glob(os.DirFS(m.State), refusedFolder+"/*.csv") // the pattern is valid
-	return len(kept) > 0
+	return kept
 }
 
 // send posts a stretch, and tells the cluster whether to raise the alarm for refused dips.
@@ -68,7 +70,7 @@ func (m *Meter) keepRefused(s stretch) bool {
 	path, err := m.record(s)
 	if err == nil || !m.unrecorded {
 		lowest := slices.MinFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.f, b.f) })
-		m.Log.Error("a dip is lost unless another meter posted it, since its date was refused: check that date, and import the recording",
+		m.Log.Error("a dip is lost unless another meter posted it or the homes' reports date it, since its date was refused: if the alarm lasts, check that date, and import the recording",
 			"refused_date", date, "lowest_hz", m.Side.Hz(lowest.f), "recording", path, "error", err)
 	}
 	m.unrecorded = err != nil
@@ -121,6 +123,15 @@ func (m *Meter) record(s stretch) (path string, err error) {
 	for _, sample := range s.samples {
 		text = fmt.Appendf(text, "%s,%.3f\n", sample.at.Time().Format(time.RFC3339Nano), m.Side.Hz(sample.f))
 	}
-	path = filepath.Join(dir, fmt.Sprintf("%d-%d.csv", s.samples[0].at.Time().UnixMilli(), s.run().boot))
+	var after, before uint64
+	m.with(func(b *backlog) {
+		if now := m.run.id().boot; now != s.run().boot {
+			before = now
+		}
+		if b.taken.boot != s.run().boot && b.taken.boot != before {
+			after = b.taken.boot
+		}
+	})
+	path = filepath.Join(dir, fmt.Sprintf(refusedName, s.samples[0].at.Time().UnixMilli(), s.run().boot, after, before))
 	return path, durable.Replace(durable.OS, path, text)
 }

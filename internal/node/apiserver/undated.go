@@ -1,0 +1,54 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+)
+
+func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struct{}, error) {
+	samples, now, config := in.Body.Samples, s.now(), s.cfg.FleetConfig()
+	if len(samples) == 0 {
+		return nil, invalid("0 samples: send 1 to %d at a time", api.MaxSamples)
+	}
+	last := samples[len(samples)-1].Time
+	for i := range samples { // their own times may be of any year
+		samples[i].Time = now.Time().Add(samples[i].Time.Sub(last))
+	}
+	trace, err := s.traceOf(samples)
+	if err != nil {
+		return nil, err
+	}
+	sought := settlement.SoughtSpan(now)
+	events, err := s.eventsAround(ctx, sought)
+	if err != nil {
+		return nil, err
+	}
+	undated, err := settlement.NewUndated(trace, config.Band(), events.Around, events.Around.Between(sought, in.Body.AfterBoot, in.Body.BeforeBoot))
+	if err != nil {
+		return nil, huma.Error409Conflict(err.Error())
+	} else if undated == nil {
+		return nil, nil
+	}
+	homes := 0
+	for _, r := range s.read(ctx, config.Topology, longSummaryTimeout) {
+		if homes += r.Enrolled; !r.Heard {
+			return nil, fmt.Errorf("shard %d cannot be heard, and dating a recording needs every shard", r.Shard)
+		}
+		for _, gap := range undated.Gaps {
+			if err := s.eachExtract(ctx, r.Shard, gap, events, func(x *shard.Extract, _ settlement.Span) { undated.Note(x, gap) }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if trace, err = undated.Dated(homes); err != nil {
+		return nil, huma.Error409Conflict(err.Error())
+	}
+	return nil, s.do(ctx, fleet.Command{Change: &fleet.Measure{Samples: trace}})
+}
