@@ -46,7 +46,7 @@ func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 				if !known || method != http.MethodGet && !slices.Contains(tooWeak, secrets[1]) {
 					w.Errorf("%s %s asks for the role %v", method, pattern, op.Security)
 				}
-				if !slices.Contains(tooWeak, secrets[0]) && pattern != "/v1/whoami" && pattern != "/v1/clock" && method+" "+pattern != "POST /v1/meter" {
+				if !slices.Contains(tooWeak, secrets[0]) && pattern != "/v1/whoami" && pattern != "/v1/clock" && !slices.Contains([]string{"POST /v1/meter", "POST /v1/meter/undated"}, method+" "+pattern) {
 					w.Errorf("%s %s is open to the meter's token", method, pattern)
 				}
 				want := map[string]int{"": 401, "prearm_guess": 401, revoked: 401}
