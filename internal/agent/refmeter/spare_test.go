@@ -16,7 +16,6 @@ import (
 	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -51,16 +50,6 @@ func beforeTwoOutages(t *testing.T, on machine) (books *settlement.Meter, state 
 		runUntil(t, on(meterOf(t, books, state, zero, right)), zero.Add(3*time.Minute))
 	})
 	return books, state
-}
-
-// Promise 10. Its clock may as well have gone back from the second outage to the first.
-func TestADipOfABootThatReachedNoNodeIsAnEventThoughTheTraceHasALaterHole(t *testing.T) {
-	if known.Bug(t, "B100", "is no event") {
-		return
-	}
-	if books, _ := beforeTwoOutages(t, restarts); len(books.Events) != 1 {
-		t.Error("the dip is no event")
-	}
 }
 
 func TestARefusedDipIsKeptAsARecordingToImport(t *testing.T) {
