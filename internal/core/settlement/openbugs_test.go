@@ -30,3 +30,16 @@ func TestFiveLiarsDoNotMakeASavedReportMissing(t *testing.T) {
 		t.Error("the honest home is missing")
 	}
 }
+
+// Promise 10. The home had no time, so no other shares its clock. A sound sensor in the deeper dip sends the very same.
+func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
+	if known.Bug(t, "B271", "is placed in event 2") {
+		return
+	}
+	first, deeper := square{100, 6, 49.6}, square{200, 6, 49.54}
+	readLow := first.between(1, 250)
+	readLow.Depth += 60
+	if p := place(surroundingsOf(first, deeper), readLow)[0]; p.Event == 2 {
+		t.Error("a report of event 1 is placed in event 2")
+	}
+}
