@@ -37,12 +37,12 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time, and no test |
 | K11 | Load returns faster than 2.5% a second | No time, and no test |
 | **Wrong pay or record** | | |
-| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | No time. Marked |
+| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Attempt failed. Marked |
-| [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | No time. Marked |
+| [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | Fixed, where the homes date it |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
-| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | No time. Marked |
+| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed. Marked |
 | [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | Attempt failed. Marked |
 | K12 | A car's record ignores the battery that fed it | No time, and no test |
@@ -53,7 +53,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K16 | Up to 1 s too much is paid as a load leaves | No time, and no test |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
-| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | No time. Marked |
+| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Attempt failed. Marked |
 | [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | Fixed |
 | [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |
 | [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |

@@ -1,6 +1,8 @@
 # A faulty sensor's report was scored 20 s outside its own date
 
-- **Status.** Three causes are fixed. The schedule that showed it still fails for two stuck sensors: see the end.
+Open, after an attempt failed, for a faulty sensor whose clock no other homes can date. The rest is fixed, and the schedule that showed it passes.
+`settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` is expected to fail.
+
 - **Found by** reading the placements of `TestRebootSchedules/5200032`, under order 1 at d483b892.
 - **Cause.** A report's neighbours can narrow its loose date. If its shape then fits nothing, it goes to the event that holds the whole of that date. But it kept the best guess from before the narrowing, so its power was charted outside the event.
 - **Fix.** The guess is held within the date. (`settlement.TestAReportIsScoredWithinTheDateThatItsNeighbourLeavesIt`)
@@ -17,8 +19,12 @@
   - *Gain.* In the schedule, under order 1, `unplaced` records fell from 21 of 400 to 13, and the checker's findings under `settlement` from 11 to 3. One event's energy was 4.1% short, and `energy` is now kept.
   - *Cost.* One more pass over each home's reports. A report that was placed while its sensor was still sound becomes `unplaced`, if the later error also makes it fit another event. Nothing stored or sent changes its layout.
   - *Not chosen.* To ignore the depth, which pays false trips. To fit only the corrected depth, which moves a report from before the sensor failed. To correct only what fits nothing, which leaves the wrong answer.
-- **Still open.** A home with no such report has shown no error, so its loosely dated reports are matched as read. They are then `unplaced`, or in another event if one of the same length has just that depth.
-  The schedule's last findings are two sensors that stuck in the first dip. Each sent 30 s or more of a 2 s dip, with no earlier bound on its date. A sensor that stuck before the dip, under clocks that were out by as much, sends the same, so `unplaced` is the true answer.
-  The checker wants them placed, because the meter's first boot read the nodes' clocks and once had the right time. The cluster cannot know that it had, since the import replaced all that it posted.
-  Matching the replaced samples against the import could give that boot's error. We did not build that, and left the checker as strict as it was.
-  `virtual.TestFaultySensorsArePaidThoughNoClockConnectsTheMetersBoots` plays the schedule. It is marked to fail for `settlement`, and for no other promise.
+- **A fourth cause, fixed.** Each report was dated by itself, though all homes that had the time from one node share its error. So two sensors that stuck in the first dip stayed `unplaced`, and one that read low could be paid in a deeper dip.
+  - *Fix.* Where the meter leaves an era's time over 2 s wide, each whole report that its shape places gives an interval for that error. Their median is taken if most homes of that moment agree with it, even with any one left out.
+    The records are then folded again, with every report of that era and event dated by it ([offsets.go](../../internal/core/settlement/offsets.go)). The revision stores the offsets, so that `strays` agrees with it.
+  - *Tests.* `virtual.TestFaultySensorsArePaidThoughNoClockConnectsTheMetersBoots`, and two cases of `settlement.TestMostHomesDateTheReportOfAFaultySensor`, failed before. The schedule passes under orders 1 to 3.
+  - *Cost.* One more reading of the shard's reports, only for such an event. Liars who are most of an era's reporters can misdate the others' loose reports.
+  - *Not chosen.* One offset for a whole era. The trace can change its clock within one, so an offset holds for one event.
+- **Still open.** A home that had no time, or a very poor one, or that was nearly alone in its era, has no such help. If it has shown no error either, its report is matched as read.
+  It is then `unplaced`, or in another event if one of the same length has just that depth. A sound sensor in that other dip sends the same bytes, so no rule can tell the two apart.
+  We tried calling both `unplaced`. That mends the marked test, but leaves sound homes unpaid: four cases of `TestPlacing` and two of `TestDepthAloneMovesNoReportFromTheEventThatItsDateNames` fail.

@@ -1,6 +1,6 @@
 # Armed time under an earlier leader stayed on the wrong day
 
-Open. With no live meter, armed time from before a reboot of all the nodes stays on the wrong day, and so does a contract from an earlier leader. No time yet.
+Open, with proof. With no live meter, armed time and contracts from before a reboot of all the nodes stay on the wrong day.
 `apiserver.TestArmedTimeFromBeforeEveryNodeRebootedMovesWhenTheClocksAreSet` is expected to fail.
 
 - **The first case.** Fixed for shards. What is left is given last.
@@ -13,4 +13,8 @@ Open. With no live meter, armed time from before a reboot of all the nodes stays
 - **Tests.** `apiserver.TestArmedTimeUnderEarlierLeadersMovesToo` restarts each node in turn. It left 753 W of a mean of 1,163 W on the wrong day, and now leaves none under 12 orders. The first test passes under all 24.
   Four cases of `timeline.TestSettingTheWallClocksCorrectsEarlierLeadersOnlyAsFarAsIsProved` failed before. One we had not known of: clocks that leapt under one leader and were set back under the next left the time before the leap a day out.
 - **Cost.** Two bytes an era. While trusted clocks have leapt wrongly, more of the history moves with them, until they are set back.
-- **What is left.** Nothing connects the two sides of a reboot of all the nodes. The fleet group's commands have no readings of other nodes' clocks, so a contract's date is still corrected only under that group's present leader. A live meter avoids both.
+- **Second fix.** A contract's date was corrected only under the fleet group's present leader. That group's commands now carry the other nodes' readings too, at about 200 bytes each.
+  `apiserver.TestAContractOfAnEarlierLeaderMovesWhenTheClocksAreSet` failed before. The new leader's machine must have been up at the group's last command.
+- **What is left, with proof.** Nothing connects the two sides of a reboot of all the nodes. Clocks that were a day slow throughout, and clocks that were right and then stood for a day without power, write the same log.
+  In the first the earlier time must move, and in the second it must not: `timeline.TestSettingTheWallClocksCorrectsEarlierLeadersOnlyAsFarAsIsProved` demands that. Only the operator knows which, and says so with `prearm clock link`. A live meter avoids it.
+- **Not built.** To leave such time out of availability. One power cut that the clocks stood through would then take away every earlier month's capacity pay, though its dates were right.

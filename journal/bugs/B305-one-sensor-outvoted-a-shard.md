@@ -1,6 +1,6 @@
 # One faulty sensor was taken to show that a recording's clock was wrong
 
-Open. Five liars can still make a shard's only honest reporter `missing`, if the recording's clock is wrong too. No time yet.
+Open, after an attempt failed. Five liars can still make a shard's only honest reporter `missing`, if the recording's clock is wrong too.
 `settlement.TestFiveLiarsDoNotMakeASavedReportMissing` is expected to fail.
 
 - **The first case.** Fixed.
@@ -14,4 +14,7 @@ Open. Five liars can still make a shard's only honest reporter `missing`, if the
 - **A second reader** showed that with a bare majority, two liars could make the only honest reporter `missing`. Hence the margin. Liars who outnumber a shard's honest reporters by more still could, if the recording's clock is also out by just the time between two dips.
 - **Not chosen.** To ignore the depth of a report that is already placed. A clock that is out by the time between two dips of one length would then leave every record `missing`.
   Nor to ask for a majority of the missing homes, which fails when most were off.
-- **Wrong guesses.** We suspected the meter's error of 25 hours, which only caused the import. We also suspected what is left of [B271](B271-scored-outside-its-own-date.md), but there the dates are loose, and its schedule still fails.
+- **Wrong guesses.** We suspected the meter's error of 25 hours, which only caused the import. We also suspected what is left of [B271](B271-scored-outside-its-own-date.md), but there the dates are loose.
+- **What is left.** Nine liars and one honest home under a wrong recording save the same bytes as nine honest homes and one faulty sensor under a right one. The first asks for `unplaced`, and the second for `missing`.
+  We tried ignoring the poll. The marked test then passes, and the first case of `TestReportsAreSoughtInAnotherEventOnlyIfTheOthersThereAllowIt`, which is this page's first bug, fails. Any other margin only moves the number of liars.
+  Solving for the recording's offset does not help, since the liars choose that too. The home is unpaid in that event under either word, and is paid once the recording is replaced.

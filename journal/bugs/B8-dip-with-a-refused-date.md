@@ -1,6 +1,7 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
-- **Status.** Mended, but for a boot that had neither the right time nor any node's clock that another boot read.
+Fixed, wherever most homes' reports give the dip one time.
+
 - **Found by** the review of 4872d94.
 - **Symptom.** A dip just after the meter's clock stepped back stopped all later posts. A dip before the clock was set was thrown away.
 - **Cause.** The cluster refuses a dip at times that it already has, or in the future. The meter offered the same batch for ever, or forgot it once a later run was taken.
@@ -34,8 +35,8 @@
 - **Attacked,** by another, by reading only. No harm was seen in the fix for a slow second meter. A post that is sent again is left out as a known dip, nothing is moved over a minute into the future, and a dip that is refused changes nothing.
 - **A second meter that is over a minute slow.** Its dips waited until its clock was set. The limit of a minute guarded nothing, since another check keeps samples out of the future, and it is gone.
   `TestASecondMeterThatIsMinutesSlowPostsEveryDipWhenAnotherStops`, with clocks from 61 s to an hour slow, failed before. It is in virtual time.
-- **Open, with proof.** A boot's clock is so wrong that its dip is refused, and the boot ends before it reads a node's clock that a later one reads too. The dip may then have come at any time between the boots on either side, and every such time leaves the same disk.
-  A guess would pay for a dip at the wrong time. So there is no event until a recording is imported, and the homes' reports are strays. `TestADipOfABootThatHadNeitherTheTimeNorANodeIsAnEvent` is expected to fail.
+- **What that left.** A boot's clock is so wrong that its dip is refused, and the boot ends before it reads a node's clock that a later one reads too. The dip may then have come at any time between the boots on either side, and every such time leaves the same disk.
+  A guess would pay for a dip at the wrong time. So there was no event until a recording was imported.
   The meter dropped such a dip in silence. It now logs an error, with the refused date and the lowest reading (`TestADipThatNothingDatesIsNotDroppedInSilence`, which failed before), and keeps the samples: see [B100](B100-kept-dip-dropped-after-a-spare.md).
 - **Attacked a fourth time.** The end of the minute's limit was only read, and no harm was seen. Mixes of two meters in virtual time found [B122](B122-lost-answer-stopped-the-meter.md) and [B124](B124-slow-spare-leaves-no-room.md).
 - **The alarm.** A dip that nothing dates raises `meter_dip_refused`: see [B100](B100-kept-dip-dropped-after-a-spare.md).
@@ -48,6 +49,12 @@
   | this page's open test, and B100's | both pass: 25 ms out, and 10.006 s for a dip of 10 s | both fail |
   | five clocks, from a day slow to a day fast | 15 of 15 give one event at its true time: alone, beside a spare, and with another boot between | 5 of 5 are set aside, with no event |
 
-  The assertions are unchanged, but for the first column the tests' meter is given a kernel's clock. The open tests now restart the machine. It was not tried on real processes, nor with a suspend, and has had no second reader.
+  The assertions are unchanged, but for the first column the tests' meter is given a kernel's clock. It was not tried on real processes, nor with a suspend, and has had no second reader.
   It adds a stored file, `machine-clock.json`, which means nothing after the machine restarts.
   *Not built:* to bound the date by the boots on either side. That leaves as much doubt as the machine was down, which is too much to place a report.
+- **The homes' reports mend a restart of the machine.** The proof looked only at the meter's disk, but the homes saw the dip too. The meter offers each refused recording to `POST /v1/meter/undated`, with its boots on each side.
+  The node reads the reports from the trace's gaps between those. If most of the fleet, less any one home, has the dip's shape at just one time, it imports the recording there ([undated.go](../../internal/core/settlement/undated.go)).
+  - *Test.* `apiserver.TestTheHomesDateADipThatTheMeterCannot` runs the meter against five nodes, in virtual time. The crossing is within 0.2 s, and the event is scored. It replaces the two marked tests, which had no homes. It was not tried on real processes.
+  - *Cost.* A route, and one write to the meter's disk in each run. The event is dated by the homes, so its score cannot show that all of their sensors were slow.
+  - *Where nothing can date it,* the alarm stays and there is no event: if two times fit, if too few homes have dated reports, or if another meter posted a like dip between those boots. A lost answer also leaves the alarm, though the event is made.
+    Meters of earlier releases do not offer their recordings.

@@ -147,15 +147,21 @@ func TestSeveralTrueRecordingsMoveALongTimedProductInAnyOrder(t *testing.T) {
 		d.Name, d.Endurance = "long", 70
 		long.Product, _ = d.Product()
 		s.Config.Envelope.Timed = long.Product.Endurance
-		s.post(1, 10, 100, 55)
-		s.apply(100, &Amend{Schedule: contract.Schedule{Standing: long}, IfVersion: s.Config.Version})
-		s.post(1, 101, 1000, 55)
+		s.post(1, 10, 120, 55)
+		s.apply(120, &Amend{Schedule: contract.Schedule{Standing: long}, IfVersion: s.Config.Version})
+		s.post(1, 121, 1000, 55)
 		for _, part := range parts {
 			span := settlement.Span{From: afterZero(part[0]), To: afterZero(part[1])}
 			s.apply(1100, &Replace{Span: span, Samples: traceOf(part[0], part[1], 0), Reason: "the meter was fast"})
 		}
 		if e := s.Meter.Events[1]; !e.Over || e.End.Sub(e.Crossing).Round(time.Second) != 75*time.Second || s.Meter.Events[0].Timed {
 			t.Errorf("after %v, the first events are %+v", parts, s.Meter.Events[:2])
+		}
+		shown := s.Meter.Trace.Around(s.Meter.Events[1].Shown())
+		for i := 1; i < len(shown); i++ {
+			if gap := shown[i].At.Sub(shown[i-1].At); gap > 2*time.Second {
+				t.Errorf("after %v, the event's trace has a gap of %v", parts, gap)
+			}
 		}
 	}
 }
