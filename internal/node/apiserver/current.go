@@ -20,8 +20,11 @@ import (
 // confirmTimeout is how long a read that can do without the fleet group's leader waits for it.
 const confirmTimeout = time.Second
 
-// strangerTick is how often callers without a good token may have the leader asked.
-const strangerTick = 50 * time.Millisecond
+// Callers without a good token may have the leader asked once a second, with a burst, and beyond that once a tick.
+const (
+	strangerBurst = 20
+	strangerTick  = 50 * time.Millisecond
+)
 
 // A surety is how sure of its fleet config a node must be to serve a route.
 type surety int
@@ -113,9 +116,12 @@ func (s *Server) isCurrent(ctx context.Context) bool {
 	return s.caughtUp() && s.cfg.Fleet.Leader() != topology.Nobody && s.catchUp(ctx) == nil
 }
 
-// isCurrentForStranger is isCurrent for a caller whose token this node does not take. All who come in one tick share
-// the question that is asked at its end, so that a flood of them cannot fill the fleet group's log.
+// isCurrentForStranger is isCurrent for a caller whose token this node does not take. In a flood, all who come in one
+// tick share the question that is asked at its end, so that they cannot fill the fleet group's log.
 func (s *Server) isCurrentForStranger(ctx context.Context) bool {
+	if s.loneStrangers.Allow() {
+		return s.isCurrent(ctx)
+	}
 	now := time.Now()
 	end := now.Truncate(strangerTick).Add(strangerTick)
 	if !clock.Sleep(ctx, end.Sub(now)) {
