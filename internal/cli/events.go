@@ -12,7 +12,6 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sys/command"
-	"prearm/internal/sys/timetext"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -165,29 +164,15 @@ func overPeriod(cmd *cobra.Command, run func(s session, from, to time.Time) erro
 	var from, to timeFlag
 	cmd.Flags().Var(&from, "from", "the start of the period; a date is the market's (default a day before its end)")
 	cmd.Flags().Var(&to, "to", "the end of the period; a date is the first day to leave out (default now)")
-	return remote(cmd, func(s session, _ []string) (err error) {
-		zone := time.UTC
-		if from.bare || to.bare {
-			if zone, err = s.marketZone(); err != nil {
-				return err
-			}
-		}
-		first, last := marketPeriod(from, to, zone)
-		return run(s, first, last)
-	})
+	return remote(cmd, func(s session, _ []string) error { return run(s, from.Time, lastMoment(from, to)) })
 }
 
-// marketPeriod returns a period's first and last moments. Two periods that meet at a date have none in common.
-func marketPeriod(from, to timeFlag, zone *time.Location) (first, last time.Time) {
-	if first = from.Time; from.bare {
-		first, _ = timetext.Day(first, zone)
+// lastMoment returns a period's. Two periods that meet at a date have none in common.
+func lastMoment(from, to timeFlag) time.Time {
+	if to.bare && !to.Equal(from.Time) {
+		return to.Add(-time.Millisecond)
 	}
-	if last = to.Time; to.bare {
-		if last, _ = timetext.Day(last, zone); !last.Equal(first) {
-			last = last.Add(-time.Millisecond)
-		}
-	}
-	return first, last
+	return to.Time
 }
 
 func straysCommand() *cobra.Command {

@@ -36,8 +36,30 @@ var (
 
 var errNoZone = errors.New("its times show no zone: name the market's, as in --zone Europe/Stockholm")
 
+// periodIn is period for a row that names its own zone. An offset that the market has at some time of that day
+// says only what its clocks showed, so the day's hours are still numbered from the market's midnight.
+func (w rowTimes) periodIn(zone string) (from, to time.Time, err error) {
+	own := w
+	if own.zone, err = timetext.Zone(zone); err != nil {
+		return from, to, err
+	}
+	date, err := w.day()
+	if err != nil || w.zone == nil || !w.numbered() || !strings.ContainsAny(zone, "0123456789") {
+		return own.period()
+	}
+	agrees := func(t time.Time) bool { return t.In(w.zone).Format("-0700") == t.In(own.zone).Format("-0700") }
+	if start, end := timetext.Day(date, w.zone); !agrees(start) && !agrees(end) {
+		return own.period()
+	}
+	if from, to, err = w.period(); err == nil && !agrees(from) {
+		err = fmt.Errorf("the clocks change that day, and %v is not at %s in period %s: leave out the offset, or give the times", w.zone, zone, w.hour+w.position)
+	}
+	return from, to, err
+}
+
+func (w rowTimes) numbered() bool { return w.from == "" && !hourRange.MatchString(w.hour) }
+
 func (w rowTimes) period() (from, to time.Time, err error) {
-	w.date = atMidnight.ReplaceAllString(w.date, "")
 	step := time.Hour
 	if parts := length.FindStringSubmatch(w.resolution); parts != nil {
 		step, _ = time.ParseDuration(parts[1] + strings.ToLower(parts[2]+parts[3])) // the pattern allows nothing else
@@ -47,7 +69,7 @@ func (w rowTimes) period() (from, to time.Time, err error) {
 	switch {
 	case w.hour != "" && w.position != "":
 		return from, to, errors.New("it has both an hour and a position: keep one of those columns")
-	case w.from == "" && !hourRange.MatchString(w.hour):
+	case w.numbered():
 		return w.byNumber(step)
 	case w.from == "" && w.to != "":
 		return from, to, fmt.Errorf("both hour %q and to %q end it: keep one of those columns", w.hour, w.to)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -52,7 +53,15 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 			return err
 		}
 		defer c.Close()
-		err = run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON, authority}, args)
+		s := session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON, authority}
+		flags.Visit(func(f *pflag.Flag) {
+			if t, ok := f.Value.(*timeFlag); ok && err == nil {
+				err = t.toMarket(s.marketZone)
+			}
+		})
+		if err == nil {
+			err = run(s, args)
+		}
 		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusNotFound && problem.Detail == "" {
 			return fmt.Errorf("%w: the cluster does not know this command. If it is being upgraded, that takes prearm cluster commit-upgrade", err)
 		}
@@ -178,7 +187,7 @@ func (s session) progress(format string) func(args ...any) {
 	}
 }
 
-// timeFlag reads a time with its zone, or a date in UTC.
+// timeFlag reads a time with its zone, or a date. That is the market's in a remote command, and otherwise UTC's.
 type timeFlag struct {
 	time.Time
 	// bare says that it was only a date.
@@ -194,6 +203,18 @@ func (f *timeFlag) Set(text string) (err error) {
 		return errors.New("write it as 2027-01-04 or 2027-01-04T12:00:00Z")
 	}
 	return nil
+}
+
+// toMarket has a date stand for the start of the market's day.
+func (f *timeFlag) toMarket(marketZone func() (*time.Location, error)) error {
+	if !f.bare {
+		return nil
+	}
+	zone, err := marketZone()
+	if err == nil {
+		f.Time, _ = timetext.Day(f.Time, zone)
+	}
+	return err
 }
 
 func (*timeFlag) Type() string { return "TIME" }

@@ -107,17 +107,17 @@ func (f *resultsReader) take(cells []string) (err error) {
 		return fmt.Errorf("mw %q: write megawatts, such as 1.5, or 0 for a period that was lost", cell("mw"))
 	}
 	r.Share = unit.FromMW(megawatts)
-	times := rowTimes{cell("date"), cell("hour"), cell("position"), cell("from"), cell("to"), cell("resolution"), f.zone, f.order, func(from time.Time) bool {
+	times := rowTimes{atMidnight.ReplaceAllString(cell("date"), ""), cell("hour"), cell("position"), cell("from"), cell("to"), cell("resolution"), f.zone, f.order, func(from time.Time) bool {
 		return slices.ContainsFunc(f.results, func(o api.Result) bool {
 			return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
 		})
 	}}
 	if zone := cell("time_zone"); zone != "" {
-		if times.zone, err = timetext.Zone(zone); err != nil {
-			return err
-		}
+		r.From, r.To, err = times.periodIn(zone)
+	} else {
+		r.From, r.To, err = times.period()
 	}
-	if r.From, r.To, err = times.period(); errors.Is(err, timetext.ErrDateOrder) {
+	if errors.Is(err, timetext.ErrDateOrder) {
 		err = fmt.Errorf("%w: say which, with --dates", err)
 	}
 	f.results = append(f.results, r)
