@@ -1,10 +1,13 @@
 package reserve
 
 import (
+	"slices"
+
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/trend"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -12,8 +15,8 @@ import (
 // Minutes gathers readings of the reserve into minutes of the fleet group's history.
 type Minutes struct{ open map[string]trend.Bucket }
 
-// Add takes in a reading. If that begins a new minute, it returns the one before.
-func (m *Minutes) Add(c *api.Capacity) (ended *fleet.Minute) {
+// Add takes in a reading under a schedule. If that begins a new minute, it returns the one before.
+func (m *Minutes) Add(c *api.Capacity, schedule contract.Schedule) (ended *fleet.Minute) {
 	minute := trend.MinuteOf(unit.FromTime(c.Time))
 	if m.open[""].From != minute {
 		if m.open != nil {
@@ -21,8 +24,16 @@ func (m *Minutes) Add(c *api.Capacity) (ended *fleet.Minute) {
 		}
 		m.open = make(map[string]trend.Bucket)
 	}
+	// A region that is stood down has no share, but what it sold stays sold.
+	sold, stoodDown := schedule.AsSold().At(unit.FromTime(c.Time)), map[string]unit.Watts{}
+	for _, r := range c.Regions {
+		if slices.Contains(schedule.StoodDown, r.Name) {
+			stoodDown[r.Name] = sold.Shares[r.Name] - r.Share
+			stoodDown[""] += stoodDown[r.Name]
+		}
+	}
 	for _, r := range append([]api.Region{{Reserve: c.Fleet}}, c.Regions...) {
-		m.open[r.Name] = m.open[r.Name].Plus(trend.Reading(minute, r.Armed, r.Share, r.Offered))
+		m.open[r.Name] = m.open[r.Name].Plus(trend.Reading(minute, r.Armed, r.Share+stoodDown[r.Name], r.Offered))
 		// A home that responds offers no more than it gives, which says nothing of what could be sold.
 		if offers := fleet.OffersOf(r.Name, r.Product.String()); r.Name != "" && r.Unknown == 0 && 20*r.Devices.Responding <= r.Devices.Leased {
 			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, r.OfferFor(r.Product)))

@@ -48,9 +48,24 @@ func TestAChangeOfProductIsAnAlarmOnlyIfItIsShortOrSlow(t *testing.T) {
 func TestAForecastGoesByWhatCouldBeSold(t *testing.T) {
 	var m Minutes
 	c := api.Capacity{Time: time.Unix(1_800_000_000, 0), Regions: []api.Region{{Name: "north", Reserve: api.Reserve{Offered: 5000, Unsellable: 2000}}}}
-	m.Add(&c)
+	m.Add(&c, contract.Schedule{})
 	c.Time = c.Time.Add(time.Minute)
-	if got := m.Add(&c).Reserve[fleet.OffersOf("north", "static")].Lowest; got != 3000 {
+	if got := m.Add(&c, contract.Schedule{}).Reserve[fleet.OffersOf("north", "static")].Lowest; got != 3000 {
 		t.Errorf("%d W could be sold", got)
+	}
+}
+
+func TestTheHistoryKeepsWhatAStoodDownRegionHasSold(t *testing.T) {
+	var m Minutes
+	schedule := contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": 4000, "coast": 300}}, StoodDown: []string{"north"}}
+	coast := api.Reserve{Share: 300}
+	c := api.Capacity{Time: time.Unix(1_800_000_000, 0), Fleet: coast, Regions: []api.Region{{Name: "north"}, {Name: "coast", Reserve: coast}}}
+	m.Add(&c, schedule)
+	c.Time = c.Time.Add(time.Minute)
+	minute := m.Add(&c, schedule)
+	for region, want := range map[string]int64{"": 4300, "north": 4000, "coast": 300} {
+		if got := minute.Reserve[region].Mean(1); got != want {
+			t.Errorf("%q sold %d W, want %d", region, got, want)
+		}
 	}
 }
