@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"prearm/internal/core/fleet"
@@ -12,9 +13,9 @@ import (
 const (
 	// settleAfter gives homes time to report, and an operator time to mend the trace.
 	settleAfter = 15 * time.Minute
-	// The leader looks at the newest settleReach events once every settleInterval.
+	// The leader looks at every event once in a settleInterval, settlePage at a time.
 	settleInterval = 10 * time.Minute
-	settleReach    = 256
+	settlePage     = 256
 )
 
 // SettleUnasked makes the first revision of each event that nobody has settled, until ctx ends. Only the fleet group's leader does so.
@@ -31,26 +32,41 @@ func (s *Server) SettleUnasked(ctx context.Context) {
 func (s *Server) settleDue(ctx context.Context, due map[settlement.EventID]time.Time) map[settlement.EventID]time.Time {
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
-	cases, err := s.cfg.Fleet.Events(ctx, fleet.Listing{Limit: settleReach, Bare: true})
+	unsettled, err := s.unsettled(ctx)
 	if err != nil {
 		return due
 	}
 	next := map[settlement.EventID]time.Time{}
-	for _, c := range cases {
-		if !c.Event.Over || len(c.Revisions) > 0 {
-			continue
-		}
-		at, known := due[c.Event.ID]
+	for _, event := range unsettled {
+		at, known := due[event]
 		if !known {
 			at = time.Now().Add(settleAfter)
 		}
-		if next[c.Event.ID] = at; time.Now().After(at) && ctx.Err() == nil {
-			if err := s.settleFirst(ctx, c.Event.ID); err != nil {
-				s.cfg.Log.Warn("an event could not be settled", "event", c.Event.ID, "error", err)
+		if next[event] = at; time.Now().After(at) && ctx.Err() == nil {
+			if err := s.settleFirst(ctx, event); err != nil {
+				s.cfg.Log.Warn("an event could not be settled", "event", event, "error", err)
 			}
 		}
 	}
 	return next
+}
+
+// unsettled returns the events that are over and have no revision, the newest first.
+func (s *Server) unsettled(ctx context.Context) (events []settlement.EventID, _ error) {
+	for page := (fleet.Listing{Limit: settlePage, Bare: true}); ; {
+		cases, err := s.cfg.Fleet.Events(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range slices.Backward(cases) {
+			if page.Before = c.Event.Start; c.Event.Over && len(c.Revisions) == 0 {
+				events = append(events, c.Event.ID)
+			}
+		}
+		if len(cases) < settlePage {
+			return events, nil
+		}
+	}
 }
 
 // settleFirst keeps only a revision that lacks no shard, and awaits no timed response.
