@@ -89,7 +89,8 @@ func (s *Shard) resave(into *Deposit) {
 		}
 		from := &arrival{id: one.device, position: position}
 		for i := range one.parts {
-			if clampReport(&one.parts[i], s.roster.members[position].Rating); !isWithdrawal(&one.parts[i]) {
+			c := &s.contacts[position]
+			if s.clampToFile(&one.parts[i], c, s.roster.members[position].Rating, c.nonce); !isWithdrawal(&one.parts[i]) {
 				s.store(from, &one.parts[i], into)
 			}
 		}
@@ -101,7 +102,7 @@ func (s *Shard) resave(into *Deposit) {
 // hasSaved first clamps the report. It heeds no date, since a home that has sent the report again may have put that right.
 func (s *Shard) hasSaved(position int, r *checkin.Report) bool {
 	c := &s.contacts[position]
-	clampReport(r, s.roster.members[position].Rating)
+	s.clampToFile(r, c, s.roster.members[position].Rating, c.nonce)
 	return c.filing.holds(&s.stubs, r, c.nonce) ||
 		slices.ContainsFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub == stubOf(r) })
 }
