@@ -26,6 +26,10 @@ const (
 // docs/api.md lists then take effect once, and a repeat undoes nothing that was done meanwhile.
 const ChangeHeader = "Prearm-Change"
 
+// PartialHeader is "true" on a contract in which the client has filled in some share from the cluster's own. Such a
+// contract does not end the time that a restore has forgotten.
+const PartialHeader = "Prearm-Partial"
+
 // A Moment is a reading of one node's monotonic clock.
 type Moment struct {
 	Clock uint64

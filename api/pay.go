@@ -14,6 +14,7 @@ type Month struct {
 	Regions  []RegionMonth `json:"regions"`
 	Hours    []RegionHour  `json:"hours"`
 	Events   []MonthEvent  `json:"events" doc:"Those that began in it."`
+	Earlier  []MonthEvent  `json:"earlier_events,omitempty" doc:"Those that ran into it. They bear on its pay factors, but their energy is in the month before."`
 }
 
 // A RegionMonth adds up one region's hours. A sum is null if any hour's figure is.

@@ -116,6 +116,7 @@ type request struct {
 	body         any
 	timeout      time.Duration // defaultTimeout if zero
 	change       string        // the [api.ChangeHeader] of every try
+	partial      bool          // sends the [api.PartialHeader]
 	// removes says that a repeat of the request gets a 404, which then does not show that nothing was done.
 	removes    bool
 	once       bool    // not idempotent, so never sent again once it may have arrived
@@ -242,6 +243,9 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // checked before the cluster deletes anything for being old
 	if r.change != "" {
 		req.Header.Set(api.ChangeHeader, r.change)
+	}
+	if r.partial {
+		req.Header.Set(api.PartialHeader, "true")
 	}
 	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })
 	resp, err := c.http.Do(req)

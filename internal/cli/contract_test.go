@@ -59,3 +59,25 @@ func TestOverwritingWithAShownContractUndoesEveryLaterChange(t *testing.T) {
 		t.Errorf("got\n%s\nwant\n%s", got, ours)
 	}
 }
+
+func TestAFileVouchesForTheSharesOnlyIfItGivesThemAll(t *testing.T) {
+	c := api.Contract{Shares: map[string]unit.Watts{"north": 7, "coast": 3}}
+	for text, want := range map[string]bool{"fallback_percent: 5": true, "shares_mw: {north: 1}": true, "shares_mw: {north: 1, coast: 0}": false} {
+		if omitsShares([]byte(text), c) != want {
+			t.Errorf("%q omits a share: %v", text, !want)
+		}
+	}
+}
+
+func TestASaleIsDeclaredByRegionOrByItsTotal(t *testing.T) {
+	o := newOperator(t)
+	const declare = "contract declare --from 1999-01-01T00:00:00Z --to 1999-01-02T00:00:00Z --product static --sustain 15m --reason known "
+	o.types(declare+"--mw 0.3", command.ExitOK)
+	o.types(declare+"--region north=0.2 --region coast=0.1:droop", command.ExitOK)
+	o.types("audit", command.ExitOK, "0.3 MW static, but droop in coast", "shares: coast 0.1 MW, north 0.2 MW")
+	for _, bad := range [][]string{{"north"}, {"north=0,3"}, {"north=NaN"}, {"north=1", "north=2"}, {"north=1:drop"}} {
+		if declareRegions(new(api.Declaration), bad) == nil {
+			t.Errorf("%q is taken", bad)
+		}
+	}
+}

@@ -69,7 +69,7 @@ func printMonth(t table, m *api.Month) {
 			summed(sum.Payable, sum.Known.Payable, 1e6, 3), summed(sum.Delivered, sum.Known.Delivered, 3.6e9, 2))
 	}
 	var unsettled, open []uint64
-	for _, e := range m.Events {
+	for _, e := range slices.Concat(m.Earlier, m.Events) {
 		if e.Revision == 0 {
 			unsettled = append(unsettled, e.Event)
 		} else if !e.Closed {

@@ -45,6 +45,8 @@ type Amend struct {
 	IfVersion uint64 `json:",omitempty"`
 	// Booking says that the request named only blocks, and so says nothing of the standing contract.
 	Booking bool `json:",omitempty"`
+	// Partial says that some standing share was copied from the cluster, and not given by the operator.
+	Partial bool `json:",omitempty"`
 }
 
 // Propose has the shards hold a schedule that an [Amend] is to record.

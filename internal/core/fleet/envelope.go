@@ -115,11 +115,11 @@ func (b *Books) watchesBy(clocks timeline.Evidence, since unit.UTC) settlement.W
 		return b.Meter.Watches
 	}
 	h := b.Sales.history(clocks)
-	return b.Meter.Watches.Under(h.edges(since, unit.LastUTC), func(t unit.UTC) contract.Contract {
-		t = max(t, h.standing[0].From) // a recording may be older than the cluster
-		sale, terms := h.scheduled(t), h.standingAt(t)
-		return contract.Contract{Terms: contract.Terms{Product: sale.Product, Lease: terms.Lease, Sustain: terms.Sustain}, Shares: sale.Shares, Products: sale.Products}
-	})
+	edges := h.edges(since, unit.LastUTC)
+	for _, gap := range b.Availability.Gaps {
+		edges = append(edges, max(gap.From, since), max(gap.To, since))
+	}
+	return b.Meter.Watches.Under(edges, func(t unit.UTC) []contract.Contract { return h.planned(t, b.Availability.Gaps) })
 }
 
 // dateWatches comes before a live post is taken. Once the meter has read the leader's clock, no wall clock dates the last sales.

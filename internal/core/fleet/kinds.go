@@ -89,10 +89,7 @@ var kinds = []anyKind{
 	kind[Replace]{under: "Replace", about: "meter/", do: plainly((*State).replaceTrace)},
 	kind[Link]{under: "Link", about: "clock/", do: plainly((*State).link)},
 	kind[TrustWall]{begins: "TrustWall", about: "clock/", do: surely(func(s *State, x *TrustWall) string { return s.trustWall(x.Trust) })},
-	kind[Declare]{
-		under: "Declare", about: "declarations/",
-		do: plainly(func(s *State, x *Declare) (string, *Refusal) { return s.declare(x, s.moment()) }),
-	},
+	kind[Declare]{under: "Declare", about: "declarations/", do: plainly((*State).declare)},
 	kind[Armed]{under: "Armed", do: plainly(func(s *State, x *Armed) (string, *Refusal) { return "", s.recordArmed(x) })},
 	kind[Shelving]{under: "Shelve", do: plainly(func(s *State, x *Shelving) (string, *Refusal) { return "", s.shelve(x) })},
 	kind[Revise]{begins: "Revise", role: Operate, anyOrder: true, do: (*State).reviseIfKept},

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 
 	"prearm/internal/core/settlement"
@@ -23,8 +24,9 @@ func (b *Books) Month(span settlement.Span) Month {
 	m := Month{Floors: b.FloorsQuery(settlement.Span{From: span.From, To: span.To - 1})}
 	m.Floors.FloorParts = true
 	for _, t := range sales.edgesWithForgotten(m.Floors.From, m.Floors.To) {
-		sale := sales.at(t)
-		if sale.From = t; len(m.Sales) == 0 || !sale.SameByRegion(m.Sales[len(m.Sales)-1]) {
+		sale := sales.paidAt(t)
+		sale.From = t
+		if n := len(m.Sales); n == 0 || !sale.SameByRegion(m.Sales[n-1]) || !maps.Equal(sale.Covers, m.Sales[n-1].Covers) {
 			m.Sales = append(m.Sales, sale)
 		}
 	}

@@ -42,9 +42,11 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		rest = rest[n:]
 	}
 	for i := range books.Events {
-		if c := &books.Events[i]; c.Event.Crossing >= span.From {
-			m.Events = append(m.Events, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
+		c, list := &books.Events[i], &m.Events
+		if c.Event.Crossing < span.From {
+			list = &m.Earlier
 		}
+		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
 	}
 	return Reckoning{m, rates}
 }

@@ -146,3 +146,21 @@ func TestAnEarlierVersionsHomesDivideTheMonthByTheirOneWeight(t *testing.T) {
 		t.Errorf("the homes and their pay are %v", paid)
 	}
 }
+
+func TestNoMoreCoverIsPaidThanARegionMayGive(t *testing.T) {
+	for percent, want := range map[int]int64{0: 1000, 1: 1010, 25: 1020} {
+		books := fleet.Month{Sales: []settlement.Sale{{
+			From: start, Share: 2000, Shares: map[string]unit.Watts{"north": 1000, "south": 1000}, Covers: map[string]int{"north": percent},
+		}}}
+		if north := firstHour(start, books, []int64{1020, 1020}, nil)[0]; *north.Payable != want {
+			t.Errorf("with a cover of %d%%, %d Wh are payable, want %d", percent, *north.Payable, want)
+		}
+	}
+}
+
+func TestAMonthNamesAnEventThatRanIntoIt(t *testing.T) {
+	books := fleet.Month{Events: []fleet.Case{{Event: settlement.Event{ID: 7, Crossing: minute(-1), End: minute(1)}}}}
+	if m := Month(settlement.Span{From: start, To: minute(60)}, nil, &books, nil); len(m.Events) > 0 || len(m.Earlier) != 1 || m.Earlier[0].Event != 7 {
+		t.Errorf("it has the events %v, and the earlier ones %v", m.Events, m.Earlier)
+	}
+}

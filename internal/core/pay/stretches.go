@@ -102,17 +102,21 @@ func (s *stretch) known() bool {
 func (s *stretch) sold(region string) int64 { return wattMillis(s.sale.Shares[region], s.From, s.To) }
 
 // count gives each region what it held of its own sale. What regions of one product lack together is then made
-// up from what others of them held beyond theirs, since a loan is for just that.
+// up from what others of them held beyond theirs, as far as those may cover, since a loan is for just that.
 func (s *stretch) count(regions []topology.Region) {
-	lacking, beyond := map[contract.Product]int64{}, map[contract.Product]int64{}
+	lacking, beyond, spare := map[contract.Product]int64{}, map[contract.Product]int64{}, make([]int64, len(regions))
 	for i, r := range regions {
 		product, sold := s.sale.ProductOf(r.Name), s.sold(r.Name)
 		s.counted[i] = min(s.held[i], sold)
+		spare[i] = s.held[i] - s.counted[i]
+		if percent, known := s.sale.Covers[r.Name]; known {
+			spare[i] = min(spare[i], wattMillis(s.sale.Shares[r.Name].Percent(percent), s.From, s.To))
+		}
 		lacking[product] += sold - s.counted[i]
-		beyond[product] += s.held[i] - s.counted[i]
+		beyond[product] += spare[i]
 	}
 	for i, r := range regions {
 		product := s.sale.ProductOf(r.Name)
-		s.counted[i] += portion(min(lacking[product], beyond[product]), s.held[i]-s.counted[i], beyond[product])
+		s.counted[i] += portion(min(lacking[product], beyond[product]), spare[i], beyond[product])
 	}
 }

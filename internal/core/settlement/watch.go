@@ -23,9 +23,21 @@ type Watch struct {
 
 // WatchOf returns the watch that takes in every response under a contract.
 func WatchOf(band plan.Band, c contract.Contract, from unit.UTC) Watch {
-	w := Watch{From: from, Band: band}
+	return Watch{From: from, Band: band}.with(c)
+}
+
+// with returns the watch that also takes in every response under a contract. Homes' envelopes must have allowed that,
+// so its products show a widening that a restore has forgotten.
+func (w Watch) with(c contract.Contract) Watch {
 	for region, share := range c.Shares {
-		if t := c.TermsOf(region); t.Product.Rules.Manner == plan.Timed && share > 0 {
+		if share == 0 {
+			continue
+		}
+		t := c.TermsOf(region)
+		if reach := t.Product.Rules.Reach(); reach > w.Band.Trigger() && plan.BandOf(reach).Release() < w.Band.Nominal() {
+			w.Band = plan.BandOf(reach)
+		}
+		if t.Product.Rules.Manner == plan.Timed {
 			w.TimedAt, w.Timed, w.Lease = max(w.TimedAt, t.Product.Rules.Trigger()), max(w.Timed, t.Sustain), c.Lease
 		}
 	}
@@ -70,8 +82,15 @@ func (ws Watches) Then(next Watches) Watches {
 	return ws
 }
 
-// Under returns the watches, with the timed products of some contracts from the first of the edges on. The contract changes only at those.
-func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) contract.Contract) Watches {
+// Since returns the watches from a time on.
+func (ws Watches) Since(t unit.UTC) Watches {
+	first := ws.at(t)
+	first.From = t
+	return append(Watches{first}, ws[sort.Search(len(ws), func(i int) bool { return ws[i].From > t }):]...)
+}
+
+// Under returns the watches, with the products of some contracts from the first of the edges on. The contracts change only at those.
+func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) []contract.Contract) Watches {
 	times := slices.Clone(edges)
 	for _, w := range ws {
 		times = append(times, max(w.From, edges[0]))
@@ -79,7 +98,11 @@ func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) contract.Contract) W
 	slices.Sort(times)
 	var next Watches
 	for _, t := range slices.Compact(times) {
-		next = append(next, WatchOf(ws.at(t).Band, at(t), t))
+		w := Watch{From: t, Band: ws.at(t).Band}
+		for _, c := range at(t) {
+			w = w.with(c)
+		}
+		next = append(next, w)
 	}
 	return ws.Then(next)
 }

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/api"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+func contractDeclareCommand() *cobra.Command {
+	var (
+		from, to timeFlag
+		product  string
+		mw       float64
+		regions  []string
+		sustain  time.Duration
+		d        api.Declaration
+	)
+	cmd := byAuthority(&cobra.Command{
+		Use:   "declare --from TIME --to TIME --product NAME --region NAME=MW[:PRODUCT]... --sustain TIME --reason TEXT",
+		Short: "State what was sold in a past time that the books have wrong",
+		Long: `State what was sold in a period after a backup, or in one that an accepted loss has
+forgotten. Until then its contract is only assumed, and no statement of it can be closed.
+Do the same for a time in which a thief's contract was in force. Then settle again.
+
+Give --region for every region, with its product if that is not --product. --mw gives only
+the total, which settles events, but leaves the pay of a fleet of several regions unknown.
+
+This changes the books alone. It counts for all of the period that is past, whatever was
+set for it, so give only the time in which just this was sold. Where
+declarations overlap, the later one counts. A statement that rests on one says so.`,
+	}, func(s session, _ []string) error {
+		if from.IsZero() || to.IsZero() || d.Reason == "" || sustain <= 0 || !isShare(mw) && (mw != -1 || regions == nil) {
+			return errors.New("give the period, with --from and --to, the shares, with --region, or their sum, with --mw, the sustain time, with --sustain, and how you know, with --reason")
+		}
+		var err error
+		if d.Product, err = loadProduct(product); err != nil {
+			return err
+		}
+		if err := declareRegions(&d, regions); err != nil {
+			return err
+		}
+		if isShare(mw) {
+			d.Share = unit.FromMW(mw)
+		}
+		d.From, d.To, d.Sustain = from.Time, to.Time, api.InSeconds(sustain)
+		if err := s.DeclareSale(s.ctx, d); err != nil {
+			return err
+		}
+		return s.show(d, func(t table) { t.line("done, for all of that period that is past: settle its events again") })
+	})
+	cmd.Flags().Var(&from, "from", "the start of the period")
+	cmd.Flags().Var(&to, "to", "the end of the period")
+	cmd.Flags().StringVar(&product, "product", "", "a preset's name, or a file that defines the product")
+	cmd.Flags().StringArrayVar(&regions, "region", nil, "a region's sale, as NAME=MW or NAME=MW:PRODUCT; repeat it for each")
+	cmd.Flags().Float64Var(&mw, "mw", -1, "the sum of the regions' shares")
+	cmd.Flags().DurationVar(&sustain, "sustain", 0, "for how long the response had to be held")
+	cmd.Flags().StringVar(&d.Reason, "reason", "", "how you know, for the audit log")
+	return cmd
+}
+
+// declareRegions gives a declaration the shares and products of each NAME=MW[:PRODUCT], and their sum.
+func declareRegions(d *api.Declaration, regions []string) error {
+	d.Shares, d.Products = map[string]unit.Watts{}, map[string]contract.Product{}
+	for _, text := range regions {
+		name, sale, _ := strings.Cut(text, "=")
+		figure, product, own := strings.Cut(sale, ":")
+		mw, err := strconv.ParseFloat(figure, 64)
+		if _, twice := d.Shares[name]; twice || err != nil || !isShare(mw) {
+			return fmt.Errorf("--region %q: give each region once, as in north=0.9 or coast=0.3:droop", text)
+		}
+		d.Shares[name] = unit.FromMW(mw)
+		d.Share += d.Shares[name]
+		if own {
+			if d.Products[name], err = loadProduct(product); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isShare(mw float64) bool { return mw >= 0 && mw <= contract.MaxShare.MW() }

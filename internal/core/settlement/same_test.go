@@ -1,0 +1,21 @@
+package settlement
+
+import (
+	"testing"
+
+	"prearm/internal/core/shard"
+)
+
+func TestANewShardWithNoRecordsMakesNoNewRevision(t *testing.T) {
+	own := Cut{Shard: 1, Totals: Totals{Activations: 3}}
+	grown := &Revision{Cuts: Cuts{own, {Shard: 2}}}
+	if !grown.Same(&Revision{Cuts: Cuts{own}}) {
+		t.Error("an empty shard makes a new revision")
+	}
+	if grown.Same(&Revision{Cuts: Cuts{own}, Lacking: []shard.ID{2}}) {
+		t.Error("a shard that was lacking makes none")
+	}
+	if grown.Cuts[1].Totals.Activations = 1; grown.Same(&Revision{Cuts: Cuts{own}}) {
+		t.Error("a shard with a record makes none")
+	}
+}
