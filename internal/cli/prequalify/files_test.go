@@ -20,7 +20,7 @@ func TestAFileHasTheOperatorsNameAndColumns(t *testing.T) {
 	if got := string(r.CSV()); got != want {
 		t.Errorf("the file is:\n%s", got)
 	}
-	if got := r.FileName("FI"); got != "north_FcrdUp_ramp_FI_UTC_20300102T0304-20300102T0317_100ms_20300102.csv" {
+	if got := r.FileName("FI"); got != "north_FcrdUp_ramp_FI_UTC_20300102T0304-20300102T0321_100ms_20300102.csv" {
 		t.Errorf("it is named %s", got)
 	}
 }

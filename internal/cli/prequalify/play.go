@@ -2,6 +2,7 @@
 package prequalify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +28,9 @@ const (
 	reportTimeout = 30 * time.Second
 	// orderMargin is the part of a test's notice that is for ordering it, and for resends.
 	orderMargin = 5 * time.Second
-	// leastReportingPercent of the homes that held plans must report a test. Fewer means that it was cut short.
-	leastReportingPercent = 90
+	// watchInterval is how often a test is looked at while it plays, in case it has been stopped.
+	watchInterval = 10 * time.Second
 )
-
-// ErrYielded says that a test must be played again.
-var ErrYielded = errors.New("it gave way to a real dip")
 
 // A Player plays tests to one region.
 type Player struct {
@@ -55,15 +53,21 @@ type Result struct {
 	// Homes is how many reported, and Baseline what those drew beforehand.
 	Homes    int
 	Baseline unit.Watts
+	// Played is the shares of the homes that played it through, and Absent those of the few that did not.
+	Played, Absent unit.Watts
 }
 
-// Play plays one test, and returns once it has been reported. If ctx ends first, it stops the test.
+// Play plays one test, and returns once it has been reported. It fails unless the homes that held the share played it through.
+// If ctx ends first, it stops the test.
 func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
-	group, err := p.group(ctx)
+	if _, _, err := p.awaitRest(ctx); err != nil {
+		return Result{}, err
+	}
+	group, held, err := p.homes(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	capacity, region, err := p.awaitRest(ctx)
+	capacity, region, err := p.awaitRest(ctx) // again, since a long roster takes time
 	if err != nil {
 		return Result{}, err
 	}
@@ -77,24 +81,46 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 		return Result{}, err
 	}
 	fmt.Fprintf(p.Progress, "%s: %g MW from %v, for %v\n", test.Name, region.Share.MW(), signed.Start, test.Signal.Length().Round(time.Second))
-	if !clock.Sleep(ctx, notice+test.Signal.Length()+reportTimeout) {
+	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
+	if !p.awaitEnd(ctx, played, notice+test.Signal.Length()+reportTimeout) {
 		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 		defer cancel()
 		return Result{}, p.stop(stopping)
 	}
 
-	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
 	log, err := p.Client.TestLog(ctx, played)
 	if err != nil {
 		return Result{}, err
 	}
-	if err := p.checkUndisturbed(ctx, played, log.Homes, region.Devices.Leased); err != nil {
+	turnout := countTurnout(held, log.Parts, region.Share, p.MostWatts, lastActive(test.Signal, region.Product.Rules))
+	if err := cmp.Or(p.checkUndisturbed(ctx, played, log), turnout.check(region.Share)); err != nil {
 		return Result{}, fmt.Errorf("%s: %w", test.Name, err)
+	}
+	if turnout.absent() > 0 {
+		fmt.Fprintf(p.Progress, "%s: homes with %g MW did not report all of it, so its log may be short by that much\n", test.Name, turnout.absent().MW())
 	}
 	return Result{
 		Log:    nordic.Log{Test: test, Capacity: region.Share, Response: log.Response},
 		Region: p.Region, Product: region.Product.String(), Side: region.Product.Side, Start: played.Start, Homes: log.Homes, Baseline: log.Baseline,
+		Played: turnout.played, Absent: turnout.absent(),
 	}, nil
+}
+
+// awaitEnd waits for so long, or until someone has stopped the test. It returns false if ctx ends first.
+func (p *Player) awaitEnd(ctx context.Context, test api.Test, length time.Duration) bool {
+	playing, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	for clock.Sleep(playing, watchInterval) {
+		// The log is costly to read, so the warning is looked at first. A look that fails only makes the wait longer.
+		c, err := p.Client.Capacity(playing)
+		if err != nil || !c.Time.Before(test.End) || slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "under_test" }) {
+			continue
+		}
+		if log, err := p.Client.TestLog(playing, test); err == nil && log.Stopped {
+			break
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // stop stops an interrupted test, and says how that went.
@@ -105,19 +131,32 @@ func (p *Player) stop(ctx context.Context) error {
 	return errors.New("interrupted: the test is stopped, and each home ends it at its next check-in")
 }
 
-// group returns the numbers that the ids of the region's homes begin with.
-func (p *Player) group(ctx context.Context) (shards []checkin.ShardID, _ error) {
+// homes returns the numbers that the ids of the region's homes begin with, and what each has armed.
+// It fails if one has a share with which it would not answer.
+func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held shares, _ error) {
+	held = make(shares)
+	var largest unit.Watts
 	for filter := (client.DeviceFilter{Region: p.Region, Limit: 1000}); ; {
 		page, err := p.Client.Devices(ctx, filter)
+		if err != nil {
+			return nil, nil, err
+		}
 		for _, d := range page.Devices {
-			if !slices.Contains(shards, d.ID.Shard()) {
-				shards = append(shards, d.ID.Shard())
+			if !slices.Contains(group, d.ID.Shard()) {
+				group = append(group, d.ID.Shard())
+			}
+			if d.Armed > 0 && d.Held != nil {
+				held[d.ID], largest = d.Armed, max(largest, d.Held.Curve.Watts)
 			}
 		}
-		if filter.After = page.Next; err != nil || page.Next == "" {
-			return shards, err
+		if filter.After = page.Next; page.Next == "" {
+			break
 		}
 	}
+	if largest > p.MostWatts {
+		return nil, nil, shareTooLarge(largest)
+	}
+	return group, held, nil
 }
 
 // awaitRest returns a reading in which the region is armed, and none of its homes is responding.
@@ -150,8 +189,11 @@ func (p *Player) awaitRest(ctx context.Context) (api.Capacity, api.Region, error
 	}
 }
 
-// checkUndisturbed returns an error if the log is not that of the whole test.
-func (p *Player) checkUndisturbed(ctx context.Context, played api.Test, reported, homes int) error {
+// checkUndisturbed returns an error if the cluster knows of something that ended the test.
+func (p *Player) checkUndisturbed(ctx context.Context, played api.Test, log api.TestLog) error {
+	if log.Stopped {
+		return errors.New("it was stopped before its end: prearm audit says by whom")
+	}
 	events, err := p.Client.Events(ctx)
 	if err != nil {
 		return err
@@ -160,9 +202,6 @@ func (p *Player) checkUndisturbed(ctx context.Context, played api.Test, reported
 		if e.Crossing.Before(played.End) && e.End.After(played.Start) {
 			return fmt.Errorf("%w, event %d", ErrYielded, e.ID)
 		}
-	}
-	if 100*reported < leastReportingPercent*homes {
-		return fmt.Errorf("only %d of %d homes reported it: see that they can be reached, and that their firmware plays tests", reported, homes)
 	}
 	return nil
 }

@@ -39,13 +39,13 @@ func (p *Player) playOnce(ctx context.Context, test nordic.Test, path string) (r
 	if err != nil {
 		return r, err
 	}
-	text, _ := os.ReadFile(path) // a test whose file is missing or torn is played again
-	if json.Unmarshal(text, &r) == nil && reflect.DeepEqual(r.Test, test) && r.Region == p.Region && r.Product == region.Product.String() && r.Capacity == region.Share {
+	text, _ := os.ReadFile(path) // a test whose file is missing or torn, or does not say who played it, is played again
+	if json.Unmarshal(text, &r) == nil && r.Played > 0 && reflect.DeepEqual(r.Test, test) && r.Region == p.Region && r.Product == region.Product.String() && r.Capacity == region.Share {
 		fmt.Fprintf(p.Progress, "%s: already played; delete %s to play it again\n", test.Name, path)
 		return r, nil
 	}
 	for range maxPlays {
-		if r, err = p.Play(ctx, test); !errors.Is(err, ErrYielded) {
+		if r, err = p.Play(ctx, test); !errors.Is(err, ErrYielded) && !errors.Is(err, errCutShort) {
 			break
 		}
 		fmt.Fprintln(p.Progress, err)

@@ -27,6 +27,12 @@ func (t *Test) lastEnd() unit.UTC { return max(t.End, t.StoppedEnd) }
 // Pending reports whether the test is being played, or is still to be, and was not stopped.
 func (t *Test) Pending(now unit.UTC) bool { return t != nil && t.Signed != "" && now < t.End }
 
+// Stopped reports whether the test that was to be played between two times is known to have been stopped: it is
+// this one, and has no warrant, or this one has taken its place.
+func (t *Test) Stopped(start, end unit.UTC) bool {
+	return t != nil && (t.Start == start && t.Signed == "" || start < t.Start && t.Start < end)
+}
+
 // forRegion returns what a region's shards are told.
 func (t *Test) forRegion(region string) shard.Test {
 	if t == nil || t.Region != region {

@@ -172,3 +172,10 @@ func TestLogsThatCannotBeJudgedAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// The operators' programme holds the last level for at least 300 s, from 750 s.
+func TestTheFastRampTestIsAsLongAsTheOperatorsAsk(t *testing.T) {
+	if length := DynamicProgramme()[0].Signal.Length(); length < 1050*time.Second {
+		t.Errorf("the test lasts %v", length)
+	}
+}

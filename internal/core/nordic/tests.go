@@ -63,7 +63,7 @@ func DynamicProgramme() []Test {
 		ramp(49_500, fastRamp).until(390*time.Second).
 		ramp(49_900, fastRamp).until(690*time.Second).
 		ramp(49_000, fastRamp).until(750*time.Second).
-		ramp(50_000, fastRamp).until(810 * time.Second)
+		ramp(50_000, fastRamp).until(1050 * time.Second)
 	tests := []Test{{Name: "ramp", Kind: DynamicRamp, Signal: warrant.Signal{Points: ramp}}}
 	for _, seconds := range []int{10, 15, 25, 40, 50, 60, 70} {
 		// The first period lets the response settle, and five steady ones follow.

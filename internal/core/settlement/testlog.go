@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -12,25 +13,47 @@ import (
 type TestLog struct {
 	// Homes counts those that have reported.
 	Homes int
+	// Parts has those, and the homes that read a real dip meanwhile.
+	Parts map[checkin.DeviceID]TestPart
 
 	span   Span
 	series *Series
 }
 
-// NewTestLog returns the log of the test that was played during a span, with nothing in it yet.
-func NewTestLog(s Span) *TestLog {
-	return &TestLog{span: s, series: NewSeries(Event{Start: s.From.Add(mergeGap), End: s.To.Add(-mergeGap)})}
+// A TestPart is the part that one home took in a test.
+type TestPart struct {
+	// Share is the largest of the plans that its reports of the test name, and Until how long after the start they end.
+	Share unit.Watts
+	Until time.Duration
+	// Yielded says that it had a real activation meanwhile.
+	Yielded bool
 }
 
-// Add adds a shard's reports of the test. The extract must be of tests, and have the members.
+// NewTestLog returns the log of the test that was played during a span, with nothing in it yet.
+func NewTestLog(s Span) *TestLog {
+	return &TestLog{Parts: make(map[checkin.DeviceID]TestPart), span: s, series: NewSeries(Event{Start: s.From.Add(mergeGap), End: s.To.Add(-mergeGap)})}
+}
+
+// Add adds the reports of an extract's members. Those of tests give the power, and real ones say who yielded.
 func (l *TestLog) Add(x *shard.Extract) {
 	reports := ByDevice(x)
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
+		part := l.Parts[record.ID]
 		for _, filed := range reports[record.ID] {
-			if l.span.widened(edgeMargin).Holds(filed.Report.Crossing) {
-				record.Reports = append(record.Reports, &filed.Report)
+			switch r := &filed.Report; {
+			case !r.Test:
+				part.Yielded = part.Yielded || r.Crossing < l.span.To && endOf(r) > l.span.From
+			case l.span.widened(edgeMargin).Holds(r.Crossing):
+				record.Reports = append(record.Reports, r)
+				part.Until = max(part.Until, endOf(r).Sub(l.span.From))
+				if !r.OnFallback() {
+					part.Share = max(part.Share, min(r.Curve.Watts, record.Rating))
+				}
 			}
+		}
+		if part != (TestPart{}) {
+			l.Parts[record.ID] = part
 		}
 		if len(record.Reports) > 0 {
 			l.Homes++

@@ -2,12 +2,13 @@ package apiserver
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 )
@@ -15,11 +16,11 @@ import (
 func (s *Server) prequalRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/test", id: "order-test", summary: "Have a region play a signed prequalification test"},
 		func(ctx context.Context, in *body[api.TestOrder]) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{Change: &fleet.Test{Signed: warrant.Signed(in.Body.Signed), Region: in.Body.Region}})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Test{Signed: warrant.Signed(in.Body.Signed), Region: in.Body.Region}})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/test", id: "stop-test", summary: "Stop the prequalification test"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return nil, s.do(ctx, fleet.Command{Change: &fleet.StopTest{}})
+			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.StopTest{}})
 		})
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/test/log", id: "get-test-log", summary: "See what a region's homes delivered in a test"}, s.testLog)
 }
@@ -40,13 +41,17 @@ func (s *Server) testLog(ctx context.Context, in *testLogQuery) (*body[api.TestL
 		return nil, err
 	}
 	defer s.exports.leave()
-	log := settlement.NewTestLog(span)
-	for _, id := range region.Shards {
-		reach := settlement.ReportsFor(span)
-		query := shard.Query{From: reach.From, To: reach.To, Tests: true}
-		if err := s.settler.Bundles(ctx, id, &query, log.Add); err != nil {
-			return nil, err
-		}
+	log, err := s.settler.TestLog(ctx, region.Shards, span)
+	if err != nil {
+		return nil, err
 	}
-	return reply(api.TestLog{Homes: log.Homes, Baseline: s.side().Draw(log.Baseline()), Response: log.Response(api.TestStep)}, nil)
+	shown := api.TestLog{
+		Homes: log.Homes, Baseline: s.side().Draw(log.Baseline()), Response: log.Response(api.TestStep),
+		Stopped: s.cfg.FleetConfig().Test.Stopped(span.From, span.To),
+	}
+	for _, id := range slices.Sorted(maps.Keys(log.Parts)) {
+		part := log.Parts[id]
+		shown.Parts = append(shown.Parts, api.TestPart{Device: id, Share: part.Share, Until: api.InSeconds(part.Until), Yielded: part.Yielded})
+	}
+	return reply(shown, nil)
 }

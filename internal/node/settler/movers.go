@@ -46,7 +46,7 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 var timelineQuery = shard.Query{After: 1 << 62, NoMembers: true}
 
 // readMovers reads the devices that have moved to or from a shard. Routes only grow, so the present ones name every shard that had them.
-func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID) (*settlement.Movers, error) {
+func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID, ask func(*settlement.Revision, settlement.Cut) shard.Query) (*settlement.Movers, error) {
 	routes := s.FleetConfig().Topology.Routes
 	partners := routes.Partners(id)
 	extracts := make([]shard.Extract, len(r.Joint))
@@ -56,7 +56,7 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 		if !slices.Contains(partners, cut.Shard) {
 			continue
 		}
-		q := queryFor(r, cut)
+		q := ask(r, cut)
 		q.Movers, q.From, q.To = true, q.From.Add(-contextMargin), q.To.Add(contextMargin)
 		reading.Go(func() error { return s.Bundles(ctx, cut.Shard, &q, extracts[i].Gather) })
 	}

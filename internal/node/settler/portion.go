@@ -165,7 +165,7 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole []*settlement.Folded, err error) {
 	tally = r.NewTally()
 	if r.IsJoint(p.Cut.Shard) { // they are read afresh, since folding changes their dates
-		if p.movers, err = s.readMovers(ctx, r, p.Cut.Shard); err != nil {
+		if p.movers, err = s.readMovers(ctx, r, p.Cut.Shard, queryFor); err != nil {
 			return nil, nil, err
 		}
 	}

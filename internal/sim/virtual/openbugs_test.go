@@ -5,54 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/cli/prequalify"
-	"prearm/internal/core/nordic"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
-	"prearm/protocol/warrant"
 )
-
-// refusesBriefTest plays a test of 40 s to a small region, and demands that the player does not take it for played.
-func refusesBriefTest(t *testing.T, spoil func(*operator, *prequalify.Player)) {
-	s := parsed(t, `
-name: spoilt-test
-duration: 110s
-contract: {product: nordic-fcr-d-up, lease: 24s}
-regions: [{name: tested, devices: 60, mw: 0.006}]
-`)
-	test := nordic.Test{Name: "brief", Signal: warrant.Signal{Points: []warrant.Point{
-		{Frequency: 49_900}, {At: time.Second, Frequency: 49_500}, {At: 40 * time.Second, Frequency: 49_500},
-	}}}
-	play(t, s, crash, func(o *operator) error {
-		player := o.player("tested")
-		spoil(o, player)
-		if result, err := player.Play(o.ctx, test); err == nil && result.Response[390] < result.Capacity/2 {
-			return fmt.Errorf("the test counts as played, with %d W of %d at its end", result.Response[390], result.Capacity)
-		}
-		return nil
-	})
-}
-
-func TestATestThatWasStoppedDoesNotCountAsPlayed(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "O520", "counts as played") {
-		return
-	}
-	refusesBriefTest(t, func(o *operator, _ *prequalify.Player) {
-		time.AfterFunc(18*time.Second, func() { _ = o.client.StopTest(o.ctx) })
-	})
-}
-
-func TestATestThatNoHomesShareFitsDoesNotCountAsPlayed(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "O530", "counts as played") {
-		return
-	}
-	refusesBriefTest(t, func(_ *operator, p *prequalify.Player) { p.MostWatts = 1 })
-}
 
 // pausedInADip pauses two nodes with the north's requests from a dip in their sockets, and cuts the north off.
 func pausedInADip(t *testing.T, pause time.Duration) *scenario.Scenario {

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,6 +158,96 @@ network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}`, product))
 				}
 				return nil
 			}).demandKeptUnderTest(t)
+		})
+	}
+}
+
+// briefTest holds 49.5 Hz until 40 s, and then rests until 70 s.
+var briefTest = nordic.Test{Name: "brief", Signal: warrant.Signal{Points: []warrant.Point{
+	{Frequency: 49_900}, {At: time.Second, Frequency: 49_500}, {At: 40 * time.Second, Frequency: 49_500},
+	{At: 41 * time.Second, Frequency: 50_000}, {At: 70 * time.Second, Frequency: 50_000},
+}}}
+
+// smallTestedFleet is armed by 40 s. A test that is ordered then starts at about 50 s.
+const smallTestedFleet = `
+name: brief-test
+duration: 170s
+contract: {product: nordic-fcr-d-up, lease: 24s}
+fleet: {mix: {battery: 1}}
+regions: [{name: tested, devices: 30, mw: 0.04}, {name: other, devices: 30, mw: 0}]
+`
+
+func TestATestThatWasNotPlayedThroughDoesNotCount(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	const unseenDip = `
+faults: [{at: 45s, for: 120s, do: reboot_meter}]
+frequency: {points: [[0s, 50], [%[1]ds, 50], [%[1]d.5s, 49.85], [%[2]ds, 49.85], [%[2]d.5s, 50]]}`
+	for name, c := range map[string]struct {
+		more, want string
+		stopAfter  time.Duration
+		mostWatts  unit.Watts
+	}{
+		"stopped":                       {stopAfter: 25 * time.Second, want: "was stopped"},
+		"stopped in its last rest":      {stopAfter: 65 * time.Second, want: "was stopped"},
+		"no share fits":                 {mostWatts: 1, want: "--most-kw"},
+		"a dip that no meter saw":       {more: fmt.Sprintf(unseenDip, 70, 74), want: "gave way"},
+		"such a dip in its last rest":   {more: fmt.Sprintf(unseenDip, 105, 109), want: "gave way"},
+		"such a dip, which outlasts it": {more: fmt.Sprintf(unseenDip, 70, 160), want: "a real dip"},
+		"cut off before reporting":      {more: "faults: [{at: 85s, do: cut_region, region: tested, for: 75s}]", want: "have not reported"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, smallTestedFleet+c.more), crash, at(40*time.Second), func(o *operator) error {
+				player := o.player("tested")
+				player.MostWatts = cmp.Or(c.mostWatts, player.MostWatts)
+				if c.stopAfter > 0 {
+					time.AfterFunc(c.stopAfter, func() { _ = o.client.StopTest(o.ctx) })
+				}
+				began := time.Now()
+				switch _, err := player.Play(o.ctx, briefTest); {
+				case err == nil:
+					return errors.New("the test counts as played")
+				case !strings.Contains(err.Error(), c.want):
+					return err
+				case c.stopAfter > 0 && time.Since(began) > c.stopAfter+15*time.Second:
+					return errors.New("the player slept on after the stop")
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestATestThatWasPlayedThroughHasWhatItsHomesGave(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		more  string
+		homes int
+		badly bool
+	}{
+		"homes have moved in":  {more: "growth: [{at: 5s, move: {from: other, to: tested, devices: 20}}]", homes: 50},
+		"a few have moved in":  {more: "growth: [{at: 5s, move: {from: other, to: tested, devices: 2}}]", homes: 32},
+		"homes have moved out": {more: "growth: [{at: 5s, move: {from: tested, to: other, devices: 5}}]", homes: 25},
+		"played badly":         {more: "amendments: [{at: 42s, mw: {tested: 0.004}}]", homes: 30, badly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, smallTestedFleet+c.more), crash, at(40*time.Second), func(o *operator) error {
+				given := make(chan unit.Watts, 1)
+				when := time.Now().Add(40 * time.Second)
+				time.AfterFunc(time.Until(when), func() { given <- o.devices.Stats().Delivered })
+				result, err := o.player("tested").Play(o.ctx, briefTest)
+				if err != nil {
+					return err
+				}
+				logged, gave := result.Response[when.Sub(result.Start)/nordic.Step], <-given
+				if result.Homes != c.homes || result.Absent != 0 || logged < gave.Percent(98) || logged > gave.Percent(102) || c.badly != (gave < result.Capacity.Percent(90)) {
+					return fmt.Errorf("the log has %d homes and %d W, and lacks %d W, but %d homes gave %d W", result.Homes, logged, result.Absent, c.homes, gave)
+				}
+				return nil
+			})
 		})
 	}
 }
