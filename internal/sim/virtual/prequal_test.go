@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api/client"
 	"prearm/internal/cli/prequalify"
 	"prearm/internal/core/nordic"
 	"prearm/internal/sim/check"
 	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 )
@@ -250,4 +252,34 @@ func TestATestThatWasPlayedThroughHasWhatItsHomesGave(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Such homes are leased and report nothing, as basic devices are and do.
+func TestATestCountsThoughHomesWithNoShareDoNotPlayIt(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := parsed(t, `
+name: idle-homes
+duration: 170s
+contract: {product: nordic-fcr-d-up, lease: 24s}
+regions: [{name: tested, devices: 60, mw: 0.006}, {name: other, devices: 1, mw: 0}]`)
+	play(t, s, crash, at(40*time.Second), func(o *operator) error {
+		page, err := o.client.Devices(o.ctx, client.DeviceFilter{Region: "tested", Limit: 100})
+		var idle []checkin.DeviceID
+		for _, d := range page.Devices {
+			if d.Armed == 0 {
+				idle = append(idle, d.ID)
+			}
+		}
+		if len(idle) < 20 {
+			return errors.Join(err, fmt.Errorf("only %d homes have no share", len(idle)))
+		}
+		moved := make(chan error, 1)
+		time.AfterFunc(time.Second, func() { moved <- o.client.Move(o.ctx, idle, "other") })
+		result, err := o.player("tested").Play(o.ctx, briefTest)
+		if result.Homes > 45 {
+			return fmt.Errorf("%d homes played", result.Homes)
+		}
+		return errors.Join(err, <-moved)
+	})
 }
