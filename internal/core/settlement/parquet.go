@@ -67,6 +67,11 @@ func (c *column) read(r *wire.Reader, index int) {
 	c.values = append(c.values, v.Level(0, defined, index))
 }
 
+func parquetOptions() []parquet.WriterOption {
+	// The library would name its own version, which differs between nodes during an upgrade.
+	return []parquet.WriterOption{parquet.Compression(&parquet.Snappy), parquet.CreatedBy("prearm", "1", "1")}
+}
+
 type parquetTable struct{ out *parquet.GenericWriter[Row] }
 
 func (t parquetTable) Decode(encoded []byte) func() error {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"prearm/api"
 	"prearm/internal/core/settlement"
@@ -44,6 +45,26 @@ func (s *Server) stored(ctx context.Context, r *settlement.Revision, name string
 
 // outlasting is stored, whether or not the revision has been exported.
 func (s *Server) outlasting(ctx context.Context, r *settlement.Revision, name string) func(io.Writer) error {
+	format, hasNames := strings.CutPrefix(name, "records.")
+	if !hasNames {
+		return s.asStored(ctx, r, name)
+	}
+	return func(w io.Writer) error {
+		file := piped(s.asStored(ctx, r, name))
+		defer file.Close()
+		return settlement.Format(format).Blank(w, file, s.settler.Forgotten(ctx))
+	}
+}
+
+// piped returns a reader of what write writes. Closing it ends the writing.
+func piped(write func(io.Writer) error) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() { w.CloseWithError(write(w)) }()
+	return r
+}
+
+// asStored writes a file as it was stored, with any names that have been forgotten since.
+func (s *Server) asStored(ctx context.Context, r *settlement.Revision, name string) func(io.Writer) error {
 	return func(w io.Writer) error {
 		if err := checkFiles(r); err != nil {
 			return err

@@ -10,8 +10,11 @@ import (
 	"strings"
 	"testing"
 
+	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 )
 
 type onePart struct {
@@ -45,5 +48,36 @@ func TestAMonthsEnergyHasTheStatementsFromBeforeAnUpgrade(t *testing.T) {
 	}
 	if _, err := energy("other records"); err == nil {
 		t.Error("damaged records were added up")
+	}
+}
+
+const mill checkin.DeviceID = 0x0001000000000001
+
+// forgetfulShards have forgotten the mill's name.
+type forgetfulShards struct{ Shards }
+
+func (forgetfulShards) LastKnown(shard.ID) (shard.Summary, bool) { return shard.Summary{}, false }
+
+func (forgetfulShards) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]byte, error) {
+	return shard.NewExtractWriter(q, shard.Extract{Members: []shard.Member{{Applicant: shard.Applicant{ID: mill}}}}).Bytes(), nil
+}
+
+func TestAForgottenNameIsNotServedFromAStatementFromBeforeAnUpgrade(t *testing.T) {
+	const records = "device,name,region,energy_j\n0001000000000001,mill,north,24000\n"
+	var part bytes.Buffer
+	if err := gzipped(func(w io.Writer) error { _, err := io.WriteString(w, records); return err })(&part); err != nil {
+		t.Fatal(err)
+	}
+	s := New(Config{Fleet: onePart{part: part.Bytes()}, Shards: forgetfulShards{}, FleetConfig: func() *fleet.Config {
+		return &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{mill.Shard()}}}}}
+	}})
+	file := settlement.StoredFile{Parts: []uint64{1}, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(records)))}
+	r := &settlement.Revision{Event: settlement.Event{Start: 1.8e12, End: 1.8e12}, Stored: &settlement.Stored{Files: map[string]settlement.StoredFile{"records.csv": file}}}
+	var out strings.Builder
+	if err := s.writeEnergy(t.Context(), []*settlement.Revision{r}, csv.NewWriter(&out)); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(out.String(), "mill") {
+		t.Errorf("the month's energy still has the forgotten name:\n%s", &out)
 	}
 }
