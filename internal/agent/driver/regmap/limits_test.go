@@ -195,3 +195,16 @@ func TestAFoxESSIsWrittenOneRegisterAtATime(t *testing.T) {
 		t.Errorf("the command is %v, %v", got, err)
 	}
 }
+
+// Model 113 is model 103 in floating point.
+func TestTheMapOfModel124ReadsAnInverterThatHasFloats(t *testing.T) {
+	m := hybrid()
+	m.set(points{{103, 0}: 113, {103, 22}: 0x44fa, {103, 24}: 0x4248}) // 2,000 W and 50 Hz
+	b := m.battery(t, "sunspec-124")
+	if s, err := b.Read(t.Context()); err != nil || s.Draw != -2000 {
+		t.Errorf("it draws %d W: %v", s.Draw, err)
+	}
+	if hz := (&view{server: &b.server}).read(*b.Map.Hz); hz != 50 {
+		t.Errorf("it reads %g Hz", hz)
+	}
+}

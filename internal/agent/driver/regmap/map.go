@@ -183,6 +183,8 @@ func (w Write) check() error {
 	switch {
 	case w.Input:
 		return fmt.Errorf("register %d: an input register cannot be written", w.At)
+	case w.Or != nil:
+		return fmt.Errorf("register %d: or is only for a register that is read", w.At)
 	case w.Value != nil && w.Set == "", w.Value == nil && (w.Set == Draw || w.Set == Timer):
 		return w.Register.check()
 	}

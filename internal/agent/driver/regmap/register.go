@@ -27,6 +27,8 @@ type Register struct {
 	Exponent *uint16 `yaml:"exponent_at"`
 	// PercentOf says that the register holds a percentage of another's quantity.
 	PercentOf *Register `yaml:"percent_of"`
+	// Or is read in its place, if the inverter has none of its models.
+	Or *Register `yaml:"or"`
 }
 
 // A format is a way to write a number in one or two registers.
@@ -61,10 +63,16 @@ func (r Register) check() error {
 		return fmt.Errorf("register %d: its scale factor is too far away to be read with it", r.At)
 	case r.format().words == 0:
 		return fmt.Errorf("register %d: format %q: use uint16, int16, uint32, int32 or float32", r.At, r.Format)
-	case r.PercentOf != nil:
-		return r.PercentOf.check()
+	case r.Or != nil && len(r.Model) == 0:
+		return fmt.Errorf("register %d: or is only for a register that names a model", r.At)
 	}
-	return nil
+	var err error
+	for _, other := range []*Register{r.PercentOf, r.Or} {
+		if other != nil {
+			err = cmp.Or(err, other.check())
+		}
+	}
+	return err
 }
 
 func (r Register) table() modbus.Table {

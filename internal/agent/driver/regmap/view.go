@@ -110,7 +110,15 @@ func (v *view) step(r Register) float64 {
 	return step
 }
 
-func (v *view) read(r Register) float64 { return (v.raw(v.fetch(r), r) - r.Zero) * v.step(r) }
+func (v *view) read(r Register) float64 {
+	if r.Or != nil && v.err == nil {
+		if v.model(r); errors.As(v.err, new(absent)) {
+			v.err = nil
+			return v.read(*r.Or)
+		}
+	}
+	return (v.raw(v.fetch(r), r) - r.Zero) * v.step(r)
+}
 
 // readOr reads a register that the inverter need not have.
 func (v *view) readOr(r Register, otherwise float64) float64 {
