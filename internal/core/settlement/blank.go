@@ -52,7 +52,7 @@ func blankCSV(w io.Writer, file io.Reader, forgotten Forgotten) error {
 		}
 		from := in.InputOffset()
 		record, err := in.Read()
-		if err == io.EOF { //nolint:errorlint // a connection that broke may wrap one
+		if err == io.EOF { // a connection that broke may wrap one
 			return out.Flush()
 		} else if err != nil {
 			return err

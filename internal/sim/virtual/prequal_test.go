@@ -166,8 +166,11 @@ network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01}`, product))
 
 // briefTest holds 49.5 Hz until 40 s, and then rests until 70 s.
 var briefTest = nordic.Test{Name: "brief", Signal: warrant.Signal{Points: []warrant.Point{
-	{Frequency: 49_900}, {At: time.Second, Frequency: 49_500}, {At: 40 * time.Second, Frequency: 49_500},
-	{At: 41 * time.Second, Frequency: 50_000}, {At: 70 * time.Second, Frequency: 50_000},
+	{Frequency: 49_900},
+	{At: time.Second, Frequency: 49_500},
+	{At: 40 * time.Second, Frequency: 49_500},
+	{At: 41 * time.Second, Frequency: 50_000},
+	{At: 70 * time.Second, Frequency: 50_000},
 }}}
 
 // smallTestedFleet is armed by 40 s. A test that is ordered then starts at about 50 s.
@@ -245,7 +248,7 @@ func TestATestThatWasPlayedThroughHasWhatItsHomesGave(t *testing.T) {
 					return err
 				}
 				logged, gave := result.Response[when.Sub(result.Start)/nordic.Step], <-given
-				if result.Homes != c.homes || result.Absent != 0 || logged < gave.Percent(98) || logged > gave.Percent(102) || c.badly != (gave < result.Capacity.Percent(90)) {
+				if result.Homes != c.homes || result.Absent != 0 || logged < gave-gave/200 || logged > gave+gave/200 || c.badly != (gave < result.Capacity.Percent(90)) {
 					return fmt.Errorf("the log has %d homes and %d W, and lacks %d W, but %d homes gave %d W", result.Homes, logged, result.Absent, c.homes, gave)
 				}
 				return nil
