@@ -89,8 +89,7 @@ func (s *Shard) resave(into *Deposit) {
 		}
 		from := &arrival{id: one.device, position: position}
 		for i := range one.parts {
-			c := &s.contacts[position]
-			if s.clampToFile(&one.parts[i], c, s.roster.members[position].Rating, c.nonce); !isWithdrawal(&one.parts[i]) {
+			if ClampReport(&one.parts[i], s.mostToSave(&one.parts[i], s.roster.members[position].Rating)); !isWithdrawal(&one.parts[i]) {
 				s.store(from, &one.parts[i], into)
 			}
 		}

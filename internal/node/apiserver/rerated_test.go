@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // Promises 8 and 135. One home's rating is raised after the backup. Another claims as much with no raise.
@@ -42,6 +43,23 @@ func TestAResentReportCountsWholeOnceAForgottenRaiseIsRepeated(t *testing.T) {
 		send()
 		if got := must(w.authority.Settle(w.ctx, event)); got.Energy != want.Energy || got.Activations != 2 {
 			w.Errorf("the energy is %v in %d activations, and was %v", got.Energy, got.Activations, want.Energy)
+		}
+	})
+}
+
+func TestAReportThatWasCutBeforeARaiseIsNotSavedAgain(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		r := h.report(1, w.dip())
+		r.Energy = (10 * share).For(r.Duration)
+		for _, rating := range []unit.Watts{2 * share, 10 * share} {
+			w.checkIn(h, r)
+			w.ok(w.authority.Rerate(w.ctx, h.ID, rating))
+			time.Sleep(5 * time.Second)
+		}
+		w.checkIn(h, r)
+		if got := must(w.Settle(w.ctx, 1)).Activations; got != 1 {
+			w.Errorf("one report is settled as %d activations", got)
 		}
 	})
 }
