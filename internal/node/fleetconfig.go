@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -198,6 +199,10 @@ type delivery struct {
 	incarnation uint64
 }
 
+// slowestOffer is the fewest bytes a second at which an offer is waited for. Every peer sends one at once, and
+// one that is given up is sent again whole, so haste would keep a thin link full for good.
+const slowestOffer = 8 << 10
+
 // deliverOffers sends a node the offers that it has yet to hear. After a failure it sends a whole config.
 func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*signedOffer) {
 	var sent [2]delivery // of the config that is held, and of the one that is applied
@@ -216,8 +221,9 @@ func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*signedOffer) {
 				if d == sent[i] {
 					continue
 				}
-				answer, answered := askEach(n.ctx, n.mesh, []mesh.NodeID{node}, offerMethod, o.since(kept))[node]
-				if answered {
+				ctx, cancel := context.WithTimeout(n.ctx, askTimeout+time.Duration(len(o.text.JSON))*time.Second/slowestOffer)
+				answer, err := offerMethod.Call(ctx, n.mesh.Peer(node), o.since(kept))
+				if cancel(); err == nil {
 					sent[i] = d
 				}
 				if kept = nil; answer.Kept {

@@ -16,6 +16,7 @@ import (
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/virtual"
 	"prearm/internal/sys/depth"
+	"prearm/protocol/unit"
 )
 
 // fullSizeRegions are those of the full-size scenarios.
@@ -75,33 +76,8 @@ func TestAnEmptiedNodeCatchesUpOverASlowLine(t *testing.T) {
 		t.Run(fmt.Sprint(megabits, " Mbit"), func(t *testing.T) {
 			t.Parallel()
 			virtual.OnBench(t, func(t *testing.T, bench *virtual.Bench) {
-				w := &world{T: t, ctx: t.Context(), bench: bench, nodes: map[topology.NodeID]*node.Node{}}
-				spec := bootstrap.Spec{Regions: fullSizeRegions}
-				for i := 1; i <= 5; i++ {
-					at := fmt.Sprintf("127.0.1.%d:", i)
-					spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Gateway: at + "2", API: at + "3"})
-				}
-				w.ok(bootstrap.InitOn(bench.Disk, spec, folder))
-				line := &slowLine{bitsPerSecond: megabits * 1e6}
-				start := func(id topology.NodeID) {
-					name := fmt.Sprint("n", id)
-					w.nodes[id] = must(bench.Start(nodedir.IdentityPath(folder, name), nodedir.DataPath(folder, name), func(c *node.Config) {
-						dial := c.World.Dial
-						c.World.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-							conn, err := dial(ctx, addr)
-							if err == nil && addr == spec.Nodes[4].Mesh {
-								conn = slowConn{conn, line}
-							}
-							return conn, err
-						}
-					}))
-				}
-				for id := topology.NodeID(1); id <= 5; id++ {
-					start(id)
-				}
-				w.connect()
+				w, line, start := behindASlowLine(t, bench, fullSizeRegions, megabits)
 				defer w.web.CloseIdleConnections()
-				w.awaitHealth()
 				for _, region := range fullSizeRegions {
 					must(w.Enroll(w.ctx, applicants(region.Name, region.Devices), nil))
 				}
@@ -134,4 +110,61 @@ func TestAnEmptiedNodeCatchesUpOverASlowLine(t *testing.T) {
 			})
 		})
 	}
+}
+
+// behindASlowLine starts five nodes, of which the others reach the last over one slow line.
+func behindASlowLine(t *testing.T, bench *virtual.Bench, regions []bootstrap.RegionSpec, megabits int64) (w *world, line *slowLine, start func(topology.NodeID)) {
+	w = &world{T: t, ctx: t.Context(), bench: bench, nodes: map[topology.NodeID]*node.Node{}}
+	spec := bootstrap.Spec{Regions: regions}
+	for i := 1; i <= 5; i++ {
+		at := fmt.Sprintf("127.0.1.%d:", i)
+		spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Gateway: at + "2", API: at + "3"})
+	}
+	w.ok(bootstrap.InitOn(bench.Disk, spec, folder))
+	line = &slowLine{bitsPerSecond: megabits * 1e6}
+	start = func(id topology.NodeID) {
+		name := fmt.Sprint("n", id)
+		w.nodes[id] = must(bench.Start(nodedir.IdentityPath(folder, name), nodedir.DataPath(folder, name), func(c *node.Config) {
+			dial := c.World.Dial
+			c.World.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := dial(ctx, addr)
+				if err == nil && addr == spec.Nodes[4].Mesh {
+					conn = slowConn{conn, line}
+				}
+				return conn, err
+			}
+		}))
+	}
+	for id := topology.NodeID(1); id <= 5; id++ {
+		start(id)
+	}
+	w.connect()
+	w.awaitHealth()
+	return w, line, start
+}
+
+// Promise 6. Four peers send the config at once, which takes the line several seconds.
+func TestAnEmptiedNodeTakesALargeFleetConfigOverASlowLine(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	virtual.OnBench(t, func(t *testing.T, bench *virtual.Bench) {
+		regions := make([]bootstrap.RegionSpec, 20)
+		for i := range regions {
+			regions[i].Name, regions[i].Devices = fmt.Sprint("a-region-with-a-long-name-", i), 10
+		}
+		w, _, start := behindASlowLine(t, bench, regions, 4)
+		defer w.web.CloseIdleConnections()
+		sold, from := must(w.Contract(w.ctx)).Contract, time.Now().Add(2*time.Hour).Truncate(time.Hour)
+		for n := range 336 {
+			block := api.Block{From: from, To: from.Add(30 * time.Minute), Shares: map[string]unit.Watts{}}
+			for _, r := range regions {
+				block.Shares[r.Name] = unit.Watts(100_000 + n)
+			}
+			sold.Blocks, from = append(sold.Blocks, block), block.To
+		}
+		w.stop(5)
+		must(w.At(0).SetContract(w.ctx, sold))
+		w.ok(bench.Disk.RemoveAll(nodedir.DataPath(folder, "n5")))
+		start(5)
+		w.awaitHealth()
+	})
 }
