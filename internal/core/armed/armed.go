@@ -72,7 +72,7 @@ type Revision struct {
 	Number int
 	Cause  Cause    `json:",omitempty"` // of all but the first
 	Begun  unit.UTC `json:",omitempty"` // likewise
-	// MeanDated and LowestDated are the datings that gave each figure, if newer ones give less.
+	// MeanDated and LowestDated are the datings that gave each figure, if other ones now give less.
 	MeanDated, LowestDated []Dating `json:",omitempty"`
 }
 
@@ -150,6 +150,11 @@ func (v Revision) followedBy(f Figures, now unit.UTC, gaps Gaps) Revision {
 		return Revision{Figures: f, Number: least, Cause: Restore, Begun: now}
 	}
 	v.Figures = f
+	for _, dated := range []*[]Dating{&v.MeanDated, &v.LowestDated} {
+		if slices.Equal(*dated, v.Datings) {
+			*dated = nil
+		}
+	}
 	return v
 }
 
