@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/simonvetter/modbus"
+
+	"prearm/protocol/field"
 )
 
 // timeout is short because a response must reach full power within 1 s, so a later answer is of no use.
@@ -57,20 +59,20 @@ type Link struct {
 func NewLink(a Address) (*Link, error) {
 	parity, ok := map[string]uint{"": modbus.PARITY_NONE, "none": modbus.PARITY_NONE, "even": modbus.PARITY_EVEN, "odd": modbus.PARITY_ODD}[a.Parity]
 	if !ok {
-		return nil, fmt.Errorf("parity %q: use none, even or odd", a.Parity)
+		return nil, field.Errorf("parity", "parity %q: use none, even or odd", a.Parity)
 	}
 	client, err := modbus.NewClient(&modbus.ClientConfiguration{
 		URL: a.URL, Speed: a.Baud, Parity: parity, Timeout: timeout, Logger: log.New(io.Discard, "", 0),
 	})
 	if err != nil {
-		return nil, fmt.Errorf("url %q: use tcp://host:502 or rtu:///dev/ttyUSB0", a.URL)
+		return nil, field.Errorf("url", "url %q: use tcp://host:502 or rtu:///dev/ttyUSB0", a.URL)
 	}
 	link, id := &Link{url: a.URL, client: client, tcp: strings.HasPrefix(a.URL, "tcp")}, uint8(1)
 	if a.Unit != nil {
 		id = *a.Unit
 	}
 	if id == 0 && strings.HasPrefix(a.URL, "rtu") {
-		return nil, errors.New("unit 0 means every device on a serial line, and none answers it: give the device's own id")
+		return nil, field.Errorf("unit", "unit 0 means every device on a serial line, and none answers it: give the device's own id")
 	}
 	return link, client.SetUnitId(id)
 }

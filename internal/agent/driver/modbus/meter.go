@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"prearm/internal/agent/driver"
+	"prearm/protocol/field"
 	"prearm/protocol/unit"
 )
 
@@ -57,11 +58,11 @@ type Meter struct {
 func NewMeter(c MeterConfig) (*Meter, error) {
 	table, ok := map[string]Table{"input": Input, "holding": Holding}[c.Table]
 	if !ok {
-		return nil, fmt.Errorf("table %q: use input or holding", c.Table)
+		return nil, field.Errorf("table", "table %q: use input or holding", c.Table)
 	}
 	format, ok := formats[c.Format]
 	if !ok {
-		return nil, fmt.Errorf("format %q: use float32, uint32 or uint16, or with the low word first float32_swapped or uint32_swapped", c.Format)
+		return nil, field.Errorf("format", "format %q: use float32, uint32 or uint16, or with the low word first float32_swapped or uint32_swapped", c.Format)
 	}
 	link, err := NewLink(c.Address)
 	if err != nil {
