@@ -89,3 +89,13 @@ func TestTheArchitecturePlacesEveryPackage(t *testing.T) {
 		}
 	}
 }
+
+// A command that confirms can never succeed on a wrong name.
+func TestNoGuideRepeatsAConfirmationForEver(t *testing.T) {
+	endless := regexp.MustCompile(`(?m)^until prearm \w+ confirm.*`)
+	for _, name := range []string{"docs/guides/backup.md", "docs/guides/disaster.md"} {
+		if text, err := fs.ReadFile(tree, name); err != nil || endless.Match(text) {
+			t.Errorf("%s has %q: %v", name, endless.Find(text), err)
+		}
+	}
+}

@@ -120,7 +120,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [N50](bugs/N50-meters-backlog-kept-commits-slow.md) rest | Copies of a meter's backlog slow commits | No time, and no test |
 | K53 | The mesh is slow beyond 200 ms | No time, and no test |
 | K54 | `pay --out` is slow after a restore | No time, and no test |
-| K95 | A guide's loop never ends on a wrong name | No time, and no test |
+| [K95](bugs/K95-a-guides-loop-never-ends.md) | A guide's loop never ends on a wrong name | Fixed |
 | **Other promises** | | |
 | K55 | A region was planned at 80% | Fixed, as [B441](bugs/B441-leftovers-charged-to-every-product.md) |
 | [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
@@ -153,7 +153,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K70 | An outage in a swap ends leases | No time, and no test |
 | [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time, and no test |
 | K71 | An import or an enrolment is partly done | Fixed for imports. An enrolment that fails part way says so, and has no marked test |
-| K72 | A driver's bad setting is refused with no line | No time, and no test |
+| [K72](bugs/K72-a-drivers-bad-setting-has-no-line.md) | A driver's bad setting is refused with no line | Fixed |
 | [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | Fixed |
 | **The checks** | | |
 | K85 | The promise check leaves some lines unjudged | No time, and no test |
