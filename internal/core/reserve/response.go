@@ -31,15 +31,17 @@ func Response(owing settlement.Owing, sold contract.Contract, readings []Reading
 // estimate scales each shard's sample up to its floor. A shard with no recent sample, such as one that
 // is cut off from its homes, is taken to deliver the same part of what its floor should as the others do.
 // Responses that have outlasted their plans are in no floor, and count as they were last measured.
+// Those readings are older than a sample, so the age is a mean by power.
 func estimate(owing settlement.Owing, sold contract.Contract, readings []Reading, now unit.UTC) *api.Estimate {
 	var e api.Estimate
-	var delivered, responding, sampledDue, wholeDue, ages float64
+	var delivered, responding, sampledDue, wholeDue, ages, unplannedAges float64
 	for i := range readings {
 		r, sample := &readings[i], &readings[i].Sample
 		part := float64(owing.Owed[r.Region]) / float64(max(sold.Shares[r.Region], 1))
 		due := part * float64(r.Floor[plan.Deepest])
 		wholeDue += due
 		e.Delivered += r.Metered.Unplanned
+		unplannedAges += float64(r.Metered.Unplanned) * r.Metered.Age.Seconds()
 		if sample.From <= max(owing.Crossing, owing.Since[r.Region], now.Add(-staleAfter)) || sample.Floor[plan.Deepest] <= 0 || sample.Devices <= 0 {
 			continue
 		}
@@ -58,7 +60,11 @@ func estimate(owing settlement.Owing, sold contract.Contract, readings []Reading
 		return nil
 	}
 	scale := cmp.Or(wholeDue, 1) / cmp.Or(sampledDue, 1)
+	age := ages / float64(e.Sampled)
+	if e.Delivered > 0 {
+		age = (unplannedAges + age*delivered*scale) / (float64(e.Delivered) + delivered*scale)
+	}
 	e.Delivered, e.Responding = e.Delivered+unit.Watts(delivered*scale), int(responding*scale)
-	e.Age = api.InSeconds(api.Seconds(ages / float64(e.Sampled)).Duration())
+	e.Age = api.InSeconds(api.Seconds(age).Duration())
 	return &e
 }

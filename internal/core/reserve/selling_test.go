@@ -69,3 +69,19 @@ func TestTheHistoryKeepsWhatAStoodDownRegionHasSold(t *testing.T) {
 		}
 	}
 }
+
+// A sample of 2 s ago stands for 1,000 W. The rest outlasts its plans, and was measured 10 s ago.
+func TestAnEstimateIsAsOldAsThePowerInIt(t *testing.T) {
+	const now = unit.UTC(1_800_000_000_000)
+	shares, floor := map[string]unit.Watts{"north": 1000}, shard.Profile{plan.Deepest: 1000}
+	owing := settlement.Owing{Event: 1, Crossing: now.Add(-time.Minute), At: now, Owed: shares}
+	for unplanned, age := range map[unit.Watts]api.Seconds{0: 2, 1000: 6, 3000: 8} {
+		readings := []Reading{{Region: "north", Heard: true, Summary: shard.Summary{
+			Floor: floor, Metered: shard.Metered{Homes: 10, Unplanned: unplanned, Age: 10 * time.Second},
+			Sample: shard.Sample{From: now.Add(-2 * time.Second), Devices: 10, Delivered: 1000, Floor: floor},
+		}}}
+		if e := Response(owing, contract.Contract{Shares: shares}, readings, now).Estimate; e.Delivered != 1000+unplanned || e.Age != age {
+			t.Errorf("with %d W that outlasts its plans, the estimate is %+v, want an age of %v s", unplanned, e, age)
+		}
+	}
+}
