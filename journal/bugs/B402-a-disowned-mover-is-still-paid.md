@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The same command names it, as `Former`, to every shard on its route. A shard now notes each departure, and takes the home off for just its visits. Revoking it there would also have taken it off for the time after it left.
 - **Tests.** `apiserver.TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion` and `TestDisowningAMoverTakesOffOnlyTheTimeForWhichItWasThere`.
 - **Cost.** A disowning waits for each of those shards. Format 2 noted no time of departure, so for a move from before the upgrade more may be taken off: to the end of that half hour in its first shard, and up to the disowning in any other. The figure is still a lower bound.
+- **Attacked.** On real processes, 40 homes were disowned before, during and just after their move. None kept any pay, and every move ended.

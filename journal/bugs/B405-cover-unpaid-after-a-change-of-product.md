@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Cover is found for each stretch in which no sale changes. See [the month's end](../months-end.md#each-sale-by-itself).
 - **Tests.** `pay.TestCoverIsPaidThoughTheLenderLaterChangesItsProduct` and `TestEachHourIsAPlainSumOfItsMinutes`.
 - **Cost.** As for [B411](B411-quarter-hour-zone-pays-the-wrong-hour.md).
+- **Attacked.** Only read, by another tester. That found nothing.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Every span keeps parts, which are never joined across a quarter of an hour. A half hour from before the upgrade has none, and is taken to have followed the region's sales.
 - **Tests.** `pay.TestAnHourIsPaidWholeInAZoneThatIsThreeQuartersOff` and `apiserver.TestPayIsAPlainSumOverSalesLoansMovesExclusionsExportsAndZones`.
 - **Cost.** By arithmetic, 30 to 220 bytes more for each half hour in a shard's state, for 17 months. Each entry joins two of 16 parts, as under droop.
+- **Attacked.** Only read, by another tester. That found nothing.

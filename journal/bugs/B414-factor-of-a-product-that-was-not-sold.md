@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A region has a factor for each product in an hour: the least of the events during which it had sold that product, or gave cover. See [the month's end](../months-end.md#each-sale-by-itself).
 - **Tests.** `pay.TestARegionLosesNoPayForADipInWhichItHadSoldNothing` and `TestEachHourIsAPlainSumOfItsMinutes`.
 - **Cost.** In an hour with two products, `payable_wh` can be more than the row's one `pay_factor` would give.
+- **Attacked.** Only read, by another tester. That found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** Keeping the cache for longer: it is on one node and in no backup, and may be deleted (promise 253).
 - **Tests.** `apiserver.TestAMonthsEnergyOutlastsAnExport`, which deletes every cache too, and `apiserver.TestPayIsAPlainSumOverSalesLoansMovesExclusionsExportsAndZones`.
 - **Cost.** About 9 bytes a record, for good, and one entry for each event and shard. Events over 14 months old are not filed, so a long retention period costs nothing.
+- **Attacked.** On real processes, each home kept its energy through an export and a restore, and with the caches deleted. If the last release had made the export, the energy went to the row with no device once the caches were gone.

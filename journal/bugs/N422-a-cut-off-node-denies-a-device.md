@@ -11,3 +11,4 @@ Fixed.
 - **What failed.** Asking first for enrolments, edits and suspensions too. The leader works those out itself, and `TestARelayedChangeIsNeitherRepeatedNorCalledRefused` showed that they then no longer got through a one-way cut. They ask only before a refusal.
   Demanding the leader's word for every other change stopped them all while its last config was disputed (`TestStatesWithNoMajorityRaiseAnAlarmAndAreKept`).
 - **Test.** `apiserver.TestACutOffNodeDoesNotDenyADeviceOfANewShard` and `TestACutOffNodeAnswersNoReadThatNeedsAQuorum` fail without the fix.
+- **Attacked.** With pauses, on real processes. Each of seven nodes missed a new token, a revocation and a new region, and was asked as it resumed. In 27 rounds none denied the token or the region, or served the revoked token on a route that needs a quorum.

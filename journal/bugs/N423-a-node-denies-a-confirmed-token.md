@@ -9,3 +9,4 @@ Fixed.
 - **Cost.** A 401 takes a commit. In a flood, strangers who come in the same 50 ms share one question, so that they cannot fill the log: `TestAFloodOfBadTokensAddsLittleToTheLog`.
 - **What failed.** Having every stranger wait for the 50 ms. The drill for a stolen token then ran late.
 - **Test.** `apiserver.TestANodeThatLacksTheNewestConfigDoesNotDenyAConfirmedToken` fails without the fix.
+- **Attacked.** With pauses, on real processes. Each of seven nodes missed a new token, a revocation and a new region, and was asked as it resumed. In 27 rounds none denied the token or the region, or served the revoked token on a route that needs a quorum.

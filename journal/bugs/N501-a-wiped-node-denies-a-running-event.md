@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** They share `readNearest`, which asks the leader until the replica has all that was committed before it started.
 - **Cost.** A node that has restarted into a cluster with no quorum shows no frequency, event or recorded alarm.
 - **Test.** `apiserver.TestAWipedNodeAnswersNothingFromItsEmptyReplica` fails without the fix.
+- **Attacked.** On real processes, with three of five nodes killed and then wiped. The survivors answered the routes that need no quorum as before, and a wiped node gave 503.

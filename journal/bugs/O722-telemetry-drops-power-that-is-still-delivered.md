@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Each home's reading says how much of its power comes from a response that its plan no longer covers. That is summed as measured, and only the rest is sampled and scaled.
 - **Cost.** Four bytes for each home, and one division in a check-in from such a home.
 - **Test.** `virtual.TestTheOperatorSeesResponsesThatOutlastTheirPlans` was 50% out without the fix.
+- **Attacked.** On real processes, in a dip: a share cut to 0 beside another region, a change of product, and a cut under FCR-D. The power was right while the frequency stood still. When it moved, the age was wrong: [O830](O830-telemetry-gave-too-small-an-age-after-a-cut.md).
