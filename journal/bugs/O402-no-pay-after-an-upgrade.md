@@ -9,3 +9,4 @@ Fixed.
 - **What stays unknown.** Format 1 recorded only the fleet's total, so shares may have moved between regions before that time. If the contract was set under format 2, the earlier schedule is gone. Those hours stay empty, and no longer blank the month ([B781](B781-one-unknown-hour-blanked-the-month.md)).
 - **Test.** `fleet.TestTheStandingSaleHasItsRegionsAfterAnUpgrade`.
 - **Cost.** One more sale in the books.
+- **Attacked.** On real processes, shares were moved between regions under the first release, with the same total. After both commits the next hour had the new shares, and the hour of the change stayed unknown.

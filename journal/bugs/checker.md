@@ -416,3 +416,15 @@ Some 500 recorded schedules were judged again, and none broke the new rules of `
 
 `TestSellingSchedules` adds rests between the products' levels, stand-downs, blocks over a standing share of 0, and rerating. It found [V801](V801-a-region-armed-in-a-dip-fills-late.md) and [V802](V802-a-region-stays-short-after-a-cut-and-a-rest.md).
 No drawn schedule has a released agent's code. The promise check plays those homes, but not in `products`.
+
+## The checks changed with the fixes of pay and of stale nodes
+
+Each was read by a tester who had not written it.
+
+| change | verdict |
+|---|---|
+| a627792d: static begins at 902 s, not 900 | As strict. At 900 s the assertions pass too, and only the guard fires |
+| 5696fe0e: `FileEarnings` needs no fence | Accepted. It changes no state, and what it files is found by its checksum |
+| 09fc19d0, 5696fe0e, e2219a60: the tests of K24, B415 and O547, and `TestTheHomesPartsAddUpExactly` | Fitted to the new code. As strict, and B415's is stricter |
+| 9ed8b944: a disowned mover loses its largest share, not what it held | The new test had demanded more than line 240 promises. It still bounds the loss from both sides, to 5% |
+| d651bbb2, 90a56d7f, bbf235b2, 9acf49f6: marked tests were moved | Unchanged |
