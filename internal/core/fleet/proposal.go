@@ -60,6 +60,7 @@ func (c *Config) proposed(now Now) (least contract.Contract, kept map[string]uni
 
 // HeldAt is [Config.At], with no more due or ordered than a proposal allows.
 func (c *Config) HeldAt(now Now) *Config {
+	told := c
 	if c = c.At(now); c.Proposal == nil {
 		return c
 	}
@@ -68,6 +69,7 @@ func (c *Config) HeldAt(now Now) *Config {
 	if held.Rollout.Ordered = begun.Ordered; begun.Turns.Mixed {
 		held.Rollout.Kept, held.Rollout.TurnedAt, held.Rollout.TurnedFrom = kept, begun.TurnedAt, begun.TurnedFrom
 	}
+	held.Rollout.Ordered.Shares = told.turnedUnderProposal(begun.Ordered, now)
 	due := &held.Rollout.Due
 	due.Shares, due.Product, due.Products = least.Shares, least.Product, least.Products
 	return &held

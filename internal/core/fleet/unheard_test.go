@@ -170,9 +170,6 @@ func TestAShardThatTurnsByItselfLeavesRoomForGrowthThatItMissed(t *testing.T) {
 }
 
 func TestAShardThatTurnsByItselfLeavesRoomForASaleThatItMissed(t *testing.T) {
-	if known.Bug(t, "C623", "of the same 1000 W") {
-		return
-	}
 	g, lastBlock := founded(t), handedOn()
 	lastBlock.Blocks = lastBlock.Blocks[1:]
 	g.amend(lastBlock)
@@ -185,5 +182,50 @@ func TestAShardThatTurnsByItselfLeavesRoomForASaleThatItMissed(t *testing.T) {
 	g.doAt(time.Hour, Command{Change: &Advance{}})
 	if north, _ := g.stepWithout(shard.Summary{Shard: 3}); north+coast > 1000 {
 		t.Errorf("the north has %d W and the coast %d W of the same 1000 W", north, coast)
+	}
+}
+
+// The coast is booked to turn to droop for the third hour. The north sells 1,000 W of it throughout.
+func TestASaleWaitsForAShardOnlyIfItNarrowsItsTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		north [4]unit.Watts // in each hour
+		waits bool
+	}{
+		"more before the turn":    {[4]unit.Watts{1000, 2000, 1000, 1000}, true},
+		"more, long before it":    {[4]unit.Watts{2000, 1000, 1000, 1000}, true},
+		"less from the turn on":   {[4]unit.Watts{1000, 1000, 0, 0}, true},
+		"less from now on":        {[4]unit.Watts{0, 0, 0, 0}, true},
+		"more, through the turn":  {[4]unit.Watts{1000, 2000, 2000, 1000}, false},
+		"more after the turn":     {[4]unit.Watts{1000, 1000, 1000, 2000}, false},
+		"less, only before it":    {[4]unit.Watts{1000, 0, 1000, 1000}, false},
+		"just what is sold today": {[4]unit.Watts{1000, 1000, 1000, 1000}, false},
+	} {
+		selling := func(north [4]unit.Watts) *contract.Schedule {
+			s := soldApart(contract.Droop, 1000, contract.Static, 1000)
+			for i, share := range north {
+				from := zero.Add(time.Duration(i) * time.Hour)
+				s.Blocks = append(s.Blocks, contract.Block{From: from, To: from.Add(time.Hour), Shares: map[string]unit.Watts{"north": share}})
+			}
+			s.Blocks[2].Products = map[string]contract.Product{"coast": contract.Droop}
+			return s
+		}
+		g := founded(t)
+		g.amend(selling([4]unit.Watts{1000, 1000, 1000, 1000}))
+		g.stepWithout()
+		if waits := slices.Contains(g.Config.TakenFrom(*selling(c.north), g.now), 3); waits != c.waits {
+			t.Errorf("%s: the sale waits for the coast: %v", name, waits)
+		}
+	}
+}
+
+// Promise 5. The coast's shard is cut off once it has taken the proposal, which is then recorded.
+func TestAShardThatTurnsByItselfLeavesRoomForASaleThatWasProposed(t *testing.T) {
+	g, lastBlock := founded(t), handedOn()
+	lastBlock.Blocks = lastBlock.Blocks[1:]
+	g.amend(lastBlock)
+	g.stepWithout()
+	g.must(Command{Change: &Propose{Schedule: *handedOn()}})
+	if a := g.Config.AssignmentAt(3, Now{Cluster: zero.Add(2 * time.Hour)}); a.Terms.Product != contract.Droop || a.Share != 0 {
+		t.Errorf("the coast takes %d W of %v", a.Share, a.Terms.Product)
 	}
 }
