@@ -30,6 +30,8 @@ type Parts []int
 type Division struct {
 	Revision uint64
 	Parts    map[string]Parts
+	// Stranded replaces what those regions had.
+	Stranded map[string]Stranded `json:",omitempty"`
 }
 
 // partOf returns a shard's part of some watts of its region's.
@@ -58,22 +60,24 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 	if !c.steady(now) {
 		return nil
 	}
-	d := Division{Revision: c.Rollout.Revision, Parts: make(map[string]Parts)}
+	d := Division{Revision: c.Rollout.Revision, Parts: make(map[string]Parts), Stranded: make(map[string]Stranded)}
 	for _, r := range c.Topology.Regions {
 		if len(r.Shards) < 2 {
 			continue
 		}
+		share := c.Rollout.Ordered.Shares[r.Name]
 		var heard []shard.Summary
 		for _, id := range r.Shards {
-			if s, known := summary(id); known && c.Shrunk(&s) && s.Assignment.Share == c.partOf(r, id, c.Rollout.Ordered.Shares[r.Name]) {
+			if s, known := summary(id); known && c.Shrunk(&s) && s.Assignment.Share == c.partOf(r, id, share) {
 				heard = append(heard, s)
 			}
 		}
 		if len(heard) < len(r.Shards) {
 			continue
 		}
-		if next := c.parts(r).towards(heard, c.Rollout.Ordered.Shares[r.Name]); !slices.Equal(next, c.parts(r)) {
-			d.Parts[r.Name] = next
+		next := c.parts(r).towards(heard, share)
+		if held := strandedAfter(next, heard, share); !slices.Equal(next, c.parts(r)) || c.Stranded[r.Name].fellTo(held) {
+			d.Parts[r.Name], d.Stranded[r.Name] = next, held
 		}
 	}
 	if len(d.Parts) == 0 {
@@ -189,7 +193,12 @@ func (s *State) divide(d *Division, now Now) {
 	parts := make(map[string]Parts)
 	maps.Copy(parts, s.Config.Parts)
 	maps.Copy(parts, d.Parts)
+	stranded := maps.Collect(maps.All(s.Config.Stranded))
+	maps.Copy(stranded, d.Stranded)
+	maps.DeleteFunc(stranded, func(_ string, held Stranded) bool { return held == nil })
 	s.Config = s.Config.next()
-	s.Config.Parts = parts
+	if s.Config.Parts, s.Config.Stranded = parts, nil; len(stranded) > 0 {
+		s.Config.Stranded = stranded
+	}
 	s.Config.Rollout.Revision++
 }

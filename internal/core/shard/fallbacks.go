@@ -61,8 +61,8 @@ func fallbackCurve(id checkin.DeviceID, switched bool, watts unit.Watts) plan.Cu
 	return plan.Curve{Shape: plan.Line}.WithWatts(watts)
 }
 
-// fallbackBudget returns what the shard's fallbacks should add up to.
-func (a *Assignment) fallbackBudget() unit.Watts {
+// FallbackBudget returns what the shard's fallbacks should add up to.
+func (a *Assignment) FallbackBudget() unit.Watts {
 	return min(a.Share.Percent(a.Terms.Fallback), max(a.Share-a.Falling, 0).Percent(contract.FallbackPercent))
 }
 
@@ -92,7 +92,7 @@ func (s *Shard) grantFallback(position int) {
 	}
 	s.countPooled(position, -1)
 	if f.sent = f.held; a.Sent.Version != a.Held.Version {
-		f.sent = int32(s.nextFallback(c, a.Switched, max(unit.Watts(f.held), s.assignment.fallbackBudget()-s.ledger.Fallbacks+a.Fallback)))
+		f.sent = int32(s.nextFallback(c, a.Switched, max(unit.Watts(f.held), s.assignment.FallbackBudget()-s.ledger.Fallbacks+a.Fallback)))
 	}
 	s.countPooled(position, +1)
 	s.ledger.SetFallback(position, unit.Watts(max(f.held, f.sent)))
@@ -100,7 +100,7 @@ func (s *Shard) grantFallback(position int) {
 
 // nextFallback returns the watts that bring a device's fallback into line with the fleet as it is, within the given room.
 func (s *Shard) nextFallback(c *contact, switched bool, room unit.Watts) unit.Watts {
-	f, allowance := &c.fallbacks, s.assignment.fallbackBudget()/unit.Watts(s.enrolled())
+	f, allowance := &c.fallbacks, s.assignment.FallbackBudget()/unit.Watts(s.enrolled())
 	if f.limit == 0 {
 		return unit.Watts(f.enrolled)
 	}
