@@ -156,11 +156,13 @@ func (r *replier) redirection(to *request) checkin.Gateways {
 	return r.elsewhere(to.sender.Device)
 }
 
-// elsewhere returns a home's gateways, unless this is the one that it should prefer.
+// elsewhere returns a home's gateways, unless this is the one that it should prefer. A home stays too if none of them
+// is up, since this node reaches its shard and they may not.
 func (r *replier) elsewhere(id checkin.DeviceID) checkin.Gateways {
 	self := r.gateway.cfg.Self
-	gateways := r.plan.Gateways(id, func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) })
-	if topology.NodeID(gateways[0]) == self {
+	up := func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) }
+	gateways := r.plan.Gateways(id, up)
+	if first := topology.NodeID(gateways[0]); first == self || !up(first) {
 		return checkin.Gateways{}
 	}
 	return gateways
