@@ -68,7 +68,7 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 		share := c.Rollout.Ordered.Shares[r.Name]
 		var heard []shard.Summary
 		for _, id := range r.Shards {
-			if s, known := summary(id); known && c.Shrunk(&s) && s.Assignment.Share == c.partOf(r, id, share) {
+			if s, known := summary(id); known && c.Shrunk(&s) && s.Doubt == 0 && s.Assignment.Share == c.partOf(r, id, share) {
 				heard = append(heard, s)
 			}
 		}
@@ -86,9 +86,10 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 	return &d
 }
 
-// steady reports whether no change of contract is under way.
+// steady reports whether shards have just what the rollout orders. A change may still be waiting for some region, but that
+// holds up no other: what is moved within a share takes no room in the contract.
 func (c *Config) steady(now Now) bool {
-	return !c.Rollout.AwaitsShards() && c.Proposal == nil && !c.ChangeDue(now)
+	return !c.Rollout.Relearning && c.Proposal == nil && !c.ChangeDue(now)
 }
 
 // towards gives out what the last step freed, and frees some more. Every shard must be within its part.
@@ -200,5 +201,6 @@ func (s *State) divide(d *Division, now Now) {
 	if s.Config.Parts, s.Config.Stranded = parts, nil; len(stranded) > 0 {
 		s.Config.Stranded = stranded
 	}
+	s.Config.Rollout.Rises = s.Config.Rollout.Rises.after(d.Revision)
 	s.Config.Rollout.Revision++
 }

@@ -9,7 +9,7 @@ import (
 // loan, less what it has borrowed, never rises above a share that it was given. Its lenders count what it has borrowed.
 // So others may grow by whatever that leaves of the contract (promise 5). See journal/bugs/C405-growth-waits-for-a-dead-shard.md.
 
-// Rises is a run of revisions in which shares only grew.
+// Rises is a run of revisions in which regions' shares only grew.
 type Rises struct{ From, To uint64 }
 
 // after returns the run once a growth has replaced a revision.
@@ -20,7 +20,7 @@ func (run Rises) after(revision uint64) Rises {
 	return Rises{run.From, revision + 1}
 }
 
-// stillBounds reports whether a shard has only been told to grow since an earlier summary.
+// stillBounds reports whether a shard's region has only been told to grow since an earlier summary.
 func (c *Config) stillBounds(s *shard.Summary) bool {
 	run, a := c.Rollout.Rises, &s.Assignment
 	return run.To == c.Rollout.Revision && a.Epoch == c.Epoch && run.From <= a.Revision && a.Revision < run.To && !s.Learning

@@ -48,11 +48,11 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), config.ProposalLapsed(clocks.Cluster):
 		c.Change = &fleet.Advance{}
 	case config.Rollout.AwaitsShards() && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
-		step := s.nextStep(ctx, config)
-		if step == nil {
-			return nil
+		if step := s.nextStep(ctx, config); step != nil {
+			c.Change = step
+			break
 		}
-		c.Change = step
+		fallthrough
 	default:
 		division := config.NextDivision(fleet.NowBy(clocks.Cluster, clocks.MeterHeld), s.cfg.Shards.LastKnown)
 		if division == nil {
