@@ -187,3 +187,30 @@ func TestARegionLendsWhatOnlyWastefulLoadsCouldFill(t *testing.T) {
 		t.Errorf("%d W are armed", w.floor())
 	}
 }
+
+// Promise 5. Each home gets through once in a lease, and its acknowledgement never does, so hardly any plan is in the floor.
+func TestPlansFitASmallerShareThoughFewAreAcknowledged(t *testing.T) {
+	for name, loads := range map[string]int{"batteries": 0, "with loads": 100} {
+		for _, terms := range []contract.Terms{static, droop()} {
+			w := newWorld(t, 1, terms, 500)
+			r := w.regions[0]
+			offering(r, 4000, loads)
+			w.run(time.Minute)
+			seldom := func() {
+				for _, h := range r.homes {
+					if h.taken == w.now {
+						h.confirm, h.next = false, h.expires-5*time.Second-w.upTo(20*time.Second)
+					}
+				}
+			}
+			w.run(2*terms.Lease, seldom)
+			w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+			w.run(terms.Lease, seldom)
+			var most unit.Watts
+			w.run(terms.Lease, seldom, func() { most = max(most, w.inForce(r, plan.Full)) })
+			if most > r.assignment.Share.Percent(contract.CeilingPercent) {
+				t.Errorf("%s, %v: after a lease, plans of %d W are valid for a share of %d W", name, terms.Product, most, r.assignment.Share)
+			}
+		}
+	}
+}
