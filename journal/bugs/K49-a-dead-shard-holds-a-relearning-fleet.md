@@ -9,4 +9,5 @@ Open.
   - After a restore, or a loss in the fleet group, the forgotten entries may have given the unheard shard any share. So it has no bound, and going on without it once gave 131% of the contract.
   - After a shard's loss its share is known. But every lender forgets its loans in the new epoch, while the unheard shard may go on renewing what it borrowed.
     The others would first have to be ordered down by its whole cover, and be heard to have shrunk, before the hold could end. That would be safe, and was not built.
+  - Or the hold could let each shard raise its plans up to its share less that whole cover. That needs no waiting and cuts no plan, but leaves the shard short by the cover. It was not built either.
 - **Test.** `fleet.TestOneDeadShardDoesNotHoldTheOthersAfterALoss` is expected to fail.
