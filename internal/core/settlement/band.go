@@ -135,8 +135,8 @@ func (c *Chart) owed(d duty, depths []unit.Millihertz, from int) []unit.Watts {
 			owed[i] = 0
 		}
 	}
-	for _, spent := range c.terms.spent(d) {
-		clear(owed[c.tickAt(spent.From):c.tickAt(spent.To)])
+	for _, ends := range c.terms.endings(d) {
+		clear(owed[c.tickAt(min(ends.From, ends.To)):c.spentUntil(d, ends.To)])
 	}
 	return owed
 }

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -190,4 +191,20 @@ func TestEachReleaseBeginsTheWayBackAgain(t *testing.T) {
 		"in time, in one event":  {[]float64{10.5, 100, 22, 60, 141, 0}, 1},
 		"too late, in one event": {[]float64{10.5, 100, 22, 60, 145, 0}, 0},
 	})
+}
+
+// The first dip's response is over by 43 s, and the second dip crosses the trigger at 50.75 s.
+func TestATimedResponseIsOwedOnceAnEarlierEventsHasEnded(t *testing.T) {
+	p := contract.NordicFFR
+	for _, first := range []Trace{
+		corners(11, 49.6, 12, 49.6, 13, 49.78, 35, 49.78, 36, 50, 50, 50),       // it recovers slowly
+		corners(11, 49.704, 13, 49.704, 14, 50, 40, 50, 41, 49.84, 50.4, 49.84), // the second event begins before that end
+	} {
+		trace := slices.Concat(corners(0, 50, 10, 50), first, corners(51, 49.6, 53, 49.6, 54, 50, 200, 50))
+		checkPay(t, selling(p), p, trace, map[string]payCase{
+			"in full": {[]float64{51.2, 100, 82, 0}, 1},
+			"short":   {[]float64{51.2, 50, 82, 0}, 0},
+			"late":    {[]float64{60, 100, 91, 0}, 0},
+		})
+	}
 }

@@ -89,15 +89,31 @@ func (t terms) askedIn(dip Dip, d duty) unit.Watts {
 	return d.asks(d.depth(nadir)+d.Sensor, d.share)
 }
 
-// spent returns the times at which a timed duty owes nothing, since its response began at a near miss in the prelude,
-// and has run its time. A crossing that came while it ran began no other.
-func (t terms) spent(d duty) (spans []Span) {
+// endings returns the times in which a timed duty's responses may have ended, if they began at a near miss in the prelude.
+func (t terms) endings(d duty) (spans []Span) {
 	for _, dip := range t.before {
-		if ends := dip.Ends.From.Add(d.Timed); d.Timed > 0 && ends > t.event.Start && t.askedIn(dip, d) > 0 {
-			spans = append(spans, Span{dip.Begins.From.Add(d.Timed), ends.Add(d.Timed)})
+		ends := Span{dip.Begins.From, dip.Ends.From}.shifted(d.Timed)
+		if dip.Event != 0 {
+			ends.To = min(ends.To, dip.Timed.Add(timeMargin))
+		}
+		if d.Timed > 0 && ends.To > t.event.Start && t.askedIn(dip, d) > 0 {
+			spans = append(spans, ends)
 		}
 	}
 	return spans
+}
+
+// spentUntil returns the tick from which a timed duty is owed again, if an earlier event's response ended by a time.
+// A crossing that came before that response's release began no other.
+func (c *Chart) spentUntil(d duty, ended unit.UTC) int {
+	depths := d.depths(c.frequency).most[:c.tickAt(ended.Add(d.Timed))]
+	var calm time.Duration
+	for i, age := range d.ages(depths, 0) {
+		if calm = d.calmAfter(calm, depths[i]); c.Time(i) >= ended && age == 0 && calm > d.Dwell {
+			return i
+		}
+	}
+	return len(depths)
 }
 
 // leftovers returns what a duty was asked in each dip of the prelude that began before its plans ended.
