@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -88,5 +89,34 @@ func TestEventsAreNeighboursIfATimedResponsesWayBackCanJoinThem(t *testing.T) {
 	around, first, second := m.Surroundings(Span{0, endOfTime}), m.Events[0], m.Events[1]
 	if a, b := around.Neighbours(first), around.Neighbours(second); !a.Holds(second.Crossing) || !b.Holds(first.Crossing) {
 		t.Errorf("their neighbours are in %v and %v", a, b)
+	}
+}
+
+// Promise 8. Six near misses come 15 s apart, so each one's spell lasts until 30 s after the last. A liar reports each of them eight times.
+func TestOverlappingReportsEarnNoTimeTwice(t *testing.T) {
+	const rating, each = 3000, 8 * time.Second
+	trace := corners(0, 50)
+	var reports []checkin.Report
+	for s := 20.0; s < 100; s += 15 {
+		trace = append(trace, corners(s, 50, s+1, 49.722, s+7, 49.722, s+8, 50)...)
+		for range 8 {
+			r := step(checkin.ReportNumber(len(reports)+1), 7, rating, s+0.7, 0)
+			r.Duration, r.Depth, r.Energy = each, 78, unit.Watts(rating).For(each)
+			reports = append(reports, r)
+		}
+	}
+	m := watchingFor(contract.NordicFFR, append(trace, corners(300, 50)...).sampled(Tick))
+	var settled unit.Millijoules
+	for _, e := range m.Events {
+		var x extract
+		x.device("liar", reports...).Rating = rating
+		spell := m.Spell(e)
+		r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}
+		records := r.Fold(&x.Extract).Records
+		r.Limit(records)
+		settled += Total(records).Energy
+	}
+	if most := unit.Watts(rating).For(m.Spell(m.Events[0]).Longest(0)); settled == 0 || settled > most {
+		t.Errorf("%v J are settled, and its rating could give %v J", settled.Joules(), most.Joules())
 	}
 }
