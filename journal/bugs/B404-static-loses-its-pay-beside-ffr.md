@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Every product has 75 s after its own release, whatever the fleet's band is and whatever is sold beside it. The release has [a sensor's accuracy](B412-a-slow-fall-pays-nothing.md).
 - **Tests.** `settlement.TestAStaticRegionIsPaidAlikeBesideATimedProduct`, and `TestTheWayBackAfterAProductsOwnReleaseIsNoError`, in which a fleet that is late, over or unasked gets nothing. The tester's script and its control both give 1.
 - **Cost.** Static is allowed 75 s even in a fleet that restores within 45 s.
+- **Attacked.** By reading only, which found nothing.

@@ -10,3 +10,4 @@ Fixed.
 - **Not taken.** Giving lines the same 10 mHz would have doubled droop's tolerance, though errors cancel along a line. Only a latched line gets it, and only above, since each home holds its deepest reading.
 - **Tests.** `settlement.TestASoundFleetIsPaidForASlowFall`, and `TestAStepIsOwedWithinASensorsAccuracyOfItsTrigger`, in which a fleet that is 14 mHz early or late, short or over gets nothing. `virtual.TestASoundFleetIsPaidInFullUnderEveryPreset` plays whole fleets. The tester's script now has an error of 2.7%, as its control does.
 - **Cost.** A step is not owed in a dip that passes its trigger by under 10 mHz, so a fleet that gives nothing then keeps its pay. A band takes about three times the work.
+- **Attacked.** On real nodes, sound fleets were paid in full after 40 s at 11 mHz over the trigger of `static`, and at 7 mHz over that of `nordic-ffr`. Short fleets were wrongly paid in two cases: [B841](B841-a-second-timed-event-owed-nothing.md) and [B843](B843-a-touch-of-the-trigger-excuses-a-later-fall.md).

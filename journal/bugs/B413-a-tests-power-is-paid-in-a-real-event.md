@@ -9,3 +9,4 @@ Fixed, for agents that are upgraded.
 - **Not chosen.** Handing the test's power back at the crossing would deepen the real dip.
 - **Tests.** `device.TestATestsPowerIsNotPaidInTheDipThatEndsIt`, and `TestADipAfterATestIsPaidAsIfThereHadBeenNone` for four products and three depths.
 - **Cost.** For up to 75 s the event's series is under what the grid really got. An agent of `01cbffce` reports as before, and nothing in its report tells the two powers apart.
+- **Attacked.** By reading only, which found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** A margin on the event itself would keep it open for half an hour, and merge later dips into it, when the buyer's meter asked for nothing.
 - **Tests.** `settlement/timed_test.go`, `TestARecordThatIsCutSaysSo` and `fleet.TestAStatementDoesNotCloseUnaskedWhileMissingHomesMayStillRespond`. `virtual.TestEveryPresetIsSettledForWhatItsHomesGave` plays six awkward dips under every pair of presets. Without the fix it settles 48% of a near miss.
 - **Cost.** A liar can claim its rating for a timed product's endurance after a dip to within 25 mHz of the trigger, as it could at the trigger. The trace is kept for that time too. The pay factor is [the score's](B412-a-slow-fall-pays-nothing.md) business.
+- **Attacked.** On real nodes, with liars in a chain of near misses: see [B842](B842-overlapping-reports-earned-a-time-twice.md).

@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** With no allowance, a liar could date a year's quota in one event, and placing takes memory for each report times each dip.
 - **Test.** `settlement.TestEveryReportOfARestlessEventIsSettled`. Two tests had the old allowance written into them. One demanded that at most 300 reports be kept, of a size of which an honest home can save 470 at once.
 - **Cost.** One liar can make a reader keep 312 KiB of reports, where it could about 85 KiB. A bundle has 52 homes, and had 384. `BenchmarkABusyShard` took 3 to 15% longer, in three pairs of runs on a busy machine.
+- **Attacked.** By reading only, which found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** Naming the first or the largest response, with no note, would only move the error.
 - **Tests.** `device.TestAPlansEnergyIsNotReportedAsTheFallbacks`, `TestAReportDividesItsEnergyBetweenPlansAndTheFallback` and `settlement.TestARecordOfSeveralResponsesSaysWhatEachGave`.
 - **Cost.** Such a report takes about 5 bytes more on disk, and its request up to 20. Others are unchanged.
+- **Attacked.** By reading only, which found nothing.

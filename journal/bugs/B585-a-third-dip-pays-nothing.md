@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** The band follows the chain: a release within the 75 s begins them again, in one event or across several, up to those 15 minutes. So does a stay that came within 10 mHz of the trigger, which the meter now keeps if it follows an event.
 - **Tests.** `settlement.TestEachReleaseBeginsTheWayBackAgain`, in which load that is later than that gets nothing. The device's marked test asked for the opposite of rule 15, and now tests that rule. On five real nodes the third dip's error went from 21.5% to 0.
 - **Cost.** Through such a chain, a fleet may give all that the deepest dip asked. The meter keeps those near misses. One that was recorded before its earlier event was imported may be gone.
+- **Attacked.** By reading only, which found nothing.

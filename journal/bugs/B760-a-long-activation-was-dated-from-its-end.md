@@ -8,3 +8,4 @@ Fixed, for agents that are upgraded.
 - **Fix.** The calendar keeps the most precise fix of the running activation's crossing. It is used if the latest fix agrees with it, and is forgotten at a theft.
 - **Test.** `device.TestALongActivationIsDatedByTheTimeHeardNearItsCrossing`.
 - **Cost.** A device takes 32 bytes more.
+- **Attacked.** By reading only, which found nothing.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** That of [B416](B416-a-near-miss-of-ffr-is-settled-short.md): the spell lasts until the timed responses that began in it are over, whether or not the meter ran.
 - **Tests.** `settlement.TestATimedResponseIsSettledWholeThoughTheMeterPausedAfterTheDip` and `TestATimedResponseIsSettledWholeThoughTheMeterMissedTheNadir`.
 - **Cost.** A liar's bound is as long as if the meter had run. The event still has no pay factor until the gap is imported.
+- **Attacked.** By reading only, which found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Test.** `virtual.TestADipInAHandOverIsPaidInFull` has an error of 4.0% without the fix, and 2.4% with it.
 - **Cost.** Under static and droop, a hand-over has two points less of surplus to pay for its lag. The tests of hand-overs still keep their 97%.
 - **What is left.** A small fleet with no batteries can pass 103% by one load, since covering the share comes first.
+- **Attacked.** By reading only, which found nothing.

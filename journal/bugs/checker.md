@@ -428,3 +428,16 @@ Each was read by a tester who had not written it.
 | 09fc19d0, 5696fe0e, e2219a60: the tests of K24, B415 and O547, and `TestTheHomesPartsAddUpExactly` | Fitted to the new code. As strict, and B415's is stricter |
 | 9ed8b944: a disowned mover loses its largest share, not what it held | The new test had demanded more than line 240 promises. It still bounds the loss from both sides, to 5% |
 | d651bbb2, 90a56d7f, bbf235b2, 9acf49f6: marked tests were moved | Unchanged |
+
+## The checks changed with the scores' and the records' fixes
+
+| change | verdict |
+|---|---|
+| 12c81086: B585's marked test of the device now tests rule 15 | Right. It had never passed, and asked for what that rule forbids. The new one bounds the way back from both sides |
+| 22adfd11, fa490567: the marked tests of B403, B404 and B412 moved, and two methods became helpers | As strict. No assertion changed |
+| e1ca86eb: a hand-over's headroom is tested under a product that allows 20% over | As strict. Its figures are the same, and `static` has exact ones of its own |
+| 9e0f6409: the new test of every preset plays `droop` with batteries, and `gb-static-ffr` with no drift | Narrower than its name, as it says. The rest is kept in marked tests. It has only sound fleets, so it could not find [B841](B841-a-second-timed-event-owed-nothing.md) |
+| cf397531: a reader keeps exactly 1,145 of a liar's reports, where it kept at most 300 | Right. The old limit was under what an honest home may save, and the new one is exact. No test measures a bundle's memory |
+| 0449466e: 10,000 reports pass the allowance, where 3,000 did | As strict. The assertion is the same |
+| c3941dd1: a liar's bound includes a timed response from 25 mHz over its trigger | Looser for a liar, by what an honest home can truly give. The bound on linked events is unchanged, but no test had a chain that passes it: [B842](B842-overlapping-reports-earned-a-time-twice.md) |
+| 879dd052: an empty report under a plan with no share is not `delivered` | Stricter, with a history that fails it |

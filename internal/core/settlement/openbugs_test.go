@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"prearm/internal/sys/known"
+	"prearm/protocol/contract"
 )
 
 // Promises 8 and 10. The recording is 13 s fast, so the honest report of the second dip is dated in the first.
@@ -42,4 +43,13 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	if p := place(surroundingsOf(first, deeper), readLow)[0]; p.Event == 2 {
 		t.Error("a report of event 1 is placed in event 2")
 	}
+}
+
+// A sensor that reads 10 mHz low responds from 11 s to 41 s, and any other from 50 s. This fleet does neither.
+func TestAFleetThatNeverRespondsLosesItsPayAfterATouchOfTheTrigger(t *testing.T) {
+	if known.Bug(t, "B843", "the pay factor is 1.00") {
+		return
+	}
+	trace := corners(0, 50, 10, 50, 11, 49.708, 12, 49.708, 13, 49.73, 50, 49.73, 51, 49.6, 60, 49.6, 61, 50, 200, 50)
+	checkPay(t, selling(contract.NordicFFR), contract.NordicFFR, trace, map[string]payCase{"nothing at all": {nil, 0}})
 }
