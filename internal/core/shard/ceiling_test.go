@@ -188,7 +188,7 @@ func TestARegionLendsWhatOnlyWastefulLoadsCouldFill(t *testing.T) {
 	}
 }
 
-// Promise 5. Each home gets through once in a lease, and its acknowledgement never does, so hardly any plan is in the floor.
+// Promise 5. Hardly any plan is in the floor.
 func TestPlansFitASmallerShareThoughFewAreAcknowledged(t *testing.T) {
 	for name, loads := range map[string]int{"batteries": 0, "with loads": 100} {
 		for _, terms := range []contract.Terms{static, droop()} {
@@ -196,21 +196,42 @@ func TestPlansFitASmallerShareThoughFewAreAcknowledged(t *testing.T) {
 			r := w.regions[0]
 			offering(r, 4000, loads)
 			w.run(time.Minute)
-			seldom := func() {
-				for _, h := range r.homes {
-					if h.taken == w.now {
-						h.confirm, h.next = false, h.expires-5*time.Second-w.upTo(20*time.Second)
-					}
-				}
-			}
-			w.run(2*terms.Lease, seldom)
-			w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
-			w.run(terms.Lease, seldom)
-			var most unit.Watts
-			w.run(terms.Lease, seldom, func() { most = max(most, w.inForce(r, plan.Full)) })
-			if most > r.assignment.Share.Percent(contract.CeilingPercent) {
+			w.run(2*terms.Lease, w.seldomHeard(r))
+			if most := w.mostAfterHalving(r); most > r.assignment.Share.Percent(contract.CeilingPercent) {
 				t.Errorf("%s, %v: after a lease, plans of %d W are valid for a share of %d W", name, terms.Product, most, r.assignment.Share)
 			}
 		}
 	}
+}
+
+// Promise 5. The heaters' thermostats open just as the share shrinks, and may close again under the same plans.
+func TestWithdrawnPlansFitASmallerShareThoughFewAreAcknowledged(t *testing.T) {
+	w := newWorld(t, 1, static, 100)
+	r := w.regions[0]
+	offering(r, 0, 100)
+	w.run(time.Minute)
+	w.run(2*static.Lease, w.seldomHeard(r))
+	offering(r, 0, 0)
+	if most := w.mostAfterHalving(r); most > r.assignment.Share.Percent(contract.CeilingPercent) {
+		t.Errorf("after a lease, plans of %d W are valid for a share of %d W", most, r.assignment.Share)
+	}
+}
+
+// seldomHeard lets each home get through once in a lease, and never with its acknowledgement.
+func (w *world) seldomHeard(r *region) func() {
+	return func() {
+		for _, h := range r.homes {
+			if h.taken == w.now {
+				h.confirm, h.next = false, h.expires-5*time.Second-w.upTo(20*time.Second)
+			}
+		}
+	}
+}
+
+// mostAfterHalving halves the share of such homes, and returns the most that is valid in the second lease after that.
+func (w *world) mostAfterHalving(r *region) (most unit.Watts) {
+	w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+	w.run(r.assignment.Terms.Lease, w.seldomHeard(r))
+	w.run(r.assignment.Terms.Lease, w.seldomHeard(r), func() { most = max(most, w.inForce(r, plan.Full)) })
+	return most
 }
