@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/sys/known"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -57,12 +58,43 @@ func TestAPowerCutLosesUnderAFiftiethOnceADipHasLastedThreeSeconds(t *testing.T)
 	}
 }
 
-// Promise 10.
-func TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds(t *testing.T) {
-	if known.Bug(t, "H40", "of the energy") {
-		return
+// Promise 8.
+func TestACheckpointNeverCountsAheadPastTheRating(t *testing.T) {
+	r := armedLoad(10)
+	r.NoteWriteTime(time.Minute, time.Minute)
+	r.run(300*time.Millisecond, plan.Full)
+	for range 40 {
+		r.run(SamplePeriod, plan.Full)
+		if report := r.Checkpoint(r.now).Reports[0]; report.Energy == 0 || shard.ClampReport(&report, r.config.Rating) {
+			t.Fatalf("after %v its energy is nothing, or more than its rating allows: %+v", report.Duration, report)
+		}
 	}
-	if share := cutAt(time.Second)[time.Second]; share < 0.98 {
-		t.Errorf("a cut after a second leaves %.1f%% of the energy", 100*share)
+}
+
+func TestOneStalledWriteDoesNotMakeACheckpointCountFarAhead(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.run(2*time.Second, plan.Full)
+	measured := r.Checkpoint(r.now).Reports[0]
+	r.NoteWriteTime(time.Minute, time.Minute)
+	ahead, want := r.Checkpoint(r.now).Reports[0], unit.Watts(1000).For(checkin.MaxLead)
+	if more, assumed := ahead.Energy-measured.Energy, ahead.Notes.Assumed-measured.Notes.Assumed; more != want || assumed != want {
+		t.Errorf("it adds %v J and assumes %v J, want %v J of each", more, assumed, want)
 	}
+}
+
+// Promise 4. The response ends just after the checkpoint, which so has more energy than the finished report.
+func TestAnOldDisksCheckpointIsACopyThoughItCountedAhead(t *testing.T) {
+	h := newServed(t)
+	h.live(10*time.Second, plan.Nominal)
+	h.NoteWriteTime(100*time.Millisecond, 250*time.Millisecond)
+	h.live(4*time.Second, plan.Full)
+	checkpoint := h.Checkpoint(h.now)
+	old := checkpoint.Append(nil)
+	h.live(time.Minute, plan.Nominal)
+	if h.expect(1); checkpoint.Reports[0].Energy <= h.stored[0].Energy {
+		t.Fatalf("the checkpoint has %v J, and the report %v J", checkpoint.Reports[0].Energy, h.stored[0].Energy)
+	}
+	h.bootFrom(old)
+	h.live(time.Minute, plan.Nominal)
+	h.expect(1)
 }

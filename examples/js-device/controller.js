@@ -15,6 +15,7 @@ const READING_PERIOD = 50;
 class Controller {
   #now;
   #disk;
+  #rating;
   #log;
   #link;
   #plans;
@@ -29,12 +30,14 @@ class Controller {
   #roundTrip = 0; // the last, even if its reply came too late
   #checkInAt = 0;
   #checkpointAt = 0;
+  #writeTook = 0; // the last
   #rearming; // { version }: the first plan after the release, until we are re-armed
 
   // A home is { now, credential, disk, battery, log }. Its now() gives whole ms since the boot.
   constructor(home, link) {
     this.#now = home.now;
     this.#disk = home.disk;
+    this.#rating = home.credential.rating_w;
     this.#log = home.log;
     this.#plans = new Plans(home);
     this.#reports = new Reports(home, this.#nonce);
@@ -51,7 +54,7 @@ class Controller {
 
   #countBoot(boot) { // rule 1
     this.#disk.state.boot = boot;
-    this.#disk.sync();
+    this.#sync();
     this.#sequence = 0;
   }
 
@@ -65,12 +68,24 @@ class Controller {
     const { activation } = this.#responder;
     if (activation && this.#now() >= this.#checkpointAt) { // rule 12: after acting
       const began = this.#now();
-      this.#reports.checkpoint(activation.crossedAt, activation.account({ earlyEnd: true, powerLost: true }));
-      this.#disk.sync();
-      // The next is due before the activation has grown by 1%. But a write blocks us, so writing gets a tenth of the time at most.
-      const interval = Math.max((began - activation.crossedAt) / 100 - READING_PERIOD, 10 * (this.#now() - began));
-      this.#checkpointAt = began + Math.min(interval, MAX_CHECKPOINT_INTERVAL);
+      const age = began - activation.crossedAt;
+      // A cut comes between the end of this write and the end of the next, which waits for a reading.
+      const gap = Math.max(Math.ceil(this.#checkpointInterval(age) / READING_PERIOD), 1) * READING_PERIOD;
+      this.#reports.checkpoint(activation.crossedAt, activation.checkpoint(this.#writeTook + gap / 2, this.#rating));
+      this.#sync();
+      this.#checkpointAt = began + this.#checkpointInterval(age);
     }
+  }
+
+  // The next checkpoint is due before the activation has grown by 1%. But a write blocks us, so writing gets a tenth of the time at most.
+  #checkpointInterval(age) {
+    return Math.min(Math.max(age / 100 - READING_PERIOD, 10 * this.#writeTook), MAX_CHECKPOINT_INTERVAL);
+  }
+
+  #sync() {
+    const began = this.#now();
+    this.#disk.sync();
+    this.#writeTook = this.#now() - began;
   }
 
   // tick does whatever has come due. Call it every few tens of milliseconds.
@@ -137,7 +152,7 @@ class Controller {
 
   #onRelease(crossedAt, account) { // rule 15
     this.#reports.file(crossedAt, account);
-    this.#disk.sync();
+    this.#sync();
     this.#checkpointAt = 0;
     this.#rearming = {};
     this.#link.gateways.newRound();
@@ -168,7 +183,7 @@ class Controller {
     if (taken) this.#take(grant, sentAt);
     const moreReports = this.#settleReports(reply, request, sentAt);
     if (reply.horizon) this.#disk.state.horizon = Math.min(reply.horizon, this.#plans.longestLease); // rule 6
-    this.#disk.sync(); // rules 5 and 16: before the next request names the version, or carries a new date
+    this.#sync(); // rules 5 and 16: before the next request names the version, or carries a new date
     this.#noteRearmed(reply);
 
     const refused = grant !== undefined && !taken;

@@ -521,3 +521,24 @@ test('rule 12: a loss of power costs under 2% of an activation', () => {
     bench.run(50, DIP);
   }
 });
+
+test('rule 12: homes that lose power early in a dip report what they gave, on the whole', () => {
+  const bench = armed();
+  while (bench.watts === 0) bench.run(50, DIP);
+  const since = bench.home.time + 25; // batteries that obey at any time up to the next reading all read alike
+  bench.run(450, DIP);
+  for (let i = 0; i < 50; i++) {
+    bench.run(50, DIP);
+    const { energy } = JSON.parse(bench.home.disk.synced).reports.checkpoint;
+    const given = STEP.w * (bench.home.time + 25 - since); // the mean cut is half way to the next reading
+    assert.ok(Math.abs(energy / given - 1) <= 0.02, `the disk has ${energy} mJ of ${given}`);
+  }
+});
+
+test('rule 12: a checkpoint never counts ahead past the rating', () => {
+  const bench = armed({ curve: { w: 5000, level: 0 } });
+  bench.home.disk.beforeSync = () => { bench.home.time += 30; };
+  bench.run(2000, DIP);
+  const { energy, duration } = JSON.parse(bench.home.disk.synced).reports.checkpoint;
+  assert.equal(energy, 5000 * duration);
+});

@@ -14,6 +14,7 @@ const SLOT_LENGTH = 350;
 // A report's points come in stretches. A full one is closed once it covers 10 s, or its share of a long response, and until then is thinned (rule 18).
 const STRETCH_POINTS = 64;
 const STRETCH_TIME = 10_000;
+const MAX_LEAD = 300;
 const MAX_POINTS = 8192;
 const MAX_MILLIJOULES = 2 ** 50;
 
@@ -141,6 +142,15 @@ class Activation {
     const mayClose = open.at(-1)[0] - open[0][0] >= leastTime && this.#power.length < MAX_POINTS;
     if (least === 0 || (overfull && !mayClose)) this.#power.splice(this.#closed + areas.indexOf(least) + 1, 1);
     else if (overfull) this.#closed += STRETCH_POINTS;
+  }
+
+  // checkpoint is the account to file if the power fails. It counts so many ms ahead, for what is given until then (rule 12).
+  checkpoint(lead, rating) {
+    const account = this.account({ earlyEnd: true, powerLost: true });
+    const watts = Math.min(this.#power.at(-1)[1], this.response?.watts ?? 0);
+    const room = Math.min(rating * account.duration, MAX_MILLIJOULES) - account.energy;
+    account.energy += Math.max(Math.min(Math.floor(watts * Math.min(lead, MAX_LEAD)), room), 0);
+    return account;
   }
 
   // account is a report up to the latest reading, but for its number and its date.

@@ -11,6 +11,12 @@ import (
 // MaxWayBack is the longest Notes.WayBack that can be sent.
 const MaxWayBack = 5 * time.Minute
 
+// MaxLead is the furthest that a checkpoint may count ahead of its last reading, for what a power cut would lose.
+const MaxLead = 300 * time.Millisecond
+
+// MostAhead returns the most energy that a checkpoint may count ahead.
+func (r *Report) MostAhead() unit.Millijoules { return r.Curve.Watts.For(MaxLead) }
+
 // Notes say what a report's figures rest on, and what they leave out (promise 10).
 type Notes struct {
 	// Given is false if the device says none of this. The other fields are then unknown, and not zero.

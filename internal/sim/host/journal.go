@@ -8,6 +8,7 @@ import (
 
 	"prearm/device"
 	"prearm/internal/sim/history"
+	"prearm/protocol/unit"
 )
 
 // A Disk is the one file that stands in for the flash memory of all of a host's devices.
@@ -42,7 +43,8 @@ type write struct {
 	site  int
 	lives int // the site's lives when it wrote; the write is lost if power fails before it is done
 	mark  device.Mark
-	place extent // within the batch
+	made  unit.Instant // by the site's clock
+	place extent       // within the batch
 }
 
 type extent struct{ offset, size int64 }

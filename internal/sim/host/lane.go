@@ -265,7 +265,9 @@ func (l *lane) confirmWrites() {
 		warm(i, n, func(i int) *site { return &l.sites[l.synced[i].site] })
 		if s := &l.sites[w.site]; s.lives == w.lives {
 			l.store(s, extent{l.flushing.offset + w.place.offset, w.place.size})
-			s.device.Synced(s.clock(l.now), w.mark)
+			now := s.clock(l.now)
+			s.device.Synced(now, w.mark)
+			s.device.NoteWriteTime(now.Sub(w.made), now.Sub(w.made)) // a simulated home is read the moment it obeys
 			l.serve(s)
 		}
 	}
