@@ -38,7 +38,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K11 | Load returns faster than 2.5% a second | No time, and no test |
 | **Wrong pay or record** | | |
 | [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
-| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Attempt failed. Marked |
+| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Marked |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | Fixed, where the homes date it |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |

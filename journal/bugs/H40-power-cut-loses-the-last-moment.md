@@ -1,6 +1,7 @@
 # Homes that lost power in a dip were settled over 2% short
 
-- **Status.** Mended once a dip has lasted about 6 s, with a disk that writes in 30 ms. Two [attempts at the time before that](#two-attempts-at-the-first-seconds) failed.
+Open only for a cut in a dip's first 0.6 s, or a handful of homes, where no fix exists. [Counting ahead](#the-fix-count-ahead-and-judge-the-total) mended the rest. The sections before that one are its history.
+
 - **Found by** the review of 4872d94, as a claim that the documents took back.
 - **Symptom.** 92.5% was settled if homes lost power in a dip's first seconds (promise 10). Even after 20 s a cut could leave 97.8%.
 - **Cause.** Checkpoints were 0.2 s apart, or a fiftieth of the activation, which loses 1% on average. But homes cross together and may lose power together, so the worst case counts. The example device wrote one every 2 s.
@@ -47,3 +48,22 @@ Writing back to back gains much only on a fast disk, where it takes 23 times the
 
 **Our "about 3 s" was too low.** It holds for equipment that is read the moment it obeys, and a write that takes no time. The agent also sees the rise up to a reading late. A whole response makes that up when it sees the fall as late, but one that is cut never does.
 The known issues now give the measured times. Each such record says `cut_short`.
+
+## The fix: count ahead, and judge the total
+
+We had rejected counting ahead by its worst home. But promise 10 bounds an event's total, and homes read their meters out of step, so their errors cancel.
+The agent, the simulator's homes and the example device now all count ahead. This is the total kept by 100 agents that lose power together, before and after:
+
+| a write takes | cut at 0.5 s | at 1 s | at 3 s |
+|---|---|---|---|
+| 2 ms | 82, 100.4% | 93, 100.1% | 98, 100.0% |
+| 30 ms | 71, 100.4% | 90, 100.2% | 97, 100.0% |
+| 100 ms | 23, 80% | 72, 96% | 92, 99.2% |
+
+- **Guards.** A checkpoint stays within the rating, or its home would be a suspect. It adds at most 0.3 s of its curve, and a shard allows just that much when it asks whether an old disk's checkpoint is a copy.
+- **Tests.** `agent.TestAnEventIsSettledTrulyThoughEveryHomeLosesPowerEarly`, `virtual.TestAStatementIsTrueThoughEveryHomeLosesPowerEarlyInTheDip`, `device.TestACheckpointNeverCountsAheadPastTheRating`, `device.TestAnOldDisksCheckpointIsACopyThoughItCountedAhead`, and two of the example's for rule 12.
+- **Cost.** One home may be overpaid by up to 0.3 s, which is in `assumed_j`.
+- **What failed.** A first draft let the shard overlook all of a checkpoint's assumed energy. That is all of a load's, so a thief's empty report could have covered it.
+  The simulator was still 3 to 6% short: a late lane skipped every other checkpoint. They now go by the reading's time, and it is 1.3 to 1.6% short, in steps of 20 ms.
+- **What is left.** Until a write has shown any power, a home that gave some has the same disk as one that gave none. With few homes, the errors do not cancel. With writes of 100 ms, the test demands 2% only from 2.5 s.
+  `agent.TestAnEventIsSettledTrulyThoughPowerFailsBeforeTheFirstWrite` is expected to fail. It replaces the test of one home, which took the true energy from a checkpoint.
