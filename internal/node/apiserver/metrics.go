@@ -112,7 +112,7 @@ func (m metricWriter) traffic(s *Server) {
 	m.counter("pair_keys_total", "Pair keys that were worked out, and not read from the disk.", stats.Proofs.Paired)
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
 	m.counter("queue_refusals_total", full, s.ordersTurnedAway.Load(), "queue", "orders")
-	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.relayedEnrolments, s.streams} {
+	for _, g := range []*gate{s.exports, s.datings, s.lookups, s.enrolments, s.relayedEnrolments, s.streams} {
 		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
 	}
 	var calls uint64
