@@ -18,6 +18,8 @@ const (
 	// An undated recording is sought in the newest maxSought gaps of the trace, and no further back than longestSought.
 	maxSought     = 64
 	longestSought = 31 * 24 * time.Hour
+	// maxUndated bounds its events, each of which takes memory for every home.
+	maxUndated = 16
 )
 
 // ErrNoDate is returned for a recording to which the homes' reports give no time, or several.
@@ -29,12 +31,22 @@ type Undated struct {
 	Gaps []Span
 
 	samples Trace
-	first   Dip
+	dips    []soughtDip
 	around  Surroundings
-	// allowed holds, for each home, the offsets by which one of its reports is of the recording's first dip.
-	allowed map[checkin.DeviceID][]Span
-	// likeliest holds the best guess that each of those reports gives.
-	likeliest []unit.UTC
+	heard   map[checkin.DeviceID]bool
+}
+
+// A soughtDip is the first of one of a recording's events.
+type soughtDip struct {
+	Dip
+	crossing unit.UTC
+	fits     map[checkin.DeviceID][]offsetFit
+}
+
+// An offsetFit has the offsets by which a report is of a dip, and the best guess among them.
+type offsetFit struct {
+	allowed Span
+	guess   unit.UTC
 }
 
 // SoughtSpan returns the times among which a recording is sought.
@@ -54,18 +66,25 @@ func (s Surroundings) Between(span Span, after, before uint64) Span {
 }
 
 // NewUndated prepares to date a recording of some time in a span. It fails if another meter may have posted the same dip.
-func NewUndated(samples Trace, band plan.Band, around Surroundings, sought Span) (*Undated, error) {
+// Timed says that homes may hold timed plans, whose reports outlast their dips.
+func NewUndated(samples Trace, band plan.Band, timed bool, around Surroundings, sought Span) (*Undated, error) {
 	alone := Meter{Watches: Watches{{Band: band}}}
 	if alone.Add(samples); len(alone.Events) == 0 {
 		return nil, fmt.Errorf("%w, since it has no dip", ErrNoDate)
+	} else if len(alone.Events) > maxUndated {
+		return nil, fmt.Errorf("%w, since it has over %d dips", ErrNoDate, maxUndated)
 	}
-	u := &Undated{samples: samples, first: alone.Surroundings(samples.span()).Dips[0], around: around, allowed: map[checkin.DeviceID][]Span{}}
+	u := &Undated{samples: samples, around: around, heard: map[checkin.DeviceID]bool{}}
+	for _, e := range alone.Events {
+		e.Timed = timed
+		u.dips = append(u.dips, soughtDip{dipsOf(e, alone.Trace.Around(e.Shown()), maxDips)[0], e.Crossing, map[checkin.DeviceID][]offsetFit{}})
+	}
 	dips := around.meeting(sought)
-	if i := slices.IndexFunc(dips, u.first.resembles); i >= 0 {
+	if i := slices.IndexFunc(dips, u.dips[0].resembles); i >= 0 {
 		return nil, fmt.Errorf("%w, since it may be of event %d", ErrNoDate, dips[i].Event)
 	}
 	for _, gap := range spansMeeting(union(slices.Concat([]Span(around.Holes), around.Silences), 0), sought) {
-		if gap.To < endOfTime && gap.length() > u.first.Stay.length() {
+		if gap.To < endOfTime && gap.length() > u.dips[0].Stay.length() {
 			u.Gaps = append(u.Gaps, gap.overlap(sought))
 		}
 	}
@@ -82,45 +101,89 @@ func (d Dip) resembles(other Dip) bool {
 	return longer.Abs() <= d.Begins.length()+other.Begins.length() && max(deeper, -deeper) <= depthMargin
 }
 
-// Note takes in the reports of one of the gaps that are in no event, and have the dip's shape.
+// Hear lets a home's reports count, if it has checked in since the last time at which the recording's dips can have ended.
+// Until then it may have reported an earlier dip like them, and not them. It must be called before the reports are read.
+func (u *Undated) Hear(home checkin.DeviceID, checkedIn unit.UTC) {
+	calm := u.samples.span().To - u.dips[len(u.dips)-1].Stay.To
+	if n := len(u.Gaps); n > 0 && checkedIn >= u.Gaps[n-1].To-calm {
+		u.heard[home] = true
+	}
+}
+
+// Note takes in the reports of one of the gaps that are in no event, and have a dip's shape.
 func (u *Undated) Note(x *shard.Extract, gap Span) {
 	placer := NewPlacer(u.around, x)
-	room := Span{gap.From - u.first.Stay.From, gap.To - u.first.Stay.To}.widened(timeMargin)
 	for home, reports := range ByDevice(x) {
 		for _, p := range placer.Place(reports) {
-			crossing := u.first.crossingOf(&p.Report)
-			if p.Event != 0 || p.date.best == 0 || !whole(&p.Report) || crossing.From > crossing.To || len(u.allowed[home]) == maxVotes {
-				continue
-			}
-			by := Span{p.date.From - crossing.To, p.date.To - crossing.From}
-			if guess := p.date.best.Add(-sensorLag) - (crossing.From+crossing.To)/2; room.Holds(guess) {
-				u.allowed[home], u.likeliest = append(u.allowed[home], by.overlap(Span{guess, guess}.widened(sharpShape))), append(u.likeliest, guess)
+			if u.heard[home] && p.Event == 0 && p.date.best != 0 && whole(&p.Report) {
+				for _, d := range u.dips {
+					d.note(&p, gap)
+				}
 			}
 		}
 	}
 }
 
-// Dated returns the samples at the one time that most of a fleet's homes allow, even with any one of them left out (promise 8).
-// In a fleet of one or two, all must.
-func (u *Undated) Dated(fleet int) (Trace, error) {
+func (d soughtDip) note(p *Placement, gap Span) {
+	crossing := d.crossingOf(&p.Report)
+	if crossing.From > crossing.To || len(d.fits[p.Device]) == maxVotes {
+		return
+	}
+	room := Span{gap.From - d.Stay.From, gap.To - d.Stay.To}.widened(timeMargin)
+	by := Span{p.date.From - crossing.To, p.date.To - crossing.From}
+	if guess := p.date.best.Add(-sensorLag) - crossing.nearest(d.crossing); room.Holds(guess) {
+		d.fits[p.Device] = append(d.fits[p.Device], offsetFit{by.overlap(Span{guess, guess}.widened(sharpShape)), guess})
+	}
+}
+
+// agreed returns the offsets that so many homes allow.
+func (d soughtDip) agreed(homes int) (agreed []Span) {
 	var starts, ends []unit.UTC
-	for _, spans := range u.allowed {
+	for _, fits := range d.fits {
+		var spans []Span
+		for _, f := range fits {
+			spans = append(spans, f.allowed)
+		}
 		for _, s := range union(spans, 0) {
 			starts, ends = append(starts, s.From), append(ends, s.To)
 		}
 	}
 	slices.Sort(starts)
 	slices.Sort(ends)
-	var agreed []Span
 	for i, at := range starts {
-		if ended, _ := slices.BinarySearch(ends, at); i+1-ended >= min((fleet+1)/2+1, fleet) {
+		if ended, _ := slices.BinarySearch(ends, at); i+1-ended >= homes {
 			agreed = append(agreed, Span{at, ends[ended]})
 		}
 	}
-	if agreed = union(agreed, sharpShape); len(agreed) != 1 {
-		return nil, fmt.Errorf("%w: most homes reported %d such dips while the meter was silent", ErrNoDate, len(agreed))
+	return union(agreed, sharpShape)
+}
+
+// likeliest returns the middle of the guesses in a span. Each home has one, however many reports it sent (promise 8).
+func (d soughtDip) likeliest(s Span) unit.UTC {
+	var guesses []unit.UTC
+	for _, fits := range d.fits {
+		if i := slices.IndexFunc(fits, func(f offsetFit) bool { return s.Holds(f.guess) }); i >= 0 {
+			guesses = append(guesses, fits[i].guess)
+		}
 	}
-	guesses := slices.DeleteFunc(u.likeliest, func(by unit.UTC) bool { return !agreed[0].widened(sharpShape).Holds(by) })
 	slices.Sort(guesses)
-	return slices.DeleteFunc(u.samples.shifted(guesses[len(guesses)/2]), func(s Sample) bool { return !anyHolds(u.Gaps, s.At) }), nil
+	return guesses[len(guesses)/2]
+}
+
+// Dated returns the samples at the one time that most of a fleet's homes allow, even with any one of them left out (promise 8).
+// In a fleet of one or two, all must. As many must have seen each later dip that would become an event, unless a sound sensor can miss it.
+func (u *Undated) Dated(fleet int) (Trace, error) {
+	most := min((fleet+1)/2+1, fleet)
+	agreed := u.dips[0].agreed(most)
+	if len(agreed) != 1 {
+		return nil, fmt.Errorf("%w: %d of the %d homes have checked in since, and most reported %d such dips while the meter was silent", ErrNoDate, len(u.heard), fleet, len(agreed))
+	}
+	near := agreed[0].widened(sharpShape)
+	by := u.dips[0].likeliest(near)
+	for i, d := range u.dips {
+		if d.MinDepth > 0 && anyHolds(u.Gaps, d.crossing+by) && !anyMeets(d.agreed(most), near) {
+			return nil, fmt.Errorf("%w: most homes reported a dip like its first, but not its dip %d", ErrNoDate, i+1)
+		}
+	}
+	return slices.DeleteFunc(u.samples.shifted(by), func(s Sample) bool { return !anyHolds(u.Gaps, s.At) }), nil
 }

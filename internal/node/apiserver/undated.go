@@ -10,6 +10,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/shardserver"
 )
 
 func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struct{}, error) {
@@ -30,17 +31,20 @@ func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struc
 	if err != nil {
 		return nil, err
 	}
-	undated, err := settlement.NewUndated(trace, config.Band(), events.Around, events.Around.Between(sought, in.Body.AfterBoot, in.Body.BeforeBoot))
+	undated, err := settlement.NewUndated(trace, config.Band(), config.Envelope.Timed > 0, events.Around, events.Around.Between(sought, in.Body.AfterBoot, in.Body.BeforeBoot))
 	if err != nil {
 		return nil, huma.Error409Conflict(err.Error())
-	} else if undated == nil {
-		return nil, nil
 	}
-	homes := 0
-	for _, r := range s.read(ctx, config.Topology, longSummaryTimeout) {
+	homes, readings := 0, s.read(ctx, config.Topology, longSummaryTimeout)
+	for _, r := range readings {
 		if homes += r.Enrolled; !r.Heard {
 			return nil, fmt.Errorf("shard %d cannot be heard, and dating a recording needs every shard", r.Shard)
 		}
+		if err := s.eachDevice(ctx, r.Shard, func(d shard.Device) { undated.Hear(d.ID, d.Heard) }); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range readings {
 		for _, gap := range undated.Gaps {
 			if err := s.eachExtract(ctx, r.Shard, gap, events, func(x *shard.Extract, _ settlement.Span) { undated.Note(x, gap) }); err != nil {
 				return nil, err
@@ -51,4 +55,17 @@ func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struc
 		return nil, huma.Error409Conflict(err.Error())
 	}
 	return nil, s.do(ctx, fleet.Command{Change: &fleet.Measure{Samples: trace}})
+}
+
+// eachDevice visits the devices that a shard serves.
+func (s *Server) eachDevice(ctx context.Context, id shard.ID, visit func(shard.Device)) error {
+	for q := (shard.Search{Limit: shardserver.MaxPage, Moved: countersOf(s.cfg.FleetConfig().Topology.Routes)[id]}); ; {
+		found, err := s.cfg.Shards.Search(ctx, id, q)
+		for _, d := range found.Devices {
+			visit(d)
+		}
+		if q.From = found.Next; err != nil || len(found.Devices) == 0 {
+			return err
+		}
+	}
 }

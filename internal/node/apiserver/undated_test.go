@@ -1,8 +1,10 @@
 package apiserver_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -90,4 +92,43 @@ func (w *world) runMeter(state string, ahead time.Duration, connected bool, dipA
 	defer cancel()
 	w.ok(m.Run(ctx))
 	return crossing
+}
+
+// Promise 10. The meter was off in one dip, and was cut off with its homes in the next. It is back before they are.
+func TestAnUndatedDipIsNotTakenForAnEarlierOneWhileItsHomesAreAway(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	state := t.TempDir()
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustMeter))
+		w.runMeter(state, 0, true, day)
+		missed := time.Now().Add(10 * time.Second)
+		time.Sleep(30 * time.Second)
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, missed))
+		}
+		w.runMeter(state, day, false, 8*time.Second)
+		w.runMeter(state, 0, true, day)
+		if waiting, _ := filepath.Glob(filepath.Join(state, "refused", "*.csv")); len(waiting) != 1 {
+			w.Error("the dip was dated, though no home has reported it")
+		}
+	})
+}
+
+// Promise 9.
+func TestAMetersTokenHoldsUpNoStatement(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		w.dip()
+		stolen := must(w.CreateToken(w.ctx, "stolen", "meter")).Secret
+		for range 4 {
+			defer w.hold("POST /v1/meter/undated", stolen, 99).Close()
+		}
+		began := time.Now()
+		settling := w.hold("POST /v1/events/1/statements", w.profile.Token, 0)
+		defer settling.Close()
+		if answer, _ := io.ReadAll(settling); !bytes.HasPrefix(answer, []byte("HTTP/1.1 20")) || time.Since(began) > 5*time.Second {
+			w.Errorf("after %v, the answer is %.30q", time.Since(began), answer)
+		}
+	})
 }
