@@ -32,6 +32,7 @@ func meterImportCommand() *cobra.Command {
 		Long: `Add a recording to the reference meter's trace, and list the events in it.
 Recordings may come in any order, and more than once. The columns are t (RFC 3339)
 and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.
+Begin at least 5 s before an event, or it may have no pay factor.
 
 Files are also read as grid operators publish them: with headings such as dtm,f or
 DATE;TIME;FREQUENCY_[HZ], and with decimal commas. If the times show no zone, name it

@@ -20,3 +20,4 @@ Fixed, wherever most homes' reports give the dip one time.
   Tests: `refmeter.TestARefusedDipIsNeverDroppedAndRaisesTheAlarmUntilItIsDeleted` and `apiserver.TestARefusedDipRaisesAnAlarmUntilTheMeterIsRidOfIt`. The alarm follows the last live post, so a spare that takes over ends it until the first meter is back.
 - **A second attempt:** the kernel's clock, which is in the product. It mends a restart of the program, but not of the machine. [B8](B8-dip-with-a-refused-date.md) has the numbers.
 - **Third fix.** The homes' reports say which hole the dip was in. [B8](B8-dip-with-a-refused-date.md) has the design and its cost. The test is the spare's case of `apiserver.TestTheHomesDateADipThatTheMeterCannot`.
+- **Attacked** after the last fix, with [B8](B8-dip-with-a-refused-date.md), whose page says how.

@@ -28,3 +28,4 @@ Open, after an attempt failed, for a faulty sensor whose clock no other homes ca
 - **Still open.** A home that had no time, or a very poor one, or that was nearly alone in its era, has no such help. If it has shown no error either, its report is matched as read.
   It is then `unplaced`, or in another event if one of the same length has just that depth. A sound sensor in that other dip sends the same bytes, so no rule can tell the two apart.
   We tried calling both `unplaced`. That mends the marked test, but leaves sound homes unpaid: four cases of `TestPlacing` and two of `TestDepthAloneMovesNoReportFromTheEventThatItsDateNames` fail.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

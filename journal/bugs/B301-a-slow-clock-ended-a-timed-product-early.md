@@ -17,3 +17,4 @@ Fixed.
   A replaced event that is deep enough for a timed product keeps the trace for that product's length after it. A closed event changes once it is reopened.
   `fleet.TestSeveralTrueRecordingsMoveATimedProductWithTheDips` and `TestSeveralTrueRecordingsMoveALongTimedProductInAnyOrder` failed before.
 - **Cost.** Up to 9,000 more samples for each such event, in a fleet that has sold a product of half an hour.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

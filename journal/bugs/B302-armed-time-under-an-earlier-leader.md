@@ -18,3 +18,4 @@ Open, with proof. With no live meter, armed time and contracts from before a reb
 - **What is left, with proof.** Nothing connects the two sides of a reboot of all the nodes. Clocks that were a day slow throughout, and clocks that were right and then stood for a day without power, write the same log.
   In the first the earlier time must move, and in the second it must not: `timeline.TestSettingTheWallClocksCorrectsEarlierLeadersOnlyAsFarAsIsProved` demands that. Only the operator knows which, and says so with `prearm clock link`. A live meter avoids it.
 - **Not built.** To leave such time out of availability. One power cut that the clocks stood through would then take away every earlier month's capacity pay, though its dates were right.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

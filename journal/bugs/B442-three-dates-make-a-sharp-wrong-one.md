@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** `Map.LocateAbout` dates the whole interval that a timestamp can stand for. The same mistake was at each change of the meter's clock: a date just before one could truly lie after it, by the other clock.
 - **Tests.** `settlement.TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime` and `TestADateThatMayLieBeyondAChangeOfTheMetersClockAllowsTheTrueTime` failed before.
 - **Cost.** A report from within its own uncertainty of such an edge needs its shape to be placed.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

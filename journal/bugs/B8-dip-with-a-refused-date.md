@@ -58,3 +58,5 @@ Fixed, wherever most homes' reports give the dip one time.
   - *Cost.* A route, and one write to the meter's disk in each run. The event is dated by the homes, so its score cannot show that all of their sensors were slow.
   - *Where nothing can date it,* the alarm stays and there is no event: if two times fit, if too few homes have dated reports, or if another meter posted a like dip between those boots. A lost answer also leaves the alarm, though the event is made.
     Meters of earlier releases do not offer their recordings.
+- **Attacked** after the last fix, by another, on real processes, with a new monotonic clock for each start of the meter. Square dips were dated to 0.04 s, two in one recording too. A released meter ran on the new meter's state. A recording that a released meter had refused was dated, but had no calm before its dip, and so no pay factor. The race detector found nothing in the test.
+  That found [S870](S870-a-meters-token-held-up-backups.md), [B871](B871-an-earlier-dip-dated-a-recording.md), [B872](B872-a-shallow-dip-was-dated-early.md), [B873](B873-one-home-moved-an-undated-dip.md), [B874](B874-timed-responses-dated-no-dip.md), which are fixed.

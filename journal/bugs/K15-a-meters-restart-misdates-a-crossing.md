@@ -10,3 +10,4 @@ Fixed.
 - **Tests.** `settlement.TestACrossingInAMetersRestartIsDatedTrulyOrCalledUnmeasured` and `TestEachEdgeThatABriefGapHidesIsCalledUnmeasured` failed before.
 - **Cost.** An import does not fill a gap of under 2 s: a replacement does.
 - **Not chosen.** To call every gap of over 0.2 s a silence, which leaves a recording of one sample a second no pay factor. Nor to list each steep second of such a recording: it has no gap, and its times are as good as its pace.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

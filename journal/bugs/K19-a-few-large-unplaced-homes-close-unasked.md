@@ -9,3 +9,4 @@ Fixed.
   If pay is cut, closing needs a reason once they pass 2% of the peak, or of the share of a product that is underpaid. One home alone is still never enough (promise 8).
 - **Test.** `apiserver.TestAStatementThatLacksAFewLargeHomesClosesOnlyWithAReason` failed before.
 - **Cost.** A byte or more for each cut. A rating is more than a home's share, so a reason is asked for sooner than it need be.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

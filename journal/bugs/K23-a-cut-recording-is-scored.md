@@ -10,3 +10,5 @@ Fixed.
 - **Test.** `settlement.TestARecordingIsScoredAlikeThoughItIsCutAtItsHole` failed before.
 - **Checks changed.** That older test's row demanded the bug, and now demands no score. A new row has a hole of an hour. The test of the deleted list's upgrade went with the list.
 - **Cost.** A recording that begins under 5 s before its event, and within an hour of other samples, gives no pay factor until those seconds are imported.
+- **Attacked** after the last fix, by another, on real processes. Three recordings were 20 minutes apart, and each began 2 s before its dip, as the promise check's do. The last release scores all three, and this scores only the first. A closed statement keeps its pay factor through the upgrade, and an open one loses it. The guides and the command's help now ask for 5 s.
+  By reading, a hole of over an hour is now excused within one recording too, and after a live meter if the wall clocks are trusted.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A figure that is held above a newer one keeps the dates that gave it, and each correction is measured from those. So small ones add up, and begin a revision once they pass 1 s.
 - **Tests.** `armed.TestManySmallCorrectionsOfAClockCountNoTimeTwice` and `TestManySmallCorrectionsLowerTheLowestFigureToo` failed before.
 - **Cost.** Such a half hour stores its dates up to three times. A net move of under 1 s is still taken for noise, so that much can be in two half hours.
+- **Attacked** after the last fix, by another, by reading only. Nothing was found.

@@ -441,3 +441,17 @@ Each was read by a tester who had not written it.
 | 0449466e: 10,000 reports pass the allowance, where 3,000 did | As strict. The assertion is the same |
 | c3941dd1: a liar's bound includes a timed response from 25 mHz over its trigger | Looser for a liar, by what an honest home can truly give. The bound on linked events is unchanged, but no test had a chain that passes it: [B842](B842-overlapping-reports-earned-a-time-twice.md) |
 | 879dd052: an empty report under a plan with no share is not `delivered` | Stricter, with a history that fails it |
+
+## The checks changed with the fixes of clocks
+
+Each was read by a tester who had not written it.
+
+| change | verdict |
+|---|---|
+| acd903e0: a recording that begins 2 s before its dip, after a hole, is not scored | Accepted, as a change of behaviour. Its samples are those of the row that demands no score for one file, so [K23](K23-a-cut-recording-is-scored.md) cannot be fixed unless one row is reversed |
+| b4859e8a, 4c3aefde, a4e2f31a: two helpers import 5 s more calm | The assertions are as strict. But the failures were true: recordings that the last release scores have lost their pay factor, and the upgrade has a step for that |
+| cb1b340a: the test of `Meter.Recordings` is deleted | Its field is gone. It also backed a step of the upgrade guide, which no longer worked, and is now rewritten |
+| 862fdd03: one test replaces the marked tests of B8 and B100 | Stricter where homes report: it demands the date and a score. It demands nothing without them, which stays a known issue. Its one square dip hid [B872](B872-a-shallow-dip-was-dated-early.md) |
+| eda1a3ce: the meter's token reaches `meter/undated` | Accepted, now that [S870](S870-a-meters-token-held-up-backups.md) is fixed |
+| d3d3cc4f: B301's new test sells 20 s later | It also demands the samples, and so is stricter |
+| cb1b340a, 62f514d8, 469f54ca, 5a1bfdea, c83ec4d2: marked tests were moved or unmarked | Unchanged |
