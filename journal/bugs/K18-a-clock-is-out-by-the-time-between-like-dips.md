@@ -12,4 +12,4 @@ Fixed, wherever the homes' other reports can show it.
 - **Cost.** A draft of such an event reads the reports of up to twelve more, without their long parts. That was not timed. The cut stores the outcome, so reading a revision costs no more. An event that the live meter saw costs nothing.
 - **What no fix can show.** If both offsets fit equally, as when a recording holds only one of two like dips and no calm at the other, a right clock and a wrong one leave the same data. The statement's `clock` says what it trusted.
 - **Limits.** It looks over six events each way, and at most 26 hours, and only at well-dated reports of whole dips.
-- **Attacked** after the last fix, by another, by reading only. Nothing was found.
+- **Attacked** after the last fix, by another, on real processes. That found [B875](B875-a-gap-unplaced-a-true-recording.md), which is fixed.

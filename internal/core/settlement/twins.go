@@ -105,7 +105,7 @@ func (c *Comparison) agreement(clues []Placement, by time.Duration) (n int) {
 		recorded := between.From > max(around.First, around.Horizon.From) && between.To < around.Horizon.To && !anyMeets(around.Holes, between)
 		if fits {
 			n++
-		} else if recorded && r.Depth > depthMargin {
+		} else if recorded && !anyMeets(around.Silences, when) && r.Depth > depthMargin {
 			n--
 		}
 	}

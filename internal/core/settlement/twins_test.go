@@ -42,3 +42,13 @@ func TestAClockThatIsOutByTheTimeBetweenLikeDipsPaysNoReportInTheOther(t *testin
 		}
 	}
 }
+
+// Promise 10. The recording is true, but has no samples of the first of two like dips.
+func TestADipInASilenceCastsNoDoubtOnARecordingsClock(t *testing.T) {
+	m := metered(corners(70, 50, 134.95, 50, 135.05, 49.6, 138.95, 49.6, 139.05, 50, 150, 50).sampled(Tick).silenced(92, 112))
+	around, twin := m.Surroundings(m.Events[0].Shown()), square{135, 4, 49.6}
+	around.Clocks.TrustWall = true
+	if got := settled(around.Within(Span{at(0), at(300)}), Wall, 1, alikeHomes(5, twin.dated(100, 0.05), twin.dated(135, 0.05))); got[0] != Fallback {
+		t.Errorf("the records are %v", got)
+	}
+}
