@@ -191,6 +191,16 @@ func (s *Shard) adopt(p parcel) {
 	s.roster.stays = append(s.roster.stays, Stay{Device: m.ID, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
 }
 
+// doubtMoversReports forgets which reports the devices that came from other shards have had saved, since those shards may
+// have lost them (promise 4). What such a home sends again is stored again, and readers skip any copy.
+func (s *Shard) doubtMoversReports() {
+	for i := range s.contacts {
+		if c := &s.contacts[i]; c.travel.moves > 0 {
+			c.filing = filing{highest: c.filing.highest, count: c.filing.count}
+		}
+	}
+}
+
 // readmit counts a member again that had gone. Its rating may have been raised meanwhile.
 func (r *roster) readmit(position int, rating unit.Watts, index uint64, now unit.UTC) {
 	m := &r.members[position]
