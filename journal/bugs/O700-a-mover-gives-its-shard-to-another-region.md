@@ -1,9 +1,14 @@
 # O700: a refused enrolment gives a forgotten shard to the wrong region
 
-Open.
+Partly fixed.
 
 - **Found by** a tester of the cluster and the reserve, on five real nodes at d134ffbf.
 - **Symptom.** North split after the backup, and one home of its new shard was moved to the coast. After the restore, the list for `device enroll --held` gave that home its present region.
   The list was refused, but the shard was now the coast's. The corrected list was refused too, as was `region add north --shard`. So 100 homes could not keep their credentials in their own region.
   With each home's first region from the start, all were enrolled.
 - **Cause.** `apiserver.awaitRoom` takes a forgotten shard's region from the last row that names it, and commits that before `place` checks the rows. Nothing undoes `Topology.Reserve`.
+- **Fix.** `forgottenShards` checks every held id of a request before any shard is reserved, and refuses rows that put one shard in two regions.
+- **Test.** `apiserver.TestAListThatPutsAForgottenShardInTwoRegionsGivesItToNeither`. The first case and its control pass on real nodes.
+- **Cost.** Each held id is checked twice.
+- **Left,** by reading, with no test and no attempt. If all of a request's rows for a shard give one wrong region, the shard goes there for good. A long list is sent as several requests, so its rows can still disagree unseen.
+  A request that is refused for another reason, such as a name that is taken, also keeps its shards.

@@ -44,15 +44,47 @@ func (s *Server) members(id shard.ID) int {
 	return summary.Members
 }
 
+// forgottenShards returns the region of each shard that the held ids name, and the cluster lacks. A shard never
+// leaves its region, so it first checks that every row could then keep its id.
+func forgottenShards(in api.Applications, t topology.Topology) (map[shard.ID]string, error) {
+	forgotten, firstRow := make(map[shard.ID]string), make(map[shard.ID]int)
+	for row, a := range in.Devices {
+		id, held := in.HeldIDs[a.Name]
+		if !held {
+			continue
+		}
+		if _, moved := t.Routes.Named(a.Name); moved {
+			continue
+		}
+		region, exists := t.RegionOf(t.ShardOf(id))
+		switch first, named := firstRow[id.Shard()]; {
+		case id != idIn(id.Shard(), a.Name), exists && region.Name != a.Region:
+			return nil, cannotKeep(row, a, id, "check its region, or give it a new credential")
+		case exists:
+		case !named:
+			forgotten[id.Shard()], firstRow[id.Shard()] = a.Region, row
+		case in.Devices[first].Region != a.Region:
+			other := in.Devices[first]
+			return nil, cannotKeep(row, a, id, fmt.Sprintf("%q puts that shard in %s, so give each the region that first enrolled it, and move it afterwards", other.Name, other.Region))
+		}
+	}
+	return forgotten, nil
+}
+
+func cannotKeep(row int, a api.Applicant, id checkin.DeviceID, remedy string) error {
+	fault := api.DeviceFault(row, fmt.Sprintf("%q holds the id %v, which it cannot have in %s: %s", a.Name, id, a.Region, remedy))
+	return huma.Error409Conflict("a device cannot keep its credential, so none was enrolled", details([]api.Fault{fault})...)
+}
+
 // awaitRoom waits for the shards that an enrolment needs.
 func (s *Server) awaitRoom(ctx context.Context, in api.Applications) error {
-	regions, forgotten := make(map[string]bool), make(map[shard.ID]string)
-	shards := s.cfg.FleetConfig().Topology.Shards()
+	regions := make(map[string]bool)
 	for _, a := range in.Devices {
 		regions[a.Region] = true
-		if id, held := in.HeldIDs[a.Name]; held && !slices.Contains(shards, id.Shard()) {
-			forgotten[id.Shard()] = a.Region
-		}
+	}
+	forgotten, err := forgottenShards(in, s.cfg.FleetConfig().Topology)
+	if err != nil {
+		return err
 	}
 	if len(forgotten) > 0 {
 		if caller(ctx).Role != fleet.Authority {
@@ -138,8 +170,7 @@ func (s *Server) place(ctx context.Context, in api.Applications) (*placement, er
 		p.ids[row] = checkin.Place(a.Name, region.Open())
 		if held, ok := in.HeldIDs[a.Name]; ok {
 			if p.ids[row] = held; held != idIn(held.Shard(), a.Name) || !slices.Contains(region.Shards, t.ShardOf(held)) {
-				fault := api.DeviceFault(row, fmt.Sprintf("%q holds the id %v, which it cannot have in %s: check its region, or give it a new credential", a.Name, held, a.Region))
-				return nil, huma.Error409Conflict("a device cannot keep its credential, so none was enrolled", details([]api.Fault{fault})...)
+				return nil, cannotKeep(row, a, held, "check its region, or give it a new credential")
 			}
 		}
 		if p.isClaimed(a.Name) {

@@ -73,13 +73,17 @@ func (w *world) addRegion(name string, id checkin.ShardID) {
 	must(w.authority.AddRegions(w.ctx, api.NewRegions{Names: []string{name}, Shard: id}))
 }
 
-func (w *world) enrolHeld(homes ...*home) {
+func heldBy(homes []*home) api.Applications {
 	again := api.Applications{Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
 	for _, h := range homes {
 		again.Devices = append(again.Devices, h.Applicant)
 		again.Held[h.Name], again.HeldIDs[h.Name] = h.Fallback, h.ID
 	}
-	_, err := w.authority.EnrollAgain(w.ctx, again, nil)
+	return again
+}
+
+func (w *world) enrolHeld(homes ...*home) {
+	_, err := w.authority.EnrollAgain(w.ctx, heldBy(homes), nil)
 	w.ok(err)
 }
 
@@ -401,6 +405,63 @@ func TestAReportThatIsSavedAgainHidesNoBetterDateFromItsHome(t *testing.T) {
 				w.ok(w.ImportMeter(w.ctx, trace))
 				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() {
 					w.Errorf("the statement has %+v", s.Totals)
+				}
+			})
+		})
+	}
+}
+
+func TestAListThatPutsAForgottenShardInTwoRegionsGivesItToNeither(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.addRegion("hill", 0)
+		homes := w.homes("hill", 2)
+		w.restore(backup.Bytes())
+		w.addRegion("hill", 0)
+		moved := heldBy(homes)
+		moved.Devices[1].Region = "coast"
+		_, err := w.authority.EnrollAgain(w.ctx, moved, nil)
+		w.refused(err, http.StatusConflict, "none was enrolled")
+		w.enrolHeld(homes...)
+	})
+}
+
+// The old shard loses the entry that saved the report, and the new one is given the home's parcel again (promise 4).
+func TestAMoversResentReportIsSavedIfItsOldShardHasLostIt(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	for name, lost := range map[string]bool{"lost": true, "kept": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 9, func(w *world) {
+				w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+				homes := w.homes("coast", 1)
+				majority, outsider := w.coastsMajority()
+				w.profile.Nodes = w.profile.Nodes[outsider-1:] // the home checks in at a node that stays up
+				seats := w.nodes[1].FleetConfig().Topology.Seats(3)
+				left := slices.DeleteFunc(seats[:], func(id topology.NodeID) bool { return slices.Contains(majority[:3], id) })
+				trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), []float64{49.8}, steady(49.6, 4), steady(50, 15))...)
+				w.live(homes, 25*time.Second)
+				report := homes[0].wholeReport(1, trace[4].Time, 5*time.Second)
+				if !lost {
+					w.checkIn(homes[0], report)
+					time.Sleep(2 * time.Second)
+				}
+				w.stop(left...)
+				time.Sleep(5 * time.Second)
+				w.checkIn(homes[0], report)
+				w.move(homes[0], "north")
+				w.stop(majority[:3]...)
+				w.startFrom("empty", majority[:3]...)
+				for _, id := range left {
+					w.start(id)
+				}
+				time.Sleep(10 * time.Second)
+				must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+				w.live(homes, 90*time.Second)
+				w.checkIn(homes[0], report)
+				w.ok(w.ImportMeter(w.ctx, trace))
+				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() {
+					w.Errorf("%v was delivered, and the statement has %+v", report.Energy, s.Totals)
 				}
 			})
 		})
