@@ -23,8 +23,11 @@ type onlooker struct {
 	firstSent map[checkin.Number]unit.Instant
 	newest    checkin.Number
 	named     plan.Version
-	reported  map[checkin.ReportNumber]checkin.Report
+	reported  map[checkin.ReportID]checkin.Report
 	granted   plan.Version
+	// filed are the reports that the disk has held, and fromMemory those that were sent while it was dead.
+	filed, fromMemory map[checkin.ReportID]bool
+	diskDied          unit.Instant
 
 	boot boot
 }
@@ -49,7 +52,8 @@ func TestPromisesHoldWhateverHappens(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &onlooker{
 			rig: newRig(rapid.Uint64().Draw(t, "seed")), t: t,
-			firstSent: map[checkin.Number]unit.Instant{}, reported: map[checkin.ReportNumber]checkin.Report{},
+			firstSent: map[checkin.Number]unit.Instant{}, reported: map[checkin.ReportID]checkin.Report{},
+			filed: map[checkin.ReportID]bool{}, fromMemory: map[checkin.ReportID]bool{},
 		}
 		w.sent, w.served = w.checkSend, w.checkResponse
 		w.rig.boot()
@@ -80,6 +84,9 @@ func (w *onlooker) owner() {
 }
 
 func (w *onlooker) mishap() {
+	if !w.diskDead {
+		w.diskDied = w.now
+	}
 	w.diskDead = oneOf(w, "disk dead", false, false, true)
 	if oneOf(w, "reboot", false, true) {
 		w.boot = boot{}
@@ -116,6 +123,9 @@ func (w *onlooker) lastReport() (n checkin.ReportNumber) {
 }
 
 func (w *onlooker) receive(a *checkin.Reply) {
+	for _, r := range w.stored().Reports {
+		w.filed[r.ID()] = true
+	}
 	before, _ := w.Plan()
 	if sent, ok := w.firstSent[a.Number]; ok {
 		w.boot.slowestTrip = max(w.boot.slowestTrip, w.now.Sub(sent))
@@ -146,6 +156,7 @@ func asksMore(c, other plan.Curve) bool {
 
 func (w *onlooker) checkSend(send Send, gateway int) {
 	q, disk, b := &w.request, w.stored(), &w.boot
+	onlyReports := w.diskDead && w.now.Sub(w.diskDied) >= 10*time.Second && q.AckOnly && w.Backlog() > 0
 	switch {
 	case gateway < 0 || gateway >= w.config.Gateways:
 		w.t.Fatalf("sent to gateway %d", gateway)
@@ -155,11 +166,11 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 		return
 	case q.Number <= w.newest || q.Version < w.named:
 		w.t.Fatalf("sent %+v after number %x and version %d", q, w.newest, w.named)
-	case uint32(q.Number>>32) != disk.Boot || q.Version != disk.Version || w.lastReport() > disk.Filed:
+	case uint32(q.Number>>32) != disk.Boot || q.Version != disk.Version || w.lastReport() > disk.Filed && !onlyReports:
 		w.t.Fatalf("sent %+v with only %+v on disk", q, disk)
 	case q.Left > 0 && (q.Curve != b.held.Curve || w.now.Add(q.Left) > b.expires):
 		w.t.Fatalf("claimed %+v, but holds %+v until %v (promise 2)", q, b.held, b.expires)
-	case q.AckOnly && b.awaitsFresh:
+	case q.AckOnly && b.awaitsFresh && !onlyReports:
 		w.t.Fatalf("asked for no grant, though it has no fresh plan")
 	case q.Holding == b.earlier && q.Holding.Watts > 0 && w.now <= b.earlierEnds && !q.Answered():
 		// It names the last dip's response, whose load is still off.
@@ -170,10 +181,15 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 	}
 	w.newest, w.named, w.firstSent[q.Number] = q.Number, q.Version, w.now
 	for _, r := range q.Reports {
-		if earlier, ok := w.reported[r.Number]; ok && !reflect.DeepEqual(earlier, r) {
+		earlier, ok := w.reported[r.ID()]
+		if w.fromMemory[r.ID()] && r.Nonce != w.nonce { // its date never reached the disk
+			earlier.Crossing, earlier.Dating = r.Crossing, r.Dating
+		}
+		w.fromMemory[r.ID()] = w.fromMemory[r.ID()] || onlyReports
+		if ok && !reflect.DeepEqual(earlier, r) {
 			w.t.Fatalf("sent %+v and %+v under one number (promise 4)", earlier, r)
 		}
-		w.reported[r.Number] = r
+		w.reported[r.ID()] = r
 	}
 }
 
@@ -231,9 +247,18 @@ func (w *onlooker) mustRecover() {
 		}
 		w.receive(&a)
 	}
-	filed := w.stored().Filed
-	if unsaved := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(w.reported) != int(filed) || w.now >= w.boot.expires {
-		w.t.Fatalf("after the time to return: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(w.reported), filed)
+	filed, numbers := w.stored().Filed, map[checkin.ReportNumber]bool{}
+	for id := range w.reported {
+		if id.Number <= filed || !w.fromMemory[id] { // a reboot forgets a number that was only in memory
+			numbers[id.Number] = true
+		}
+		delete(w.filed, id)
+	}
+	if len(w.filed) > 0 {
+		w.t.Fatalf("%v were on disk, and were never sent", w.filed)
+	}
+	if unsaved := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(numbers) != int(filed) || w.now >= w.boot.expires {
+		w.t.Fatalf("after the time to return: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(numbers), filed)
 	}
 }
 
