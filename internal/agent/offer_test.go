@@ -52,6 +52,18 @@ func TestEquipmentWhosePowerHasComeToRiseSlowlyIsNotOffered(t *testing.T) {
 	})
 }
 
+func TestEquipmentThatHasSlowedReportsItsLateResponseAndIsWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := armedHome(t)
+		h.set(func(f *facts) { f.lag = 1200 * ms })
+		h.grid(dip, 10*time.Second)
+		h.grid(calm, lease)
+		if reports, offer := h.now().reports, h.status().Offer; len(reports) != 1 || reports[0].ToFull <= 1200*ms || offer > 0 {
+			t.Errorf("it reports %+v, and then offers %d W", reports, offer)
+		}
+	})
+}
+
 // A car draws the rating, and its charger says that it has taken 900 kWh.
 type overstatedCar struct{ idleHome }
 

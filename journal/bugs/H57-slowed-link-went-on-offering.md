@@ -67,3 +67,8 @@ A relay cannot be nudged, so heaters and cars gain nothing over exercise. `TestT
 
 **No agent can end this bug.** Take any agent that offers a sound battery at the moment of some dip. Let a second battery be the same, but slow down after the last command before that dip has ended.
 Every reading is the same until the dip, so the agent offers it too, and it is late. Trials only shorten the time in which that can happen, and a trial vouches only for a step of its own size.
+
+## The record says so
+
+A record whose response took over 1 s to show full power now has the caveat `late`. A revision from before the upgrade keeps its bytes.
+`settlement.TestARecordSaysThatItsResponseWasLate` fails without that. `agent.TestEquipmentThatHasSlowedReportsItsLateResponseAndIsWithdrawn` guards the report and the withdrawal. The marked test stays, since the response is still late.

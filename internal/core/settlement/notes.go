@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"slices"
+	"time"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -38,8 +39,8 @@ func (r Record) notes() (n Notes) {
 	return n
 }
 
-// caveats returns a word for each thing about the record that could not be known.
-func (r Record) caveats() (words []string) {
+// caveats returns a word for each thing about the record that could not be known, or fell short.
+func (r Record) caveats(revision *Revision) (words []string) {
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.EarlyEnd }) {
 		words = append(words, "cut_short")
 	}
@@ -57,6 +58,10 @@ func (r Record) caveats() (words []string) {
 	}
 	if r.unread {
 		words = append(words, "too_many_reports")
+	}
+	// A revision from before the upgrade keeps its bytes.
+	if revision.Stored == nil && slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.ToFull > time.Second }) {
+		words = append(words, "late")
 	}
 	return words
 }

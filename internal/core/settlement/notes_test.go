@@ -115,3 +115,17 @@ func TestARecordOfSeveralResponsesSaysWhatEachGave(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordSaysThatItsResponseWasLate(t *testing.T) {
+	var x extract
+	for _, toFull := range []time.Duration{time.Second, 1001 * time.Millisecond} {
+		report := heldOn(1, 21)
+		report.ToFull = toFull
+		x.device("home", report)
+	}
+	for want, revision := range map[string]*Revision{"late": {Event: theDip}, "": {Event: theDip, Stored: new(Stored)}} {
+		if rows := new(Sheet).Rows(revision, "north", fold(x.Extract), plan.Low); rows[0].Caveats != "" || rows[1].Caveats != want {
+			t.Errorf("the caveats are %q and %q, want none and %q", rows[0].Caveats, rows[1].Caveats, want)
+		}
+	}
+}
