@@ -43,8 +43,8 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
-| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | Attempt failed. Marked |
-| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | Attempt failed. Marked |
+| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
+| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
 | K12 | A car's record ignores the battery that fed it | No time, and no test |
 | [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
 | [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
@@ -138,7 +138,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K60 | A fast hand-over leaves a hole | No time, and no test |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed while every shard runs. For the rest, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |
-| [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | Attempt failed. Marked |
+| [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | No fix exists. The record says `late`. Marked |
 | K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |
 | [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time, and no test |
 | [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time, and no test |

@@ -46,3 +46,8 @@ Open. A car that is called as it resumes is settled short if its meter measures 
   - *Still open.* Nothing is put right if the release comes first, as it always does under the static product, if the load is shed once more in those 10 s, or if a noisy meter has filled a stretch of points, which may have been sent. Holding the report back would break promise 4, as [H121](H121-thermostat-opens-in-a-response.md) found.
 
 The newest change here, made after 5a52152, has not been attacked. It was not run again on real processes.
+
+## No fix exists for the slow meter
+
+A car whose slow meter has caught it on its ramp reads just as one that has stepped to that power for good.
+`device.TestTwoCarsThatReadAlikeButWantDifferentPowersBothSayThatTheirBaselineIsUnsettled` plays the marked case beside such a twin. Every reading is the same up to the release, the energies differ by over 30%, and both records say `unsettled_baseline`.

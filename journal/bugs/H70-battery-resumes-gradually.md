@@ -39,3 +39,11 @@ The 18% was luck: with a smaller fall, the same rule reports 62.8 kJ for 12.0.
 
 We kept a short wait, and not none, since a probe of a quarter of the rating can take a quick ramp for a step, and firmware can change. `TestABatteryThatOnceSteppedBackKeepsItsBaselineOnARamp` guards that.
 So a fall within that wait, with a dip as soon after, is still taken for a ramp. So are the old cases, for a battery that ramps or whose probe is older than this.
+
+## No fix exists from these readings
+
+A ramp to the old demand, and a step followed by a fall in demand, read the same until the dip, and promise 1 forbids waiting. Only a meter on the whole home could tell them apart.
+So the record must say what is in doubt. Of 1,440 cases that we played, 219 were overpaid by more than 2%, and each of those said `unsettled_baseline`.
+`device.TestABatteryThatIsOverpaidForAFallInDemandSaysSoAndByHowMuch` now demands that, and that `assumed_j` covers the excess, to 2% of the record.
+Another 71 were underpaid with no caveat. In 51 the meter measured once a second, and in those of the rest that we read, the draw was climbing to a new demand after a rest.
+We did not try flagging every call within 1.5 s of a change, which would also flag batteries that had come back in full.
