@@ -5,33 +5,9 @@ import (
 	"time"
 
 	"prearm/internal/sys/known"
-	"prearm/protocol/checkin"
-	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
-
-// Promise 10.
-func TestAHomeWhoseDiskHasFailedStillReports(t *testing.T) {
-	if known.Bug(t, "H534", "has sent no report") {
-		return
-	}
-	r := narrowRig()
-	r.takes(contract.NordicFFR, authority)
-	r.diskDead = true
-	if r.run(3*time.Second, 49_500); r.Setpoint() != 1000 {
-		t.Fatalf("it gives %d W", r.Setpoint())
-	}
-	reported := false
-	r.sent = func(Send, int) { reported = reported || len(r.request.Reports) > 0 }
-	for range 180 {
-		r.run(time.Second, plan.Nominal)
-		r.answer(checkin.Reply{})
-	}
-	if !reported {
-		t.Error("three minutes after its response, it has sent no report")
-	}
-}
 
 // Promise 10. Its meter measures once a second, and has no noise.
 func TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes(t *testing.T) {
@@ -60,4 +36,18 @@ func TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld(t *testing.T) {
 	b.wants += 1063
 	b.drive(500*time.Millisecond, plan.Nominal)
 	b.answersTruly(t, "in the second dip")
+}
+
+// Promise 10. Its boot count must be on disk before its first request.
+func TestAHomeThatStartsOnAFailedDiskStillReports(t *testing.T) {
+	if known.Bug(t, "H890", "has saved no report") {
+		return
+	}
+	h := newServed(t)
+	h.live(10*time.Second, plan.Nominal)
+	h.diskDead = true
+	h.bootFrom(h.disk)
+	if h.dips(1); len(h.stored) == 0 {
+		t.Error("a minute after its response, it has saved no report")
+	}
 }

@@ -200,7 +200,7 @@ func TestAResponseEndsEarly(t *testing.T) {
 }
 
 func TestADisk(t *testing.T) {
-	inBubble(t, "that fails silences the device, which still acts", func(t *testing.T) {
+	inBubble(t, "that fails leaves the device on its fallback", func(t *testing.T) {
 		h := armedHome(t)
 		h.set(func(f *facts) { f.diskDead = true })
 		h.pass(3 * lease)
@@ -211,6 +211,14 @@ func TestADisk(t *testing.T) {
 		h.set(func(f *facts) { f.diskDead = false })
 		h.pass(5 * time.Second)
 		h.wantReport(fallback, 10*time.Second, time.Second)
+	})
+	inBubble(t, "that hangs for good costs no report", func(t *testing.T) {
+		h, hung := armedHome(t), make(chan struct{})
+		defer close(hung)
+		h.set(func(f *facts) { f.diskHung = hung })
+		h.grid(dip, 10*time.Second)
+		h.grid(calm, 2*lease)
+		h.wantReport(share, 11*time.Second, time.Second)
 	})
 	inBubble(t, "that hangs does not delay a response", func(t *testing.T) {
 		h, hung := armedHome(t), make(chan struct{})

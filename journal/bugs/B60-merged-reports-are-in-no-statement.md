@@ -31,3 +31,8 @@ Spilling to more files was not built, since it could only lengthen that wait.
 **It was not kept.** It helps a home that is cut off for over three years, and delays by weeks the pay of one whose sensor flapped for a few hours.
 A bound of 1,500 would delay nothing for reports as brief as these, but only moves the bug. The patch also writes a state that earlier agents refuse, and fails `TestAFullBacklogLosesNoActivationAndNoEnergy`, which expects the merge at 1,024.
 The product gives no figure that it does not know: the records of merged reports say `unplaced`.
+
+## Left to try
+
+The proof holds for endless false trips, but 25 years of real dips take only 360 KB. A home could keep one more report for each day that it is cut off, and its quota could accrue while it is silent.
+That also needs a larger state file, and a larger allowance in `shard.Pile`, which bounds a reader's memory by the fullest backlog. It has not been built.
