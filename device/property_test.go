@@ -204,7 +204,7 @@ func (w *onlooker) checkResponse() {
 		if w.now <= b.mustEnd {
 			b.mustEnd = min(b.longest, restored)
 		}
-		if w.now <= b.earlierEnds {
+		if w.now <= b.earlierEnds && w.now <= w.response.earlier.sustained { // past its sustain time, it keeps its own moment
 			b.earlierEnds = min(w.response.earlier.ends, restored)
 		}
 	}
