@@ -73,7 +73,10 @@ type Advance struct {
 	Heard  uint64     `json:",omitempty"`
 	Excess unit.Watts `json:",omitempty"`
 	// MostGrowth, while regions sell different products, is the room that each region's product then had for it.
+	// It is negative if that product was over its total.
 	MostGrowth map[string]unit.Watts `json:",omitempty"`
+	// Occupied is how far regions can grow into the part of Excess that is their own responses.
+	Occupied map[string]unit.Watts `json:",omitempty"`
 	// Spare names the regions that are first to give up their surplus for a late swap.
 	Spare []string `json:",omitempty"`
 	// Last says that no shard which was heard has more to free, so that any growth is worth ordering.

@@ -152,7 +152,8 @@ func (c *Config) mostGrowth(summaries []shard.Summary, unheard map[string]unit.W
 	lacks, wanted := r.lacking()
 	for region, lack := range lacks {
 		f := formOf(r.Due.ProductOf(region))
-		most[region] = partOfRoom(lack, wanted[f], due[f]-ordered[f]-taken[f])
+		room := due[f] - ordered[f] - taken[f]
+		most[region] = min(room, partOfRoom(lack, wanted[f], room))
 	}
 	return most
 }
