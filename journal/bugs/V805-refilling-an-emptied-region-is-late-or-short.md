@@ -1,8 +1,11 @@
 # V805: refilling an emptied region is late, or leaves another short
 
-Open, and no fix has been tried. `TestEmptyingSchedules/9` and `11` found it, and are kept and marked. Neither had shown it at a slightly earlier commit.
+The late refill is fixed, and the shortfall is open. `TestEmptyingSchedules/11` and `9` found them, and are kept. They have different causes.
 
-- In 11 the added region has no reserve 61 s after its share began. That is at 87 s. Its homes took from 31 to 92 s to leave, and the others had come by 104 s, as in [V12](V12-a-schedule-emptied-a-region-with-a-share.md).
-- In 9 the north is 275 W further under its share than the promise allows, while an earlier move of 21 of its homes is held up. That is reported.
+In 11 the added region had no reserve 61 s after its share began. One of the homes that were leaving had a stuck sensor and no share. No home moves in a dip, and its claim of one was believed for 80 s. The operator's next move waited for that one.
+A home that holds nothing now moves once others have seen 15 s of calm since its claim. `TestAHomeThatAloneClaimsADipDoesNotHoldUpAMove` tests that. One that is truly responding still waits for its sustain time.
 
-What held those moves up has not been traced.
+In 9 the north is up to 275 W further under its share than the promise allows, for under a second. The move is not the cause. Its loads draw under their ratings, so a full ceiling holds only 96.5% of the share.
+The planner then takes the share of a 7 kW load, to give its room to thriftier homes, which cannot have it sooner (`mustMakeWay`). No fix has been tried. To let the most wasteful load go first would spare this one, but any load that makes way deepens such a shortfall.
+
+`TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip` is marked. It shows such a shortfall with no move and no fault. Not every run does, so it plays eight.

@@ -93,7 +93,7 @@ func (s *Shard) presence(id checkin.DeviceID) (position int, _ Presence) {
 // holdsNothing reports whether a device is in no plan's watts (promise 5), and is not known to be in the middle of a dip.
 func (s *Shard) holdsNothing(position int) bool {
 	a := s.ledger.Account(position)
-	return a.Ceiling().Watts == 0 && (!a.Frozen || !a.Sure() || a.FalseResponse)
+	return a.Ceiling().Watts == 0 && (!a.Frozen || !a.Sure() || s.ledger.Belied(a))
 }
 
 func (s *Shard) transfer(t *Transfer) {
