@@ -1,7 +1,12 @@
 # V800: a swap in calm is briefly short
 
-Open, and no fix has been tried. A sweep of seeds 1 to 70 found it in `TestProductSchedules/29`, which is kept and marked. It also shows without [V13](V13-a-second-change-of-product-keeps-no-plans.md)'s fix.
+Open: a fix was tried, and failed. A sweep of seeds 1 to 70 found it in `TestProductSchedules/29`, which is kept.
 
-The south turns from droop to a smaller share of FCR-D, which only batteries may serve, while the north turns to droop. With no dip and no fault, the south is 1.5 kW further under its 17.5 kW than the promise allows, for about a second at most. That is reported.
+A region turns to a product that only batteries may serve. Each load loses its plan at its next check-in. A battery can have that room only once the load has acknowledged, and must then check in and acknowledge too.
+So when several loads leave within half a second, the region lacks them all for about that long. It needs no swap. We saw up to 8% of a share more than the promise allows. That is reported.
 
-It has not been traced. Its loads probably give up their plans before its batteries have checked in.
+We had a load of over 2% of the share keep its plan, unrenewed and for at most half a lease, until the last gap was filled. The south then held under three orders. But it freed its product later, and the north, which waited for that,
+fell short in 2 runs of 11. A fix must pace the loads without slowing a swap.
+
+`TestLoadsLeaveAProductForBatteriesAsFastAsThoseTakeOver` is marked. Each of its three runs has shown the bug under every order tried.
+At b302255f, Product/7 and Selling/7 show it too, under order 1.

@@ -29,15 +29,6 @@ func eachSeed(t *testing.T, few uint64, test func(t *testing.T, seed uint64)) {
 	eachSeedUpTo(t, depth.Choose(few, 20, 200), test)
 }
 
-// openShortfalls names the bug that each of these kept schedules shows.
-var openShortfalls = map[string]struct{ name, symptom string }{
-	"TestProductSchedules/29":  {"V800", "south was"},
-	"TestSellingSchedules/15":  {"V801", "south was"},
-	"TestSellingSchedules/16":  {"V801", "north was"},
-	"TestEmptyingSchedules/9":  {"V805", "north was"},
-	"TestEmptyingSchedules/11": {"V805", "added is reported at"},
-}
-
 func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64)) {
 	var seeds []uint64
 	first := uint64(1)
@@ -55,13 +46,7 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if bug, open := openShortfalls[t.Name()]; !open {
-				test(t, seed)
-			} else if !known.Bug(t, bug.name, bug.symptom) {
-				for plays := 0; plays < 8 && !t.Failed(); plays++ { // a small one may not show in every play
-					test(t, seed)
-				}
-			}
+			test(t, seed)
 		})
 	}
 }
