@@ -25,12 +25,16 @@ func (d *device) inEachRegion(add func()) {
 	moments, now, first := d.moments, d.now, d.life.Region
 	stay := span{-forever, forever}
 	d.totals.regions[first].came.add(0, 1)
+	d.totals.regions[first].homes.add(0, 1)
 	for _, move := range d.moves[d.life.ID] {
 		stay.to = max(stay.from, d.firstHeldAfter(move.After))
 		d.moments, d.now.acked = only(moments, stay), now.acked*int32(count(stay.from < forever && stay.to == forever))
 		add()
 		d.totals.regions[d.life.Region].left.add(d.totals.tick(stay.to), 1)
 		d.totals.regions[move.Region].came.add(d.totals.tick(stay.to), 1)
+		nth := 1 + slices.Index(d.Moves, move)
+		d.totals.regions[d.life.Region].homes.add(nth, -1)
+		d.totals.regions[move.Region].homes.add(nth, 1)
 		stay, d.life.Region = span{stay.to, forever}, move.Region
 		region := &d.findings.regions[move.Region]
 		region.rating = max(region.rating, float64(d.life.Rating))

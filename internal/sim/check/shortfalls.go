@@ -97,7 +97,7 @@ func (f *fleet) forcedByOutages(region int, outages []span) []float64 {
 func (f *fleet) emptied(region int) span {
 	r, end := &f.totals.regions[region], f.totals.ticks-1
 	first := slices.IndexFunc(r.left, func(homes int64) bool { return homes > 0 })
-	if first < 0 || r.left[end] < r.came[first] {
+	if first < 0 || !slices.Contains(r.homes[1:], 0) || r.left[end] < r.came[first] {
 		return span{}
 	}
 	refilled := forever

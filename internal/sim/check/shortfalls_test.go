@@ -78,7 +78,7 @@ func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 
 func TestOnlyARegionThatEveryHomeLeftMayBeShortForThat(t *testing.T) {
 	for left, want := range map[int64]span{3: {after(0.01 - 45), after(0.02 + 4)}, 2: {}} {
-		f := fleet{world: new(world), totals: &totals{ticks: 4, regions: []regionTotals{{came: sum{3, 3, 5, 5}, left: sum{0, 1, left, left}}}}}
+		f := fleet{world: new(world), totals: &totals{ticks: 4, regions: []regionTotals{{came: sum{3, 3, 5, 5}, left: sum{0, 1, left, left}, homes: sum{3, 3 - left}}}}}
 		if got := f.emptied(0); got != want {
 			t.Errorf("with %d of 3 homes gone: got %v, want %v", left, got, want)
 		}
@@ -97,5 +97,14 @@ func TestAWaitIsTimedFromTheLastFault(t *testing.T) {
 		s.run.Faults = faults
 		s.homes[0].move("recorded", 60)
 		expect(t, "the longest wait with no fault", s.judge(t).Storms[0].UnhinderedMSMax, want)
+	}
+}
+
+func TestARegionThatAlwaysHadAHomeWasNotEmptied(t *testing.T) {
+	for emptied, homes := range map[bool]sum{true: {2, 1, 0, 1}, false: {2, 1, 2, 1}} {
+		f := fleet{world: new(world), totals: &totals{ticks: 4, regions: []regionTotals{{came: sum{2, 2, 3, 3}, left: sum{0, 1, 1, 2}, homes: homes}}}}
+		if got := f.emptied(0) != (span{}); got != emptied {
+			t.Errorf("with %v homes after each move, it is taken for emptied: %v", homes, got)
+		}
 	}
 }
