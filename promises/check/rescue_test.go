@@ -8,7 +8,7 @@ import (
 func TestBatteriesOweADipWhatWasCalledArmed(t *testing.T) {
 	const dip = 10 * second
 	capacity := func(end, watts int64) *Call {
-		return &Call{End: end, Status: 200, Answer: fmt.Appendf(nil, `{"fleet":{"armed_w":%d}}`, watts)}
+		return &Call{Start: end, End: end, Status: 200, Answer: fmt.Appendf(nil, `{"fleet":{"armed_w":%d}}`, watts)}
 	}
 	homes := []*Call{{End: dip - 1, Status: 200, Answer: []byte(`{"devices":[{"armed_w":5000},{"armed_w":4000}]}`)}}
 	for name, c := range map[string]struct {
@@ -19,6 +19,7 @@ func TestBatteriesOweADipWhatWasCalledArmed(t *testing.T) {
 		"the last answer is fresh":   {[]*Call{capacity(dip-2, 9180), capacity(dip+1, 100)}, 9180, true},
 		"it predates a plan":         {[]*Call{capacity(dip-2, 5000)}, 9000, true},
 		"it predates them all":       {[]*Call{capacity(dip-2, 0), capacity(dip+1, 9000)}, 9000, true},
+		"a later question gets 0":    {[]*Call{capacity(dip-1, 0), capacity(dip+1, 9000)}, 9000, false},
 		"nothing is reported in 2 s": {[]*Call{capacity(dip-2, 0), capacity(dip+1, 0), capacity(dip+2*second, 9000)}, 9000, false},
 	} {
 		j := &judge{routes: map[string][]*Call{"GET capacity": c.answers, "GET devices": homes}}
