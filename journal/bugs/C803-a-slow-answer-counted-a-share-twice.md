@@ -11,3 +11,5 @@ If the last answer takes over 0.4 s, the node now asks again, and each shard cou
 
 A shard that does not answer the second round keeps its first figure, since slow disks may cost only time. So shards that are that slow can still be read apart. So can a floor that falls and rises again between the rounds.
 We could not show the fault in virtual time, where the paused node gave up on the second shard.
+
+Attacked, by reading only: the lesser floor is chosen at the deepest level, so at shallower levels a total can still mix two moments. No run has shown that.

@@ -7,3 +7,5 @@ A region that must wait for room in its new product renews its earlier plans mea
 The assignment now names the product that the region left last, and a shard renews plans only if that is the one it had. That costs a product's few bytes in an assignment, during a swap.
 
 The tests are `TestARegionKeepsItsReserveThroughASecondChangeOfProduct` and `TestAShardThatMissedATurnRenewsNoEarlierPlan`. The checker's allowance for this bug is gone.
+
+Attacked: a second reader found no fault in the change, and traced an overshoot after two changes of product to [another cause](C880-batteries-were-planned-beside-loads-that-were-off.md). It was not tried on real processes.

@@ -401,7 +401,7 @@ Each was read by someone who had not written it.
 
 ## Those three, made strict again
 
-Nobody but their author has read these yet.
+The verdicts on these are [below](#a-second-reading-of-the-stricter-checks).
 
 | check | now | what fails it |
 |---|---|---|
@@ -455,3 +455,17 @@ Each was read by a tester who had not written it.
 | eda1a3ce: the meter's token reaches `meter/undated` | Accepted, now that [S870](S870-a-meters-token-held-up-backups.md) is fixed |
 | d3d3cc4f: B301's new test sells 20 s later | It also demands the samples, and so is stricter |
 | cb1b340a, 62f514d8, 469f54ca, 5a1bfdea, c83ec4d2: marked tests were moved or unmarked | Unchanged |
+
+## A second reading of the stricter checks
+
+| change | verdict |
+|---|---|
+| 8df8cefc: `owedAt`, in `rescue` | Stricter in what batteries owe. **Looser** in excusing any answer of 0 W. It is now excused only if it was asked for before the homes were last listed with shares |
+| 568a0fdc: `emptied` | **Looser** than it said: it counted departures, so a region that always had homes could be excused. Some move must now leave it with none. It still excuses the 45 s before the first home leaves, even with no dip |
+| 568a0fdc: outages and dark homes | Stricter. Outages were not judged, and dark homes' shortfalls failed nothing. `heldUnheard` is bounded for each home |
+| d8b69169, f4bba67e, and the month's rule in 8df8cefc | Stricter |
+| a91cf787: hand-backs, `power` and `endurance` | Stricter. A timed response's 75 s now run from its endurance alone |
+| 9a6217e9: two more families | They only add. But their marks failed whenever a commit shifted the timing, and hid any other failure of a marked run |
+| 8ae33ada: the half-hour preset's pairs are left to the audit | **Looser:** CI played no pair with that preset. Undone |
+
+Those marks are replaced, and nobody but its author has read this. Three seeds have none. In two, `openShortfalls` lets one region be short between given seconds, by a bounded amount, and all else is judged.
