@@ -51,8 +51,7 @@ func TestEveryPresetIsSettledForWhatItsHomesGave(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, north := range contract.Presets {
 		for _, south := range contract.Presets {
-			halfHours := north != south && (north == contract.GBStaticFFR || south == contract.GBStaticFFR) // 60 runs of 90 s
-			if north.Side != south.Side || halfHours && !depth.Audit() {
+			if north.Side != south.Side {
 				continue
 			}
 			for shape, dip := range awkwardDips {
