@@ -6,7 +6,7 @@ A region turns to a product that only batteries may serve. Each load loses its p
 So when several loads leave within half a second, the region lacks them all for about that long. It needs no swap. We saw up to 8% of a share more than the promise allows. That is reported.
 
 We had a load of over 2% of the share keep its plan, unrenewed and for at most half a lease, until the last gap was filled. The south then held under three orders. But it freed its product later, and the north, which waited for that,
-fell short in 2 runs of 11. A fix must pace the loads without slowing a swap.
+fell short in 2 runs of 11. A fix must pace the loads without slowing a swap. To hold each load for only one more check-in made most shortfalls smaller, but left them in 7 runs of 12.
 
 `TestLoadsLeaveAProductForBatteriesAsFastAsThoseTakeOver` is marked. Each of its three runs has shown the bug under every order tried.
 At b302255f, Product/7 and Selling/7 show it too, under order 1.
