@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"slices"
+
 	"prearm/api/topology"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
@@ -11,22 +13,49 @@ import (
 // A part of a share moves once its plans have ended, but a fallback ends only when its home takes another. So the
 // fallbacks that a part leaves behind are kept from the shard that gains it, until they have come down.
 
-// Stranded has the fallbacks of each of a region's shards, in their order, or zero for one whose own part covers them.
+// Stranded has the fallbacks of each of a region's shards, in their order, or zero for one whose budget covers them.
 type Stranded []unit.Watts
 
-// strandedAfter returns what a region's shards hold beyond such parts, or nil if none does. Their summaries are in order.
-func strandedAfter(next Parts, shards []shard.Summary, share unit.Watts) (held Stranded) {
+// strandedAfter returns what a region's shards hold beyond what such parts leave them, or nil if none does. Their summaries are in order.
+func strandedAfter(next Parts, shards []shard.Summary, share unit.Watts) Stranded {
+	held, budgets := make(Stranded, len(shards)), make([]unit.Watts, len(shards))
 	for i := range shards {
 		s := &shards[i]
-		if s.Fallbacks <= handover.Portion(share, unit.Watts(next[i]), allParts).Percent(s.Assignment.Terms.Fallback) {
-			continue
+		held[i], budgets[i] = s.Fallbacks, handover.Portion(share, unit.Watts(next[i]), allParts).Percent(s.Assignment.Terms.Fallback)
+	}
+	for i, left := range held.leave(budgets) {
+		if held[i] <= left {
+			held[i] = 0
 		}
-		if held == nil {
-			held = make(Stranded, len(shards))
-		}
-		held[i] = s.Fallbacks
+	}
+	if slices.Max(held) == 0 {
+		return nil
 	}
 	return held
+}
+
+// leave lowers the shards' budgets in proportion, until their sum has room for what is stranded. A lower budget may strand more.
+func (held Stranded) leave(budgets []unit.Watts) []unit.Watts {
+	left := slices.Clone(budgets)
+	for lowered := len(held) > 0; lowered; {
+		var over, within unit.Watts
+		for i, budget := range budgets {
+			if held.of(i) > left[i] {
+				over += held.of(i) - budget
+			} else {
+				within += budget
+			}
+		}
+		if lowered = false; over <= 0 {
+			break
+		}
+		for i, budget := range budgets {
+			if less := handover.Portion(budget, max(0, within-over), within); less < left[i] {
+				left[i], lowered = less, true
+			}
+		}
+	}
+	return left
 }
 
 func (held Stranded) of(i int) unit.Watts {
@@ -46,28 +75,21 @@ func (held Stranded) fellTo(next Stranded) bool {
 	return false
 }
 
-// falling returns a shard's [shard.Assignment.Falling]. least is the least that its region's share will be in the next two
-// leases. The shards that are within their budgets make room for the others' stranded fallbacks, each in proportion.
+// falling returns a shard's [shard.Assignment.Falling]. least is the least that its region's share will be in the next two leases.
 func (c *Config) falling(r topology.Region, id shard.ID, terms contract.Terms, least unit.Watts) unit.Watts {
 	var own shard.Assignment
-	var over, within unit.Watts
+	budgets := make([]unit.Watts, len(r.Shards))
 	for i, sibling := range r.Shards {
 		a := shard.Assignment{Terms: terms, Share: c.partOf(r, sibling, c.Rollout.Ordered.Shares[r.Name])}
 		a.Falling = a.Share - c.partOf(r, sibling, least)
-		beyond := c.Stranded[r.Name].of(i) - a.FallbackBudget()
-		switch {
-		case sibling == id && beyond > 0:
-			return a.Falling
-		case beyond > 0:
-			over += beyond
-			continue
-		case sibling == id:
+		if budgets[i] = a.FallbackBudget(); sibling == id {
 			own = a
 		}
-		within += a.FallbackBudget()
 	}
-	if over == 0 {
-		return own.Falling
+	for i, left := range c.Stranded[r.Name].leave(budgets) {
+		if r.Shards[i] == id && left < budgets[i] {
+			return own.Share - left*100/contract.FallbackPercent
+		}
 	}
-	return own.Share - handover.Portion(own.FallbackBudget(), max(0, within-over), within)*100/contract.FallbackPercent
+	return own.Falling
 }

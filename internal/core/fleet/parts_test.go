@@ -71,6 +71,33 @@ func TestFallbacksThatAPartLeavesBehindAreNotGivenAgain(t *testing.T) {
 	}
 }
 
+// Shard 1's homes are cut off, and so are most of shard 2's, whose part does not shrink. It cannot make room for the first's fallbacks.
+func TestFallbacksThatAShardCannotGiveUpAreNotGivenAgain(t *testing.T) {
+	g := foundedWith(t, 120_001)
+	s := soldApart(contract.Static, 300_000, contract.Static, 100)
+	s.Standing.Fallback = contract.FallbackPercent
+	g.amend(s)
+	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	budget := func(id shard.ID) unit.Watts {
+		a := g.Config.AssignmentAt(id, Now{Cluster: g.now})
+		return a.FallbackBudget()
+	}
+	for _, kept := range [][]unit.Watts{{budget(1), budget(2).Percent(95), 0}, {0, 0, 0}} {
+		held := func(id shard.ID) unit.Watts { return max(kept[id-1], budget(id)) }
+		g.divideBy(func(s *shard.Summary) {
+			if s.Fallbacks = held(s.Shard); s.Shard > 1 {
+				s.Offered = 350_000 * unit.Watts(s.Shard-1)
+			}
+		})
+		if sum := held(1) + held(2) + held(3); sum > 60_000 || sum < 59_400 || g.Config.Assignment(1).Share > 20_000 {
+			t.Errorf("with %v W cut off, the fallbacks come to %d W, and shard 1 has %d W", kept, sum, g.Config.Assignment(1).Share)
+		}
+	}
+	if g.Config.Stranded != nil {
+		t.Errorf("%v W are still kept back", g.Config.Stranded)
+	}
+}
+
 // The coast's responses keep a change from ending.
 func TestARegionIsDividedWhileAChangeWaitsForAnother(t *testing.T) {
 	g := founded(t)
