@@ -11,3 +11,4 @@ Fixed.
 - **Run again.** On nine real nodes, with batteries alone, plans of 93 kW were valid a lease into the block of 50 kW. With this fix, and without C850's, there were at most 52.45 kW.
 - **Cost.** Where acknowledgements are lost, the reported reserve can be lower just after a share shrinks.
 - **What failed.** C850's fix alone made the real run pass, but only by bringing the acknowledgements back.
+- **Attacked** by reading only. Nothing was found.

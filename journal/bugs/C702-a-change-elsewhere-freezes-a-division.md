@@ -10,3 +10,4 @@ Fixed.
 - **Test.** `fleet.TestARegionIsDividedWhileAChangeWaitsForAnother` fails without the fix.
 - **Run again.** North was full within 10 s of the block's start, and stayed so. The control passes.
 - **Cost.** A change that waits can take more revisions.
+- **Attacked** by reading only. Nothing was found.

@@ -10,3 +10,4 @@ Fixed.
 - **Test.** `fleet.TestFallbacksThatAPartLeavesBehindAreNotGivenAgain` fails without the fix.
 - **Run again.** The fallbacks stayed under 20 kW of 100, in the cut and after it. The control passes.
 - **Cost.** A revision each time that such fallbacks fall by a tenth, and one more field in the fleet config.
+- **Attacked.** It held with one shard of three cut off, but not with two: [C921](C921-two-cut-off-shards-overfill-the-fallbacks.md).

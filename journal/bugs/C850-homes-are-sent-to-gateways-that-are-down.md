@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A node keeps a home if none of the home's gateways is up.
 - **Test.** `virtual.TestACutOffShardKeepsItsHomesAndFollowsASmallerBlock` has 0 W armed without the fix.
 - **Cost.** A node that has just started keeps such visitors until it has seen its peers for some seconds.
+- **Attacked** by reading only. Nothing was found.

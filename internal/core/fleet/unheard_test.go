@@ -229,3 +229,40 @@ func TestAShardThatTurnsByItselfLeavesRoomForASaleThatWasProposed(t *testing.T) 
 		t.Errorf("the coast takes %d W of %v", a.Share, a.Terms.Product)
 	}
 }
+
+// turningAt has the north sell 1,000 W of droop throughout. The coast turns to as much for an hour.
+func turningAt(after time.Duration) *contract.Schedule {
+	s := soldApart(contract.Droop, 1000, contract.Static, 1000)
+	s.Blocks = []contract.Block{{From: zero.Add(after), To: zero.Add(after + time.Hour), Shares: map[string]unit.Watts{"coast": 1000},
+		Products: map[string]contract.Product{"coast": contract.Droop}}}
+	return s
+}
+
+// Promise 5. The north's responses may run on after it is stood down.
+func TestAShardThatTurnsByItselfLeavesRoomForAStandDownThatItMissed(t *testing.T) {
+	if known.Bug(t, "C920", "and would take") {
+		return
+	}
+	g, turn := founded(t), Now{Cluster: zero.Add(time.Minute)}
+	g.amend(turningAt(time.Minute))
+	g.stepWithout()
+	cutOff := g.Config.AssignmentAt(3, turn).Share
+	g.must(Command{Change: &Arming{Regions: []string{"north"}}})
+	if told := g.Config.AssignmentAt(3, turn).Share; cutOff > told {
+		t.Errorf("the coast takes %d W, and would take %d W had it heard", cutOff, told)
+	}
+}
+
+// Whatever the north holds now has ended long before the coast turns.
+func TestASmallerShareDoesNotWaitForATurnThatIsDaysAway(t *testing.T) {
+	if known.Bug(t, "C922", "waits for the coast") {
+		return
+	}
+	g, smaller := founded(t), turningAt(48*time.Hour)
+	g.amend(turningAt(48 * time.Hour))
+	g.stepWithout()
+	smaller.Standing.Shares["north"] = 500
+	if slices.Contains(g.Config.TakenFrom(*smaller, g.now), 3) {
+		t.Error("the change waits for the coast")
+	}
+}
