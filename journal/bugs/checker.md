@@ -467,5 +467,7 @@ Each was read by a tester who had not written it.
 | a91cf787: hand-backs, `power` and `endurance` | Stricter. A timed response's 75 s now run from its endurance alone |
 | 9a6217e9: two more families | They only add. But their marks failed whenever a commit shifted the timing, and hid any other failure of a marked run |
 | 8ae33ada: the half-hour preset's pairs are left to the audit | **Looser:** CI played no pair with that preset. Undone |
+| 32d727cd: C623's mark came off | As strict. No assertion changed. It passes by its early return, and two new tests say which sales wait |
+| 60c9d0c4: the steps of C624's test became two helpers | As strict. Its times, homes and bound are the same |
 
 Those marks are replaced, and nobody but its author has read this. Three seeds have none. In two, `openShortfalls` lets one region be short between given seconds, by a bounded amount, and all else is judged.

@@ -233,8 +233,10 @@ func TestAShardThatTurnsByItselfLeavesRoomForASaleThatWasProposed(t *testing.T) 
 // turningAt has the north sell 1,000 W of droop throughout. The coast turns to as much for an hour.
 func turningAt(after time.Duration) *contract.Schedule {
 	s := soldApart(contract.Droop, 1000, contract.Static, 1000)
-	s.Blocks = []contract.Block{{From: zero.Add(after), To: zero.Add(after + time.Hour), Shares: map[string]unit.Watts{"coast": 1000},
-		Products: map[string]contract.Product{"coast": contract.Droop}}}
+	s.Blocks = []contract.Block{{
+		From: zero.Add(after), To: zero.Add(after + time.Hour), Shares: map[string]unit.Watts{"coast": 1000},
+		Products: map[string]contract.Product{"coast": contract.Droop},
+	}}
 	return s
 }
 
