@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -49,5 +50,61 @@ func TestAHomeThatStartsOnAFailedDiskStillReports(t *testing.T) {
 	h.bootFrom(h.disk)
 	if h.dips(1); len(h.stored) == 0 {
 		t.Error("a minute after its response, it has saved no report")
+	}
+}
+
+// Lines 26 and 345. A receipt is what the home resends after a restore, and the dip is then scored on it.
+func TestAnOlderReceiptKeepsItsShape(t *testing.T) {
+	if known.Bug(t, "B72", "only its mean power") {
+		return
+	}
+	var k disk
+	for range maxReceipts {
+		k.keepReceipts([]checkin.Report{rampReport()})
+	}
+	if k.Receipts[0].Flattened {
+		t.Error("the oldest receipt has only its mean power")
+	}
+}
+
+// Line 7. A hundred batteries hold a droop contract, and frequency recovers evenly in 10 s.
+func TestLoadComesBackNoFasterThanPromisedUnderDroop(t *testing.T) {
+	if known.Bug(t, "K11", "came back in 10 s") {
+		return
+	}
+	const homes, each = 100, 1000
+	var back unit.Watts
+	for seed := range uint64(homes) {
+		r := armedRig(seed, plan.Curve{Watts: each, Shape: plan.Line})
+		r.run(5*time.Second, plan.Full)
+		back += r.Setpoint()
+		for step := range unit.Millihertz(100) {
+			r.run(100*time.Millisecond, plan.Full+(plan.Trigger-plan.Full)*step/100)
+		}
+		back -= r.Setpoint()
+	}
+	if sold := unit.Watts(homes * each); back > sold.Percent(25) {
+		t.Errorf("%d W of %d came back in 10 s", back, sold)
+	}
+}
+
+// Line 18. The outage ends just after a send, the next is lost, and a round trip takes 0.2 s.
+func TestANewHomeIsArmedInTimeThoughItLosesAPacket(t *testing.T) {
+	if known.Bug(t, "K67", "after the outage") {
+		return
+	}
+	var longest time.Duration
+	for seed := range uint64(100) {
+		r := newRig(seed)
+		r.boot()
+		var sends []unit.Instant
+		r.sent = func(Send, int) { sends = append(sends, r.now) }
+		r.run(3*time.Minute, plan.Nominal)
+		for i := 2; i < len(sends); i++ {
+			longest = max(longest, sends[i].Sub(sends[i-2])+200*time.Millisecond)
+		}
+	}
+	if longest > 30*time.Second {
+		t.Errorf("a home is armed %v after the outage", longest)
 	}
 }

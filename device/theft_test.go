@@ -276,13 +276,7 @@ func TestEveryReportThatAThiefThrewAwayIsSentAgain(t *testing.T) {
 }
 
 func TestTheNewestReceiptKeepsItsShapeHoweverManyCameBefore(t *testing.T) {
-	report := checkin.Report{
-		Nonce: 1, Number: 300, Version: 1 << 20, Curve: plan.Curve{Watts: 5000, Shape: plan.Line}, Baseline: 900, Depth: 300,
-		Crossing: epoch, Dating: checkin.Dating{Era: 1 << 31}, ToFull: time.Second, Duration: time.Minute, Energy: 1 << 27,
-	}
-	for i := range 4 * stretchPoints {
-		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * 200 * time.Millisecond, Watts: unit.Watts(15 * i)})
-	}
+	report := rampReport()
 	var k disk
 	for n := range 2 * maxReceipts {
 		k.keepReceipts([]checkin.Report{report})
@@ -313,4 +307,16 @@ func TestNoHorizonIsKeptBeyondTheEnvelope(t *testing.T) {
 	if got := r.stored().Horizon; got != 5*time.Minute {
 		t.Errorf("it keeps %v", got)
 	}
+}
+
+// rampReport returns a report whose power rises through many points.
+func rampReport() checkin.Report {
+	report := checkin.Report{
+		Nonce: 1, Number: 300, Version: 1 << 20, Curve: plan.Curve{Watts: 5000, Shape: plan.Line}, Baseline: 900, Depth: 300,
+		Crossing: epoch, Dating: checkin.Dating{Era: 1 << 31}, ToFull: time.Second, Duration: time.Minute, Energy: 1 << 27,
+	}
+	for i := range 4 * stretchPoints {
+		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * 200 * time.Millisecond, Watts: unit.Watts(15 * i)})
+	}
+	return report
 }

@@ -165,12 +165,15 @@ func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 }
 
 // forgeForEmptyNode starts node f with an empty disk. The identities of a and b, whose removal it could not know of,
-// offer it a forged fleet config. Then the given nodes start.
-func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *fleet.Config, forge func()) {
+// offer it a forged fleet config, as do any accomplices. Then the given nodes start.
+func (b bench) forgeForEmptyNode(others string, accomplices ...string) (empty *node.Node, genuine *fleet.Config, forge func()) {
 	first := b.start("/first", "c")[0]
 	genuine = first.FleetConfig()
 	first.Close()
 	thieves := []*mesh.Mesh{b.impostor("a"), b.impostor("b")}
+	for _, name := range accomplices {
+		thieves = append(thieves, b.impostor(name))
+	}
 	b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
 	empty, err := b.Start(nodedir.IdentityPath("/first", "f"), nodedir.DataPath("/first", "f"), nil)
 	b.must(err)

@@ -65,8 +65,11 @@ func TestManyLargeCallsShareOneWindow(t *testing.T) {
 }
 
 func TestALargeCallToADistantNodeTakesFewRoundTrips(t *testing.T) {
+	wantFewRoundTrips(t, 80*time.Millisecond)
+}
+
+func wantFewRoundTrips(t *testing.T, roundTrip time.Duration) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
-		const roundTrip = 80 * time.Millisecond
 		c.Net.SetDelay(roundTrip / 2)
 		c.Mesh(2).Handle("swallow", swallow)
 		for _, trips := range []time.Duration{6, 2} { // the second has the window that the first left

@@ -30,6 +30,8 @@ type network struct {
 	calls sync.WaitGroup
 	// jitter is the most that is added to a message's half millisecond.
 	jitter atomic.Int64
+	// voteDelay is added to each leg of a call for a vote.
+	voteDelay atomic.Int64
 
 	mu      sync.Mutex
 	ports   map[NodeID]*port
@@ -53,6 +55,9 @@ func (n *network) split(side ...NodeID) {
 }
 
 func (n *network) carry(m message) bool {
+	if m.method == methodVote {
+		time.Sleep(time.Duration(n.voteDelay.Load()))
+	}
 	for {
 		n.mu.Lock()
 		held, changed := n.held, n.changed

@@ -82,10 +82,7 @@ func TestAPledgeThatHasEndedExcusesNoCensus(t *testing.T) {
 // The cut moves from one pair to the other with no moment between, so the pledge cannot be taken back.
 func TestAPledgedSeatSavesNothingWithoutItsWitnesses(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
-		c.settle()
-		c.net.split(4, 5)
-		c.awaitPledges(3)
-		c.net.split(1, 2)
+		c.moveTheCut()
 		if c.save(3, 10*time.Second) {
 			t.Error("a report was saved that neither witness knows of")
 		}
@@ -145,4 +142,12 @@ func TestPledgesInARingAreTakenBack(t *testing.T) {
 		}
 		c.recover()
 	})
+}
+
+// moveTheCut cuts off nodes 4 and 5 until node 3 has pledged, and then 1 and 2 in their place.
+func (c *cluster) moveTheCut() {
+	c.settle()
+	c.net.split(4, 5)
+	c.awaitPledges(3)
+	c.net.split(1, 2)
 }

@@ -114,9 +114,7 @@ func TestOnlyTheAuthorityCanReviseWithoutEnd(t *testing.T) {
 }
 
 func TestFullBooksRefuseTheMeterUntilTheyAreMended(t *testing.T) {
-	g := founded(t)
-	g.post(grid(stuck).record(0, maxEvents*time.Minute, time.Minute))
-	next := grid(calm).record(maxEvents*time.Minute, (maxEvents+1)*time.Minute, time.Second)
+	g, next := withFullBooks(t)
 	if refusal := g.Apply(g.entry(Command{Change: &Measure{Samples: next}})); refusal == nil || !strings.Contains(refusal.Reason, "meter erase") {
 		t.Fatalf("with %d events, a post got %v", len(g.Meter.Events), refusal)
 	}
@@ -235,4 +233,12 @@ func TestARecordingWithManyGapsDoesNotUndoAnEarlierReplacement(t *testing.T) {
 	if len(g.Meter.Events) > 0 {
 		t.Errorf("the false dip is back: %+v", g.Meter.Events)
 	}
+}
+
+// withFullBooks returns a group that has as many events as it may, and the next minute of its trace.
+func withFullBooks(t *testing.T) (*group, settlement.Trace) {
+	g := founded(t)
+	g.post(grid(stuck).record(0, maxEvents*time.Minute, time.Minute))
+	next := grid(calm).record(maxEvents*time.Minute, (maxEvents+1)*time.Minute, time.Second)
+	return g, next
 }

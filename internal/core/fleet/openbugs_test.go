@@ -1,9 +1,13 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"prearm/internal/sys/known"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // Format 2 made shard 1 again after a loss. The lost disks have another shard 1, whose birth is zero.
@@ -18,4 +22,46 @@ func TestAShardThatTheReleaseMadeAgainDiffersFromTheForgottenOne(t *testing.T) {
 	if c.Topology.Births[1] == 0 {
 		t.Error("the shard has the forgotten one's birth")
 	}
+}
+
+// Line 330.
+func TestASessionOutlastsFourLaterSignIns(t *testing.T) {
+	if known.Bug(t, "S725", "after 5 sign-ins the first session has ended") {
+		return
+	}
+	g, provider := founded(t), providerFor(Read)
+	g.must(Command{Change: provider})
+	for tab := range 5 {
+		in := &SignIn{Issuer: provider.Issuer, Name: SessionName("ann"), Groups: []string{"staff"}, Hash: HashSecret(fmt.Sprint(tab))}
+		g.doAt(time.Duration(tab+1)*time.Minute, Command{Change: in})
+		if _, refusal := g.Config.Authorize(HashSecret("0"), Read, g.Time); refusal != nil {
+			t.Fatalf("after %d sign-ins the first session has ended: %v", tab+1, refusal)
+		}
+	}
+}
+
+// Promise 5. There is no live meter. A minute after the booking, all the nodes restart with clocks that are an hour fast.
+func TestNoBlockBeginsEarlyThoughAllTheClocksAreFast(t *testing.T) {
+	if known.Bug(t, "C8", "an hour early") {
+		return
+	}
+	g := founded(t)
+	block := contract.Block{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 2000}}
+	g.doAt(0, Command{Change: &Amend{Schedule: contract.Schedule{Standing: g.Config.Rollout.Due, Blocks: []contract.Block{block}}}})
+	g.now = block.From.Add(time.Minute)
+	for range 2 {
+		g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}, Clocks: Clocks{Clock: 2}})
+	}
+	if north := g.Config.Rollout.Ordered.Shares["north"]; north > 1001 {
+		t.Errorf("%d W are ordered an hour early", north)
+	}
+}
+
+// Promise 10. At 20 events a day, the limit on samples comes sooner, and is refused alike.
+func TestTheMeterCanPostHoweverOldTheBooksAre(t *testing.T) {
+	if known.Bug(t, "K52", "meter erase") {
+		return
+	}
+	g, next := withFullBooks(t)
+	g.post(next)
 }

@@ -6,6 +6,11 @@ import (
 	"testing"
 )
 
+// providerFor returns a provider whose group "staff" has a role.
+func providerFor(role Role) *Provider {
+	return &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": role}}
+}
+
 func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 	s := State{Config: &Config{Tokens: []Token{NewToken(FirstToken, Administer, "admin", 1)}}}
 	apply := func(c Command) *Refusal {
@@ -18,7 +23,7 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 			t.Fatal(refusal)
 		}
 	}
-	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Operate}}
+	provider := providerFor(Operate)
 	signIn := func(person, secret string) Command {
 		return Command{Change: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(secret)}}
 	}
@@ -53,7 +58,7 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 
 func TestOnePersonCannotKeepTheFleetConfigChanging(t *testing.T) {
 	g := founded(t)
-	provider := &Provider{Issuer: "https://id.example.com", ClientID: "prearm", GroupsClaim: "groups", Roles: map[string]Role{"staff": Read}}
+	provider := providerFor(Read)
 	signIn := func(person string) Command {
 		return Command{Change: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(person)}}
 	}

@@ -77,11 +77,7 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 
 // Two lenders have each offered the south's spare cover, while a change that halves its share is still under way.
 func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHeardOf(t *testing.T) {
-	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
-		{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}, {Name: "east", Shards: []shard.ID{3}},
-	}}}
-	config.Rollout = fleet.Rollout{Revision: 2, Shrinking: true, Limit: map[string]unit.Watts{"south": 800}}
-	config.Rollout.Ordered.Shares = map[string]unit.Watts{"south": 400}
+	config := halvingTheSouth()
 	for name, c := range map[string]struct {
 		assignment shard.Assignment
 		held, want unit.Watts
@@ -90,11 +86,7 @@ func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHear
 		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
 		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
 	} {
-		south := capacityOf(config, []Reading{
-			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, c.held)}}}},
-			{Summary: shard.Summary{Shard: 2, Assignment: c.assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: c.held}}}},
-			{Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: 2, Lent: 90}}}},
-		}, 1).Regions[1]
+		south := offeredTwice(config, c.assignment, c.held)
 		if south.Borrowed != c.want {
 			t.Errorf("%s: the south is published as covering %d W, want %d", name, south.Borrowed, c.want)
 		}
@@ -166,4 +158,22 @@ func TestWarningsShowTheKilowattsOfASmallFleet(t *testing.T) {
 	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Message == "0.001 MW is surely armed, of 0.003 MW sold." }) {
 		t.Errorf("warnings = %+v", c.Warnings)
 	}
+}
+
+func halvingTheSouth() *fleet.Config {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}, {Name: "east", Shards: []shard.ID{3}},
+	}}}
+	config.Rollout = fleet.Rollout{Revision: 2, Shrinking: true, Limit: map[string]unit.Watts{"south": 800}}
+	config.Rollout.Ordered.Shares = map[string]unit.Watts{"south": 400}
+	return config
+}
+
+// offeredTwice returns the south as it is published, given what its last summary had.
+func offeredTwice(config *fleet.Config, assignment shard.Assignment, held unit.Watts) api.Region {
+	return capacityOf(config, []Reading{
+		{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, held)}}}},
+		{Summary: shard.Summary{Shard: 2, Assignment: assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: held}}}},
+		{Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: 2, Lent: 90}}}},
+	}, 1).Regions[1]
 }

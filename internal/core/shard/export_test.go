@@ -7,3 +7,6 @@ func (s *Shard) Accounts() []Loan { return s.loans.accounts }
 
 // Restore returns the shard that a snapshot was taken of.
 func Restore(snapshot []byte) (*Shard, error) { return RestoreFrom(piecewise.Of(snapshot), nil) }
+
+// ForgetDepartures leaves the shard as an upgrade from format 2 does, which kept none.
+func (s *Shard) ForgetDepartures() { s.departures = nil }

@@ -169,11 +169,7 @@ func TestAStolenLeaderCannotForgeAReport(t *testing.T) {
 			return shard.ReadVoucher(new(wire.NewReader(answer)))
 		}
 		propose := func(d *directory.Directory, vouchers ...shard.Voucher) {
-			term, _ := p.group.Leading()
-			e := p.entry(term)
-			e.CheckIns, e.Directory, e.Vouchers = forgery, d.Signed, vouchers
-			_, err := p.group.Propose(e.Append(nil)).Wait()
-			c.must(err)
+			c.proposeVouched(forgery, d, vouchers...)
 		}
 		const retired = 6
 		own, second := voucherBy(thief, thief, forgery), voucherBy(retired, retired, forgery)
@@ -318,4 +314,14 @@ func TestAnUnprovedCopyOfASavedReportListsNobody(t *testing.T) {
 			}
 		}
 	})
+}
+
+// proposeVouched has the leader commit a batch with the given vouchers, unchecked.
+func (c *cluster) proposeVouched(forgery shard.Batch, d *directory.Directory, vouchers ...shard.Voucher) {
+	p := c.leader()
+	term, _ := p.group.Leading()
+	e := p.entry(term)
+	e.CheckIns, e.Directory, e.Vouchers = forgery, d.Signed, vouchers
+	_, err := p.group.Propose(e.Append(nil)).Wait()
+	c.must(err)
 }

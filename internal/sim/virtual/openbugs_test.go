@@ -8,6 +8,7 @@ import (
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
+	"prearm/protocol/unit"
 )
 
 // pausedInADip pauses two nodes with the north's requests from a dip in their sockets, and cuts the north off.
@@ -54,4 +55,62 @@ func TestRequestsThatWaitedInAPausedNodeHoldNoRoom(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// Line 15. The south's plans last for the whole of the change's lease, and only then does the north replan.
+func TestAShareMovesWithinALeaseFromARegionThatIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C20", "the north could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: share-from-a-cut
+duration: 70s
+contract: {lease: 12s, cover_percent: 0}
+regions: [{name: north, devices: 300, mw: 0.05}, {name: south, devices: 300, mw: 0.2}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
+amendments: [{at: 20s, mw: {north: 0.24, south: 0.01}}]`), crash).demandWholeRegions(t)
+}
+
+// Line 15. The north's loads are back at the release, but nobody hears that.
+func TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C24", "the south has only") {
+		return
+	}
+	play(t, parsed(t, `
+name: share-from-a-silent-staircase
+duration: 110s
+contract: {product: droop, lease: 12s, cover_percent: 0}
+fleet: {mix: {battery: 0.05, water_heater: 0.75, ev_charger: 0.2}}
+regions: [{name: north, devices: 500, mw: 0.15}, {name: south, devices: 500, mw: 0.07}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [20s, 49.5], [21s, 50]]}
+amendments: [{at: 15s, mw: {north: 0.05, south: 0.17}}]
+faults: [{at: 20s, do: cut_region, region: north, for: 40s}]`), crash, at(37*time.Second), func(o *operator) error {
+		c, err := o.client.Capacity(o.ctx)
+		if err == nil && c.Regions[1].Armed < unit.Watts(170_000).Percent(97) {
+			return fmt.Errorf("the south has only %d W armed", c.Regions[1].Armed)
+		}
+		return err
+	})
+}
+
+// Line 15. The north's timed responses hold that product's room for 30 s.
+func TestRegionsKeepTheirReserveThroughASwapInATimedResponse(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "K56", "the south could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: swap-in-a-timed-response
+duration: 150s
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.1, product: nordic-ffr}, {name: south, devices: 200, mw: 0.1}]
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.5], [13s, 49.5], [13.5s, 50]]}
+fleet: {mix: {battery: 1}}
+amendments: [{at: 12s, products: {north: static, south: nordic-ffr}}]`), crash).demandWholeRegions(t)
 }

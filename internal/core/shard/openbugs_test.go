@@ -1,0 +1,160 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// release has a region give up its first homes, and returns their parcels.
+func (w *world) release(r *region, n int) (parcels [][]byte) {
+	w.until("the homes holding nothing", 2*static.Lease, w.leave(r, n))
+	darken(r.homes[:n], true)
+	for _, h := range r.homes[:n] {
+		id := []checkin.DeviceID{h.ID}
+		w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Release: id}}})
+		where, _ := r.Whereabouts(id)
+		parcels = append(parcels, where[0].Parcel)
+	}
+	return parcels
+}
+
+// Line 14. Every home can take a later fallback.
+func TestMoversKeepASmallerRegionsFallbacksWithinTheirLimit(t *testing.T) {
+	if known.Bug(t, "C706", "W of fallbacks") {
+		return
+	}
+	w := newWorld(t, 1, static, 400, 50)
+	large, small := w.regions[0], w.regions[1]
+	for _, h := range large.homes {
+		h.speaks = func(q *checkin.Request) {
+			if q.Version == 0 {
+				q.Fallback.Held, q.Fallback.Limit = h.Fallback.Watts, max(h.Fallback.Watts, checkin.FallbackLimit(h.ID, h.Kind, h.Rating))
+			}
+		}
+	}
+	w.run(30 * time.Second)
+	w.commit(small, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Adopt: w.release(large, 200)}}})
+	if got, share := small.Summary().Fallbacks, small.assignment.Share; got > share.Percent(contract.FallbackPercent) {
+		t.Errorf("a share of %d W has %d W of fallbacks", share, got)
+	}
+}
+
+// Line 240. The home left ten minutes before it was disowned.
+func TestDisowningAHomeThatMovedBeforeTheUpgradeTakesOffOnlyItsVisit(t *testing.T) {
+	if known.Bug(t, "B402", "too much is taken off") {
+		return
+	}
+	left := func(upgrade func(*shard.Shard)) (wattMillis int64) {
+		w := armed(t, 1, static, 60)
+		r, mover := w.regions[0], w.putFirst(func(h *home) bool { return h.plan.Curve.Watts > 0 })
+		w.release(r, 1)
+		upgrade(r.Shard)
+		w.run(10 * time.Minute)
+		w.commit(r, shard.Entry{Order: &shard.Order{Former: []checkin.DeviceID{mover.ID}}})
+		for _, period := range r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}) {
+			wattMillis += period.WattMillis
+		}
+		return wattMillis
+	}
+	if got, want := left((*shard.Shard).ForgetDepartures), left(func(*shard.Shard) {}); got < want {
+		t.Errorf("too much is taken off: %d watt-milliseconds are left, want %d", got, want)
+	}
+}
+
+// Promise 5. No home is cut off.
+func TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened(t *testing.T) {
+	if known.Bug(t, "K8", "a lease later") {
+		return
+	}
+	const lease = 12 * time.Second
+	w := armed(t, 1, static, 200)
+	r := w.regions[0]
+	w.reorder(r, func(a *shard.Assignment) {
+		a.Terms.Lease, a.Terms.CheckIn, a.LongestLease = lease, lease/6, static.Lease
+	})
+	w.run(time.Second)
+	w.reorder(r, func(a *shard.Assignment) { a.Share /= 10 })
+	if w.run(lease); w.inForce(r, plan.Full) > r.assignment.Share.Percent(contract.CeilingPercent) {
+		t.Errorf("a lease later %d W are in force, on a share of %d W", w.inForce(r, plan.Full), r.assignment.Share)
+	}
+}
+
+// Line 15. The batteries are nearly empty, so switched loads hold most of the share.
+func TestADroopRegionCanDeliverItsLineAtHalfDepth(t *testing.T) {
+	if known.Bug(t, "K28", "at half depth") {
+		return
+	}
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, droop(), 500)
+		r, half := w.regions[0], (plan.Deepest / 2).Frequency()
+		for _, h := range r.homes {
+			if !h.Kind.Switched() {
+				h.offer /= 10
+			}
+		}
+		w.run(time.Minute)
+		if got, owed := w.inForce(r, half), (plan.Curve{Watts: r.assignment.Share, Shape: plan.Line}).At(half); got < owed.Percent(97) {
+			t.Errorf("at half depth fleet %d gives %d W of %d", seed, got, owed)
+		}
+	}
+}
+
+// Line 17. The lease is the default, but frequent check-ins make the north's leases end close together.
+func TestAFastHandOverLeavesNoHole(t *testing.T) {
+	if known.Bug(t, "K60", "the reserve fell to") {
+		return
+	}
+	terms := static
+	terms.CheckIn = 4 * time.Second
+	w := newWorld(t, 4, terms, 200, 800)
+	w.run(30 * time.Second)
+	w.regions[0].cut = true
+	least := 100.0
+	w.run(terms.Lease+20*time.Second, func() { least = min(least, w.reserve()) })
+	if least < 97 {
+		t.Errorf("the reserve fell to %.1f%%", least)
+	}
+}
+
+// Line 15. The envelope allows leases of an hour, as the first release's did. A fifth of the homes withdraw their offers.
+func TestHomesAreReplacedTwoLeasesAfterARestore(t *testing.T) {
+	if known.Bug(t, "K65", "learning: true. The region can deliver only") {
+		return
+	}
+	w := armed(t, 1, static, 200)
+	r := w.regions[0]
+	w.reorder(r, func(a *shard.Assignment) { a.LongestLease = time.Hour })
+	w.restore(r, r.Snapshot())
+	for _, h := range r.homes[:40] {
+		h.offer = 0
+	}
+	if w.run(2 * static.Lease); w.deliverable(r) < 97 {
+		t.Errorf("learning: %v. The region can deliver only %.0f%%, with %d W on offer", r.Summary().Learning, w.deliverable(r), r.Summary().Offered)
+	}
+}
+
+// Line 386. The captives lose every packet, so they keep the thief's plans for the envelope's lease of an hour.
+func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
+	if known.Bug(t, "K31", "beside the thief's") {
+		return
+	}
+	w, r, captives := robbedWorld(t)
+	var stolen unit.Watts
+	for _, h := range captives {
+		stolen += h.offer
+	}
+	before := w.inForce(r, plan.Full)
+	w.reorder(r, func(a *shard.Assignment) { a.Share, a.LongestLease = a.Share.Percent(110), time.Hour })
+	w.run(returnTimeout + time.Minute)
+	if now := w.inForce(r, plan.Full); now > before && now+stolen > r.assignment.Share.Percent(contract.CeilingPercent) {
+		t.Errorf("the plans rose from %d W to %d W, beside the thief's %d W", before, now, stolen)
+	}
+}
