@@ -29,13 +29,13 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C239](bugs/C239-relays-that-rise-together-in-a-cut.md) | Cut-off heaters rise together | Fixed, up to their ratings. [C491](bugs/C491-loads-just-over-their-ratings.md) is open, and marked |
 | [C264](bugs/C264-a-false-response-counted-only-at-the-foot.md) | A false step is counted too deep | Fixed. That caused [C490](bugs/C490-a-false-step-holds-thirty-ratings.md), which is marked |
 | K7 | Mixed products give a shallow dip more | Exempt: promise 5 |
-| K8 | Old plans last a lease from a change's confirmation | No time, and no test |
+| K8 | Old plans last a lease from a change's confirmation | No time. Marked: `shard.TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened` |
 | K9 | Fallbacks pass 20% until homes hear of a smaller share | Exempt: that promise's own words |
 | [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
 | K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Exempt: promise 5. Not played |
 | [C263](bugs/C263-a-response-began-unheard-beneath-another.md) rest | A report that is not yet proved is not counted | Fixed |
-| [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time, and no test |
-| K11 | Load returns faster than 2.5% a second | No time, and no test |
+| [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time. Marked: `fleet.TestNoBlockBeginsEarlyThoughAllTheClocksAreFast` |
+| K11 | Load returns faster than 2.5% a second | No time. Marked: `device.TestLoadComesBackNoFasterThanPromisedUnderDroop` |
 | **Wrong pay or record** | | |
 | [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Marked |
@@ -45,12 +45,12 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
 | [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
-| K12 | A car's record ignores the battery that fed it | No time, and no test |
+| K12 | A car's record ignores the battery that fed it | Exempt: promise 10 goes by the published baseline, which is the equipment's own draw |
 | [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
 | [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
 | [K14](bugs/K14-a-second-dip-paid-nothing.md) | A second dip pays nothing | Fixed |
 | [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | Fixed |
-| K16 | Up to 1 s too much is paid as a load leaves | No time, and no test |
+| K16 | Up to 1 s too much is paid as a load leaves | No time. Marked, for 0.2 s: `agent.TestALoadIsPaidOnlyUntilItLeaves` |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Attempt failed. Marked |
@@ -59,35 +59,35 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |
 | [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | Fixed |
 | K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
-| [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | No time, and no test |
-| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time, and no test |
-| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time, and no test |
+| [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | Tried, and not shown: power that came 1.6 to 2.4 s late, in a dip of 10 s, was paid within 2%. Held equipment is read every 0.2 s |
+| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time. Marked: `agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` |
+| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time. B72 is marked: `device.TestAnOlderReceiptKeepsItsShape`. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
 | K92 | Solar panels move a battery's baseline | No time, and no test |
 | **Wrong figure or answer** | | |
-| K25 | A leader whose state differs answers for a minute | No time, and no test |
+| K25 | A leader whose state differs answers for a minute | Tried, and not shown: a device was planted in a leader's state alone, and capacity did not count it 2 s later. We did not check that the leader had taken it, so this stays open |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | No time. The promise check's trial `links` shows it |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | No time, and no test |
-| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No time, and no test |
-| [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | No time, and no test |
+| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No time. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |
+| [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
-| K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time, and no test |
-| K29 | The history of alarms has gaps, and droop time can count as zero | No time, and no test |
+| K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
+| K29 | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, no time, and no test |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | No time. Marked |
 | K30 | A node lies inside Raft | No time, and no test |
-| K31 | A home that loses packets keeps a thief's plan | No time, and no test |
-| K32 | Two stolen nodes forge reports | No time, and no test |
+| K31 | A home that loses packets keeps a thief's plan | No time. Marked: `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` |
+| K32 | Two stolen nodes forge reports | No time. Marked: `shardserver.TestTwoStolenNodesCannotForgeAReport` |
 | K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
 | K34 | A stolen node uses a token that it has seen | No time, and no test |
-| K35 | Three retired identities mislead an empty node | No time, and no test |
+| K35 | Three retired identities mislead an empty node | No time. Marked: `node.TestThreeRetiredIdentitiesGiveNoFleetConfigToAnEmptyNode` |
 | [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | No time. Marked |
-| K37 | A thief on a home's line keeps it | No time, and no test |
+| K37 | A thief on a home's line keeps it | No time. The plan that a cut-off home keeps is marked under K31. A thief on its line has no test |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
 | [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time, and no test |
@@ -95,7 +95,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | No time. Only the route is marked |
 | [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time, and no test |
 | K40 | A flood stops check-ins | Exempt: line 68 |
-| K41 | A revoked home follows its fallback while cut off | No time, and no test |
+| K41 | A revoked home follows its fallback while cut off | Exempt: promise 1 demands the fallback, whatever the connectivity |
 | [S56](bugs/S56-home-withdraws-its-own-report.md) rest | A home is believed up to its rating | Exempt: promise 8 |
 | [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | No time. Marked |
 | K42 | Some ports, pages and disks are unprotected | Exempt: lines 76 and 83, and nothing promises the rest |
@@ -106,48 +106,48 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K44 | A fleet that is enrolling never re-arms | Fixed, as [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) |
 | [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) rest | Homes that reboot together forget their pacing | No time, and no test |
 | K45 | A hang in a snapshot is not announced | No time, and no test |
-| K46 | A skip is refused after its leader's death | No time, and no test |
-| [N352](bugs/N352-a-second-campaign-on-full-links.md) rest | A vote that takes over 1 s does not count | No time, and no test |
+| K46 | A skip is refused after its leader's death | No time. Marked: `multiraft.TestABadEntryIsSkippedThoughItsLeaderDiedOnMeetingIt` |
+| [N352](bugs/N352-a-second-campaign-on-full-links.md) rest | A vote that takes over 1 s does not count | No time. Marked: `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` |
 | [N14](bugs/N14-two-failures-while-a-seat-moves.md) | With two nodes down, a restart stops a group | Exempt: promise 6 |
-| K47 | Two nodes return just as two fail | No time, and no test |
+| K47 | Two nodes return just as two fail | No time. Marked: `multiraft.TestAGroupGoesOnThoughTwoNodesReturnJustAsTwoFail` |
 | [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md) | Two wiped disks stop a group whose seat moved | Fixed |
 | K48 | After a blackout, one absent node stops every group | Exempt: promise 6 |
 | [C173](bugs/C173-given-up-disk-held-up-an-election.md) rest | The kept disks are lost just after a loss | No time, and no test |
 | [K49](bugs/K49-a-dead-shard-holds-a-relearning-fleet.md) | One dead shard holds a relearning fleet | No time. Marked |
 | K50, K51 | Starved nodes confirm no change for long | No time, and no test |
-| K52 | The books fill in five or six years | No time, and no test |
+| K52 | The books fill in five or six years | No time. Marked: `fleet.TestTheMeterCanPostHoweverOldTheBooksAre` |
 | [B6](bugs/B6-undated-past-exhausts-nodes.md) rest, [B7](bugs/B7-long-event-exhausts-a-node.md) rest | Settling is refused, or times out | No time, and no test |
 | [N50](bugs/N50-meters-backlog-kept-commits-slow.md) rest | Copies of a meter's backlog slow commits | No time, and no test |
-| K53 | The mesh is slow beyond 200 ms | No time, and no test |
+| K53 | The mesh is slow beyond 200 ms | No time. Marked: `mesh.TestALargeCallTakesFewRoundTripsBeyond200Milliseconds` |
 | K54 | `pay --out` is slow after a restore | No time, and no test |
 | [K95](bugs/K95-a-guides-loop-never-ends.md) | A guide's loop never ends on a wrong name | Fixed |
 | **Other promises** | | |
 | K55 | A region was planned at 80% | Fixed, as [B441](bugs/B441-leftovers-charged-to-every-product.md) |
 | [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
-| K56, K57 | Regions are short in a change of product round a dip | No time, and no test |
+| K56, K57 | Regions are short in a change of product round a dip | No time. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse` |
 | [C22](bugs/C22-growth-waits-for-responses.md) | A share that moves in a dip grows late | Attempt failed. Marked |
 | [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | Attempt failed. Marked |
-| [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed, and no test |
-| [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time, and no test |
+| [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed. Marked: `virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` |
+| [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time. Marked: `virtual.TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses` |
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
 | [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time, and no test |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
-| K58 | Cut-off loads draw less | No time, and no test |
+| K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet with no batteries |
-| K60 | A fast hand-over leaves a hole | No time, and no test |
+| K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed while every shard runs. For the rest, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | No fix exists. The record says `late`. Marked |
 | K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |
-| [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time, and no test |
-| [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time, and no test |
+| [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time. Only H112 is marked: `sunspec.TestACommandBetweenTheLookAndTheWriteIsLeftAlone` |
+| [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time. Marked: `agent.TestALateMeterDoesNotTakeSoundEquipmentOffOffer` |
 | [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | No time. Marked |
 | K64 | A home knows no node's address | No time, and no test |
-| K65 | No share rises for a lease after a restore | No time, and no test |
+| K65 | No share rises for a lease after a restore | No time. Marked: `shard.TestHomesAreReplacedTwoLeasesAfterARestore` |
 | K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |
 | [N354](bugs/N354-a-run-ended-while-a-home-resent.md) | Resends are slow after an outage in a storm | Fixed |
-| K67 | A new home waits 15 s between sends | No time, and no test |
+| K67 | A new home waits 15 s between sends | No time. Marked: `device.TestANewHomeIsArmedInTimeThoughItLosesAPacket` |
 | [K68](bugs/K68-late-requests-hold-room.md) | Late requests hold room | No time. Marked |
 | K69 | A moving home's lease ends as a majority is lost | Exempt: [the guide](../docs/guides/grow.md) promises no more |
 | K70 | An outage in a swap ends leases | No time, and no test |

@@ -9,3 +9,4 @@ Fixed.
 - **Tests.** `apiserver.TestAHomeThatIsDisownedAfterAMoveIsNotPaidInItsOldRegion` and `TestDisowningAMoverTakesOffOnlyTheTimeForWhichItWasThere`.
 - **Cost.** A disowning waits for each of those shards. Format 2 noted no time of departure, so for a move from before the upgrade more may be taken off: to the end of that half hour in its first shard, and up to the disowning in any other. The figure is still a lower bound.
 - **Attacked.** On real processes, 40 homes were disowned before, during and just after their move. None kept any pay, and every move ended.
+- **Marked test.** `shard.TestDisowningAHomeThatMovedBeforeTheUpgradeTakesOffOnlyItsVisit` shows what is left.

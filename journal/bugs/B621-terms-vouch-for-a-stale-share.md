@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** Ignoring every change of terms alone: the lease may be all that was forgotten.
 - **Test.** `fleet.TestAChangeOfTermsAloneVouchesForNoRestoredShare` and `cli.TestAFileVouchesForTheSharesOnlyIfItGivesThemAll`.
 - **Cost.** The contract stays assumed until one file gives every share. Such a file still vouches for a product or a sustain time that it leaves out, and a released command line for all of it.
+- **Marked test.** `cli.TestAFileVouchesForNoProductThatItLeavesOut` shows what is left.

@@ -12,3 +12,4 @@
 - **Cost.** A new flag in reports, `is_mean`, and a new field in statements. A long receipt is sent again in parts. The shape of an older or very long response still does not come back, so its score stays an estimate.
   A home that lies can set the flag, and adds at most its rating to `estimated_w`.
 - **Attacked.** On real processes, the dip of 20 s had the same peak and series after a restore. Under a static contract, two dips that an accepted loss had forgotten were settled to their old totals, and closed. Reading found nothing more.
+- **Marked test.** `device.TestAnOlderReceiptKeepsItsShape` shows what is left.

@@ -14,3 +14,4 @@
   `fleet.TestNoRevisionGetsTheNumberOfOneThatWasForgotten` is expected to fail.
 - **Attacked.** On real processes, three restores of two backups, and an accepted loss under a live meter, gave each new event a new number, and a forgotten one was refused. The console was only read: it takes any number.
   Reading found [B75](B75-two-backups-shared-numbers.md) and [B76](B76-refused-command-hid-forgotten-time.md).
+- **Tried, and not shown.** Two restores of one backup, by clocks an hour slow, shared no event's number.

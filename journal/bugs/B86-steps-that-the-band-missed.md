@@ -13,3 +13,4 @@
 - **Second fix.** The band is widened for samples over 0.1 s apart. `settlement.TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond` fails without it, and on real nodes the factor is 1 in all 18. The cost above now holds for such traces too.
 - **Attacked,** by another, by reading only. The second fix only widens the band, so it takes no pay away. But the books keep about one sample in 0.2 s, so its cost reaches a meter of twenty samples a second too:
   under droop, in a fall of over 0.2 Hz a second, a fleet that is up to 0.2 s late may be paid.
+- **Tried, and not shown.** Falls of 0.3 and 0.12 Hz between samples 2.5 s apart cost a sound fleet no pay.

@@ -12,3 +12,4 @@
 - **What is left,** by reading. A borrower whose last summary is of an earlier assignment may still take the old cover, so offers to it are published up to that.
 - **What failed.** Nothing else was tried.
 - **Attacked.** By reading, for a borrower that is unheard, stale or unknown, and by playing its schedule under order 1. Nothing was found. It was not run on real nodes.
+- **Marked test.** `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` shows what is left.

@@ -1,7 +1,7 @@
 # A region that was cut off as its share shrank delayed the whole change
 
 Open. A static share that moves from a cut-off region waits for its leases. A change of product no longer does, since [products share only watts](../products-share-watts.md).
-No marked test shows it.
+`virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` is marked, and shows it.
 
 - **The first case.** Mended for blocks, and for [a standing droop contract](#a-standing-droop-contract). It stayed for a change of a standing static contract.
 - **Found by.** The promise check's `amend` trial, at c116a11.

@@ -1,7 +1,7 @@
 # Other regions were refilled late while a shrunken region was cut off
 
 Open. Under droop, a share that moves from a cut-off region waits for its loads. A change of product no longer does, since [products share only watts](../products-share-watts.md).
-No marked test shows it.
+`virtual.TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses` is marked, and shows it.
 
 - **The first case.** Mended for batteries, and for loads whose restore slot has passed. It stayed for switched loads under droop, until then.
 - **Found by** C9's test, played many times: it failed in 5 runs of 72.

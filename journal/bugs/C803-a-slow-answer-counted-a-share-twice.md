@@ -13,3 +13,5 @@ A shard that does not answer the second round keeps its first figure, since slow
 We could not show the fault in virtual time, where the paused node gave up on the second shard.
 
 Attacked, by reading only: the lesser floor is chosen at the deepest level, so at shallower levels a total can still mix two moments. No run has shown that.
+
+`shardserver.TestAShardThatStaysSlowHasNoWattCountedTwice` is marked, and shows what is left.

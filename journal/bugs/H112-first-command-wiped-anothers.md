@@ -9,3 +9,4 @@
 - **Run again.** The real agents wrote nothing to the three batteries, which went on drawing 2,000 W.
 - **Cost.** One round trip more before a battery responds. The probe measures it: eight emulated inverters were accepted with 582 to 678 ms, against 564 to 633 ms before. Modbus cannot look and write in one step, so a command that comes between the two is still lost.
 - **Attacked.** On real processes. Six batteries were given a command as the dip began, with no timer, one of 10 s and one of 600 s. The agents wrote nothing to them, in the dip or after it.
+- **Marked test.** `sunspec.TestACommandBetweenTheLookAndTheWriteIsLeftAlone` shows what is left.

@@ -48,3 +48,5 @@
 - **Attacked.** The fifth fix, by a test and with real agents, with a second dip in the gap: see [H162](H162-gap-paid-from-before-its-dip.md).
 
 The newest change here, made after 5a52152, has not been attacked.
+
+`agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` is marked, and shows what is left.

@@ -12,3 +12,4 @@
   `TestEquipmentThatHasRespondedLateIsNoLongerOffered` had such a meter. Its meter now wobbles by a watt, and the old test, whole, is `TestLateEquipmentWhoseMeterShowsNoChangeIsNoLongerOffered`, which is expected to fail.
 - **Not shown, by reading.** A meter that comes to pass on each of its measurements late is still taken for late equipment.
 - **Attacked,** by another, by reading only. No harm to pay was seen, and the fix only withdraws fewer homes. A meter that gives each second's mean may still show two differing readings under 90% after the time is up, and so take sound equipment off offer.
+- **Marked test.** `agent.TestALateMeterDoesNotTakeSoundEquipmentOffOffer` shows what is left.

@@ -10,3 +10,4 @@ Fixed, for the time since the upgrade. Earlier versions kept one figure for each
 - **Tests.** `apiserver.TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower`, `shard.TestALargeShardKeepsEachSaleApartInAFewBytesAHome` and `apiserver.TestPayIsAPlainSumOverSalesLoansMovesExclusionsExportsAndZones`.
 - **Cost.** Under 3 bytes of history for each home and sale in an hour. Listing homes needs every shard. A large shard keeps nothing finer than a sale, so if a clock is corrected later, or the market moves to a zone with other minutes, a tally is paid at the mean of the two hours that it then meets.
 - **Attacked.** On real processes, no home's tally fell through the end of an hour, an upgrade, a refill of each disk in turn, exports, a restore from two increments, or an accepted loss. A shard of 36,000 homes was listed in 0.5 s, and alike after a restore.
+- **Marked test.** `pay.TestAnEarlierVersionsHomeIsPaidOnlyForItsOwnHours` shows what is left.

@@ -17,3 +17,4 @@
   At 4ddd7c0a, orders 1 to 24 all pass. Their mean p99 is 26.0 s, against 24.4 in the 15 runs that passed before any of these fixes. The test allows 35.
 - **What lost.** The last row. In order 17 a node had also hung up on the slow one, whose excuse had run out, and then gave up two groups. Keeping such connections seems to cost 2 s, and we did not find why. It is the variant `patient-connection`.
 - **Test.** `multiraft.TestVotesOnFullLinksAreWaitedFor`.
+- **Marked test.** `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` shows what is left.

@@ -10,3 +10,4 @@ Fixed.
 - **Test.** `fleet.TestTheStandingSaleHasItsRegionsAfterAnUpgrade`.
 - **Cost.** One more sale in the books.
 - **Attacked.** On real processes, shares were moved between regions under the first release, with the same total. After both commits the next hour had the new shares, and the hour of the change stayed unknown.
+- **Marked test.** `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` shows what is left.
