@@ -11,6 +11,7 @@ import (
 
 // Line 255. The region's batteries can give 640 kW for 30 s, but have the charge for only 576 kW for half an hour.
 func TestALongerProductIsNotOversold(t *testing.T) {
+	childrenAreTests(t)
 	if known.Bug(t, "B751", "may be sold") {
 		return
 	}
@@ -22,6 +23,7 @@ func TestALongerProductIsNotOversold(t *testing.T) {
 
 // Line 346.
 func TestAFileVouchesForNoProductThatItLeavesOut(t *testing.T) {
+	childrenAreTests(t)
 	if known.Bug(t, "B621", "vouches for the restored product") {
 		return
 	}
@@ -30,3 +32,6 @@ func TestAFileVouchesForNoProductThatItLeavesOut(t *testing.T) {
 		t.Error("a file of shares alone vouches for the restored product")
 	}
 }
+
+// childrenAreTests undoes clitest.Main, under which the process that plays a marked test would be the program.
+func childrenAreTests(t *testing.T) { t.Setenv("PREARM_TEST_BE_PROGRAM", "") }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 )
 
