@@ -1,0 +1,44 @@
+package settler
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+// Line 31. The home misses a like dip an hour later. A copy of its card then brings the first dip's report again.
+func TestAnOldCardsReportIsNotPaidAgain(t *testing.T) {
+	if known.Bug(t, "H724", "is paid in both") {
+		return
+	}
+	second := crossing.Add(time.Hour)
+	paid := checkin.Report{Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Depth: 200, Duration: 21 * time.Second}
+	between, copied := paid, paid
+	between.Nonce, between.Number, between.Crossing, between.Duration = 2, 53, second.Add(-20*time.Second), 2*time.Second
+	paid.Dating.NotBefore.Time, paid.Dating.NotAfter.Time = crossing.Add(-30*time.Second), crossing.Add(time.Minute)
+	copied.Dating.NotBefore, copied.Dating.NotAfter.Time = paid.Dating.NotBefore, second.Add(time.Minute)
+
+	f := &madeUpFleet{homes: 1, deposits: 1}
+	f.deposit = func(n int, add func(int, *checkin.Report)) { add(0, []*checkin.Report{&paid, &between, &copied}[n]) }
+	f.passedOver = func(n int, q shard.Query) bool { return n == 0 && q.From > paid.Dating.NotAfter.Time }
+	s := f.dips(49_600, 20*time.Second).settler(1)
+	d, err := s.Draft(t.Context(), f.event(settlement.Wall), nil)
+	if err != nil || delivered(&d.Revision) != 1 {
+		t.Fatalf("the first event does not pay it: %v", err)
+	}
+	f.closed, f.deposits = append(f.closed, d.Revision), 3
+
+	f.dipsAt(crossing.Add(140*time.Second), plan.Nominal, 3330*time.Second) // so that the trace has no hole
+	e := f.dipsAt(second, 49_600, 20*time.Second).meter.Events[1]
+	if d, err = s.Draft(t.Context(), f.caseOf(e, settlement.Wall), nil); err != nil {
+		t.Fatal(err)
+	}
+	if delivered(&d.Revision) > 0 && s.CheckPaidOnce(t.Context(), &d.Revision) == nil {
+		t.Error("the report is paid in both statements")
+	}
+}
