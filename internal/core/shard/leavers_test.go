@@ -54,3 +54,26 @@ func TestAGapThatIsNeverFilledDoesNotStopAMove(t *testing.T) {
 		return ready()
 	})
 }
+
+// The batteries give all that they have, which is 98% of the share. A car would take the region over its ceiling.
+func TestALeaverWaitsOnlyALeaseForLoadsThatCannotFit(t *testing.T) {
+	w := newWorld(t, 1, static, 20)
+	r := w.regions[0]
+	for _, h := range r.homes {
+		if h.offer = 0; !h.Kind.Switched() {
+			h.offer = 2080
+		}
+	}
+	r.homes[0].offer = 200
+	w.run(time.Minute)
+	car := r.homes[4]
+	car.offer = car.Rating
+	w.run(time.Minute)
+	ready := w.leave(r, 1)
+	if took := w.until("the leaver holds nothing", static.Lease+3*static.CheckIn, ready); took < static.Lease {
+		t.Errorf("it went after %v, before the others had had a lease in which to take over", took)
+	}
+	if left := w.deliverable(r); left < 97 {
+		t.Errorf("the region fell to %.1f%%", left)
+	}
+}
