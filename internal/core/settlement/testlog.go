@@ -45,10 +45,11 @@ func (l *TestLog) Add(x *shard.Extract) {
 			case !r.Test:
 				part.Yielded = part.Yielded || r.Crossing < l.span.To && endOf(r) > l.span.From
 			case l.span.widened(edgeMargin).Holds(r.Crossing):
+				shard.ClampReport(r, record.Rating) // a report from near a forgotten time is saved whole
 				record.Reports = append(record.Reports, r)
 				part.Until = max(part.Until, endOf(r).Sub(l.span.From))
 				if !r.OnFallback() {
-					part.Share = max(part.Share, min(r.Curve.Watts, record.Rating))
+					part.Share = max(part.Share, r.Curve.Watts)
 				}
 			}
 		}
