@@ -44,7 +44,8 @@ func (w rowTimes) periodIn(zone string) (from, to time.Time, err error) {
 		return from, to, err
 	}
 	date, err := w.day()
-	if err != nil || w.zone == nil || !w.numbered() || !strings.ContainsAny(zone, "0123456789") {
+	hasOwnDay := strings.Contains(zone, "/") || strings.EqualFold(zone, "UTC") || strings.EqualFold(zone, "Z") // GMT and EST only name offsets
+	if err != nil || w.zone == nil || !w.numbered() || hasOwnDay {
 		return own.period()
 	}
 	agrees := func(t time.Time) bool { return t.In(w.zone).Format("-0700") == t.In(own.zone).Format("-0700") }
