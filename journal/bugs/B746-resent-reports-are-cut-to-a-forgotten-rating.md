@@ -9,3 +9,5 @@ Fixed.
 - **Not chosen.** Leaving such a report unsaved until the raise: that would hold up every later report of a home whose meter reads a little high.
 - **Test.** `apiserver.TestAResentReportCountsWholeOnceAForgottenRaiseIsRepeated`, with a liar beside the honest home.
 - **Cost.** A list of activations or strays shows such a report as it was claimed. A shard with a gap copies each report's header once more. The homes are still suspects until an hour after the raise, since their offers were over the recorded rating.
+
+Attacked: liars filed megawatts through a restore, kills and a pause. Each record's share and peak kept to its rating. A test's log did not: [C900](C900-one-home-filled-a-tests-log.md).

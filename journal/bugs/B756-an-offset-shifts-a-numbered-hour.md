@@ -8,3 +8,5 @@ Fixed.
 - **Fix.** If the market has the row's offset at any time of that day, the hours are numbered from the market's midnight. A row whose offset is then the wrong one for its hour is refused.
 - **Cost.** A file that keeps winter time all year is refused on the two days when the clocks change.
 - **Test.** Five rows of `cli.TestEachCellOfAResultIsUsedOrRefused`.
+
+Attacked: 48 rows, on both days of change in three zones. Every offset in digits was right. Names were not: [B901](B901-gmt-shifted-a-numbered-hour.md).

@@ -8,3 +8,5 @@ Fixed.
 - **Fix.** Every command that asks the cluster moves its bare dates to the market's midnight, in one place. `restore` and `telemetry export` have no cluster to ask, and keep UTC's.
 - **Cost.** A script that gives a bare date to `settle`, `contract`, `meter`, `clock` or `device` now means another moment, if a zone is set.
 - **Test.** `cli.TestAPeriodOfDatesIsJustTheMarketsDays`, and the cancelling of a block by its date in `changesTheContract`.
+
+Attacked: a day of availability was the market's in Stockholm, London and New York.

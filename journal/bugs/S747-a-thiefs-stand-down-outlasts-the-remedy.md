@@ -8,3 +8,5 @@ Fixed.
 - **Fix.** The remedy is the guide, which now has those steps. A stand-down stays a notice, since an operator's own must not page anyone.
 - **Cost.** One more command. The tester's script has the old steps written in, so it still fails.
 - **Test.** `deploy.TestTheOperatingGuideWorks` has the thief disarm every region, and demands that none is stood down afterwards.
+
+Attacked: after a thief's stand-down, `prearm arm --all` had the share armed within 15 s.

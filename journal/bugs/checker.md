@@ -471,3 +471,5 @@ Each was read by a tester who had not written it.
 | 60c9d0c4: the steps of C624's test became two helpers | As strict. Its times, homes and bound are the same |
 
 Those marks are replaced, and nobody but its author has read this. Three seeds have none. In two, `openShortfalls` lets one region be short between given seconds, by a bounded amount, and all else is judged.
+| b8680026: B621's test sends `Partial: true` | The assertion is the same, and the command line sends that. A program that copies shares and omits the header still vouches for them, and no test now objects |
+| 9e8df9d7: a forecast's test passes `Minutes.Add` an empty schedule | As strict |
