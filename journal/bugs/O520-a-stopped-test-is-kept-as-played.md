@@ -11,3 +11,4 @@ Fixed.
 - **Cost.** The log reads a region's real reports too, and has some 70 bytes more for each home.
 - **Left.** A report names only its first plan. So a home that had no share, and is granted one over `--most-kw` in mid-activation, counts as having played badly.
 - **Tests.** `virtual.TestATestThatWasNotPlayedThroughDoesNotCount`, `virtual.TestATestThatWasPlayedThroughHasWhatItsHomesGave`, `apiserver.TestATestsOrderOrStopThatIsSentAgainUndoesNoLaterOne`.
+- **Attacked.** On real nodes, a test was still filed after the region had been stood down: [O910](O910-a-stood-down-test-is-filed.md).

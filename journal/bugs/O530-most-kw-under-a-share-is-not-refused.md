@@ -7,3 +7,4 @@ Fixed.
 - **Cause.** A home whose share is over the signed limit follows the signal and reports, but gives nothing. The player counted reports.
 - **Fix.** The player refuses to order a test while a home holds more. One whose report names a larger share counts as absent: see [O520](O520-a-stopped-test-is-kept-as-played.md). Nothing is filed, so a rerun plays it.
 - **Test.** `virtual.TestATestThatWasNotPlayedThroughDoesNotCount`.
+- **Attacked.** By reading only, which found nothing new.

@@ -7,3 +7,4 @@ Fixed.
 - **Cause.** The player demanded reports from 90% of the leased homes, whatever they held.
 - **Fix.** Homes are weighed by their shares: see [O520](O520-a-stopped-test-is-kept-as-played.md).
 - **Test.** `virtual.TestATestCountsThoughHomesWithNoShareDoNotPlayIt`. The simulator has no basic devices, so its homes with no share are moved away just after the order.
+- **Attacked.** On real nodes, a sine was filed for 100 homes of which 13 held shares. None was a basic device.

@@ -12,3 +12,5 @@ Partly fixed.
 - **Cost.** Each held id is checked twice.
 - **Left,** by reading, with no test and no attempt. If all of a request's rows for a shard give one wrong region, the shard goes there for good. A long list is sent as several requests, so its rows can still disagree unseen.
   A request that is refused for another reason, such as a name that is taken, also keeps its shards.
+- **Attacked.** On five real nodes. A list that put the shard in two regions reserved nothing. A token without the authority could neither make the shard, nor give an enrolled name another key.
+  Two of the cases that are left each showed in two runs of two: a list of the mover alone, and one that was refused for another row's rating. The shard went to the coast, and the right list was then refused. Without them it was taken.

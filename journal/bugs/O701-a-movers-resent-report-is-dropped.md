@@ -13,3 +13,4 @@ Partly fixed.
   It is not traced. By reading, the old shard has forgotten the release, and may not repeat it while it relearns. Until then `Settler.readMovers` drops the home's stays, and so its new shard's reports.
 - **Cost.** Up to 42 copies are stored for each mover in each epoch. Its quota and its bound on active time begin again, as after a theft.
 - **Not tried.** A home that is still moving as the epoch begins, and whether `prearm strays` lists a copy whose event was closed before the restore.
+- **Attacked.** By reading only, which found nothing new.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** `Settler.TestLog` gathers movers as a statement does. A home counts where it was at the test's start, with its reports from every shard that has had it.
 - **Cost.** The log needs those shards to answer too.
 - **Test.** `virtual.TestATestThatWasPlayedThroughHasWhatItsHomesGave`. On real processes the first case gives four homes and 16,293 W.
+- **Attacked.** On real nodes, a move of 6 of the 13 homes with shares was ordered 25 s into a sine. The log kept all 100 homes, and its full height.

@@ -473,3 +473,16 @@ Each was read by a tester who had not written it.
 Those marks are replaced, and nobody but its author has read this. Three seeds have none. In two, `openShortfalls` lets one region be short between given seconds, by a bounded amount, and all else is judged.
 | b8680026: B621's test sends `Partial: true` | The assertion is the same, and the command line sends that. A program that copies shares and omits the header still vouches for them, and no test now objects |
 | 9e8df9d7: a forecast's test passes `Minutes.Add` an empty schedule | As strict |
+
+
+## The checks changed with the fixes to prequalification and restores
+
+| change | verdict |
+|---|---|
+| 03aaac89: the marked tests of O520 and O530 became cases of one test | Stricter. Each demands a refusal and its reason, whatever the power. The fleet is now batteries alone |
+| 03aaac89: the ramp's file name ends four minutes later | Right, for 1,050 s. H415's test moved unchanged |
+| 03aaac89: the new case "played badly" cuts the region's share | Wrong. Its homes answer as they are told, so it demands a case of [O910](O910-a-stood-down-test-is-filed.md). Not yet replaced |
+| 1173b8a1: a log is within 0.5% of what was given, where it was 2% | Stricter |
+| 167fd9dd: O408's fake shards answer `Extract` | As strict. The assertion is the same |
+| c79b96ab: H419's test asserts the power and the frequency | Stricter |
+| f67f08ea: the case "lost" of O701's new test is marked | Right. It has never passed, and the mark names its failure. No test shows the part that is fixed |
