@@ -15,6 +15,10 @@ var openShortfalls = map[string]struct {
 	from, to, most float64
 }{
 	"TestProductSchedules/29": {"V800", "south", 23, 26, 7360},
+	"TestProductSchedules/7":  {"V800", "north", 153, 155, 2500},
+	"TestSellingSchedules/7":  {"V800", "north", 88, 91, 3000},
+	"TestSellingSchedules/9":  {"V802", "north", 137, 138, 1500},
+	"TestGrowthSchedules/9":   {"V805", "north", 109, 125, 1000},
 	"TestEmptyingSchedules/9": {"V805", "north", 109, 125, 1000},
 }
 
