@@ -32,8 +32,8 @@ func (s *Shard) leaversOffer(a *ledger.Account, offer, target unit.Watts) unit.W
 	return min(offer, counted)
 }
 
-// plansAtRest reports whether no home is in a dip or recalled, no raise is on its way, and no room under the ceiling is yet to come free.
+// plansAtRest reports whether no home is in a dip, no raise is on its way, and no room under the ceiling is yet to come free.
 func (s *Shard) plansAtRest() bool {
 	l := &s.ledger
-	return l.Frozen == 0 && l.Recalled == 0 && l.Ceiling.Total-l.Headroom <= l.Floor.Total
+	return l.Frozen == 0 && l.Ceiling.Total-l.Headroom <= l.Floor.Total
 }

@@ -55,19 +55,24 @@ func TestAGapThatIsNeverFilledDoesNotStopAMove(t *testing.T) {
 	})
 }
 
-// The batteries give all that they have, which is 98% of the share. A car would take the region over its ceiling.
+// The batteries give all that they have, which is 98% of the share. The load would take the region over its ceiling.
 func TestALeaverWaitsOnlyALeaseForLoadsThatCannotFit(t *testing.T) {
-	w := newWorld(t, 1, static, 20)
+	t.Run("a car", func(t *testing.T) { leaveBesideALoad(t, 4) })
+	t.Run("a heater that is recalled", func(t *testing.T) { leaveBesideALoad(t, 2) })
+}
+
+func leaveBesideALoad(t *testing.T, load int) {
+	t.Helper()
+	w := newWorld(t, 1, static, 40)
 	r := w.regions[0]
 	for _, h := range r.homes {
 		if h.offer = 0; !h.Kind.Switched() {
-			h.offer = 2080
+			h.offer = 1955
 		}
 	}
 	r.homes[0].offer = 200
 	w.run(time.Minute)
-	car := r.homes[4]
-	car.offer = car.Rating
+	r.homes[load].offer = r.homes[load].Rating
 	w.run(time.Minute)
 	ready := w.leave(r, 1)
 	if took := w.until("the leaver holds nothing", static.Lease+3*static.CheckIn, ready); took < static.Lease {
