@@ -113,15 +113,33 @@ func (s *Shard) transfer(t *Transfer) {
 			c.travel.presence, c.travel.suspended = Gone, c.suspended
 			s.stopServing(i)
 			s.departures = append(s.departures, Stay{Device: id, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
-			if c.travel.moves == 0 {
-				s.roster.stays = append(s.roster.stays, Stay{Device: id, Index: s.index})
-			}
 		}
 	}
+	s.noteFirstStays(t.Release)
 	s.expireSuspects()
 	for _, packed := range t.Adopt {
 		if p, err := unpack(packed); err == nil {
 			s.adopt(p)
+		}
+	}
+}
+
+// noteFirstStays lets statements read other shards for the devices that this one enrolled, and is told to release. It does not
+// wait until they are ready: after a loss the order is a repeat, and their new shards are already saving their reports (promise 4).
+func (s *Shard) noteFirstStays(devices []checkin.DeviceID) {
+	if len(devices) == 0 {
+		return
+	}
+	unnoted := make(map[checkin.DeviceID]bool, len(devices))
+	for _, id := range devices {
+		_, unnoted[id] = s.roster.positions.Find(id)
+	}
+	for _, stay := range s.roster.stays {
+		delete(unnoted, stay.Device)
+	}
+	for _, id := range devices {
+		if unnoted[id] {
+			s.roster.stays, unnoted[id] = append(s.roster.stays, Stay{Device: id, Index: s.index}), false
 		}
 	}
 }

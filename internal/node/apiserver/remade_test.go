@@ -432,9 +432,6 @@ func TestAMoversResentReportIsSavedIfItsOldShardHasLostIt(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	for name, lost := range map[string]bool{"lost": true, "kept": false} {
 		t.Run(name, func(t *testing.T) {
-			if lost && known.Bug(t, "O701", "Missing:1") {
-				return
-			}
 			inWorld(t, 9, func(w *world) {
 				w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 				homes := w.homes("coast", 1)
