@@ -1,6 +1,6 @@
 # O701: after a restore, a mover's resent report is taken as saved
 
-Partly fixed.
+Fixed.
 
 - **Found by** a tester of the cluster and the reserve, on five real nodes at d134ffbf.
 - **Symptom.** While a slow backup ran, there was a dip, and then 20 homes were moved. After a restore all 20 were `missing`, though they were on line, in two runs of two.
@@ -8,9 +8,10 @@ Partly fixed.
 - **Cause.** `Node.writeContents` copied the old shard before the dip, and the new one after the move. `Shard.adopt` takes the stubs of reports that only the old shard has stored.
   `fileReports` still believes those in the new epoch, so it stores no resent copy.
 - **Fix.** Each new epoch has every shard forget the stubs of the homes that came from another, and renew their allowances. What they resend is stored again, and readers skip the copies.
-- **Run again.** The first case and its control pass on real nodes, once each. No test in the tree shows the fix.
-- **Left.** After an accepted loss in the old shard alone, the mover is still `missing` 90 s later, with or without the fix. `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/lost` is marked as a known bug.
-  It is not traced. By reading, the old shard has forgotten the release, and may not repeat it while it relearns. Until then `Settler.readMovers` drops the home's stays, and so its new shard's reports.
+- **Run again.** The first case and its control pass on real nodes, once each.
+- **A second cause.** After an accepted loss in the old shard alone, the mover was still `missing`. That shard had forgotten the release, and noted no stay until it could release the home again.
+  So `Settler.readMovers` dropped the new shard's reports. A shard now notes the stay as soon as it is told to release the home. `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/lost` fails without that.
+  By reading, if the fleet group no longer has the order to repeat, the home is `missing` until the move has been made again.
 - **Cost.** Up to 42 copies are stored for each mover in each epoch. Its quota and its bound on active time begin again, as after a theft.
 - **Not tried.** A home that is still moving as the epoch begins, and whether `prearm strays` lists a copy whose event was closed before the restore.
 - **Attacked.** By reading only, which found nothing new.
