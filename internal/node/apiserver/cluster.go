@@ -67,6 +67,9 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		Name: config.Name, TimeZone: cmp.Or(config.TimeZone, "UTC"), Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
 		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch,
 	}
+	for _, since := range config.StolenSince {
+		c.StolenSince = append(c.StolenSince, since.Time())
+	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
 	for _, n := range config.Topology.Members() {
 		status, reachable := statuses[n.ID]
