@@ -419,7 +419,7 @@ func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
 		}
 		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
-		b.must(opened.NoteTheft(b.authority("/first")))
+		b.must(opened.NoteTheft(b.authority("/first"), time.Now()))
 		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites()[:5], "/third"))
 		listed, err := b.start("/third", "a b c d e")[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
