@@ -9,4 +9,7 @@ We had a load of over 2% of the share keep its plan, unrenewed and for at most h
 fell short in 2 runs of 11. A fix must pace the loads without slowing a swap. To hold each load for only one more check-in made most shortfalls smaller, but left them in 7 runs of 12.
 
 `TestLoadsLeaveAProductForBatteriesAsFastAsThoseTakeOver` is marked. Each of its three runs has shown the bug under every order tried.
-At b302255f, Product/7 and Selling/7 show it too, under order 1.
+
+Product/7 shows it under order 1. Two chargers of 7.4 kW leave 0.6 s apart, and the north is 2 kW beyond the promise for 20 ms.
+The checker of d134ffbf leaves that moment unjudged, as part of a second change of product. That commit passes orders 1 to 6, which so shows nothing.
+Selling/7 shows it too, but on top of [V950](V950-a-region-that-shrinks-as-it-turns-keeps-no-plans.md).

@@ -7,4 +7,7 @@ The north sells static FCR-D, and some of its loads' draw varies. It is cut off 
 It has not been traced. It may be [C563](C563-a-short-region-lends-nothing.md)'s cause, that loads count at their ratings.
 
 A second reader played it under orders 1 to 7 at 4b474140, and it held under each. So it has no trace, and no small scenario.
-At b302255f, Selling/9 is as short under order 1, at 88%. Its ceiling is full: 6.2 kW are responses with no plan, probably of loads that outgrew theirs, and 4.4 kW are loads' headroom.
+
+Selling/9 is as short under order 1, at 88%, and was traced. From the second dip its ceiling is full: 6.2 kW are responses with no plan, and 4.4 kW are loads' headroom.
+At 137.2 s a load's draw outgrows its plan of 3 kW, and it is given none (`outgrew`). The north is then 1,155 W beyond the promise for 0.2 s.
+That rule is as it was at d134ffbf, whose checker fails this history too. That commit cannot play the schedule. We have not shown that Selling/5 has the same cause.

@@ -9,3 +9,6 @@ In 9 the north is up to 275 W further under its share than the promise allows, f
 The planner then takes the share of a 7 kW load, to give its room to thriftier homes, which cannot have it sooner (`mustMakeWay`). No fix has been tried. To let the most wasteful load go first would spare this one, but any load that makes way deepens such a shortfall.
 
 `TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip` is marked. It shows such a shortfall with no move and no fault. Not every run does, so it plays eight.
+
+Growth/9 shows it under order 1. As the north splits, `mustMakeWay` takes a load's 6.9 kW, and the region is up to 846 W beyond the promise for 0.4 s.
+The checker of d134ffbf fails this history too. That commit itself fails the schedule under order 5, by 1,258 W at 118.8 s.
