@@ -14,3 +14,15 @@ We timed `experiments/row PREARM storm-kill 4` in turn, on 32 AMD EPYC cores tha
 | a node's peak memory, MB | 839, 809, 895 | 792, 857, 971 |
 
 The new commit was slower in all three pairs, so the cost is probably real. The fixes were not timed one by one.
+
+## The fixes to pay, clocks and stale nodes
+
+These cost nothing that we could measure, by the same method. They touch the planner, the ledger, readings, reports' notes and the gateway's replies.
+
+| | d134ffbf | 3ded1a95 |
+|---|---|---|
+| p99 of the wait, s | 0.83, 0.88, 0.97 | 0.88, 0.83, 0.88 |
+| CPU for each home in the first 5 s, µs | 59, 60, 69 | 59, 63, 63 |
+| a node's peak memory, MB | 840, 860, 907 | 932, 789, 849 |
+
+The machine's other tenants slowed the third pair.

@@ -8,4 +8,4 @@ So the budget falls to 17.5 kW, and takes 6 s to grow back. As loads leave ([V80
 
 That condition is as it was at d134ffbf, whose checker fails this history too. At that commit the same change of contract, in calm, fell short in 2 seeds of 8.
 
-It has no marked test. A fix must still end the earlier plans within a lease of the shrinking (promise 5).
+`virtual.TestARegionThatShrinksAsItTurnsKeepsItsEarlierPlans` is expected to fail. A fix must still end the earlier plans within a lease of the shrinking (promise 5).

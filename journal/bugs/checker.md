@@ -498,3 +498,5 @@ Those marks are replaced. In some seeds, `openShortfalls` lets one region be sho
 | de48042f: a failed disk | As strict. H534's test moved unchanged, and `dead_disk.txt` pins the new behaviour | The same |
 | 0dcb85fe, cb61e80d | Stricter: they only add assertions | The same |
 | fa417bc2: a remainder's end | **Looser** after the sustain time, and rightly, by rule 13. It takes that time from the device itself, so it would miss one that is too early | The same |
+
+The bounds in `openShortfalls` now cover the whole of each breach, with its peak and its end, as their reader asked. That change had no reader of its own. Six true shortfalls still pass there until their bugs are fixed.

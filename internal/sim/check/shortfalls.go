@@ -111,7 +111,12 @@ func (f *fleet) emptied(region int) span {
 func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tally *Tally) {
 	found, lent, name := f.findings.regions[i], f.heldByBorrowers(i), f.Regions[i].Name
 	excused, unplanned, emptied := f.excused(i), f.forcedByOutages(i, outages), f.emptied(i)
-	short, brokenAt := make([]float64, f.totals.ticks), -2
+	short := make([]float64, f.totals.ticks)
+	type stretch struct {
+		first, last  int
+		held, faults float64
+	}
+	var breaches []stretch
 	for tick := f.totals.tick(0); tick < f.totals.ticks; tick++ {
 		at := f.totals.time(tick)
 		if anyHas(excused, at) {
@@ -126,12 +131,16 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tal
 		if short[tick] <= held+faults || emptied.has(at) {
 			continue
 		}
-		if brokenAt < tick-1 {
-			tally.breaks(func() string {
-				return fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W and faults force %.0f W", seconds(at), name, short[tick], held, faults)
-			})
+		if n := len(breaches); n == 0 || breaches[n-1].last < tick-1 {
+			breaches = append(breaches, stretch{first: tick, held: held, faults: faults})
 		}
-		brokenAt = tick
+		breaches[len(breaches)-1].last = tick
+	}
+	for _, b := range breaches {
+		tally.breaks(func() string {
+			return fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W and faults force %.0f W, and up to %.0f W until %s",
+				seconds(f.totals.time(b.first)), name, short[b.first], b.held, b.faults, slices.Max(short[b.first:b.last+1]), seconds(f.totals.time(b.last)))
+		})
 	}
 	for _, call := range f.answers(span{0, f.Duration}) {
 		from, to := f.totals.tick(call.from), f.totals.tick(call.to)

@@ -16,7 +16,7 @@ var openShortfalls = map[string]struct {
 }{
 	"TestProductSchedules/29": {"V800", "south", 23, 26, 7360},
 	"TestProductSchedules/7":  {"V800", "north", 153, 155, 2500},
-	"TestSellingSchedules/7":  {"V800", "north", 88, 91, 3000},
+	"TestSellingSchedules/7":  {"V950", "north", 88, 91, 3900},
 	"TestSellingSchedules/9":  {"V802", "north", 137, 138, 1500},
 	"TestGrowthSchedules/9":   {"V805", "north", 109, 125, 1000},
 	"TestEmptyingSchedules/9": {"V805", "north", 109, 125, 1000},
@@ -27,9 +27,10 @@ func countOpen(t *testing.T, breaches []string) (n int) {
 	open := openShortfalls[t.Name()]
 	for _, breach := range breaches {
 		var region string
-		var at, watts float64
-		_, err := fmt.Sscanf(breach, "at %f s %s was %f W short, where", &at, &region, &watts)
-		if err == nil && region == open.region && open.from <= at && at <= open.to && watts <= open.most {
+		var at, until, watts, other float64
+		_, err := fmt.Sscanf(breach, "at %f s %s was %f W short, where running responses hold %f W and faults force %f W, and up to %f W until %f s",
+			&at, &region, &other, &other, &other, &watts, &until)
+		if err == nil && region == open.region && open.from <= at && until <= open.to && watts <= open.most {
 			t.Logf("bug %s is open: %s", open.bug, breach)
 			n++
 		}
@@ -56,4 +57,14 @@ func TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip(t *testing.T) {
 		fleet: {mix: {battery: 0.1, ev_charger: 0.9}, unsteady: {share: 1}},
 		regions: [{name: north, devices: 160, mw: 0.11}],
 		frequency: {points: [[0s, 50], [3s, 50], [4s, 49.7], [29s, 49.7], [30s, 50]]}`)
+}
+
+func TestARegionThatShrinksAsItTurnsKeepsItsEarlierPlans(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "V950", "north was") {
+		return
+	}
+	playSeeds(t, 8, `name: shrink-and-turn, duration: 45s, contract: {lease: 30s}, network: {rtt: 40ms, rtt_p99: 300ms, loss: 0.01},
+		regions: [{name: north, devices: 200, mw: 0.063, product: droop}, {name: south, devices: 120, mw: 0.0175, product: nordic-fcr-d-up}],
+		amendments: [{at: 5s, mw: {north: 0.035, south: 0.0315}, products: {north: nordic-fcr-d-up, south: nordic-fcr-d-up-static}}]`)
 }
