@@ -144,6 +144,8 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 	switch {
 	case !n.Reachable:
 		t.row(n.Name, n.API, "unreachable", seats, "?", "?", homes, packets, "?")
+	case !n.Answered():
+		t.row(n.Name, n.API, "congested", seats, "?", "?", homes, packets, "?")
 	case n.Draining:
 		t.row(n.Name, n.API, "draining", seats, caughtUp, leads, homes, packets, n.NewestFormat)
 	default:

@@ -97,10 +97,10 @@ func (n *Node) crowded() bool {
 	return g != nil && g.Crowded()
 }
 
-// slack returns how long homes' packets may now hold up a round trip to another node.
+// slack returns how long homes' packets may hold up a round trip to another node: now, or at any moment if they have lately filled the link.
 func (n *Node) slack() time.Duration {
 	if g := n.openedGateway.Load(); g != nil {
-		return min(g.Slack(), slackTrips*n.host.RoundTrip())
+		return max(min(g.Slack(), slackTrips*n.host.RoundTrip()), g.Onset())
 	}
 	return 0
 }

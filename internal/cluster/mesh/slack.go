@@ -27,3 +27,10 @@ func (m *Mesh) noteExcuse(peer NodeID, slack time.Duration) {
 		m.excuses.Store(peer, excuse{min(slack, maxExcuse), time.Now()})
 	}
 }
+
+// Congested reports whether a peer is within reach, but may answer late because a link is full.
+// The peer's next request for slack may be held up too, so its last counts for as long as that can take.
+func (m *Mesh) Congested(peer NodeID) bool {
+	e, asked := m.excuses.Load(peer)
+	return m.Reachable(peer) && (m.slack() > 0 || asked && time.Since(e.(excuse).heard) < maxExcuse)
+}

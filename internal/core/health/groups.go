@@ -19,8 +19,10 @@ func OfGroups(c *api.Cluster) []api.Warning {
 	w := Warnings{}
 	versions := map[string]bool{}
 	for _, n := range c.Nodes {
-		if n.Reachable {
+		if n.Version != "" {
 			versions[n.Version] = true
+		}
+		if n.Reachable {
 			continue
 		}
 		w.Add("node_unreachable", api.Degraded, "", "Start it or mend its network. If the machine is gone for good, use prearm cluster replace.",

@@ -24,3 +24,12 @@ func (n Node) LinkClear(before unit.Instant, arrivals int, now unit.Instant) uni
 	cost := time.Duration(arrivals) * packetsPerArrival * time.Second / time.Duration(cmp.Or(n.Carried, n.Packets, slowRate))
 	return min(max(before, now).Add(cost), now.Add(maxSlack))
 }
+
+// Onset returns how long the first reports of a storm will hold up a link that an earlier one filled. They come
+// all at once, so that a request for slack which is sent after them comes too late.
+func (n Node) Onset() time.Duration {
+	if n.Carried == 0 {
+		return 0
+	}
+	return min(time.Duration(n.Homes*float64(time.Second)/float64(n.Carried)), maxSlack)
+}

@@ -9,8 +9,9 @@ import (
 const (
 	// A link is full while most peers take fullRoundTrip to answer. Distance alone may account for 200 ms.
 	fullRoundTrip = 300 * time.Millisecond
-	// A rate is taken from a packet for each home, and leastPackets at least. A silence of longestGap is an outage, and is left out.
-	leastPackets = 1000
+	// A rate is taken from a packet for every other home, since the first reports pass before the link is seen to be full,
+	// and from leastPackets at least. A silence of longestGap is an outage, and is left out.
+	leastPackets = 500
 	longestGap   = time.Second
 	// rateMemory is how long it is believed.
 	rateMemory = 10 * time.Minute
@@ -40,7 +41,7 @@ func (t *Throughput) Note(n *Node, packets int, roundTrip time.Duration, now uni
 		t.packets, t.full = 0, 0
 	}
 	t.packets, t.full, t.fullAt = t.packets+packets, t.full+max(since, 0), now
-	if t.packets >= max(int(n.Homes), leastPackets) && t.full >= rateWindow {
+	if t.packets >= max(int(n.Homes)/2, leastPackets) && t.full >= rateWindow {
 		t.rate, t.measured = PacketRate(float64(t.packets)/t.full.Seconds()), now
 	}
 }

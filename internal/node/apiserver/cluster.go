@@ -72,13 +72,13 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
 	for _, n := range config.Topology.Members() {
-		status, reachable := statuses[n.ID]
-		if reachable {
+		status, answered := statuses[n.ID]
+		if answered {
 			costs[n.ID] = status.Machine.HomeCost()
 		}
 		c.Nodes = append(c.Nodes, api.Node{
 			ID: int(n.ID), Name: n.Name, Mesh: n.Mesh, API: n.API, Gateway: n.Gateway, Zone: n.Zone, Loss: n.Loss,
-			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
+			Reachable: answered || s.cfg.Congested(n.ID), Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
 			HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
 		})
 	}

@@ -23,7 +23,7 @@ func (s *Server) commitUpgrade(ctx context.Context, in *body[api.Upgrade]) (*str
 	cluster := s.cluster(ctx)
 	if to > cluster.Format {
 		for _, n := range cluster.Nodes {
-			if !n.Reachable {
+			if !n.Answered() {
 				return nil, conflict("node %q does not answer, so its program is unknown: start it, or replace it if it is gone", n.Name)
 			}
 			if n.NewestFormat < to {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 )
@@ -101,4 +103,42 @@ func TestASurvivorWithAFullLinkIsNotTakenForDead(t *testing.T) {
 	o := play(t, s, crash, noElections(release+4*time.Second, release+35*time.Second))
 	o.demandStorm(t, 0, 6.8, 35*time.Second)
 	o.demandRecovery(t)
+}
+
+// allReachable asks every node, five times a second, whom it can reach.
+func allReachable(from, until time.Duration) chore {
+	return func(o *operator) error {
+		time.Sleep(time.Until(o.zero.Add(from)))
+		var calls errgroup.Group
+		for ; time.Since(o.zero) < until; time.Sleep(200 * time.Millisecond) {
+			for node := range o.machines {
+				calls.Go(func() error {
+					asked := time.Since(o.zero)
+					cluster, err := o.client.At(node).Cluster(o.ctx)
+					for _, n := range cluster.Nodes {
+						if !n.Reachable {
+							return fmt.Errorf("from %v to %v, node %d took node %d for dead", asked, time.Since(o.zero), cluster.Node, n.ID)
+						}
+					}
+					return err
+				})
+			}
+		}
+		return calls.Wait()
+	}
+}
+
+// B350. The node measured its link when that was sound, and nothing tells it of the change but the storms.
+func TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for _, rate := range []int{800, 900, 1000, 1100, 1200} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			s := withDips(t, "small/uneven", 12*time.Second, 52*time.Second).Scaled(1.3)
+			s.Cluster.PacketsPerS, s.Duration = []int{60_000}, 90*time.Second
+			s.Faults = []scenario.Fault{{At: 11 * time.Second, Do: scenario.Throttle, Node: scenario.Targets{scenario.Number(rate / 100 % 5)}, PacketsPerS: rate, For: new(70 * time.Second)}}
+			play(t, s, crash, allReachable(52*time.Second, 80*time.Second))
+		})
+	}
 }
