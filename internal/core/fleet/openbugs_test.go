@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -21,22 +20,6 @@ func TestAShardThatTheReleaseMadeAgainDiffersFromTheForgottenOne(t *testing.T) {
 	}
 	if c.Topology.Births[1] == 0 {
 		t.Error("the shard has the forgotten one's birth")
-	}
-}
-
-// Line 330.
-func TestASessionOutlastsFourLaterSignIns(t *testing.T) {
-	if known.Bug(t, "S725", "after 5 sign-ins the first session has ended") {
-		return
-	}
-	g, provider := founded(t), providerFor(Read)
-	g.must(Command{Change: provider})
-	for tab := range 5 {
-		in := &SignIn{Issuer: provider.Issuer, Name: SessionName("ann"), Groups: []string{"staff"}, Hash: HashSecret(fmt.Sprint(tab))}
-		g.doAt(time.Duration(tab+1)*time.Minute, Command{Change: in})
-		if _, refusal := g.Config.Authorize(HashSecret("0"), Read, g.Time); refusal != nil {
-			t.Fatalf("after %d sign-ins the first session has ended: %v", tab+1, refusal)
-		}
 	}
 }
 

@@ -16,12 +16,11 @@ import (
 const (
 	// SessionLife is a long shift. A change to someone's groups takes effect within it.
 	SessionLife = 12 * time.Hour
-	// Beyond these bounds, for one person and for all, the oldest session ends.
-	maxSessionsEach = 4
-	maxSessions     = 256
-	// One person may begin only maxSessionsEach in a signInPeriod. Each changes the fleet config,
+	// Beyond maxSessions, the person who has most loses their oldest.
+	maxSessions = 256
+	// One person may begin only maxSignIns in a signInPeriod. Each changes the fleet config,
 	// and a stream of those would make every change of the contract start again.
-	signInPeriod = time.Minute
+	maxSignIns, signInPeriod = 4, time.Minute
 
 	maxGroups = 64
 )
@@ -116,20 +115,22 @@ func (s *State) signIn(in *SignIn) (string, *Refusal) {
 	if session.Role == 0 {
 		return "", refuse(Forbidden, "%s is in no group that has a role here: ask to be put in one", in.Name)
 	}
-	sessions := []Token{session}
-	own := 1
-	for _, old := range slices.Backward(s.Config.Sessions) {
-		if old.Name == session.Name {
-			own++
-			if own > maxSessionsEach && s.Time.Sub(old.Created).Abs() < signInPeriod {
-				return "", refuse(Busy, "%s has just signed in %d times: wait a minute", in.Name, maxSessionsEach)
-			}
-		}
-		if old.Expires > s.Time && len(sessions) < maxSessions && (old.Name != session.Name || own <= maxSessionsEach) {
-			sessions = append(sessions, old)
+	sessions := slices.DeleteFunc(slices.Clone(s.Config.Sessions), func(old Token) bool { return old.Expires <= s.Time })
+	held, recent, most := map[string]int{session.Name: 1}, 0, 1
+	for _, old := range sessions {
+		held[old.Name]++
+		most = max(most, held[old.Name])
+		if old.Name == session.Name && s.Time.Sub(old.Created).Abs() < signInPeriod {
+			recent++
 		}
 	}
-	slices.Reverse(sessions)
+	if recent >= maxSignIns {
+		return "", refuse(Busy, "%s has just signed in %d times: wait a minute", in.Name, maxSignIns)
+	}
+	if sessions = append(sessions, session); len(sessions) > maxSessions {
+		oldest := slices.IndexFunc(sessions, func(old Token) bool { return held[old.Name] == most })
+		sessions = slices.Delete(sessions, oldest, oldest+1)
+	}
 	s.Config = s.Config.next()
 	s.Config.Sessions = sessions
 	return fmt.Sprintf("signed in, with the role %v until %v", session.Role, session.Expires), nil

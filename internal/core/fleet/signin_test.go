@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 )
 
 // providerFor returns a provider whose group "staff" has a role.
@@ -14,7 +15,7 @@ func providerFor(role Role) *Provider {
 func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 	s := State{Config: &Config{Tokens: []Token{NewToken(FirstToken, Administer, "admin", 1)}}}
 	apply := func(c Command) *Refusal {
-		c.Time = s.Time.Add(signInPeriod / maxSessionsEach)
+		c.Time = s.Time.Add(signInPeriod / maxSignIns)
 		entry, _ := json.Marshal(c)
 		return s.Apply(entry)
 	}
@@ -47,7 +48,7 @@ func TestSessionsAreBoundedAndEndWithTheTokensOrTheProvider(t *testing.T) {
 		for i := range 2 * maxSessions {
 			do(signIn("ann", fmt.Sprint(i)))
 		}
-		if len(s.Config.Sessions) != 1+maxSessionsEach || !works("bob") || !works(fmt.Sprint(2*maxSessions-1)) || works("0") {
+		if len(s.Config.Sessions) != maxSessions || !works("bob") || !works(fmt.Sprint(2*maxSessions-1)) || works("0") {
 			t.Errorf("after ann has signed in again and again, the sessions are %+v", s.Config.Sessions)
 		}
 		if do(end); works("bob") {
@@ -63,9 +64,22 @@ func TestOnePersonCannotKeepTheFleetConfigChanging(t *testing.T) {
 		return Command{Change: &SignIn{Issuer: provider.Issuer, Name: SessionName(person), Groups: []string{"staff"}, Hash: HashSecret(person)}}
 	}
 	g.must(Command{Change: provider})
-	for range maxSessionsEach {
+	for range maxSignIns {
 		g.must(signIn("jörg@example.com"))
 	}
 	g.refuses(signIn("jörg@example.com"), "wait a minute")
 	g.must(signIn("järg@example.com")) // who is another person
+}
+
+// Line 330.
+func TestASessionOutlastsFourLaterSignIns(t *testing.T) {
+	g, provider := founded(t), providerFor(Read)
+	g.must(Command{Change: provider})
+	for tab := range 5 {
+		in := &SignIn{Issuer: provider.Issuer, Name: SessionName("ann"), Groups: []string{"staff"}, Hash: HashSecret(fmt.Sprint(tab))}
+		g.doAt(time.Duration(tab+1)*time.Minute, Command{Change: in})
+		if _, refusal := g.Config.Authorize(HashSecret("0"), Read, g.Time); refusal != nil {
+			t.Fatalf("after %d sign-ins the first session has ended: %v", tab+1, refusal)
+		}
+	}
 }
