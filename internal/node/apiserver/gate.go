@@ -8,37 +8,79 @@ import (
 	"time"
 )
 
-// A gate limits concurrency. It lets a fixed number of requests run and a fixed number more wait, and
-// refuses the rest.
+// A gate limits concurrency. It lets a fixed number of each token's requests run and a fixed number more wait, and
+// refuses the rest. A few more may run in all, so that no token can keep the others out.
 type gate struct {
-	name       string
-	working    chan struct{}
-	admitted   chan struct{}
-	turnedAway atomic.Uint64
+	name             string
+	working, waiting int
+	running          chan struct{}
+	turnedAway       atomic.Uint64
+
+	mu    sync.Mutex
+	lanes map[string]*lane // by the token's name, while it has a request here
+}
+
+// A lane is one token's requests at a gate.
+type lane struct {
+	admitted int
+	working  chan struct{}
 }
 
 func newGate(name string, working, waiting int) *gate {
-	return &gate{name: name, working: make(chan struct{}, working), admitted: make(chan struct{}, working+waiting)}
+	return &gate{name: name, working: working, waiting: waiting, running: make(chan struct{}, working+max(working/4, 1)), lanes: make(map[string]*lane)}
 }
 
-func (g *gate) enter(ctx context.Context) error {
-	select {
-	case g.admitted <- struct{}{}:
-		select {
-		case g.working <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-			<-g.admitted
+// enter waits for the turn of the request that ctx belongs to. Those that a node makes or relays share one lane.
+func (g *gate) enter(ctx context.Context) (leave func(), _ error) {
+	who, _ := ctx.Value(callerKey{}).(principal)
+	if l := g.admit(who.Name); l != nil {
+		if take(ctx, l.working) {
+			if take(ctx, g.running) {
+				return func() {
+					<-g.running
+					<-l.working
+					g.dismiss(who.Name)
+				}, nil
+			}
+			<-l.working
 		}
-	default:
+		g.dismiss(who.Name)
 	}
 	g.turnedAway.Add(1)
-	return fmt.Errorf("this node is busy with other %s", g.name)
+	return nil, fmt.Errorf("this node is busy with other %s", g.name)
 }
 
-func (g *gate) leave() {
-	<-g.working
-	<-g.admitted
+// admit returns nil if the token's lane is full.
+func (g *gate) admit(token string) *lane {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l := g.lanes[token]
+	if l == nil {
+		l = &lane{working: make(chan struct{}, g.working)}
+		g.lanes[token] = l
+	}
+	if l.admitted == g.working+g.waiting {
+		return nil
+	}
+	l.admitted++
+	return l
+}
+
+func (g *gate) dismiss(token string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lanes[token].admitted--; g.lanes[token].admitted == 0 {
+		delete(g.lanes, token)
+	}
+}
+
+func take(ctx context.Context, places chan<- struct{}) bool {
+	select {
+	case places <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // A memo caches the result for the latest key. Callers that want that key while it is being computed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,8 +23,8 @@ func TestAGateBoundsWorkAndWaiting(t *testing.T) {
 		var callers sync.WaitGroup
 		for range 9 {
 			callers.Go(func() {
-				if g.enter(t.Context()) == nil {
-					defer g.leave()
+				if leave, err := g.enter(t.Context()); err == nil {
+					defer leave()
 					time.Sleep(time.Second)
 				}
 			})
@@ -31,6 +32,33 @@ func TestAGateBoundsWorkAndWaiting(t *testing.T) {
 		callers.Wait()
 		if took, refused := time.Since(began), g.turnedAway.Load(); took != 3*time.Second || refused != 4 {
 			t.Errorf("took %v and turned away %d, want five in three rounds", took, refused)
+		}
+	})
+}
+
+func TestATokenThatFillsAGateKeepsNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGate("exports", 2, 3), time.Now()
+		var callers sync.WaitGroup
+		var running, most atomic.Int32
+		call := func(token string) {
+			leave, err := g.enter(context.WithValue(t.Context(), callerKey{}, principal{Token: fleet.Token{Name: token}}))
+			if token == "other" && (err != nil || time.Since(began) > 0) {
+				t.Errorf("the other token got %v after %v", err, time.Since(began))
+			}
+			if err == nil {
+				defer leave()
+				most.Store(max(most.Load(), running.Add(1)))
+				time.Sleep(time.Second)
+				running.Add(-1)
+			}
+		}
+		for _, token := range slices.Concat(slices.Repeat([]string{"greedy"}, 9), []string{"other", "third", "fourth"}) {
+			callers.Go(func() { call(token) })
+			synctest.Wait()
+		}
+		if callers.Wait(); most.Load() != 3 || len(g.lanes) > 0 {
+			t.Errorf("%d ran at once, and %d lanes are left", most.Load(), len(g.lanes))
 		}
 	})
 }

@@ -72,10 +72,11 @@ func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(con
 		ctx, cancel := context.WithTimeout(ctx, enrolmentTimeout)
 		defer cancel()
 		if gate != nil {
-			if err := gate.enter(ctx); err != nil {
+			leave, err := gate.enter(ctx)
+			if err != nil {
 				return nil, err
 			}
-			defer gate.leave()
+			defer leave()
 		}
 		return call.Serve(request, func(r relayed[In]) (out Out, err error) {
 			ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,30 +134,6 @@ func TestAKeyPlusAPointOfLowOrderIsTheSameKey(t *testing.T) {
 		slices.Reverse(list[1].PublicKey[:])
 		if _, err := w.Enroll(w.ctx, list, nil); err == nil {
 			w.Error("one key was enrolled twice")
-		}
-	})
-}
-
-// With no quorum, each read of a device waits.
-func TestOneTokenKeepsNoOtherOfItsRoleFromARoute(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "S2", "the other token is turned away") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		device := w.homes("coast", 1)[0].ID
-		greedy, other := w.token("greedy", "read").At(0), w.token("other", "read").At(0)
-		time.Sleep(time.Second)
-		w.stop(3, 4, 5)
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		for range 1100 {
-			time.Sleep(time.Microsecond) // for the node to accept the last
-			calls.Go(func() { _, _ = greedy.Device(w.ctx, device) })
-		}
-		time.Sleep(100 * time.Millisecond)
-		if _, err := other.Device(w.ctx, device); err != nil && strings.Contains(err.Error(), "busy with other calls") {
-			w.Errorf("the other token is turned away: %v", err)
 		}
 	})
 }

@@ -37,10 +37,11 @@ func (s *Server) testLog(ctx context.Context, in *testLogQuery) (*body[api.TestL
 	if length := in.End.Sub(in.Start); !known || span.From <= 0 || length <= 0 || length > warrant.MaxLength {
 		return nil, invalid("give one of the regions %q, and a start up to %v before the end", s.cfg.FleetConfig().Regions(), warrant.MaxLength)
 	}
-	if err := s.exports.enter(ctx); err != nil {
+	leave, err := s.exports.enter(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer s.exports.leave()
+	defer leave()
 	log, err := s.settler.TestLog(ctx, region.Shards, span)
 	if err != nil {
 		return nil, err
