@@ -30,6 +30,18 @@ func TestALinksRateIsTakenOnlyFromAStormThatFillsIt(t *testing.T) {
 	}
 }
 
+func TestAShortStormGivesARateOnceItsLinkHasCleared(t *testing.T) {
+	var link Throughput
+	n, now := even(1040, 4, 60_000), unit.Instant(time.Hour)
+	for range 101 {
+		now = now.Add(10 * time.Millisecond)
+		link.Note(&n, 8, time.Second, now)
+	}
+	if during, after := link.Rate(now), link.Rate(now.Add(time.Minute)); during != 0 || after != 800 {
+		t.Errorf("the rate is %d in the storm, and %d after it", during, after)
+	}
+}
+
 func TestHomesArePacedByTheSlowerOfTheTwoRates(t *testing.T) {
 	measured := even(48_000, 4, 200_000)
 	slower, faster := measured, measured
