@@ -190,6 +190,11 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 			w.t.Fatalf("sent %+v and %+v under one number (promise 4)", earlier, r)
 		}
 		w.reported[r.ID()] = r
+		for id := range w.reported { // only a reboot that forgot a report in memory may use its number again
+			if id.Number == r.Number && id != r.ID() && !w.fromMemory[id] && !w.fromMemory[r.ID()] {
+				w.t.Fatalf("sent %+v and %+v under one number (promise 4)", w.reported[id], r)
+			}
+		}
 	}
 }
 
