@@ -13,9 +13,8 @@ type KeyOwner struct {
 	PublicKey, Name NameKey
 }
 
-// OwnerOf returns the KeyOwner for a device.
+// OwnerOf returns the KeyOwner for a device, given its key's identity: see handshake.Identity.
 func OwnerOf(key checkin.PublicKey, name string) KeyOwner {
-	key = key.Canonical()
 	return KeyOwner{PublicKey: KeyOf(string(key[:])), Name: KeyOf(name)}
 }
 

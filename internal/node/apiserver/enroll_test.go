@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake/handshaketest"
@@ -330,5 +332,20 @@ func TestNoDeviceIsNamedAsAnothersID(t *testing.T) {
 		w.refused(err, 422, "could be the id of another device")
 		list[0].Name = "70b3d57ed0001234" // a serial number, which is of no shard
 		must(w.Enroll(w.ctx, list, nil))
+	})
+}
+
+// The inverse of an X25519 key is that key plus the point of order two, so both give the same secrets.
+func TestAKeyPlusAPointOfLowOrderIsTheSameKey(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		list := withKeys("north", 2)
+		key, prime := list[0].PublicKey, new(big.Int).Lsh(big.NewInt(1), 255)
+		slices.Reverse(key[:])
+		new(big.Int).ModInverse(new(big.Int).SetBytes(key[:]), prime.Sub(prime, big.NewInt(19))).FillBytes(list[1].PublicKey[:])
+		slices.Reverse(list[1].PublicKey[:])
+		if _, err := w.Enroll(w.ctx, list, nil); err == nil {
+			w.Error("one key was enrolled twice")
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/protocol/handshake"
 )
 
 func namesOf(applicants []api.Applicant) fleet.Names {
@@ -21,7 +22,7 @@ func namesOf(applicants []api.Applicant) fleet.Names {
 }
 
 func ownersOf(applicants []api.Applicant) fleet.KeyOwners {
-	return fleet.NewKeyOwners(each(applicants, func(a api.Applicant) fleet.KeyOwner { return fleet.OwnerOf(a.PublicKey, a.Name) }))
+	return fleet.NewKeyOwners(each(applicants, func(a api.Applicant) fleet.KeyOwner { return fleet.OwnerOf(handshake.Identity(a.PublicKey), a.Name) }))
 }
 
 // vetNames refuses the applicants whose names belong to other regions, or whose public keys to other devices.
@@ -42,7 +43,7 @@ func (s *Server) vetNames(ctx context.Context, applicants []api.Applicant) error
 		}
 		if region, ok := names[fleet.KeyOf(a.Name)]; ok {
 			faults = append(faults, api.DeviceFault(i, s.explainTaken(ctx, a.Name, region)))
-		} else if slices.Contains(keys, fleet.OwnerOf(a.PublicKey, a.Name)) {
+		} else if slices.Contains(keys, fleet.OwnerOf(handshake.Identity(a.PublicKey), a.Name)) {
 			faults = append(faults, api.DeviceFault(i, fmt.Sprintf("%q has the public key of another device: make a new one, with prearm device keygen", a.Name)))
 		}
 	}

@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"math/big"
 	"net/http"
 	"slices"
 	"strings"
@@ -116,24 +115,6 @@ func TestAStolenNodeIsSentNoTokenOnceItIsReplaced(t *testing.T) {
 		time.Sleep(2 * lease)
 		if _ = w.whoami(w.with(w.profile.Token)); sent.Load() {
 			w.Error("the replaced node was sent the token")
-		}
-	})
-}
-
-// The inverse of an X25519 key is that key plus the point of order two, so both give the same secrets.
-func TestAKeyPlusAPointOfLowOrderIsTheSameKey(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "O53", "was enrolled twice") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		list := withKeys("north", 2)
-		key, prime := list[0].PublicKey, new(big.Int).Lsh(big.NewInt(1), 255)
-		slices.Reverse(key[:])
-		new(big.Int).ModInverse(new(big.Int).SetBytes(key[:]), prime.Sub(prime, big.NewInt(19))).FillBytes(list[1].PublicKey[:])
-		slices.Reverse(list[1].PublicKey[:])
-		if _, err := w.Enroll(w.ctx, list, nil); err == nil {
-			w.Error("one key was enrolled twice")
 		}
 	})
 }

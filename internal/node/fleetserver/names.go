@@ -9,6 +9,7 @@ import (
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/handshake"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 		keys, owners := make(fleet.NameKeys, len(devices)), make([]fleet.KeyOwner, len(devices))
 		for i := range devices {
 			keys[i] = fleet.KeyOf(devices[i].Name)
-			owners[i] = fleet.OwnerOf(devices[i].PublicKey, devices[i].Name)
+			owners[i] = fleet.OwnerOf(handshake.Identity(devices[i].PublicKey), devices[i].Name)
 		}
 		names := fleet.NewNames(map[string]fleet.NameKeys{region: keys})
 		if _, err := s.commit(fleet.Command{Change: &fleet.Reclaim{Names: names, KeyOwners: fleet.NewKeyOwners(owners)}}); err != nil {
