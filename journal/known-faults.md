@@ -69,7 +69,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K92 | Solar panels move a battery's baseline | No time, and no test |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Tried, and not shown: a device was planted in a leader's state alone, and capacity did not count it 2 s later. We did not check that the leader had taken it, so this stays open |
-| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | No time. The promise check's trial `links` shows it |
+| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | No time, and no test |
@@ -92,12 +92,12 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
 | [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time, and no test |
 | K39 | Some acts of a stolen token stay | No time, and no test |
-| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | No time. Only the route is marked |
+| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | The route is fixed. The seats had no time, and have no test |
 | [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time, and no test |
 | K40 | A flood stops check-ins | Exempt: line 68 |
 | K41 | A revoked home follows its fallback while cut off | Exempt: promise 1 demands the fallback, whatever the connectivity |
 | [S56](bugs/S56-home-withdraws-its-own-report.md) rest | A home is believed up to its rating | Exempt: promise 8 |
-| [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | No time. Marked |
+| [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | Fixed |
 | K42 | Some ports, pages and disks are unprotected | Exempt: lines 76 and 83, and nothing promises the rest |
 | K43 | `forget` leaves names in copies, and releases are unsigned | No time, and no test |
 | [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss lets a stolen node back in | Fixed, by `device confirm --audit` |

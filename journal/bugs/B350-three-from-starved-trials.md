@@ -1,6 +1,6 @@
 # B350: three wrong answers that the promise check found on slow machines and links
 
-Two are fixed, and the third in part. [The trials](../promise-check/starved-trials.md) has how each was traced.
+Fixed. [The trials](../promise-check/starved-trials.md) has how each was traced.
 
 | what was wrong | cause | fix | test |
 |---|---|---|---|
@@ -12,9 +12,23 @@ For the key, a report's place among its entry's was the other option. A long per
 
 For `cluster` we first waited a second, plus the mesh's allowance for a full link. Three seeds of `links` went from 29, 47 and 52 breaches to 25, 7 and 12. The allowance is still nothing as a storm begins.
 
-When it waited for up to 5 s, the same seeds had 40, 0 and 2, and **that much is open**. In the first, the mesh itself gave up after 1.2 s of silence. The node still took its link to carry 60,000 packets a second, a minute after it had slowed to 1,000, so it asked for no allowance.
-The other slowed node had measured 786. What is left to mend is how soon a node learns that its link has slowed.
+When it waited for up to 5 s, the same seeds had 40, 0 and 2, so more was wrong. In the first, the mesh itself gave up after 1.2 s of silence. The node still took its link to carry 60,000 packets a second, a minute after it had slowed to 1,000, so it asked for no allowance.
+The other slowed node had measured 786.
 
 A second reader saw that 5 s outlasts the 3 s that a client waits. One node that was heard but never answered would have failed `prearm status` at all the others. So the limit is 2 s, though some answers over the full link took 2.5.
 
-The costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take 2 s to answer.
+## The rest of the third
+
+A tester of promises saw line 141 break in every run of `links`. `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` plays that trial at five rates, and at least three failed. There were three causes.
+
+| cause | fix |
+|---|---|
+| A rate needed a packet for each home, counted while the link was full. Much of a short storm passes before that is seen, so the first storm taught the node nothing | Half as many are enough, once the link has cleared |
+| A thousand reports fill the link at once, so the request for slack waits behind them for longer than the peers do | A node that remembers a rate asks all the time for as much slack as those reports will take |
+| The link holds 2 s each way, and `cluster` waits for 2 s | A node that is still heard, and has asked for slack, is shown as reachable, with its seats unknown. `prearm status` calls it `congested` |
+
+**What failed.** We first took the rate from half of the packets at any time. In a long storm homes were then slowed too early, and `TestHomesArePacedByWhatTheLinksCarry` took 10.1 s against its limit of 10.
+
+For ten minutes after a storm has filled a node's link, that node's silence is noticed up to 2 s later, and it waits up to 4 s longer for a silent peer. A killed process is noticed at once, as before.
+
+The other costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take 2 s to answer.

@@ -1,8 +1,9 @@
 # S2: a flood of reads stopped check-ins
 
-Open. Until it is revoked, one token can keep others of its role from a route. No time yet.
-`apiserver.TestOneTokenKeepsNoOtherOfItsRoleFromARoute` is expected to fail.
+Fixed.
 
+- **The rest.** A gate had one queue, so one token could fill it and keep others from a route, and on the routes that share a gate, a `read` token could keep out a backup. Each token now has its own lane, as large as the gate was, and a quarter more may run in all, or one more at least.
+  `apiserver.TestOneTokenKeepsNoOtherOfItsRoleFromARoute` passes with only its mark taken off, and `TestATokenThatFillsAGateKeepsNoOtherWaiting` is new. It costs memory: three exports may run at once, in place of two. Two tokens together can make a third wait, but not have it refused.
 - **The first case.** Mended.
 - **Found by** the review of 4872d94.
 - **Symptom.** A stranger with 100 connections to `/readyz` stopped nearly all check-ins. So did a read token that asked for one device again and again.
@@ -16,5 +17,4 @@ Open. Until it is revoked, one token can keep others of its role from a route. N
 - **Attacked.** A tester of this fix flooded five real nodes: 3,000 connections to `/readyz`, and 4,000 to each of a device, `retention`, `cluster`, `events` and `/metrics`. Every check-in was answered.
   But 40 connections of a read token that never read their answers kept a route's gate for good, even once the token was revoked, and every other reader of `/metrics` got 503.
   An answer must now be read within a minute of its route's timeout, so after 70 s on most routes and 11 minutes on the slowest. `apiserver.TestACallerThatReadsNoAnswersIsCutOff` failed before.
-  Until it is revoked, a token can still keep others of its role from a route.
 - **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.
