@@ -34,9 +34,12 @@ type Division struct {
 	Stranded map[string]Stranded `json:",omitempty"`
 }
 
-// partOf returns a shard's part of some watts of its region's.
+// partOf returns a shard's part of some watts of its region's. A spare shard is in no region, and has none.
 func (c *Config) partOf(r topology.Region, id shard.ID, watts unit.Watts) unit.Watts {
 	i, equals := slices.Index(r.Shards, id), unit.Watts(len(r.Founded()))
+	if i < 0 {
+		return 0
+	}
 	if c.Parts[r.Name] == nil && unit.Watts(i) < equals {
 		return (watts + equals - 1 - unit.Watts(i)) / equals
 	}
