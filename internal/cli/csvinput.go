@@ -200,7 +200,7 @@ func parseHeader(line string, columns []column) header {
 
 // pick fills cells from a row.
 func (h *header) pick(cells, row []string, columns []column) error {
-	if width := len(h.headings); len(row) < width || !blank(row[width:]) {
+	if width := len(h.headings); len(row) < width || !blank(row[width:]) || len(row) > width && h.separator == ',' && splitsANumber(row) {
 		return fmt.Errorf("wrong number of fields: this row has %d, and the header %d; put any that holds a %q in quotes", len(row), width, h.separator)
 	}
 	for i, place := range h.places {
@@ -219,6 +219,12 @@ func (h *header) pick(cells, row []string, columns []column) error {
 	}
 	return nil
 }
+
+// splitNumber matches two cells, joined by a line feed, that a decimal comma or a comma between thousands could have made of one.
+var splitNumber = regexp.MustCompile(`\d\n(\d{3}\.|\d+([^\d.]|$))`)
+
+// splitsANumber reports whether a row's spare cell could have come from a number, and not from a separator at its end.
+func splitsANumber(row []string) bool { return splitNumber.MatchString(strings.Join(row, "\n")) }
 
 // newlines ends each line with a line feed, however the file does.
 type newlines struct {

@@ -28,6 +28,7 @@ func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
 		{"seconds,hz\n0,49.887\n1,49.8", "--start 2024-06-04", ":3: the file seems to be cut short"},
 		{"seconds,hz\n0,49.887\n1,49.8\r\n", "--start 2024-06-04", "00:00:01 49.8>."},
 		{"seconds,hz\n0,0", "--start 2024-06-04", "only gaps"},
+		{"seconds,hz,flags\n0,49,613,", "--start 2024-06-04", ":2: wrong number of fields: this row has 4, and the header 3"},
 		{"seconds,hz\n0,49,613", "--start 2024-06-04", ":2: wrong number of fields: this row has 3, and the header 2"},
 		{"seconds,hz\n0,50", "", "give --start"},
 		{"t,Nominal (Hz),Measured (Hz)\n2024-06-04T12:00Z,50,49", "", `both "Nominal (Hz)" and "Measured (Hz)"`},
