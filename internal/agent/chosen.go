@@ -15,13 +15,13 @@ import (
 
 var errLimitsLost = errors.New("the limits that were set on the owner's page cannot be read, so the equipment is left alone: set them there again")
 
-// chosenLimits are those that the owner has set on the page. They stand until the agent's file gives others than InFile.
+// chosenLimits are those that the owner has set on the page. Each stands until the agent's file gives another than InFile has.
 type chosenLimits struct {
 	Chosen Limits `json:"chosen"`
 	InFile Limits `json:"in_file"`
 }
 
-// limits returns whichever were changed last: those of the agent's file, or those of the page.
+// limits returns, for each limit, whichever was changed last: that of the agent's file, or that of the page.
 func (f folder) limits(inFile Limits) (Limits, error) {
 	var kept chosenLimits
 	switch text, err := os.ReadFile(f.path(limitsFile)); {
@@ -30,10 +30,25 @@ func (f folder) limits(inFile Limits) (Limits, error) {
 	case err != nil || json.Unmarshal(text, &kept) != nil:
 		return inFile, errLimitsLost
 	case !reflect.DeepEqual(kept.InFile, inFile):
-		_ = os.Remove(f.path(limitsFile)) // or they would come back if the file were changed back
-		return inFile, nil
+		kept = chosenLimits{InFile: inFile, Chosen: Limits{
+			ReservePercent: latest(kept.Chosen.ReservePercent, kept.InFile.ReservePercent, inFile.ReservePercent),
+			MinCelsius:     latest(kept.Chosen.MinCelsius, kept.InFile.MinCelsius, inFile.MinCelsius),
+			Departure:      latest(kept.Chosen.Departure, kept.InFile.Departure, inFile.Departure),
+			NeedKWh:        latest(kept.Chosen.NeedKWh, kept.InFile.NeedKWh, inFile.NeedKWh),
+		}}
+		if kept.Chosen.check() != nil { // a departure and a need go together
+			kept.Chosen.Departure, kept.Chosen.NeedKWh = inFile.Departure, inFile.NeedKWh
+		}
+		_ = f.writeJSON(limitsFile, kept) // or a choice would come back if the file were changed back
 	}
 	return kept.Chosen, nil
+}
+
+func latest[T any](chosen, wasInFile, inFile T) T {
+	if reflect.DeepEqual(wasInFile, inFile) {
+		return chosen
+	}
+	return inFile
 }
 
 // with returns the limits with a form's values. An empty value takes a limit away.

@@ -45,7 +45,9 @@ func TestTheLimitsThatWereChangedLastStand(t *testing.T) {
 	if err := errors.Join(err, dir.writeJSON(limitsFile, chosenLimits{chosen, inFile})); err != nil {
 		t.Fatal(err)
 	}
-	for i, c := range [][2]Limits{{inFile, {Departure: "07:30", NeedKWh: 20.5}}, {}, {inFile, inFile}} {
+	for i, c := range [][2]Limits{
+		{inFile, {Departure: "07:30", NeedKWh: 20.5}}, {{Departure: "06:00", NeedKWh: 10}, {Departure: "06:00", NeedKWh: 20.5}}, {}, {inFile, inFile},
+	} {
 		if got, err := dir.limits(c[0]); got != c[1] || err != nil {
 			t.Errorf("start %d has %+v, %v", i, got, err)
 		}
