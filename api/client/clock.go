@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/protocol/plan"
 )
 
 // tripTimeout is the longest that a reading of a node's clock may take. A slower one would prove little.
@@ -76,7 +77,7 @@ func (r *ClockReader) noteSuccessors(answered []string) {
 	case slices.Contains(r.client.nodes, answered[len(answered)-1]): // the profile's come first
 		r.successors.Store(nil)
 	case old == nil || !slices.Equal(old.nodes, answered):
-		r.successors.Store(&Client{nodes: answered, token: r.client.token, http: r.client.http})
+		r.successors.Store(&Client{nodes: answered, token: r.client.token, anchor: r.client.anchor, http: r.client.http})
 	}
 }
 
@@ -88,6 +89,11 @@ func (r *ClockReader) PostLive(ctx context.Context, trace api.Trace) error {
 // PostUndated is [Client.PostUndated], by the same nodes as PostLive.
 func (r *ClockReader) PostUndated(ctx context.Context, recording api.Undated) error {
 	return cmp.Or(r.successors.Load(), r.client).PostUndated(ctx, recording)
+}
+
+// Band is [Client.Band], by the same nodes as PostLive.
+func (r *ClockReader) Band(ctx context.Context) (plan.Band, error) {
+	return cmp.Or(r.successors.Load(), r.client).Band(ctx)
 }
 
 func withoutRepeats(addresses []string) (once []string) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/protocol/plan"
 )
 
 // fixedAnswer is a transport on which every node gives the same answer.
@@ -98,7 +99,7 @@ func (m *movedCluster) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method == http.MethodPost {
 		m.postedTo = r.URL.Host
 	}
-	return fixedAnswer{api.NodeClock{Reading: api.Reading{Clock: "abc"}, Nodes: []string{"new:1"}}}.RoundTrip(r)
+	return fixedAnswer{api.NodeClock{Reading: api.Reading{Clock: "abc"}, Nodes: []string{"new:1"}, Trigger: 50.1}}.RoundTrip(r)
 }
 
 func TestAMeterFollowsTheClusterToNewNodesOnceItsOwnAreGone(t *testing.T) {
@@ -123,6 +124,20 @@ func TestAMeterPostsToNewNodesWhileItsOwnHaveNoQuorum(t *testing.T) {
 		r.Read(t.Context(), time.Now)
 		if err := r.PostLive(t.Context(), api.Trace{Samples: []api.Sample{{Hz: 50}}}); err != nil || cluster.postedTo != "new:1" {
 			t.Errorf("it posted to %q: %v", cluster.postedTo, err)
+		}
+	})
+}
+
+func TestAMeterAsksNewNodesForItsBandOnceItsOwnAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, anchor := new(movedCluster), new(Anchor)
+		anchor.Envelope.Side = plan.High
+		r := (&Client{nodes: []string{"old:1"}, anchor: anchor, http: &http.Client{Transport: cluster}}).ClockReader()
+		r.Read(t.Context(), time.Now)
+		cluster.gone = true
+		r.Read(t.Context(), time.Now)
+		if band, err := r.Band(t.Context()); err != nil || band.Trigger() != 49_900 {
+			t.Errorf("its band is %v: %v", band, err)
 		}
 	})
 }
