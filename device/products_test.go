@@ -92,3 +92,14 @@ func TestATimedResponseStandsForAPlanOfAnotherProduct(t *testing.T) {
 		}
 	}
 }
+
+// O1027.
+func TestTelemetryHasNoDrawThatWasNotMeasured(t *testing.T) {
+	r := armedLoad(0)
+	for _, unread := range []bool{false, true, false} {
+		r.Observe(r.now, Equipment{Draw: 3000, Unread: unread})
+		if draw := r.telemetry(r.now).Draw; (draw == 0) != unread {
+			t.Errorf("unread: %v, and it says that it draws %d W", unread, draw)
+		}
+	}
+}

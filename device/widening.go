@@ -32,5 +32,9 @@ func (d *Device) widen(signed warrant.Signed) bool {
 
 // telemetry returns what a request says of the device, besides its plan.
 func (d *Device) telemetry(now unit.Instant) checkin.Telemetry {
-	return checkin.Telemetry{Given: true, Widened: d.widened, Draw: d.equipment.Draw, Delivered: d.underBaseline(now), Test: d.testStart(), Side: d.config.Mirrored}
+	t := checkin.Telemetry{Given: true, Widened: d.widened, Draw: d.equipment.Draw, Delivered: d.underBaseline(now), Test: d.testStart(), Side: d.config.Mirrored}
+	if d.equipment.Unread && !d.affectsDraw(now) { // nothing was measured, and it may have been off for days
+		t.Draw = 0
+	}
+	return t
 }
