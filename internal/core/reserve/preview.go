@@ -53,7 +53,7 @@ func Resales(old, next contract.Schedule, now unit.UTC) (changes []Resale) {
 func changedShares(before, after contract.Contract, c *api.Capacity) (changes []api.ShareChange) {
 	for _, r := range c.Regions {
 		change := api.ShareChange{
-			Region: r.Name, ProductBefore: before.ProductOf(r.Name).String(), Product: after.ProductOf(r.Name).String(),
+			Region: r.Name, ProductBefore: nameBeside(before.ProductOf(r.Name), after.ProductOf(r.Name)), Product: after.ProductOf(r.Name).String(),
 			Before: before.Shares[r.Name], After: after.Shares[r.Name],
 		}
 		if r.Unknown == 0 {
@@ -64,6 +64,14 @@ func changedShares(before, after contract.Contract, c *api.Capacity) (changes []
 	return changes
 }
 
+// nameBeside tells a product from another of the seller's own that has its name.
+func nameBeside(p, other contract.Product) string {
+	if p != other && p.String() == other.String() {
+		return "another " + p.String()
+	}
+	return p.String()
+}
+
 func changedTerms(old, next contract.Contract, c *api.Capacity) []string {
 	changes := []string{}
 	compare := func(term, form string, before, after any) {
@@ -71,7 +79,7 @@ func changedTerms(old, next contract.Contract, c *api.Capacity) []string {
 			changes = append(changes, fmt.Sprintf("%s changes from "+form+" to "+form+".", term, before, after))
 		}
 	}
-	compare("The product", "%v", old.Product, next.Product)
+	compare("The product", "%v", nameBeside(old.Product, next.Product), next.Product.String())
 	compare("The lease", "%v s", old.Lease.Seconds(), next.Lease.Seconds())
 	compare("The check-in period", "%v s", old.CheckIn.Seconds(), next.CheckIn.Seconds())
 	compare("The sustain time", "%v s", old.Sustain.Seconds(), next.Sustain.Seconds())

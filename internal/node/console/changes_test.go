@@ -34,6 +34,52 @@ func TestTheConsoleChangesOnlyWhatWasMeant(t *testing.T) {
 	s.suspendByADoubleClick()
 }
 
+func TestTheConsoleKeepsTwoProductsOfOneNameApart(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := newShift(t, 1000)
+	const own = "{name: own, nominal_hz: 50, side: low, trigger_hz: 49.8, release_hz: 49.85, manner: latch, full_within_s: %d}"
+	file := filepath.Join(s.TempDir(), "contract.yaml")
+	if err := os.WriteFile(file, fmt.Appendf([]byte(s.run("contract", "show")), "products:\n  north: "+own+"\n  south: "+own+"\n", 2, 3), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.run("contract", "set", file)
+	s.Visit(s.demo.URL + "/?again#token=" + s.demo.Token)
+	s.Click(`nav a[href="#/contract"]`)
+	s.Click("#edit")
+	s.Type(`[data-share="south"]`, "0.005")
+	s.Click(".onward")
+	s.Click(".confirm")
+	s.Await(".standing tr", `^south\s+own\s+(5\.0|0\.005)`)
+	if sold := s.run("contract", "show"); !strings.Contains(sold, "full_within_s: 2") || !strings.Contains(sold, "full_within_s: 3") {
+		t.Errorf("the contract is\n%s", sold)
+	}
+	s.Click("#edit")
+	s.Eval(`document.querySelector("[data-product=north]").value = "own, as in south"`)
+	s.Click(".onward")
+	s.Await("#preview tr", `^north\s+another own → own`)
+}
+
+// U1026. A revision lacks what was saved after it was made.
+func TestTheConsoleSettlesAgainBeforeItCloses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := newShift(t, 1000)
+	s.Visit(s.demo.URL + "/#token=" + s.demo.Token)
+	s.Click("#trip")
+	s.Click("#running")
+	s.Await(".statement header", "revision 1, provisional")
+	s.Eval(`(() => {
+		const plain = fetch;
+		window.steps = [];
+		window.confirm = () => steps.push("ask");
+		window.fetch = (url, options) => (options.method === "POST" && steps.push(url.split("/").at(-1)), plain(url, options));
+	})()`)
+	s.Click("#close")
+	s.Await(".statement header", "closed")
+	s.want("the steps of closing", s.Eval("steps.join()"), "statements,ask,close")
+}
+
 func (s shift) refuseTokensThatCannotWork() {
 	s.Visit(s.demo.URL)
 	s.Await("#login", "Token")

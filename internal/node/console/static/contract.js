@@ -112,20 +112,28 @@ function soldPanel(watch, status) {
   return { node, update };
 }
 
+// Two of the seller's own products may have one name.
+const sameProduct = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+const isNamesake = (a, b) => productName(a) === productName(b) && !sameProduct(a, b);
+const nameBeside = (product, other) => `${isNamesake(product, other) ? "another " : ""}${productName(product)}`;
+
 // saleFields returns inputs for each region's megawatts and product, and a way to read them.
 // A block's begin empty, and those that stay so are left out, so that it changes no other sale.
 function saleFields(contract, ofBlock) {
   const regions = regionsOf(contract);
-  const products = new Map([...envelope.presets, ...regions.map((name) => productIn(contract, name))].map((product) => [productName(product), product]));
+  const sold = regions.map((name) => productIn(contract, name));
+  const label = (product) => sold.some((other) => isNamesake(product, other))
+    ? `${productName(product)}, as in ${regions[sold.findIndex((other) => sameProduct(product, other))]}` : productName(product);
+  const products = new Map([...envelope.presets, ...sold].map((product) => [label(product), product]));
   const choices = [...(ofBlock ? [["", "as it is"]] : []), ...products.keys()];
-  const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, choices, ofBlock ? "" : productName(productIn(contract, name))));
+  const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, choices, ofBlock ? "" : label(productIn(contract, name))));
   const all = select({ id: "product", onchange: () => all.value && chosen.forEach((one) => (one.value = all.value)) }, ["", ...products.keys()]);
   const shares = regions.map((name) =>
     numberField(`The share of ${name}`, ofBlock ? undefined : contract.shares_w[name], 6, { "data-share": name, placeholder: ofBlock && "as it is" }));
   const byRegion = (read) => Object.fromEntries(regions.map((name, i) => [name, read(i)]));
   function read() {
     const sale = { products: byRegion((i) => products.get(chosen[i].value)), shares_w: byRegion((i) => shares[i].read()) };
-    const kept = chosen.some((one) => one.value === productName(contract.product));
+    const kept = Object.values(sale.products).some((product) => sameProduct(product, contract.product));
     return ofBlock ? sale : { ...sale, product: kept ? contract.product : sale.products[regions[0]] };
   }
   return { nodes: [field("One product for all", all), el("div.fields", regions.map((name, i) => field(`${name}, MW`, [shares[i].node, chosen[i]])))], read };
@@ -187,7 +195,7 @@ async function preview(status, closeForm, contract) {
 function cancelBlock(status, block, capacity) {
   const { contract } = status.value;
   const regions = regionsOf(contract).map((region) => ({
-    region, product: productName(productIn(contract, region)), product_before: productName(productIn(block, region) ?? productIn(contract, region)),
+    region, product: productName(productIn(contract, region)), product_before: nameBeside(productIn(block, region) ?? productIn(contract, region), productIn(contract, region)),
     before_w: sharesIn(contract, block)[region], after_w: contract.shares_w[region],
     offered_w: onOffer(capacity?.regions.find((r) => r.name === region && r.unknown_shards === 0)),
   }));
