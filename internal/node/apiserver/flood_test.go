@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -196,6 +197,23 @@ func TestOneTokenKeepsNoOtherOfItsRoleFromARoute(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		if _, err := other.Device(w.ctx, device); err != nil && strings.Contains(err.Error(), "busy with other calls") {
 			w.Errorf("the other token is turned away: %v", err)
+		}
+	})
+}
+
+// S1031.
+func TestABodyFullOfFaultsGetsABriefRefusal(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		unknown := map[string]int{}
+		for i := range 500 {
+			unknown[fmt.Sprint("f", i)] = 0
+		}
+		for want, body := range map[string]any{"unexpected property": unknown, "send it in parts": map[string]any{"samples": make([]struct{}, 600_000)}} {
+			err := w.Call(w.ctx, http.MethodPost, "/v1/meter", body, nil)
+			if refusal, ok := errors.AsType[*api.Problem](err); !ok || len(refusal.Errors) > api.MaxFaults || !strings.Contains(err.Error(), want) {
+				w.Errorf("want a brief %q, got %.300v", want, err)
+			}
 		}
 	})
 }
