@@ -142,7 +142,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |
 | [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time. Only H112 is marked: `sunspec.TestACommandBetweenTheLookAndTheWriteIsLeftAlone` |
 | [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time. Marked: `agent.TestALateMeterDoesNotTakeSoundEquipmentOffOffer` |
-| [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | No time. Marked |
+| [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | Fixed, with one command by the operator |
 | K64 | A home knows no node's address | No time, and no test |
 | K65 | No share rises for a lease after a restore | No time. Marked: `shard.TestHomesAreReplacedTwoLeasesAfterARestore` |
 | K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	return command.Group("cluster", "Add, drain, remove, replace and upgrade nodes",
-		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), plansEndCommand(), skipCommand(), browserRootCommand())
+		addCommand(), drainCommand(), removeCommand(), callHomesCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), plansEndCommand(), skipCommand(), browserRootCommand())
 }
 
 // joinFlags are the flags that cluster add and cluster replace share.
@@ -191,6 +192,30 @@ were given that address go on to their other ones.`,
 		return s.show(change, func(t table) {
 			printChange(t, change)
 			t.line("%s is removed. Its data folder holds a secret that is good for 12 hours more: wipe it.", args[0])
+		})
+	})
+}
+
+func callHomesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "call-homes SERIAL",
+		Short: "Win back homes that hold another restore's directory",
+		Long: `Win back homes that hold another restore's directory, as after you go back to an
+earlier restore, or make one on a machine with a fast clock. prearm status gives
+the serial. Stop the other restore's nodes first: homes never believe them again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return byAuthority(cmd, func(s session, args []string) error {
+		held, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is no serial: give the number that prearm status shows", args[0])
+		}
+		change, err := s.authority.CallHomes(s.ctx, s.Client, held)
+		if err != nil {
+			return err
+		}
+		return s.show(change, func(t table) {
+			t.line("Signed directory %d. Homes take it as they next try the nodes.", change.Serial)
 		})
 	})
 }

@@ -1,18 +1,18 @@
 # O5: falling back to an earlier restore locks every home out
 
-- **Status.** Open, but no longer silent. Found by the review of 4872d94.
+- **Status.** Fixed, with one step by the operator, which no fix can spare. Found by the review of 4872d94.
 - **Symptom.** Two backups are restored. The later restore is run, and is then given up for the earlier one. No home is heard, and `status` blamed the network.
 - **Cause.** Each restore has new node keys, in a directory whose serial is the time of the restore. Homes that have taken the later one refuse the earlier.
-- **What was done.** A restored cluster that hears under half of its homes, while most of its nodes get hellos with a newer serial, now gives the critical warning `directory_superseded`. Its remedy is to restore that backup again, which signs a newer directory.
-- **Tests.** `virtual.TestARestoreThatALaterOneHasSupersededSaysSo` fails without the warning, and shows that the remedy brings every home back. `TestHomesComeBackToARestoreThatALaterOneHasSuperseded` is expected to fail.
-- **Run again.** `operator-restore-order.sh`, on real nodes, **still exits 1**. Its first warning is the new one.
+- **What was done.** A restored cluster that hears under half of its homes, while most of its nodes get hellos with a newer serial, now gives the critical warning `directory_superseded`.
+- **Fix.** The warning gives the serial that the homes hold, and `prearm cluster call-homes` has the authority sign the running nodes above it, as a theft. A hello can lie, so a serial over a century ahead is refused.
+- **Tests.** `virtual.TestARestoreThatALaterOneHasSupersededSaysSo` fails without the warning. `TestHomesComeBackToARestoreThatALaterOneHasSuperseded` was expected to fail, and now takes the operator's step.
+- **Cost.** One command, and a theft's wait for old plans. A stranger who forges hellos can put a far higher serial in the warning, after which each later restore needs the command too.
 - **Why no fix can spare the operator a step.** Restores A and B are both made, and B runs and arms the homes. Take two histories from there.
   In the first, the operator stops B and starts A's folders. In the second B runs on, while a stranger starts a copy of A's folders, and passes some homes' packets to that in place of B.
   Nobody uses the authority in either, and B is given no last word, since it may be dead. So those homes get the same bytes in both, from folders that are the same, whatever the protocol.
   If they ever obey A, then in the second history the stranger commands them, and B gives their shares to others (promise 5). The operator can declare the theft to B, but those homes never hear B again, so only a visit would end it (promise 9).
   A node that is stolen from the running cluster can hold homes in the same way only if it can also drop their packets, and its key is one that the operator knows to be live. To obey A would give that power to every folder that was ever restored, for good.
   So the choice is between that, and a new signature after B's. This needs no theft to have been declared, which was the gap in the [earlier proof](checker.md#proofs-that-no-fix-is-possible).
-- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
 - **The attempt that failed.** After 50 unanswered sends, a home took any directory that was no older than the last theft it knew of. The expected failure then passed, and so did the client's tests of declared thefts.
   But at the 51st try a home believed the nodes of a cluster that an ordinary restore had replaced. Whoever finds such a machine and can drop a home's packets would command that home. A shortfall that is warned of, and has a remedy, is the lesser harm, so the change was dropped.
   `handshake.TestNoSilenceMakesAHomeBelieveARetiredCluster` keeps that case. This shows that one fix is unsafe, not that all are.

@@ -32,8 +32,8 @@ type Homes struct {
 	Impersonated int
 	// Impersonator is the address from which most of those came, if any came through this gateway.
 	Impersonator netip.AddrPort
-	// Superseded says that a hello has lately named a newer directory than this node has. Anyone can send one.
-	Superseded bool
+	// SupersededBy, unless zero, is a newer directory than this node has, which a hello has lately named. Anyone can send one.
+	SupersededBy uint64
 }
 
 // homeWarnings warns of what the nodes' gateways have noticed about the homes.
@@ -41,13 +41,15 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 	var w Warnings
 	var active, oldKeys, impersonated, superseded, planned int
 	var source string
+	var held uint64
 	for _, n := range c.Topology.Members() {
 		homes := nodes[n.ID].Homes
 		active += homes.Active
 		oldKeys += homes.OldKeys
 		impersonated += homes.Impersonated
-		if homes.Superseded {
+		if homes.SupersededBy != 0 {
 			superseded++
+			held = max(held, homes.SupersededBy)
 		}
 		if source == "" && homes.Impersonator.IsValid() {
 			source = describeSource(c.Topology, homes.Impersonator)
@@ -58,7 +60,8 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 	}
 	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
 	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < max(planned, 1) {
-		w.Add("directory_superseded", api.Critical, "", "If a later restore has been run, stop these nodes, and restore this cluster's backup again.",
+		w.Add("directory_superseded", api.Critical, "",
+			fmt.Sprintf("Stop the nodes of any other restore for good. Then run prearm cluster call-homes %d.", held),
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
 	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {

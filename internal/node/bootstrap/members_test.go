@@ -17,7 +17,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/sys/durable"
-	"prearm/internal/sys/known"
 	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/directory"
 )
@@ -133,25 +132,6 @@ func TestARestoreDisplacesTheOneThatWroteItsAuthority(t *testing.T) {
 		}
 	})
 	if second := restoreAfter(time.Hour); second <= first {
-		t.Errorf("homes that hold directory %d refuse the second restore's %d", first, second)
-	}
-}
-
-// The first restore is made on a machine whose clock is a day fast, and the second an hour later, by a true clock.
-// It has an authority's file from before the first.
-func TestARestoreDisplacesOneThatWasMadeByAFastClock(t *testing.T) {
-	if known.Bug(t, "O164", "refuse the second restore's") {
-		return
-	}
-	backup := &directory.Directory{Serial: 1}
-	restoreAfter := func(shown time.Duration) (serial uint64) {
-		synctest.Test(t, func(*testing.T) { // each begins at the same time
-			time.Sleep(shown)
-			serial = overriding(backup)
-		})
-		return serial
-	}
-	if first, second := restoreAfter(24*time.Hour), restoreAfter(time.Hour); second <= first {
 		t.Errorf("homes that hold directory %d refuse the second restore's %d", first, second)
 	}
 }

@@ -64,7 +64,9 @@ func (g *Gateway) Homes() Homes {
 	defer g.mu.Unlock()
 	homes := g.homes
 	homes.Impersonated, homes.Impersonator = g.impersonations.count(keys)
-	homes.Superseded = g.cfg.Clock.Now() < unit.Instant(g.supersededUntil.Load())
+	if by := g.supersededBy.Load(); g.cfg.Clock.Now() < unit.Instant(g.supersededUntil.Load()) && by > keys.Directory.Serial {
+		homes.SupersededBy = by
+	}
 	return homes
 }
 

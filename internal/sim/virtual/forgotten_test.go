@@ -2,6 +2,10 @@ package virtual
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +14,6 @@ import (
 	"prearm/api"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // Every home is told that its report is saved, and keeps it on flash as a receipt. The cluster is then restored
@@ -135,14 +138,44 @@ func TestARestoreThatALaterOneHasSupersededSaysSo(t *testing.T) {
 	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }
 
+// callHomes does what the warning says.
+func callHomes(o *operator) error {
+	w, _, err := o.warning("directory_superseded", "newer directory")
+	if err != nil {
+		return err
+	}
+	var held uint64
+	if _, err := fmt.Sscanf(w.Remedy[strings.LastIndex(w.Remedy, "call-homes"):], "call-homes %d", &held); err != nil {
+		return err
+	}
+	if _, err := o.authority.CallHomes(o.ctx, o.client, math.MaxUint64); err == nil {
+		return errors.New("the authority signed above a forged serial")
+	}
+	_, err = o.authority.CallHomes(o.ctx, o.client, held)
+	return err
+}
+
+// O5.
 func TestHomesComeBackToARestoreThatALaterOneHasSuperseded(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "O5", "60 devices hold no plan") {
-		return
+	o := fallBack(t, callHomes, allLeased(30*time.Second), notWarned("directory_superseded", 0))
+	o.demand(t, o.UnleasedAtEnd == 0 && o.Kept(), "%d devices hold no plan; broken: %v", o.UnleasedAtEnd, o.Broken())
+}
+
+// O164. The first restore is dated a day ahead, and the second has an authority's file from before it.
+func TestHomesComeBackFromARestoreThatWasMadeByAFastClock(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	restoreAhead := func(o *operator) error {
+		defer func(founded uint64) { o.authority.Founded = founded }(o.authority.Founded)
+		o.authority.Founded = uint64(time.Now().Add(24 * time.Hour).UnixMilli())
+		return restore(o)
 	}
-	o := fallBack(t)
-	o.demand(t, o.UnleasedAtEnd == 0, "%d devices hold no plan", o.UnleasedAtEnd)
+	s := parsed(t, `{name: fast-restore, duration: 100s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
+	o := play(t, s, powerLoss, at(3*time.Second), backUp, at(5*time.Second), on(destroy, allFive...), restoreAhead, on(start, allFive...),
+		at(20*time.Second), on(destroy, allFive...), restore, on(start, allFive...), callHomes, allLeased(30*time.Second))
+	o.demand(t, o.UnleasedAtEnd == 0 && o.Kept(), "%d devices hold no plan; broken: %v", o.UnleasedAtEnd, o.Broken())
 }
 
 // The backup is taken while a share is being halved. The restored cluster cannot know that the change was finished.
