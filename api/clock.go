@@ -16,6 +16,7 @@ type NodeClock struct {
 	Reading
 	Nodes   []string `json:"nodes" doc:"The API address of each node whose clock the meter should read."`
 	Trigger float64  `json:"trigger_hz" doc:"An event is a dip that reaches this."`
+	Timed   Seconds  `json:"timed_s,omitempty" doc:"The longest that a timed response may make an event outlast its dip."`
 }
 
 // A Trip is a round trip in which a live meter read a node's clock.

@@ -91,9 +91,9 @@ func (r *ClockReader) PostUndated(ctx context.Context, recording api.Undated) er
 	return cmp.Or(r.successors.Load(), r.client).PostUndated(ctx, recording)
 }
 
-// Band is [Client.Band], by the same nodes as PostLive.
-func (r *ClockReader) Band(ctx context.Context) (plan.Band, error) {
-	return cmp.Or(r.successors.Load(), r.client).Band(ctx)
+// Band is [Client.Band], by the same nodes as PostLive. It also returns how long a timed response may make an event outlast its dip.
+func (r *ClockReader) Band(ctx context.Context) (_ plan.Band, timed time.Duration, _ error) {
+	return cmp.Or(r.successors.Load(), r.client).band(ctx)
 }
 
 func withoutRepeats(addresses []string) (once []string) {

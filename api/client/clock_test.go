@@ -136,7 +136,7 @@ func TestAMeterAsksNewNodesForItsBandOnceItsOwnAreGone(t *testing.T) {
 		r.Read(t.Context(), time.Now)
 		cluster.gone = true
 		r.Read(t.Context(), time.Now)
-		if band, err := r.Band(t.Context()); err != nil || band.Trigger() != 49_900 {
+		if band, _, err := r.Band(t.Context()); err != nil || band.Trigger() != 49_900 {
 			t.Errorf("its band is %v: %v", band, err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"prearm/api"
 	"prearm/protocol/plan"
@@ -29,12 +30,17 @@ func (c *Client) Side() plan.Side {
 
 // Band returns the band in which the fleet's events are found, as [Client.Side] mirrors it.
 func (c *Client) Band(ctx context.Context) (plan.Band, error) {
+	band, _, err := c.band(ctx)
+	return band, err
+}
+
+func (c *Client) band(ctx context.Context) (_ plan.Band, timed time.Duration, _ error) {
 	answer, err := fetch[api.NodeClock](ctx, c, get("/v1/clock"))
 	trigger := unit.FromHz(answer.Trigger)
 	if err == nil && plan.SideOf(trigger) != c.Side() {
 		err = ErrOtherSide
 	}
-	return plan.BandOf(c.Side().Frequency(trigger)), err
+	return plan.BandOf(c.Side().Frequency(trigger)), answer.Timed.Duration(), err
 }
 
 var errNoSigningKey = errors.New("this needs the authority's signing key")

@@ -24,6 +24,7 @@ const (
 // A bandFile keeps the fleet's band, for a start in an outage.
 type bandFile struct {
 	Trigger unit.Millihertz `json:"trigger_mhz"`
+	Timed   time.Duration   `json:"timed_ns,omitempty"`
 }
 
 func (m *Meter) bandPath() string { return filepath.Join(m.State, "band.json") }
@@ -38,7 +39,7 @@ func (m *Meter) restoreBand() error {
 	if err := errors.Join(err, json.Unmarshal(text, &kept)); err != nil {
 		return err
 	}
-	m.backlog.levels = levels{band: plan.BandOf(kept.Trigger), told: true}
+	m.backlog.levels = levels{band: plan.BandOf(kept.Trigger), timed: kept.Timed, told: true}
 	return nil
 }
 
@@ -46,15 +47,15 @@ func (m *Meter) restoreBand() error {
 func (m *Meter) followBand(ctx context.Context) {
 	saved, disk := m.levels(), m.fault("disk")
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
-		band, err := m.Band(ctx)
+		band, timed, err := m.Band(ctx)
 		if wait = bandInterval; err != nil {
 			wait = postInterval
 			continue
 		}
-		told := levels{band: band, told: true}
+		told := levels{band: band, timed: timed, told: true}
 		m.with(func(b *backlog) { b.levels = told })
 		if told != saved {
-			text, _ := json.Marshal(bandFile{band.Trigger()}) // it is a number
+			text, _ := json.Marshal(bandFile{band.Trigger(), timed}) // they are numbers
 			if err = durable.Replace(durable.OS, m.bandPath(), text); err == nil {
 				saved = told
 			}
@@ -66,6 +67,8 @@ func (m *Meter) followBand(ctx context.Context) {
 // levels are the frequencies by which samples are kept.
 type levels struct {
 	band plan.Band
+	// timed is how long an event may outlast its dip.
+	timed time.Duration
 	// told says that the band is the fleet's own. If not it is guess, moved to the grid of the latest sample.
 	told  bool
 	guess plan.Band

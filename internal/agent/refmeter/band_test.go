@@ -30,7 +30,7 @@ func TestAMeterThatStartsInAnOutageKeepsAllThatItsFleetNeeds(t *testing.T) {
 				m := &Meter{
 					Wall: time.Now, ReadClocks: oneNode(time.Now()), State: state, Log: slog.New(slog.DiscardHandler),
 					Post: func(context.Context, api.Trace) error { return err },
-					Band: func(context.Context) (plan.Band, error) { return c.band, err },
+					Band: func(context.Context) (plan.Band, time.Duration, error) { return c.band, 0, err },
 					Read: func(context.Context) (unit.Millihertz, error) {
 						time.Sleep(50 * time.Millisecond)
 						return f, nil
@@ -116,5 +116,25 @@ func TestTheDiskKeepsTheCalmBeforeADip(t *testing.T) {
 	}
 	if first := b.worthSaving()[0].samples[0]; first.at > 30_000 {
 		t.Errorf("a dip at 35 s is kept from %d ms", first.at)
+	}
+}
+
+// B1025. The event of a timed product goes on after its dip, and has no score if its trace has a hole.
+func TestTheDiskKeepsTheCalmInWhichATimedResponseRuns(t *testing.T) {
+	for _, postedTo := range []int{0, 900} {
+		b := backlog{levels: levels{timed: 30 * time.Second, told: true}}
+		for i := range 2000 {
+			f := plan.Nominal
+			if i >= 700 && i < 800 {
+				f = 49_600
+			}
+			if b.add(sample{runID{boot: 1}, unit.UTC(50 * (i + 1)), f}); i > 0 && i == postedTo {
+				b.posted(b.batches(maxSamples)[0])
+			}
+		}
+		saved := b.worthSaving()[0].samples
+		if last := saved[len(saved)-1].at; last < 75_000 || last > 81_000 {
+			t.Errorf("a dip that ends at 40 s is kept until %d ms", last)
+		}
 	}
 }

@@ -27,6 +27,7 @@ func (s *Server) readClock(context.Context, *struct{}) (*body[api.NodeClock], er
 	clocks := s.cfg.Clocks()
 	answer := api.NodeClock{Reading: api.Reading{Clock: strconv.FormatUint(clocks.Clock, 16), Millis: int64(timeline.MillisOf(clocks.At))}}
 	answer.Trigger = s.side().Hz(s.cfg.FleetConfig().Band().Trigger())
+	answer.Timed = api.InSeconds(s.cfg.FleetConfig().Widest().Timed)
 	for _, node := range s.cfg.FleetConfig().Topology.Members() {
 		answer.Nodes = append(answer.Nodes, node.API)
 	}
