@@ -124,6 +124,15 @@ func takenUp(earlier, whole, since []unit.Watts) []unit.Watts {
 
 // owed returns what a duty owes that is taken up at a tick. That is nothing from the earliest end of each activation's sustain time until its release.
 func (c *Chart) owed(d duty, depths []unit.Millihertz, from int) []unit.Watts {
+	owed := c.owedInEvent(d, depths, from)
+	for _, ends := range c.terms.endings(d) {
+		clear(owed[c.tickAt(min(ends.From, ends.To)):c.spentUntil(d, ends.To)])
+	}
+	return owed
+}
+
+// owedInEvent is owed, for homes that began no response in an earlier event.
+func (c *Chart) owedInEvent(d duty, depths []unit.Millihertz, from int) []unit.Watts {
 	owed := append(make([]unit.Watts, from, len(depths)), d.owed(depths[from:], d.share)...)
 	var before time.Duration
 	if c.unseen < c.From {
@@ -135,15 +144,18 @@ func (c *Chart) owed(d duty, depths []unit.Millihertz, from int) []unit.Watts {
 			owed[i] = 0
 		}
 	}
-	for _, ends := range c.terms.endings(d) {
-		clear(owed[c.tickAt(min(ends.From, ends.To)):c.spentUntil(d, ends.To)])
-	}
 	return owed
 }
 
 // lower returns the latest and slowest response that is allowed to a duty which is taken up at a tick.
 func (c *Chart) lower(d duty, from int) []unit.Watts {
-	edge := runningMost(c.owed(d, d.depths(c.frequency).least, from), d.lagTicks(), -1)
+	owed := c.owed(d, d.depths(c.frequency).least, from)
+	if d.isStep() {
+		for i, unspent := range c.unspent(d, from) {
+			owed[i] = max(owed[i], unspent)
+		}
+	}
+	edge := runningMost(owed, d.lagTicks(), -1)
 	var level unit.Watts
 	for i, least := range edge {
 		level = min(least, level+d.share.Percent(slowRampPercent))

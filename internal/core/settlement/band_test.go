@@ -63,6 +63,7 @@ func checkPay(t *testing.T, r Revision, beside contract.Product, trace Trace, ca
 				chart.Response[i] = unit.Megawatt.Percent(int(c.gives[j+1]))
 			}
 		}
+		chart.draw()
 		if k := chart.Score(e).K(); k != c.k || len(chart.Unscored) > 0 {
 			t.Errorf("%v, %s: the pay factor is %.2f, want %.0f; %v is unscored", r.Sale.Product, name, k, c.k, chart.Unscored)
 		}

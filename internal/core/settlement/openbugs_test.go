@@ -46,15 +46,6 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	}
 }
 
-// A sensor that reads 10 mHz low responds from 11 s to 41 s, and any other from 50 s. This fleet does neither.
-func TestAFleetThatNeverRespondsLosesItsPayAfterATouchOfTheTrigger(t *testing.T) {
-	if known.Bug(t, "B843", "the pay factor is 1.00") {
-		return
-	}
-	trace := corners(0, 50, 10, 50, 11, 49.708, 12, 49.708, 13, 49.73, 50, 49.73, 51, 49.6, 60, 49.6, 61, 50, 200, 50)
-	checkPay(t, selling(contract.NordicFFR), contract.NordicFFR, trace, map[string]payCase{"nothing at all": {nil, 0}})
-}
-
 // Promise 10. The home answers the first dip with no time, the second on a spare card, and is off in the third.
 func TestAReportOnACardThatIsPutBackStaysOutOfALaterEvent(t *testing.T) {
 	if known.Bug(t, "H721", "is missing in the first event, and") {

@@ -180,6 +180,7 @@ func scored(m *Meter, e Event, product contract.Product, sustain time.Duration, 
 	for i := range chart.Response {
 		chart.Response[i] = gives(chart.Time(i))
 	}
+	chart.draw()
 	r.Score, r.Unscored = chart.Score(e), chart.Unscored
 	return r
 }
