@@ -86,6 +86,9 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 // queryFor asks for the reports of a revision's event, in one of its cuts.
 func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
 	span := r.Around.Holes.Reports(r.Event)
+	if until := r.PaidUntil(); until > span.To {
+		span.To = until // later events may have paid for some of that time
+	}
 	if r.Since != 0 {
 		span = span.Hull(settlement.ReportsFor(settlement.Span{From: r.Since, To: r.Since}))
 	}
