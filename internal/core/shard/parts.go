@@ -15,7 +15,7 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Deposit) boo
 	if checksum == c.filing.lastPart {
 		return true
 	}
-	if ClampReport(part, s.mostToSave(part, c.rating)) {
+	if s.clampToSave(part, c.rating) {
 		s.noteBreach(from.position, OverRating)
 	}
 	// A part with no points adds nothing, and would be read as a withdrawal, which only the shard may make (promise 4).

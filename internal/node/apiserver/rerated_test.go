@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,26 @@ func TestAResentReportCountsWholeOnceAForgottenRaiseIsRepeated(t *testing.T) {
 		send()
 		if got := must(w.authority.Settle(w.ctx, event)); got.Energy != want.Energy || got.Activations != 2 {
 			w.Errorf("the energy is %v in %d activations, and was %v", got.Energy, got.Activations, want.Energy)
+		}
+	})
+}
+
+func TestAReportThatIsSavedWholeStillMakesItsHomeASuspect(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()[:2]
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		time.Sleep(10 * time.Second)
+		crossing := w.dip()
+		reports := []checkin.Report{homes[0].report(1, crossing), homes[1].report(1, crossing)}
+		reports[0].Power[1].Watts = 10 * share
+		w.restore(backup.Bytes())
+		time.Sleep(10 * time.Second)
+		for i, h := range homes {
+			w.checkIn(h, reports[i])
+			if breaches := must(w.authority.Device(w.ctx, h.ID)).Breaches; slices.Contains(breaches, "over_rating") != (i == 0) {
+				w.Errorf("home %d is suspected of %v", i, breaches)
+			}
 		}
 	})
 }
