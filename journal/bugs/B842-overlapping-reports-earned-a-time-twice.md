@@ -7,4 +7,6 @@ Fixed.
 - **Cause.** Each near miss's spell lasts until 30 s after the last, so the spells overlap. A later event's allowance lost the time until the home's last earlier report ended. Reports that overlap end early, yet each earns its whole length.
 - **Fix.** A home's earlier reports are laid end to end, and the allowance loses that time. An honest home's do not overlap.
 - **Test.** `settlement.TestOverlappingReportsEarnNoTimeTwice`.
-- **What is left.** By reading: a revision knows only the reports that were saved before it. A liar that holds an earlier event's reports back until a later event has closed can still be paid in both, so close linked events in order.
+- **In the other order.** A revision knows only the reports that were saved before it. So a liar that held an earlier event's reports back until a later event had closed was still paid in both.
+  Now the earlier event's allowance loses the time of any later event's report that was saved first. An honest home's are saved in order. `TestNoTimeIsPaidTwiceInWhateverOrderLinkedEventsClose` failed at its first draw.
+- **Cost.** Settling a linked event reads the reports up to the end of its chain.

@@ -7,4 +7,5 @@ Fixed.
 - **Cause.** A shard saves a report whole if it is dated up to an hour after a gap. `TestLog.Add` relied on the shard's cut. So did `Series.Estimated` for a carried report, which only a unit test has shown.
 - **Fix.** Both cut the report to its device's rating.
 - **Tests.** `settlement.TestOneHomeAddsNoMoreThanItsRatingToATestsLog` and `TestACarriedReportPutsNoMoreThanItsRatingInDoubt`.
-- **What is left.** A report that is saved whole does not make its home an `over_rating` suspect.
+- **No suspect.** A report that was saved whole did not make its home an `over_rating` suspect. The shard now judges a copy by the recorded rating, as it already did the home's offer. `apiserver.TestAReportThatIsSavedWholeStillMakesItsHomeASuspect` failed before.
+- **Cost.** An honest home whose raise was forgotten is a suspect by its resent report too, until an hour later.

@@ -9,6 +9,8 @@ Fixed.
   A hole that ends under 5 s before an event leaves it unscored. A recording is excused only if the trace has nothing in the hour before it, which is as long as an event is ever taken to run unseen.
 - **Test.** `settlement.TestARecordingIsScoredAlikeThoughItIsCutAtItsHole` failed before.
 - **Checks changed.** That older test's row demanded the bug, and now demands no score. A new row has a hole of an hour. The test of the deleted list's upgrade went with the list.
-- **Cost.** A recording that begins under 5 s before its event, and within an hour of other samples, gives no pay factor until those seconds are imported.
-- **Attacked** after the last fix, by another, on real processes. Three recordings were 20 minutes apart, and each began 2 s before its dip, as the promise check's do. The last release scores all three, and this scores only the first. A closed statement keeps its pay factor through the upgrade, and an open one loses it. The guides and the command's help now ask for 5 s.
-  By reading, a hole of over an hour is now excused within one recording too, and after a live meter if the wall clocks are trusted.
+- **The first fix cost too much.** A tester imported three recordings, 20 minutes apart, and each began 2 s before its dip. The last release scores all three, and that fix scored only the first.
+- **So the homes are asked.** The hole matters only if it hides a dip that ended under 5 s before the event. Every home reports every dip, in order. A recording is scored if at least three homes have reported the event, and too few to make a missed dip have a report that may be of such a time.
+  `settlement.TestTheHomesSayWhetherARecordingBeganTooLate` has each case. The first tester's recording hides no dip, so it is now scored, in one file and in two. With a dip in its hole it is scored in neither.
+- **Cost.** Settling such an event reads the reports of the hole, up to an hour. One with fewer than three reports has no pay factor until those seconds are imported.
+  A hole of over an hour is excused whatever the homes say, as the start of the whole trace is.
