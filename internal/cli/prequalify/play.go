@@ -29,7 +29,7 @@ const (
 	// orderMargin is the part of a test's notice that is for ordering it, and for resends.
 	orderMargin = 5 * time.Second
 	// watchInterval is how often a test is looked at while it plays, in case it has been stopped.
-	watchInterval = 10 * time.Second
+	watchInterval = 2 * time.Second
 )
 
 // A Player plays tests to one region.
@@ -82,10 +82,10 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	}
 	fmt.Fprintf(p.Progress, "%s: %g MW from %v, for %v\n", test.Name, region.Share.MW(), signed.Start, test.Signal.Length().Round(time.Second))
 	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
-	if !p.awaitEnd(ctx, played, notice+test.Signal.Length()+reportTimeout) {
+	if why := p.awaitEnd(ctx, played, region, notice+test.Signal.Length()+reportTimeout); why != nil {
 		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 		defer cancel()
-		return Result{}, p.stop(stopping)
+		return Result{}, p.stop(stopping, why)
 	}
 
 	log, err := p.Client.TestLog(ctx, played)
@@ -106,29 +106,40 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	}, nil
 }
 
-// awaitEnd waits for so long, or until someone has stopped the test. It returns false if ctx ends first.
-func (p *Player) awaitEnd(ctx context.Context, test api.Test, length time.Duration) bool {
+// awaitEnd waits for so long, or until someone has stopped the test. It fails if ctx ends first, or if the region's sale changes.
+func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region, length time.Duration) error {
 	playing, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	for clock.Sleep(playing, watchInterval) {
 		// The log is costly to read, so the warning is looked at first. A look that fails only makes the wait longer.
 		c, err := p.Client.Capacity(playing)
-		if err != nil || !c.Time.Before(test.End) || slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "under_test" }) {
+		if err != nil || !c.Time.Before(test.End) {
+			continue
+		}
+		for _, r := range c.Regions {
+			if r.Name == tested.Name && (r.Share != tested.Share || r.Product != tested.Product) {
+				return fmt.Errorf("%s was to play %g MW of %v, and now has %g MW of %v", r.Name, tested.Share.MW(), tested.Product, r.Share.MW(), r.Product)
+			}
+		}
+		if slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "under_test" }) {
 			continue
 		}
 		if log, err := p.Client.TestLog(playing, test); err == nil && log.Stopped {
 			break
 		}
 	}
-	return ctx.Err() == nil
+	if ctx.Err() != nil {
+		return errors.New("interrupted")
+	}
+	return nil
 }
 
-// stop stops an interrupted test, and says how that went.
-func (p *Player) stop(ctx context.Context) error {
+// stop stops a test that cannot count, and says how that went.
+func (p *Player) stop(ctx context.Context, why error) error {
 	if err := p.Client.StopTest(ctx); err != nil {
-		return fmt.Errorf("interrupted, but the test may still be playing, so run prearm prequalify stop: %w", err)
+		return fmt.Errorf("%w, but the test may still be playing, so run prearm prequalify stop: %w", why, err)
 	}
-	return errors.New("interrupted: the test is stopped, and each home ends it at its next check-in")
+	return fmt.Errorf("%w: the test is stopped, and each home ends it at its next check-in", why)
 }
 
 // homes returns the numbers that the ids of the region's homes begin with, and what each has armed.

@@ -199,6 +199,8 @@ frequency: {points: [[0s, 50], [%[1]ds, 50], [%[1]d.5s, 49.85], [%[2]ds, 49.85],
 		"a dip that no meter saw":       {more: fmt.Sprintf(unseenDip, 70, 74), want: "gave way"},
 		"such a dip in its last rest":   {more: fmt.Sprintf(unseenDip, 105, 109), want: "gave way"},
 		"such a dip, which outlasts it": {more: fmt.Sprintf(unseenDip, 70, 160), want: "a real dip"},
+		"its share is cut":              {more: "amendments: [{at: 42s, mw: {tested: 0.004}}]", want: "now has 0.004 MW"},
+		"it is stood down":              {more: "amendments: [{at: 60s, mw: {tested: 0}}]", want: "now has 0 MW"},
 		"cut off before reporting":      {more: "faults: [{at: 85s, do: cut_region, region: tested, for: 75s}]", want: "have not reported"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -235,11 +237,14 @@ func TestATestThatWasPlayedThroughHasWhatItsHomesGave(t *testing.T) {
 		"homes have moved in":  {more: "growth: [{at: 5s, move: {from: other, to: tested, devices: 20}}]", homes: 50},
 		"a few have moved in":  {more: "growth: [{at: 5s, move: {from: other, to: tested, devices: 2}}]", homes: 32},
 		"homes have moved out": {more: "growth: [{at: 5s, move: {from: tested, to: other, devices: 5}}]", homes: 25},
-		"played badly":         {more: "amendments: [{at: 42s, mw: {tested: 0.004}}]", homes: 30, badly: true},
+		"played badly":         {homes: 30, badly: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			play(t, parsed(t, smallTestedFleet+c.more), crash, at(40*time.Second), func(o *operator) error {
+				if c.badly { // the region keeps its share, and its homes can hold only a tenth of that
+					time.AfterFunc(2*time.Second, func() { _ = o.rerateAll("tested", 140) }) // if that fails, they give too much
+				}
 				given := make(chan unit.Watts, 1)
 				when := time.Now().Add(40 * time.Second)
 				time.AfterFunc(time.Until(when), func() { given <- o.devices.Stats().Delivered })
@@ -255,6 +260,14 @@ func TestATestThatWasPlayedThroughHasWhatItsHomesGave(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (o *operator) rerateAll(region string, rating unit.Watts) error {
+	page, err := o.client.Devices(o.ctx, client.DeviceFilter{Region: region, Limit: 100})
+	for _, d := range page.Devices {
+		err = errors.Join(err, o.client.Rerate(o.ctx, d.ID, rating))
+	}
+	return err
 }
 
 // Such homes are leased and report nothing, as basic devices are and do.
