@@ -1,0 +1,9 @@
+# B1025: a timed product's dip that the meter kept through a restart had no pay factor
+
+Fixed, by a03567bc.
+
+- **Found by** a tester of the clients and connectors, on real processes, at 1b2866d4.
+- **Symptom.** Under `nordic-ffr` the meter could not post during a dip, and was restarted a minute after it. It had read the whole event, but that had no pay factor, and could not be closed without a reason. Under `static` it had one.
+- **Cause.** `backlog.dips` kept 5 s of calm after a dip, and a timed event lasts 30 s or 30 minutes longer. [B532](B532-a-kept-dip-had-no-pay-factor.md) was the same for the calm before it.
+- **Test.** `refmeter.TestTheDiskKeepsTheCalmInWhichATimedResponseRuns`.
+- **Run again.** After that commit, the same steps on real processes did not show it.

@@ -1,0 +1,9 @@
+# O1032: two fleets' tests on one battery cancel, and both are filed with their full power
+
+Open.
+
+- **Found by** a tester of the clients and connectors, on real processes, at 1b2866d4.
+- **Symptom.** A battery was in an upward fleet and a downward one, and both were prequalified at once. Their first sines were filed with 152,506 and 153,023 J, though the battery moved 1,995 J in all. One test alone was filed with 153,406 J, for a true 153,251 J. A `played/ramp.json` that was written for the purpose let each command begin at that sine.
+- **Cause.** `batterySide.confer` makes a test yield only to a real activation of the other side. `view` takes the other side's command off each reading, so each side reports what it asked for.
+- **Way round.** Test one fleet at a time.
+- **Test.** None yet.
