@@ -1,0 +1,12 @@
+# N1007: a move stops for good on thin links, and nobody serves its homes
+
+Open.
+
+- **Found by** a tester of the cluster and the reserve, on five real nodes at 1b2866d4.
+- **Symptom.** With links of 1 Mbit/s, one command moved 1,000 devices. Two minutes later no shard had 994 of them in one run, and 992 in another. Of those, 14 and 12 were running homes. `prearm status` counted about 106 of 1,100 devices, and no warning named the rest. With 8 Mbit/s the move ended within a minute.
+  With 4 Mbit/s, five commands that moved 5,000 devices back at once had not ended after 80 s, in three runs of four. The fleet leader's link stayed full, and in one run no shard had 1,000 of them.
+  A restore, with 5,000 earlier moves and 4 Mbit/s, stopped a new move for all 80 s that were watched, in one run of three.
+- **Cause.** `fleetserver.Server.sight` gives 2 s to one call for up to 6,000 devices. Its answer has a whole parcel for each that the shard has released, at any time. A call that fails is made again, no smaller. Released devices are adopted only from that answer.
+  These parcels had long names and tags, and no reports. With a full history, at 640 bytes, 1,000 need 2.6 Mbit/s, and 5,000 need 13.
+- **Way round.** By reading, move a few hundred at a time. With only the fleet leader's link thin, the move ended in four runs of four. In the one that we looked at, another node had taken the lead.
+- **Test.** None yet.
