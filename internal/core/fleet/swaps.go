@@ -72,6 +72,11 @@ func (r Rollout) former(region string) (forms []form) {
 	return forms
 }
 
+// forms returns those, and the one that it is ordered.
+func (r Rollout) forms(region string) []form {
+	return append(r.former(region), formOf(r.Ordered.ProductOf(region)))
+}
+
 // watts returns a contract whose shares bound what each region may plan for, in all products together.
 func (r Rollout) watts() contract.Contract {
 	shares := maps.Clone(r.Ordered.Shares)
@@ -86,7 +91,7 @@ func (r Rollout) watts() contract.Contract {
 func (r Rollout) turning(shares map[string]unit.Watts, due contract.Contract) map[string]unit.Watts {
 	room, wanted, gains := byForm(due), make(map[form]unit.Watts), make(map[string]unit.Watts)
 	for region, limit := range r.Limit {
-		for _, f := range append(r.former(region), formOf(r.Ordered.ProductOf(region))) {
+		for _, f := range r.forms(region) {
 			room[f] -= limit
 		}
 	}
@@ -99,8 +104,9 @@ func (r Rollout) turning(shares map[string]unit.Watts, due contract.Contract) ma
 		}
 	}
 	shares = maps.Clone(shares)
+	heldByOthers := r.heldByOthers()
 	for region, gain := range gains {
-		if f := formOf(due.ProductOf(region)); room[f] < 0 {
+		if f := formOf(due.ProductOf(region)); room[f] < 0 || r.alone && heldByOthers(region, f) {
 			shares[region] = 0
 		} else {
 			shares[region] += partOfRoom(gain, wanted[f], room[f]) - gain

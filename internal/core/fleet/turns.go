@@ -2,14 +2,31 @@ package fleet
 
 import (
 	"maps"
-	"slices"
 
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
-// A shard turns to a booked product by itself, and takes the room that its own schedule shows. That is the one way in which it
-// gains anything unasked. So no sale narrows that room until the shard has heard of it (promise 5).
+// A shard turns to a booked product by itself. It cannot know that another region's share still stands, since a stand-down waits
+// for no shard, and yet leaves that region's responses running. So without the fleet group's order it takes nothing of a product
+// that others may hold. And nobody is sold a product that a shard would take for free, until that shard has heard (promise 5).
+
+// longestRemains is how long after a sale has ended a response under it may still run, whatever the terms.
+const longestRemains = contract.MaxLease + contract.MaxSustain + plan.ReturnWindow
+
+// heldByOthers returns whether any other region may have a form in force, for a region that turns to it.
+func (r Rollout) heldByOthers() func(region string, f form) bool {
+	holders, lastHolder := make(map[form]int), make(map[form]string)
+	for region, limit := range r.Limit {
+		for _, f := range r.forms(region) {
+			if limit > 0 {
+				holders[f], lastHolder[f] = holders[f]+1, region
+			}
+		}
+	}
+	return func(region string, f form) bool { return holders[f] > 1 || holders[f] == 1 && lastHolder[f] != region }
+}
 
 // A holding is one region's part in one form.
 type holding struct {
@@ -17,49 +34,51 @@ type holding struct {
 	form   form
 }
 
-// A course is what one schedule sells of a holding: at present, and the most before that.
-type course struct{ sold, most unit.Watts }
-
-type courses struct{ old, next course }
-
-// A narrowing follows two schedules side by side.
-type narrowing struct {
-	last    contract.Contract // of the next schedule
-	courses map[holding]*courses
+// A course follows one schedule, in order of time.
+type course struct {
+	present contract.Contract
+	// soldUntil has when each form was last sold, and leftAt when each region last turned away from it.
+	soldUntil map[form]unit.UTC
+	leftAt    map[holding]unit.UTC
 }
 
-func newNarrowing(ordered contract.Contract) *narrowing {
-	return &narrowing{ordered, make(map[holding]*courses)}
+func newCourse() *course {
+	return &course{soldUntil: make(map[form]unit.UTC), leftAt: make(map[holding]unit.UTC)}
 }
 
-func (n *narrowing) of(region string, c *contract.Contract) *courses {
-	h := holding{region, formOf(c.ProductOf(region))}
-	if n.courses[h] == nil {
-		n.courses[h] = new(courses)
-	}
-	return n.courses[h]
-}
-
-// at takes what each schedule sells at a moment, in order of time. It returns the regions that turn then, to a product in
-// which another leaves less room under the next schedule: it has had more of it, or is to have less.
-func (n *narrowing) at(old, next contract.Contract) (regions []string) {
-	for region, share := range next.Shares {
-		n.of(region, &old).old.sold, n.of(region, &next).next.sold = old.Shares[region], share
-	}
-	narrowed := make(map[form][]string)
-	for h, c := range n.courses {
-		if max(0, c.next.most-c.old.most) > c.next.sold-c.old.sold {
-			narrowed[h.form] = append(narrowed[h.form], h.region)
+// reach takes what is sold from a time on. It returns the regions that turn then to a share of another form, each with
+// when others last sold that form without it, or zero.
+func (c *course) reach(t unit.UTC, next contract.Contract) map[string]unit.UTC {
+	for region, share := range c.present.Shares {
+		if share > 0 {
+			c.soldUntil[formOf(c.present.ProductOf(region))] = t
 		}
-		c.old, c.next = course{most: max(c.old.most, c.old.sold)}, course{most: max(c.next.most, c.next.sold)}
 	}
-	for region, share := range next.Shares {
-		p := next.ProductOf(region)
-		if share > 0 && p != n.last.ProductOf(region) && slices.ContainsFunc(narrowed[formOf(p)], func(by string) bool { return by != region }) {
+	turns := make(map[string]unit.UTC)
+	for region := range c.present.Shares {
+		from, to := formOf(c.present.ProductOf(region)), formOf(next.ProductOf(region))
+		if from == to {
+			continue
+		}
+		if c.leftAt[holding{region, from}] = t; next.Shares[region] == 0 {
+			continue
+		}
+		if turns[region] = 0; c.soldUntil[to] > c.leftAt[holding{region, to}] {
+			turns[region] = c.soldUntil[to]
+		}
+	}
+	c.present = next
+	return turns
+}
+
+// surprised returns the regions whose product is free under one schedule as they turn to it, and may be held by others under the
+// next. It takes the results of [course.reach] for the time t.
+func surprised(t unit.UTC, old, next map[string]unit.UTC) (regions []string) {
+	for region, until := range next {
+		if before, turns := old[region]; turns && before == 0 && until != 0 && until.Add(longestRemains) > t {
 			regions = append(regions, region)
 		}
 	}
-	n.last = next
 	return regions
 }
 
