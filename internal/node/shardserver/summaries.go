@@ -3,7 +3,6 @@ package shardserver
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
-	"prearm/protocol/plan"
 )
 
 const (
@@ -23,8 +21,6 @@ const (
 	summaryTimeout = 9 * time.Second
 	// summaryPatience is how long one shard's summary waits for another's.
 	summaryPatience = shard.CommitInterval / 2
-	// together is the longest round of summaries whose floors are added up as they are.
-	together = 2 * shard.CommitInterval
 	// letRest is the question that a resting shard answers without an entry. The other question is empty.
 	letRest = "rest"
 )
@@ -45,37 +41,12 @@ func (s *Server) Summaries(ctx context.Context, ids []shard.ID, timeout time.Dur
 	return heard
 }
 
-// Floors is [Server.Summaries] for a reading of the reserve. A shard that is at rest has no floor, and so answers without an entry.
-func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
-	return readTogether(ids, func(ids []shard.ID, most time.Duration) (map[shard.ID]*shard.Summary, time.Duration) {
-		ctx, cancel := context.WithTimeout(ctx, most)
-		defer cancel()
-		return s.summaries(ctx, ids, letRest, timeout)
-	})
-}
-
-// readTogether returns floors that can be added up. Those that were read far apart can count the same watts in two
-// shards (promise 2). So a slow round is followed by a quick one, and each shard counts for the lesser of its answers.
-func readTogether(ids []shard.ID, round func(ids []shard.ID, most time.Duration) (map[shard.ID]*shard.Summary, time.Duration)) map[shard.ID]*shard.Summary {
-	heard, took := round(ids, summaryTimeout)
-	if len(heard) < 2 || took <= together {
-		return heard
-	}
-	again, _ := round(slices.Sorted(maps.Keys(heard)), together)
-	for id, later := range again {
-		if later.Floor[plan.Deepest] <= heard[id].Floor[plan.Deepest] {
-			heard[id] = later
-		}
-	}
-	return heard
-}
-
-// summaries also returns how long the last answer took.
-func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) (_ map[shard.ID]*shard.Summary, took time.Duration) {
+// summaries also returns how long each answer took.
+func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) (map[shard.ID]*shard.Summary, map[shard.ID]time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	heard := make(map[shard.ID]*shard.Summary, len(ids))
+	heard, took := make(map[shard.ID]*shard.Summary, len(ids)), make(map[shard.ID]time.Duration, len(ids))
 	go func() {
 		defer cancel()
 		awaitWhile(ctx, timeout, func() bool {
@@ -98,7 +69,7 @@ func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string,
 			leader, _ := s.cfg.Host.Leader(a.Group)
 			s.news.note(*summary, asked, leader)
 			mu.Lock()
-			heard[summary.Shard], took = summary, s.cfg.Clock.Now().Sub(asked)
+			heard[summary.Shard], took[summary.Shard] = summary, s.cfg.Clock.Now().Sub(asked)
 			mu.Unlock()
 		}
 	})
