@@ -48,7 +48,8 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 // scheduleNext decides when the device is to be heard from again.
 func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool) {
 	period := s.assignment.period(s.timeline.Now)
-	c.confirm = a.Sent.Curve != a.Held.Curve || a.Sent.Sustain > a.Held.Sustain || a.MissedPlan() || s.ledger.SureFor(a) < 2*period
+	c.confirm = a.Sent.Curve != a.Held.Curve || a.Sent.Sustain > a.Held.Sustain || a.MissedPlan() || s.ledger.SureFor(a) < 2*period ||
+		c.travel.presence == Leaving && c.fallbacks.sent < c.fallbacks.held
 
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap stays open until a device with spare power checks in, so in a small shard those check

@@ -92,7 +92,11 @@ func (s *Shard) grantFallback(position int) {
 	}
 	s.countPooled(position, -1)
 	if f.sent = f.held; a.Sent.Version != a.Held.Version {
-		f.sent = int32(s.nextFallback(c, a.Switched, max(unit.Watts(f.held), s.assignment.FallbackBudget()-s.ledger.Fallbacks+a.Fallback)))
+		room := max(unit.Watts(f.held), s.assignment.FallbackBudget()-s.ledger.Fallbacks+a.Fallback)
+		if c.travel.presence == Leaving && a.Sent.Curve.Watts == 0 {
+			room = 0 // its new shard gives it what there is room for
+		}
+		f.sent = int32(s.nextFallback(c, a.Switched, room))
 	}
 	s.countPooled(position, +1)
 	s.ledger.SetFallback(position, unit.Watts(max(f.held, f.sent)))

@@ -7,6 +7,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 )
 
@@ -80,5 +81,36 @@ func leaveBesideALoad(t *testing.T, load int) {
 	}
 	if left := w.deliverable(r); left < 97 {
 		t.Errorf("the region fell to %.1f%%", left)
+	}
+}
+
+// release has a region give up its first homes, and returns their parcels.
+func (w *world) release(r *region, n int) (parcels [][]byte) {
+	w.until("the homes holding nothing", 2*static.Lease, w.leave(r, n))
+	darken(r.homes[:n], true)
+	for _, h := range r.homes[:n] {
+		id := []checkin.DeviceID{h.ID}
+		w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Release: id}}})
+		where, _ := r.Whereabouts(id)
+		parcels = append(parcels, where[0].Parcel)
+	}
+	return parcels
+}
+
+// Line 14. Every home can take a later fallback.
+func TestMoversKeepASmallerRegionsFallbacksWithinTheirLimit(t *testing.T) {
+	w := newWorld(t, 1, static, 400, 50)
+	large, small := w.regions[0], w.regions[1]
+	for _, h := range large.homes {
+		h.speaks = func(q *checkin.Request) {
+			if q.Version == 0 {
+				q.Fallback.Held, q.Fallback.Limit = h.Fallback.Watts, max(h.Fallback.Watts, checkin.FallbackLimit(h.ID, h.Kind, h.Rating))
+			}
+		}
+	}
+	w.run(30 * time.Second)
+	w.commit(small, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Adopt: w.release(large, 200)}}})
+	if got, share := small.Summary().Fallbacks, small.assignment.Share; got > share.Percent(contract.FallbackPercent) {
+		t.Errorf("a share of %d W has %d W of fallbacks", share, got)
 	}
 }

@@ -91,9 +91,11 @@ func (s *Shard) presence(id checkin.DeviceID) (position int, _ Presence) {
 }
 
 // holdsNothing reports whether a device is in no plan's watts (promise 5), and is not known to be in the middle of a dip.
+// It has no fallback either, unless it cannot be reached or takes no later one: its new shard may have no room for that.
 func (s *Shard) holdsNothing(position int) bool {
 	a := s.ledger.Account(position)
-	return a.Ceiling().Watts == 0 && (!a.Frozen || !a.Sure() || s.ledger.Belied(a))
+	shedsFallback := a.Fallback > 0 && s.contacts[position].fallbacks.limit > 0 && a.Sure()
+	return a.Ceiling().Watts == 0 && !shedsFallback && (!a.Frozen || !a.Sure() || s.ledger.Belied(a))
 }
 
 func (s *Shard) transfer(t *Transfer) {
