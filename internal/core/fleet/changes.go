@@ -81,6 +81,8 @@ type Advance struct {
 	Spare []string `json:",omitempty"`
 	// Last says that no shard which was heard has more to free, so that any growth is worth ordering.
 	Last bool `json:",omitempty"`
+	// Absent, in place of all those, names the only shards that had yet to relearn their plans and shrink.
+	Absent []shard.ID `json:",omitempty"`
 }
 
 // Widen has the authority's warrant for wider envelopes.

@@ -83,7 +83,7 @@ func (s *State) answerLoss(l *Loss) string {
 	next.ForgottenLease = 0
 	next.doubtRoutes()
 	s.doubtOrders()
-	next.Rollout = next.Rollout.relearn(s.Time)
+	next.Rollout = next.Rollout.relearn(s.Time, l.Group != topology.Fleet)
 	next.Losses = map[topology.GroupID]uint64{}
 	maps.Copy(next.Losses, s.Config.Losses)
 	next.Losses[l.Group] = l.Number

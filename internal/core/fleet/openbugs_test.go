@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -63,5 +64,16 @@ func TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed(t *testing.T) {
 	g.doAt(2*time.Hour-time.Minute, Command{Change: &Arming{Regions: []string{"north"}}})
 	if told := g.Config.AssignmentAt(3, end).Share; cutOff > told {
 		t.Errorf("the coast goes back to %d W, and would go to %d W had it heard", cutOff, told)
+	}
+}
+
+func TestOneDeadShardDoesNotHoldTheOthersAfterARestore(t *testing.T) {
+	if known.Bug(t, "K49", "may raise no share") {
+		return
+	}
+	g := founded(t)
+	g.Config = g.Config.Restored(g.Config.Topology)
+	if g.stepWithout(shard.Summary{Shard: 3}); g.Config.Assignment(2).Hold {
+		t.Error("shard 2 may raise no share")
 	}
 }

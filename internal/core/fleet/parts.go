@@ -92,7 +92,7 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 // steady reports whether shards have just what the rollout orders. A change may still be waiting for some region, but that
 // holds up no other: what is moved within a share takes no room in the contract.
 func (c *Config) steady(now Now) bool {
-	return !c.Rollout.Relearning && c.Proposal == nil && !c.ChangeDue(now)
+	return !c.Rollout.Relearning && c.Rollout.Absent == nil && c.Proposal == nil && !c.ChangeDue(now)
 }
 
 // towards gives out what the last step freed, and frees some more. Every shard must be within its part.

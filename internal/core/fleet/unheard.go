@@ -33,7 +33,7 @@ func (c *Config) unheardBeyond(shares map[string]unit.Watts, summaries []shard.S
 	beyond := make(map[string]unit.Watts)
 	for _, region := range c.Topology.Regions {
 		limit, share := c.Rollout.Limit[region.Name], shares[region.Name]
-		if limit <= share {
+		if limit <= share && c.Rollout.Absent == nil {
 			continue
 		}
 		// A part that is on its way between two shards may still be with one that is unheard.
@@ -44,7 +44,9 @@ func (c *Config) unheardBeyond(shares map[string]unit.Watts, summaries []shard.S
 			if moving -= most - part; c.isCurrent(s) {
 				continue
 			}
-			if c.stillBounds(s) {
+			if !c.Rollout.isPresent(id) {
+				most += c.Rollout.mayHaveBorrowed(region.Name, most)
+			} else if c.stillBounds(s) {
 				most = max(s.Assignment.Share+max(s.Excess, s.Assignment.Kept), s.Leftovers)
 			}
 			sum, unheard = sum+max(0, most-part), true

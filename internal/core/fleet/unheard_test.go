@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -124,16 +123,5 @@ func TestNoGrowthTakesWhatAnUnheardShardMayHold(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestOneDeadShardDoesNotHoldTheOthersAfterALoss(t *testing.T) {
-	if known.Bug(t, "K49", "may raise no share") {
-		return
-	}
-	g := founded(t)
-	g.must(Command{Change: &Loss{Group: 1, Number: 7}})
-	if g.stepWithout(shard.Summary{Shard: 3}); g.Config.Assignment(2).Hold {
-		t.Error("shard 2 may raise no share")
 	}
 }

@@ -23,7 +23,7 @@ type Reading struct {
 
 // mayBeLearning reports whether the shard may have forgotten loans on which plans still rest.
 func (r *Reading) mayBeLearning(config *fleet.Config) bool {
-	return r.Learning || !r.Heard && config.Rollout.Relearning
+	return r.Learning || !r.Heard && (config.Rollout.Relearning || slices.Contains(config.Rollout.Absent, r.Shard))
 }
 
 // Read sums the shards' readings, which were asked for at began. A shard that did not answer adds nothing to the floor (promise 2).
