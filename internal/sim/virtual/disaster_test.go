@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -91,6 +92,23 @@ func TestAfterAShardLosesEntriesNoLoanIsSpentTwice(t *testing.T) {
 			).demandRecovery(t)
 		})
 	}
+}
+
+// Nodes 5 to 9 hold the north's shard, and 10 to 14 the south's, which stops. The north's homes lose their plans in the outage.
+func TestAfterAShardsLossTheOthersAreArmedThoughOneStaysDown(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := parsed(t, `{name: loss-beside-a-dead-shard, duration: 200s, cluster: {nodes: 15}, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 100, mw: 0.04}]}`)
+	var without api.Capacity
+	o := play(t, s, powerLoss,
+		at(time.Second), on(kill, 8, 9, 10, 11, 12), at(3*time.Second), on(destroy, 5, 6, 7),
+		at(20*time.Second), on(start, 5, 6, 7, 8, 9), pass(5*time.Second), acceptLoss,
+		at(120*time.Second), readCapacity(&without), on(start, 10, 11, 12), at(195*time.Second), inForce(220_000))
+	// The south's cover comes off the north's order. As much again is withheld, since the south may have taken over the north's lapsed share.
+	north := without.Shards[0]
+	withheld := slices.ContainsFunc(without.Warnings, func(w api.Warning) bool { return w.Code == "share_withheld" })
+	o.demand(t, north.Ordered == 170_000 && withheld && north.Armed >= unit.Watts(160_000).Percent(97), "without the south, the north was %+v: %v", north, without.Warnings)
 }
 
 // recoverFrom makes a new cluster from some machines' disks, and puts it on every machine.
