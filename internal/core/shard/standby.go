@@ -2,8 +2,10 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"prearm/internal/core/handover"
+	"prearm/internal/core/planner"
 	"prearm/internal/core/standby"
 	"prearm/protocol/unit"
 )
@@ -146,6 +148,15 @@ func (s *Shard) takeOver(l *standby.Lapse, neighbours []Neighbour) {
 		loan.Share, loan.OtherProduct = shareNow, false
 		t.Taken = max(t.Taken, held+more)
 	}
+}
+
+// limitLease shortens a plan's lease to the share's, unless the plans fit in what nobody can take (promise 5).
+func (s *Shard) limitLease(lease time.Duration, b *planner.Budget) time.Duration {
+	now := s.ledger.Now.Fast
+	if s.holder.Claimed(now) > 0 && !b.Over && b.Limit > 0 {
+		return lease
+	}
+	return s.holder.Limit(now, lease)
 }
 
 // away returns how much of the share others may be using.

@@ -18,6 +18,10 @@ const (
 	raiseInterval = 5 * time.Second
 	// reclaimTime is enough to hear from every taker that is running.
 	reclaimTime = 5 * time.Second
+	// waiverTime is how long a recall waits for every taker, before it makes room for those that have not answered.
+	waiverTime = 3 * time.Second
+	// roomTime is enough for homes whose plans have been cut short to make that room, and then to take longer ones.
+	roomTime = 20 * time.Second
 )
 
 // A Holder is a shard's side of its own lease. Its times are on the ledger's fast clock, which is never behind a witness's.
@@ -54,10 +58,13 @@ func (h *Holder) Advance(clock ledger.Clock, r Renewal) {
 	if r.Number != 0 && r.Number == h.Lease.Number {
 		h.renew(clock, r)
 	}
-	if h.AtStake > 0 && !h.recalled && h.ends.Sub(now) < h.Lease.Term*2/3 {
+	if h.AtStake > 0 && !h.recalled && h.ends.Sub(now) < h.recallsWith() {
 		h.recalled, h.claimants = true, shardsOf(h.Lease.Takers)
 	}
 }
+
+// recallsWith returns what is left of a lease when it is recalled.
+func (h *Holder) recallsWith() time.Duration { return h.Lease.Term * 2 / 3 }
 
 func (h *Holder) renew(clock ledger.Clock, r Renewal) {
 	h.renewed, h.AtStake, h.heard = true, h.Lease.Watts, clock.Fast.Add(-r.Age)
@@ -144,6 +151,24 @@ func (h *Holder) Follow(self checkin.ShardID, index uint64, now unit.Instant, wa
 
 // Changing reports whether a taker could still act on an earlier lease.
 func (h *Holder) Changing() bool { return h.AtStake > 0 && !h.renewed }
+
+// Claimed returns what the takers that have not waived a lease could take, once it is about to lapse. Plans that leave room
+// for that need not end with it. It is zero if that is over half of the share, which is better kept to the end.
+func (h *Holder) Claimed(now unit.Instant) (claimed unit.Watts) {
+	if !h.recalled || h.ends.Sub(now) > min(roomTime, h.recallsWith()-waiverTime) {
+		return 0
+	}
+	all := sum(h.Lease.Takers)
+	for _, t := range h.Lease.Takers {
+		if slices.Contains(h.claimants, t.Shard) {
+			claimed += h.Lease.part(t, h.AtStake, all)
+		}
+	}
+	if claimed = min(claimed, h.AtStake); 2*claimed > h.Lease.Share {
+		return 0
+	}
+	return claimed
+}
 
 // Limit cuts the lease of a plan, so that it ends before the share may be taken.
 func (h *Holder) Limit(now unit.Instant, lease time.Duration) time.Duration {

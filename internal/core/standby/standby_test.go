@@ -242,14 +242,17 @@ func TestAShareIsTakenThoughMostWitnessesRestart(t *testing.T) {
 	}
 }
 
-func TestPlansOutlastALeaseAsFarAsItIsWaived(t *testing.T) {
-	if known.Bug(t, "K61", "every plan ends") {
-		return
-	}
+func TestALeaseThatIsWaivedInPartNeedsRoomOnlyForTheRest(t *testing.T) {
 	w := newWorld()
 	w.reaches[1] = nine[:3]
 	w.pass(planLease / 2)
-	if w.waive(2, 3, 4); w.holders[1].Limit(w.now, planLease) < planLease {
-		t.Error("every plan ends with the lease, though at most half of the share can be taken")
+	h := &w.holders[1]
+	if h.Claimed(w.now) != 0 {
+		t.Error("the whole share is given up before it must be")
+	}
+	w.waive(2, 3, 4)
+	claimed := h.Claimed(w.now)
+	if w.pass(planLease); claimed != 500 || claimed != h.Withheld() || w.takes(5) == 0 || w.takes(5) > claimed {
+		t.Errorf("room was left for %v, %v are withheld, and %v are taken", claimed, h.Withheld(), w.takes(5))
 	}
 }

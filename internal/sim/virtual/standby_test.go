@@ -74,6 +74,20 @@ regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0
 		crash, append(chores, func(o *operator) error { return on(start, lost...)(o) })...).demandRecovery(t)
 }
 
+// Nodes 5 to 9 hold the north's shard, and are the only ones left. The south's could take 10 kW of the north's share.
+func TestPlansOutlastALeaseAsFarAsNobodyCanTakeIt(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	lost := []int{0, 1, 2, 3, 4, 10, 11, 12, 13, 14}
+	o := play(t, parsed(t, `{name: lease-without-a-taker, duration: 150s, cluster: {nodes: 15}, contract: {lease: 30s},
+  regions: [{name: north, devices: 200, mw: 0.1}, {name: south, devices: 80, mw: 0.04}]}`),
+		crash, at(30*time.Second), on(kill, lost...), at(85*time.Second), on(start, lost...))
+	north := o.Series.Regions[0].Deliverable
+	least := slices.Min(north[int(30/o.Series.StepS):int(85/o.Series.StepS)])
+	o.demand(t, least >= 0.97*0.09-0.1*o.Regions[0].DeviceRating, "the north could deliver only %v MW", least)
+	o.demandRecovery(t)
+}
+
 // TestSiteSchedules takes a minority of nine nodes away again and again, mostly for longer than a lease, while dips come and the contract changes.
 func TestSiteSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
