@@ -113,7 +113,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md) | Two wiped disks stop a group whose seat moved | Fixed |
 | K48 | After a blackout, one absent node stops every group | Exempt: promise 6 |
 | [C173](bugs/C173-given-up-disk-held-up-an-election.md) rest | The kept disks are lost just after a loss | No time, and no test |
-| [K49](bugs/K49-a-dead-shard-holds-a-relearning-fleet.md) | One dead shard holds a relearning fleet | No time. Marked |
+| [K49](bugs/K49-a-dead-shard-holds-a-relearning-fleet.md) | One dead shard holds a relearning fleet | Fixed after a shard's loss. For the rest, no fix is possible. Marked |
 | K50, K51 | Starved nodes confirm no change for long | No time, and no test |
 | K52 | The books fill in five or six years | No time. Marked: `fleet.TestTheMeterCanPostHoweverOldTheBooksAre` |
 | [B6](bugs/B6-undated-past-exhausts-nodes.md) rest, [B7](bugs/B7-long-event-exhausts-a-node.md) rest | Settling is refused, or times out | No time, and no test |
@@ -126,7 +126,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
 | K56, K57 | Regions are short in a change of product round a dip | No time. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse` |
 | [C22](bugs/C22-growth-waits-for-responses.md) | A share that moves in a dip grows late | Attempt failed. Marked |
-| [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | Attempt failed. Marked |
+| [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | No fix is possible while a stand-down waits for no shard. Marked |
 | [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed. Marked: `virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` |
 | [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time. Marked: `virtual.TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses` |
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
@@ -136,7 +136,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet with no batteries |
 | K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
-| [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed while every shard runs. For the rest, no time. Marked |
+| [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and takers of over half a share. For those, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | No fix exists. The record says `late`. Marked |
 | K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |

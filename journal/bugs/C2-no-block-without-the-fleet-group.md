@@ -17,3 +17,5 @@
   Another tester read the argument under **Why**. It holds as far as it claims: for a cancellation that the fleet group confirms alone, which it still does. It is no proof that nothing can mend the rest.
 - **The second attempt** built that wait, and is the variant `grow-alone`. `TestAShareGrowsWhileTheFleetGroupIsAway` passed, and the unheard cancellation was refused, so its test fails for that reason instead: the operator can no longer cancel a block while a shard is away.
   But `TestABlockDoesNotBeginByClocksThatTheLiveMeterContradicts` had 204% of the contract in force. Only the fleet group's leader waits for the meter before it lets a share grow. A shortfall that is shown is the lesser harm, so it is not in the product.
+- **Why the rest has no fix.** A stand-down is promised to wait for no shard, so growth cannot be made safe by a cancellation that waits. In the marked test, let the three nodes be cut off in place of dead, and let the operator disarm the north before its block.
+  The shard's nodes hear the same, and would grow to 170 kW, where no contract that was ever due had more than 140 kW. The cure of growing only within an hour of last hearing the fleet group fails in the same way, unless `disarm` waits in that hour. See [C920](C920-a-cut-off-shard-misses-a-stand-down.md).

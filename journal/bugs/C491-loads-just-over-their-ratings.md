@@ -8,6 +8,9 @@ Open.
 - **Test.** `shard.TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling` is expected to fail.
 - **What failed.** Counting 105% of each rating. That takes about half of the room above the plans from every ordinary fleet, and six tests of `shard` and two of `virtual` then fail.
   Beside responses that never end the reserve fell to 92.6%, and a tiny region under droop was short for 4.4% of the time, where 3% is allowed. A droop share that grew by half was not filled in 50 s.
-- **Not tried.** A device that refuses at one watt over its rating. Released agents would keep the margin, and upgraded heaters that are rated exactly would come and go with the voltage.
+- **What failed next.** Played again, that cure fails eight tests of `shard`. Keeping the 5% only as room under the ceiling, where it displaces no plan, fails seven, and still leaves 95.6% beside responses that never end.
+  Those fleets have batteries to spare, so this is more than selling less: they would fall under 97% where they need not. A cure needs a planner that swaps loads for batteries before the room is wanted, and that was not built.
+  Counting the margin only for loads that send no telemetry is the same change, since no home in those tests sends any.
+- **Not tried.** A device that refuses at one watt over its rating. It would still shed under a valid plan (promise 1), so a rise in a cut would be as before. Released agents would keep the margin, and heaters that are rated exactly would come and go with the voltage.
 - **What has been mended.** Two real agents, whose heaters always drew 4% over their ratings, gave 107%. A load now counts for the most that its telemetry has ever shown, up to 105% of its rating (`TestLoadsCountForTheMostThatTheyHaveDrawnOverTheirRatings`). That costs a fleet within its ratings nothing.
   What is left is a rise that no request has told of, and agents that send no telemetry.

@@ -1,12 +1,15 @@
-# C920: a cut-off shard turns to a product in which a stood-down region still responds
+# C920: a cut-off shard turned to a product in which a stood-down region still responded
 
-Open.
+Fixed.
 
 - **Found by** a tester of [C623](C623-a-cut-off-shard-misses-a-sale.md)'s fix, on nine real nodes, from a lead of its author's.
-- **Symptom.** The south sold 100 kW of `gb-static-ffr`, and the east was booked to turn to 100 kW more. The east's shard was cut off with its homes. A dip called the south, which was then disarmed. After the turn, a second dip got 209 kW of that product, where 100 kW was due. Without the cut it got 105 kW.
-  That breaks promise 5 if a stood-down region's share counts as 0, as `share_w` has it. It is within 105% of the 200 kW that was sold.
-- **Cause.** `State.arm` waits for no shard. The east's own schedule still has the south's share, so `Rollout.turning` finds room beside the south's responses.
-- **Test.** `fleet.TestAShardThatTurnsByItselfLeavesRoomForAStandDownThatItMissed` is marked.
-- **Why it is open.** Nothing was built. A cut-off shard cannot tell whether another region was disarmed, so each cure gives something up:
-  - `disarm` could wait for that shard. It would then fail in the outages in which it is needed most.
-  - A shard could turn as though all others were stood down. Each turn into a product that others sell would then be unarmed while the fleet group is away.
+- **Symptom.** The south sold 100 kW of `gb-static-ffr`, and the east was booked to turn to 100 kW more. The east's shard was cut off with its homes. A dip called the south, which was then disarmed. After the turn, a second dip got 209 kW of that product, where 100 kW was due.
+- **Cause.** A stand-down waits for no shard. The east's own schedule still had the south's share, so it found room beside the south's responses.
+- **Fix.** Without the fleet group's order, a shard takes nothing of a product that another region may hold ([turns.go](../../internal/core/fleet/turns.go)). So it counts on no other region's share, and a stand-down that it misses changes nothing for it.
+  Where all regions turn back to a product together, it takes no more than it last had of that.
+- **Tests.** These fail without the fix: `fleet.TestAShardThatTurnsByItselfLeavesRoomForAStandDownThatItMissed`, `TestAProductThatComesBackIsHeldToItsOldShareUntilItIsOrdered`, `TestNoShardTakesByItselfWhatAnotherMayBeDelivering`,
+  and `virtual.TestACutOffShardDoesNotTurnIntoTheResponsesOfARegionThatWasStoodDown`, whose second dip got 210%. It was not played again on real processes.
+- **Cost.** While a shard and the fleet group are apart, its turn to a product that others sell is unarmed, and reported so. It keeps its earlier product for up to a lease. At other times the turn waits for one entry of the fleet group.
+- **Why something must go.** A shard hears the same from a fleet group that is dead as from one that is cut off, and has recorded a stand-down. So it takes that room in both cases or in neither.
+- **Not chosen.** `disarm` could wait for the shard, but it is promised not to, and would fail in the outages in which it is needed most. Or a shard could take no product at all by itself, which would also disarm a fleet that turns as one.
+- **Left.** A share that goes back up after a block: [C1080](C1080-a-share-goes-back-up-beside-a-stand-down.md).

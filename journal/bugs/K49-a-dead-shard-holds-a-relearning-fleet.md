@@ -1,13 +1,14 @@
 # K49: after a restore or a loss, one dead shard keeps every other from raising a share
 
-Open.
+Fixed after a shard's loss. Open after a restore, or a loss in the fleet group, where no fix exists.
 
 - **Found by** the author of [the hold](O121-restored-shards-raised-shares-alone.md), by reading.
-- **Symptom.** After a restore, a recovery or an accepted loss, no home's share rises until every shard has relearnt its plans. `status` [names](O150-hold-names-no-shard.md) those that have not.
-- **Cause.** The hold is one switch for the whole fleet.
-- **What was tried,** on paper, was the bound of [C405](C405-growth-waits-for-a-dead-shard.md). It does not carry over.
-  - After a restore, or a loss in the fleet group, the forgotten entries may have given the unheard shard any share. So it has no bound, and going on without it once gave 131% of the contract.
-  - After a shard's loss its share is known. But every lender forgets its loans in the new epoch, while the unheard shard may go on renewing what it borrowed.
-    The others would first have to be ordered down by its whole cover, and be heard to have shrunk, before the hold could end. That would be safe, and was not built.
-  - Or the hold could let each shard raise its plans up to its share less that whole cover. That needs no waiting and cuts no plan, but leaves the shard short by the cover. It was not built either.
-- **Test.** `fleet.TestOneDeadShardDoesNotHoldTheOthersAfterALoss` is expected to fail.
+- **Symptom.** No home's share rose until every shard had relearnt its plans. In virtual time, a region whose plans had ended in the outage stayed at 0 W while another's shard was down.
+- **Cause.** The hold was one switch for the whole fleet. Every lender forgets its loans in the new epoch, while an unheard shard may go on renewing what it borrowed.
+- **Fix.** If only shards have lost entries, the fleet group still knows each share and cover. Once all others have relearnt, and a shard has been silent for a lease, the regions of its product are ordered down by its whole cover.
+  When they have shrunk, the hold ends. Later growth leaves that room too, until the shard is back ([absent.go](../../internal/core/fleet/absent.go)).
+- **Tests.** `fleet.TestOneDeadShardDoesNotHoldTheOthersAfterALoss` and `virtual.TestAfterAShardsLossTheOthersAreArmedThoughOneStaysDown` fail without it. `TestTheOthersLeaveRoomForAllThatAnAbsentShardMayHaveBorrowed` and `TestTheHoldOutlastsAnAbsentShardUnlessItsShareIsKnownAndRoomIsMade` guard promise 5. It was not played on real processes.
+- **Cost.** The others lose that cover between them, though the shard may have borrowed nothing. A shard whose own lease had lapsed withholds the absent one's part of that as well. The hold stays while a change of product is unfinished.
+- **Not chosen.** Each shard could raise its plans to its share less the whole cover. That cuts no plan, but among eight equal shards it leaves 75%, where this leaves 96%.
+- **Why the rest has no fix.** The forgotten entries may have moved the whole contract to the unheard shard, which may be running, cut off, and renewing it. Every other shard hears the same as if it were dead, and any raise is then over the contract. Going on without it once gave 131%.
+  `fleet.TestOneDeadShardDoesNotHoldTheOthersAfterARestore` is marked.
