@@ -136,7 +136,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet with no batteries |
 | K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
-| [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and takers of over half a share. For those, no time. Marked |
+| [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and loads under droop. For those, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) | Equipment that has slowed responds late once | No fix exists. The record says `late`. Marked |
 | K63 | An overloaded controller is late, and a stuck sensor stays on offer | Exempt: promise 1's limits, and line 80 |

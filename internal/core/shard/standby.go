@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"prearm/internal/core/handover"
-	"prearm/internal/core/planner"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/standby"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -150,13 +151,17 @@ func (s *Shard) takeOver(l *standby.Lapse, neighbours []Neighbour) {
 	}
 }
 
-// limitLease shortens a plan's lease to the share's, unless the plans fit in what nobody can take (promise 5).
-func (s *Shard) limitLease(lease time.Duration, b *planner.Budget) time.Duration {
-	now := s.ledger.Now.Fast
-	if s.holder.Claimed(now) > 0 && !b.Over && b.Limit > 0 {
-		return lease
+// outlastsShare reports whether a plan need not end with the share's lease, which has so long left. Under droop only a
+// line may, since some of the steps need not add up to one (promise 5).
+func (s *Shard) outlastsShare(a *ledger.Account, c plan.Curve, left time.Duration) bool {
+	if product := s.holder.Lease.Product; c.Watts == 0 || !product.Granted(c) || c.Shape != product.Shape || s.learning() {
+		return false
 	}
-	return s.holder.Limit(now, lease)
+	more := a.Reach(c).Watts
+	if s.ledger.SureFor(a) > left { // its held plan does so already
+		more = max(0, more-a.Reach(a.Held.Curve).Watts)
+	}
+	return s.holder.Outlast(more, s.ownBudget())
 }
 
 // away returns how much of the share others may be using.

@@ -88,7 +88,7 @@ func (h *Holder) Append(b []byte) []byte {
 		b = wire.Int(b, *t)
 	}
 	if b = wire.Flags(wire.Uint(b, h.Lapsed), h.renewed, h.recalled); h.recalled {
-		b = wire.List(b, h.claimants, wire.Uint)
+		b = wire.Uint(wire.List(b, h.claimants, wire.Uint), h.outlasting)
 	}
 	return b
 }
@@ -102,7 +102,7 @@ func ReadHolder(r *wire.Reader) Holder {
 	}
 	h.Lapsed = r.Uint()
 	if r.Flags(&h.renewed, &h.recalled); h.recalled {
-		h.claimants = wire.ReadList(r, readShard)
+		h.claimants, h.outlasting = wire.ReadList(r, readShard), readWatts(r)
 	}
 	return h
 }

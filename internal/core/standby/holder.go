@@ -18,10 +18,6 @@ const (
 	raiseInterval = 5 * time.Second
 	// reclaimTime is enough to hear from every taker that is running.
 	reclaimTime = 5 * time.Second
-	// waiverTime is how long a recall waits for every taker, before it makes room for those that have not answered.
-	waiverTime = 3 * time.Second
-	// roomTime is enough for homes whose plans have been cut short to make that room, and then to take longer ones.
-	roomTime = 20 * time.Second
 )
 
 // A Holder is a shard's side of its own lease. Its times are on the ledger's fast clock, which is never behind a witness's.
@@ -46,6 +42,8 @@ type Holder struct {
 	// recalled says that the series is being given up, for want of a renewal. claimants are then the takers that have yet to waive it.
 	recalled  bool
 	claimants []checkin.ShardID
+	// outlasting is the most that plans can give which were granted to outlast the recalled lease.
+	outlasting unit.Watts
 }
 
 // Advance lets the lease lapse if it is over, and then takes in a renewal. If a third of the term has passed without one, it
@@ -58,13 +56,10 @@ func (h *Holder) Advance(clock ledger.Clock, r Renewal) {
 	if r.Number != 0 && r.Number == h.Lease.Number {
 		h.renew(clock, r)
 	}
-	if h.AtStake > 0 && !h.recalled && h.ends.Sub(now) < h.recallsWith() {
+	if h.AtStake > 0 && !h.recalled && h.ends.Sub(now) < h.Lease.Term*2/3 {
 		h.recalled, h.claimants = true, shardsOf(h.Lease.Takers)
 	}
 }
-
-// recallsWith returns what is left of a lease when it is recalled.
-func (h *Holder) recallsWith() time.Duration { return h.Lease.Term * 2 / 3 }
 
 func (h *Holder) renew(clock ledger.Clock, r Renewal) {
 	h.renewed, h.AtStake, h.heard = true, h.Lease.Watts, clock.Fast.Add(-r.Age)
@@ -93,7 +88,7 @@ func (h *Holder) lapse(now unit.Instant) {
 		h.Awaited[i].Most += h.Lease.part(t, h.AtStake, sum(h.Lease.Takers))
 	}
 	h.unaccounted = min(h.unaccounted+h.AtStake, sum(h.Awaited))
-	h.recalled, h.claimants = false, nil
+	h.recalled, h.claimants, h.outlasting = false, nil, 0
 	h.Lapsed, h.lapsedAt, h.estranged = h.Lease.Series, now, h.Lease.Witnesses
 	h.Lease, h.AtStake, h.began = Lease{}, 0, 0
 }
@@ -128,7 +123,7 @@ func (h *Holder) Follow(self checkin.ShardID, index uint64, now unit.Instant, wa
 		}
 	case !sameForm:
 		if next.Roll = h.Roll; h.recalled { // some takers may have waived the series
-			next.Series, h.recalled, h.claimants = 0, false, nil
+			next.Series, h.recalled, h.claimants, h.outlasting = 0, false, nil, 0
 		}
 	case want == old.Terms:
 		return
@@ -152,30 +147,41 @@ func (h *Holder) Follow(self checkin.ShardID, index uint64, now unit.Instant, wa
 // Changing reports whether a taker could still act on an earlier lease.
 func (h *Holder) Changing() bool { return h.AtStake > 0 && !h.renewed }
 
-// Claimed returns what the takers that have not waived a lease could take, once it is about to lapse. Plans that leave room
-// for that need not end with it. It is zero if that is over half of the share, which is better kept to the end.
-func (h *Holder) Claimed(now unit.Instant) (claimed unit.Watts) {
-	if !h.recalled || h.ends.Sub(now) > min(roomTime, h.recallsWith()-waiverTime) {
-		return 0
-	}
-	all := sum(h.Lease.Takers)
-	for _, t := range h.Lease.Takers {
-		if slices.Contains(h.claimants, t.Shard) {
-			claimed += h.Lease.part(t, h.AtStake, all)
-		}
-	}
-	if claimed = min(claimed, h.AtStake); 2*claimed > h.Lease.Share {
-		return 0
-	}
-	return claimed
-}
-
 // Limit cuts the lease of a plan, so that it ends before the share may be taken.
 func (h *Holder) Limit(now unit.Instant, lease time.Duration) time.Duration {
 	if h.AtStake == 0 || h.recalled && len(h.claimants) == 0 {
 		return lease
 	}
 	return min(lease, h.ends.Sub(now).Truncate(time.Millisecond))
+}
+
+// Outlast reports whether plans of so many more watts may outlast a recalled lease, and if so counts them. All of those must fit
+// in a budget, beside what could be taken of it.
+func (h *Holder) Outlast(more, budget unit.Watts) bool {
+	if !h.recalled || h.outlasting+more+h.claimed() > budget {
+		return false
+	}
+	h.outlasting += more
+	return true
+}
+
+// claimed returns what the takers that have not waived a recalled lease could take.
+func (h *Holder) claimed() (watts unit.Watts) {
+	all := sum(h.Lease.Takers)
+	for _, t := range h.Lease.Takers {
+		if slices.Contains(h.claimants, t.Shard) {
+			watts += h.Lease.part(t, h.AtStake, all)
+		}
+	}
+	return min(watts, h.AtStake)
+}
+
+// Pledged returns how much of the share may be in force once the lease has lapsed. The shard may neither lend that nor give it up.
+func (h *Holder) Pledged() unit.Watts {
+	if h.outlasting == 0 || h.claimed() == 0 {
+		return h.AtStake
+	}
+	return max(h.AtStake, h.outlasting+h.claimed())
 }
 
 // Withheld returns how much of the share the awaited takers may have armed.

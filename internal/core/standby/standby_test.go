@@ -242,17 +242,21 @@ func TestAShareIsTakenThoughMostWitnessesRestart(t *testing.T) {
 	}
 }
 
-func TestALeaseThatIsWaivedInPartNeedsRoomOnlyForTheRest(t *testing.T) {
+func TestPlansOutlastALeaseAsFarAsItIsWaived(t *testing.T) {
 	w := newWorld()
-	w.reaches[1] = nine[:3]
-	w.pass(planLease / 2)
 	h := &w.holders[1]
-	if h.Claimed(w.now) != 0 {
-		t.Error("the whole share is given up before it must be")
+	w.reaches[1] = nine[:3]
+	if w.pass(planLease / 2); h.Outlast(1, 1000) {
+		t.Error("a plan outlasts the lease, though the whole share can be taken")
 	}
 	w.waive(2, 3, 4)
-	claimed := h.Claimed(w.now)
-	if w.pass(planLease); claimed != 500 || claimed != h.Withheld() || w.takes(5) == 0 || w.takes(5) > claimed {
-		t.Errorf("room was left for %v, %v are withheld, and %v are taken", claimed, h.Withheld(), w.takes(5))
+	if !h.Outlast(300, 1000) || !h.Outlast(200, 1000) {
+		t.Error("every plan ends with the lease, though at most half of the share can be taken")
+	}
+	if h.Outlast(1, 1000) || !h.Outlast(100, 1100) || h.Pledged() != 1100 {
+		t.Errorf("%v are pledged", h.Pledged())
+	}
+	if w.pass(planLease); h.Withheld() != 500 || w.takes(5) > 500 {
+		t.Errorf("%v are withheld, and %v are taken", h.Withheld(), w.takes(5))
 	}
 }
