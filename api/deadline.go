@@ -26,7 +26,7 @@ const (
 // docs/api.md lists then take effect once, and a repeat undoes nothing that was done meanwhile.
 const ChangeHeader = "Prearm-Change"
 
-// PartialHeader is "true" on a contract in which the client has filled in some share from the cluster's own. Such a
+// PartialHeader is "true" on a contract in which the client has filled in a share, a product or a term from the cluster's own. Such a
 // contract does not end the time that a restore has forgotten.
 const PartialHeader = "Prearm-Partial"
 

@@ -125,7 +125,7 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 
 // scheduleOf converts a contract that the cluster has shown, without the blocks that have ended.
 func scheduleOf(shown api.Contract, now unit.UTC) contract.Schedule {
-	return reserve.ScheduleOf(shown, contract.Contract{Shares: shown.Shares}).Without(func(b contract.Block) bool { return b.To <= now })
+	return reserve.ScheduleOf(shown, reserve.StandingOf(shown)).Without(func(b contract.Block) bool { return b.To <= now })
 }
 
 // raises returns the sales that setting a contract would make harder to fill than what their region

@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"fmt"
 	"reflect"
 	"regexp"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"text/tabwriter"
 	"time"
+
+	"github.com/goccy/go-yaml"
 
 	"prearm/api"
 	"prearm/internal/sys/command"
@@ -60,11 +65,19 @@ func TestOverwritingWithAShownContractUndoesEveryLaterChange(t *testing.T) {
 	}
 }
 
-func TestAFileVouchesForTheSharesOnlyIfItGivesThemAll(t *testing.T) {
-	c := api.Contract{Shares: map[string]unit.Watts{"north": 7, "coast": 3}}
-	for text, want := range map[string]bool{"fallback_percent: 5": true, "shares_mw: {north: 1}": true, "shares_mw: {north: 1, coast: 0}": false} {
-		if omitsShares([]byte(text), c) != want {
-			t.Errorf("%q omits a share: %v", text, !want)
+func TestAFileVouchesForTheContractOnlyIfItGivesAllThatIsSold(t *testing.T) {
+	c := api.Contract{Shares: map[string]unit.Watts{"north": 7, "coast": 3}, Products: map[string]contract.Product{"coast": contract.Droop}}
+	whole := []string{"product: static", "lease: 1m", "sustain: 15m", "shares_mw: {north: 1, coast: 0}", "products: {coast: droop}"}
+	if leavesOut([]byte(strings.Join(whole, "\n")), c, false) || leavesOut([]byte(strings.Join(whole[:4], "\n")), c, true) {
+		t.Error("a whole file vouches for nothing")
+	}
+	partial := []string{"fallback_percent: 5", "shares_mw: {north: 1}", strings.Replace(strings.Join(whole, "\n"), ", coast: 0", "", 1)}
+	for i := range whole {
+		partial = append(partial, strings.Join(slices.Delete(slices.Clone(whole), i, i+1), "\n"))
+	}
+	for _, text := range partial {
+		if !leavesOut([]byte(text), c, false) {
+			t.Errorf("%q vouches for what it leaves out", text)
 		}
 	}
 }
@@ -79,5 +92,32 @@ func TestASaleIsDeclaredByRegionOrByItsTotal(t *testing.T) {
 		if declareRegions(new(api.Declaration), bad) == nil {
 			t.Errorf("%q is taken", bad)
 		}
+	}
+}
+
+func TestAWeekOfManyRegionsSalesIsReadQuickly(t *testing.T) {
+	c := api.Contract{Lease: 60, Sustain: 60, Shares: map[string]unit.Watts{}}
+	products := make(map[string]contract.Product)
+	for i := range 60 {
+		c.Shares[fmt.Sprint("feeder-", i)], products[fmt.Sprint("feeder-", i)] = 5, contract.Presets[i%3]
+	}
+	for i := range int64(contract.MaxBlocks) {
+		c.Blocks = append(c.Blocks, api.Block{From: time.Unix(1800*(i+1), 0).UTC(), To: time.Unix(1800*(i+2), 0).UTC(), Shares: c.Shares, Products: products})
+	}
+	// Time would be a noisy measure. What is allocated shows as well whether the file is gone over for each block.
+	allocated := func(blocks int) uint64 {
+		part := c
+		part.Blocks = c.Blocks[:blocks]
+		text, _ := yaml.Marshal(fileOfContract(part))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if read, err := parseContract(text, c, false); err != nil || len(read.Blocks) != blocks {
+			t.Fatalf("%d blocks are read: %v", len(read.Blocks), err)
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if day, week := allocated(48), allocated(contract.MaxBlocks); week > 14*day {
+		t.Errorf("a day takes %d bytes to read, and a week %d", day, week)
 	}
 }

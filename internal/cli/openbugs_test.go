@@ -6,7 +6,6 @@ import (
 	"prearm/api"
 	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
-	"prearm/protocol/unit"
 )
 
 // Line 255. The region's batteries can give 640 kW for 30 s, but have the charge for only 576 kW for half an hour.
@@ -18,18 +17,6 @@ func TestALongerProductIsNotOversold(t *testing.T) {
 	r := api.Region{Product: contract.NordicFFR, Reserve: api.Reserve{Offered: 640_000}}
 	if offer := r.OfferFor(contract.GBStaticFFR); offer > 576_000 {
 		t.Errorf("%d W may be sold with no question", offer)
-	}
-}
-
-// Line 346.
-func TestAFileVouchesForNoProductThatItLeavesOut(t *testing.T) {
-	childrenAreTests(t)
-	if known.Bug(t, "B621", "vouches for the restored product") {
-		return
-	}
-	restored := api.Contract{Product: contract.Droop, Shares: map[string]unit.Watts{"north": 7}}
-	if !omitsShares([]byte("shares_mw: {north: 1}"), restored) {
-		t.Error("a file of shares alone vouches for the restored product")
 	}
 }
 

@@ -37,17 +37,22 @@ func (s Schedule) WithResults(results []Result) (Schedule, error) {
 			if err := piece.take(r, s.Standing); err != nil {
 				return false, err
 			}
-			won[r.Region] = r.Share > 0
+			won[r.Region], touched = r.Share > 0, true
 		}
-		return len(piece.Shares) > 0, nil
+		return touched, nil
 	})
 }
 
 func (b *Block) take(r Result, standing Contract) error {
-	switch held := b.SaleOf(r.Region, standing); {
-	case r.Product == nil || *r.Product == held.Product:
-	case r.Share == 0:
+	held := b.SaleOf(r.Region, standing)
+	if r.Product == nil || *r.Product == held.Product || r.Share > 0 || !b.Names(r.Region) {
+		b.PieceOf[r.Region] = Period{r.From, r.To}
+	}
+	switch {
+	case r.Product != nil && r.Share == 0:
+		b.lose(r.Region, *r.Product, standing)
 		return nil
+	case r.Product == nil || *r.Product == held.Product:
 	case b.Shares[r.Region] > 0:
 		return fmt.Errorf("%s has sold %g MW of %v from %v, and sells one product at a time: book 0 MW of that too", r.Region, held.Share.MW(), held.Product, b.From)
 	default:

@@ -23,21 +23,58 @@ type Block struct {
 	// Products and Shares replace the standing ones of the regions that they name.
 	Products map[string]Product `json:",omitempty"`
 	Shares   map[string]unit.Watts
+	// Lost are the products whose auctions a region has lost. Without a share here, it sells nothing while it has one of them.
+	Lost map[string][]Product `json:",omitempty"`
+	// PieceOf has the time for which a region's sale was booked, if that is more than the block's. It changes nothing that is sold.
+	PieceOf map[string]Period `json:",omitempty"`
 }
 
-// Names reports whether the block gives a region a product or a share.
+// A Period runs from From until just before To.
+type Period struct{ From, To unit.UTC }
+
+// Period returns the block's own time.
+func (b Block) Period() Period { return Period{b.From, b.To} }
+
+// bookedFor returns the time for which a region's sale was booked.
+func (b Block) bookedFor(region string) Period {
+	if whole, cut := b.PieceOf[region]; cut {
+		return whole
+	}
+	return b.Period()
+}
+
+// piece returns a copy of the block for a part of its time. Its sales remember the whole.
+func (b Block) piece(from, to unit.UTC) Block {
+	piece := Block{
+		From: from, To: to, Products: maps.Collect(maps.All(b.Products)), Shares: maps.Collect(maps.All(b.Shares)),
+		Lost: maps.Collect(maps.All(b.Lost)), PieceOf: make(map[string]Period),
+	}
+	for _, region := range b.Regions() {
+		piece.PieceOf[region] = b.bookedFor(region)
+	}
+	return piece
+}
+
+// without returns the block with no word of a region.
+func (b Block) without(region string) Block {
+	b.Shares, b.Products, b.Lost, b.PieceOf = without(b.Shares, region), without(b.Products, region), without(b.Lost, region), without(b.PieceOf, region)
+	return b
+}
+
+// Names reports whether the block gives a region a product, a share or a lost auction.
 func (b Block) Names(region string) bool { return !b.SameIn(region, Block{}) }
 
 // Regions returns those that the block names, in order.
 func (b Block) Regions() []string {
 	regions := slices.AppendSeq(slices.Collect(maps.Keys(b.Shares)), maps.Keys(b.Products))
+	regions = slices.AppendSeq(regions, maps.Keys(b.Lost))
 	slices.Sort(regions)
 	return slices.Compact(regions)
 }
 
 // SameIn reports whether two blocks say the same of a region, whatever their times.
 func (b Block) SameIn(region string, other Block) bool {
-	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region)
+	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region) && slices.Equal(b.Lost[region], other.Lost[region])
 }
 
 func sameEntry[V comparable](a, b map[string]V, key string) bool {
@@ -46,14 +83,16 @@ func sameEntry[V comparable](a, b map[string]V, key string) bool {
 	return inA == inB && x == y
 }
 
-// Equal reports whether two blocks are the same in every way.
+// Equal reports whether two blocks say the same, of the same time.
 func (b Block) Equal(other Block) bool {
-	return b.From == other.From && b.To == other.To && maps.Equal(b.Products, other.Products) && maps.Equal(b.Shares, other.Shares)
+	return b.Period() == other.Period() && maps.Equal(b.Products, other.Products) && maps.Equal(b.Shares, other.Shares) &&
+		maps.EqualFunc(b.Lost, other.Lost, slices.Equal)
 }
 
-// continues reports whether the block begins as another ends, and says the same.
+// continues reports whether the piece begins as another ends, and holds the same sales.
 func (b Block) continues(last Block) bool {
-	return b.Equal(Block{last.To, b.To, last.Products, last.Shares})
+	last.From, last.To = last.To, b.To
+	return b.Equal(last) && maps.Equal(b.PieceOf, last.PieceOf)
 }
 
 // SaleOf returns what a region owes in the block.
@@ -64,15 +103,31 @@ func (b Block) SaleOf(region string, standing Contract) Sale {
 	}
 	if share, named := b.Shares[region]; named {
 		sale.Share = share
+	} else if slices.Contains(b.Lost[region], sale.Product) {
+		sale.Share = 0
 	}
 	return sale
+}
+
+// SharesUnder returns the shares that take the place of standing ones: the block's own, and 0 where an auction was lost.
+func (b Block) SharesUnder(standing Contract) map[string]unit.Watts {
+	if len(b.Lost) == 0 {
+		return b.Shares
+	}
+	shares := maps.Collect(maps.All(b.Shares))
+	for region, lost := range b.Lost {
+		if sale := b.SaleOf(region, standing); slices.Contains(lost, sale.Product) {
+			shares[region] = sale.Share
+		}
+	}
+	return shares
 }
 
 // over returns the contract that is sold in the block.
 func (b Block) over(standing Contract) Contract {
 	due := standing
 	due.Shares = maps.Clone(due.Shares)
-	maps.Copy(due.Shares, b.Shares)
+	maps.Copy(due.Shares, b.SharesUnder(standing))
 	for region, product := range b.Products {
 		if product != standing.ProductOf(region) {
 			return due.WithProducts(func(region string) Product { return b.SaleOf(region, standing).Product })

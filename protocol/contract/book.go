@@ -30,7 +30,7 @@ func (s Schedule) edited(own []unit.UTC, join bool, edit func(piece *Block) (tou
 	var blocks []Block
 	for i := 1; i < len(edges); i++ {
 		old, booked := s.BlockAt(edges[i-1])
-		piece := Block{edges[i-1], edges[i], maps.Collect(maps.All(old.Products)), maps.Collect(maps.All(old.Shares))}
+		piece := old.piece(edges[i-1], edges[i])
 		touched, err := edit(&piece)
 		if err != nil {
 			return s, err
@@ -44,8 +44,21 @@ func (s Schedule) edited(own []unit.UTC, join bool, edit func(piece *Block) (tou
 			return s, ErrTooManyBlocks
 		}
 	}
+	for i := range blocks {
+		blocks[i].trim()
+	}
 	s.Blocks = blocks
 	return s, nil
+}
+
+// trim leaves a piece as it is when it has been stored and read.
+func (b *Block) trim() {
+	if maps.DeleteFunc(b.PieceOf, func(_ string, whole Period) bool { return whole == b.Period() }); len(b.PieceOf) == 0 {
+		b.PieceOf = nil
+	}
+	if len(b.Lost) == 0 {
+		b.Lost = nil
+	}
 }
 
 // ErrTooManyBlocks refuses a booking that would leave over [MaxBlocks].
@@ -56,15 +69,40 @@ func inOrder(times ...[]unit.UTC) []unit.UTC {
 }
 
 // sell gives a region a share. Watts are sold as some product, so they keep the one that the region has now.
+// A share of 0 is of every product.
 func (b *Block) sell(region string, share unit.Watts, standing Contract) {
+	product := b.SaleOf(region, standing).Product
+	lost := slices.DeleteFunc(slices.Clone(b.Lost[region]), func(p Product) bool { return p == product || share == 0 })
+	if b.Lost[region] = lost; len(lost) == 0 {
+		delete(b.Lost, region)
+	}
 	if b.Shares[region] = share; share > 0 {
-		b.Products[region] = b.SaleOf(region, standing).Product
+		b.Products[region] = product
+	}
+}
+
+// lose notes that a region sells none of a product, and withdraws any sale of it. If
+// that sale had taken the place of another standing product's, this does not come back.
+func (b *Block) lose(region string, product Product, standing Contract) {
+	share, own := b.Shares[region]
+	if own && share == 0 {
+		return
+	}
+	if own && b.SaleOf(region, standing).Product == product {
+		if delete(b.Shares, region); product == standing.ProductOf(region) {
+			delete(b.Products, region)
+		}
+	}
+	if !slices.Contains(b.Lost[region], product) {
+		b.Lost[region] = append(slices.Clone(b.Lost[region]), product)
 	}
 }
 
 // Book returns the schedule with more blocks, which must not overlap each other. Each changes only the regions and the
 // time that it names, so booked ones are cut where it begins or ends inside them.
-func (s Schedule) Book(blocks []Block) (Schedule, error) {
+func (s Schedule) Book(blocks []Block) (Schedule, error) { return s.book(s.recognised(blocks)) }
+
+func (s Schedule) book(blocks []Block) (Schedule, error) {
 	for i, block := range blocks {
 		if err := s.checkClash(block); err != nil {
 			return s, fmt.Errorf("block %d %w", i+1, err)
@@ -73,12 +111,34 @@ func (s Schedule) Book(blocks []Block) (Schedule, error) {
 	given := Schedule{Blocks: blocks}
 	return s.edited(given.Edges(-1, unit.LastUTC), true, func(piece *Block) (bool, error) {
 		block, touched := given.BlockAt(piece.From)
+		for region, lost := range block.Lost {
+			for _, product := range lost {
+				piece.lose(region, product, s.Standing)
+			}
+		}
 		maps.Copy(piece.Products, block.Products)
 		for region, share := range block.Shares {
 			piece.sell(region, share, s.Standing)
 		}
+		for _, region := range block.Regions() {
+			piece.PieceOf[region] = block.bookedFor(region)
+		}
 		return touched, nil
 	})
+}
+
+// recognised returns the blocks, in which each sale that only repeats a booked piece is still a piece of the same whole.
+func (s Schedule) recognised(blocks []Block) []Block {
+	blocks = slices.Clone(blocks)
+	for i := range blocks {
+		b := &blocks[i]
+		old, _ := s.Booked(b.From)
+		b.PieceOf = maps.Clone(old.PieceOf)
+		maps.DeleteFunc(b.PieceOf, func(region string, _ Period) bool {
+			return b.To != old.To || b.SaleOf(region, s.Standing) != old.SaleOf(region, s.Standing)
+		})
+	}
+	return blocks
 }
 
 // checkClash lets a block change or lengthen a region's sale that has the same start. It refuses one that covers only a
@@ -91,6 +151,9 @@ func (s Schedule) checkClash(block Block) error {
 		}
 		partly, due := old.From < block.From || block.To < old.To, old.over(s.Standing)
 		for _, region := range old.Regions() {
+			if sales := (Block{Products: old.Products, Shares: old.Shares}); !sales.Names(region) && block.Lost[region] == nil {
+				continue // a lost auction is in no sale's way
+			}
 			another := !old.SameIn(region, first) && block.SaleOf(region, due) != due.SaleOf(region)
 			if block.Names(region) && (partly || another) {
 				return fmt.Errorf("overlaps the one that is booked for %s from %v to %v: to change a part of that, use prearm contract book; "+
@@ -107,8 +170,7 @@ func (s Schedule) WithoutRegion(name string) Schedule {
 	s.Standing.Shares, s.Standing.Covers = without(s.Standing.Shares, name), without(s.Standing.Covers, name)
 	s.Standing.Products, s.Blocks = without(s.Standing.Products, name), slices.Clone(s.Blocks)
 	for i := range s.Blocks {
-		b := &s.Blocks[i]
-		b.Shares, b.Products = without(b.Shares, name), without(b.Products, name)
+		s.Blocks[i] = s.Blocks[i].without(name)
 	}
 	return s
 }

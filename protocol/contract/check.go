@@ -87,6 +87,21 @@ func checkProducts(products map[string]Product, regions []string) error {
 	return nil
 }
 
+// maxLost is more products than a region can bid for in one period.
+const maxLost = 8
+
+func checkLost(lost map[string][]Product, regions []string) error {
+	for _, region := range slices.Sorted(maps.Keys(lost)) {
+		if !slices.Contains(regions, region) {
+			return field.Errorf("lost."+region, "unknown region %q: the regions are %q", region, regions)
+		}
+		if n := len(lost[region]); n == 0 || n > maxLost {
+			return field.Errorf("lost."+region, "region %q has lost %d products: give 1 to %d", region, n, maxLost)
+		}
+	}
+	return nil
+}
+
 func checkShares(shares map[string]unit.Watts, regions []string) error {
 	for _, region := range slices.Sorted(maps.Keys(shares)) {
 		if !slices.Contains(regions, region) {

@@ -102,7 +102,7 @@ func (s Schedule) checkBlock(i int, regions []string) error {
 	if i > 0 && block.From < s.Blocks[i-1].To {
 		return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
 	}
-	if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions)); err != nil {
+	if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions), checkLost(block.Lost, regions)); err != nil {
 		return fmt.Errorf("block %d: %w", i+1, err)
 	}
 	return nil
@@ -112,9 +112,9 @@ func (s Schedule) checkBlock(i int, regions []string) error {
 func (s Schedule) ShareRange(region string) (least, most unit.Watts) {
 	least, most = s.Standing.Shares[region], s.Standing.Shares[region]
 	for _, block := range s.Blocks {
-		if share, ok := block.Shares[region]; ok {
-			least = min(least, share)
-			most = max(most, share)
+		if _, own := block.Shares[region]; own || block.Lost[region] != nil {
+			share := block.SaleOf(region, s.Standing).Share
+			least, most = min(least, share), max(most, share)
 		}
 	}
 	if slices.Contains(s.StoodDown, region) {

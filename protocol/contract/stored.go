@@ -102,5 +102,6 @@ func (b storedBlock) whole(standing Contract) Block {
 		delete(products, region)
 	}
 	maps.Copy(products, b.Products)
-	return Block{b.From, b.To, products, b.Shares}
+	b.Products = products
+	return b.Block
 }

@@ -1,11 +1,14 @@
 package reserve
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"prearm/api"
 	"prearm/protocol/contract"
+	"prearm/protocol/field"
 	"prearm/protocol/unit"
 )
 
@@ -20,18 +23,55 @@ func ContractOf(s contract.Schedule) api.Contract {
 		shown.Covers[region] = c.Cover(region)
 	}
 	for _, b := range s.Blocks {
-		block := api.Block{From: b.From.Time(), To: b.To.Time(), Products: b.Products, Shares: b.Shares}
-		if len(b.Products) == len(c.Shares) { // a block's one product would speak for every region
-			all := c
-			if usual, _ := b.Usual(c); usual != nil {
-				all.Product = *usual
-			}
-			all = all.WithProducts(func(region string) contract.Product { return b.Products[region] })
-			block.Product, block.Products = &all.Product, all.Products
-		}
-		shown.Blocks = append(shown.Blocks, block)
+		shown.Blocks = append(shown.Blocks, blockOf(b, c))
 	}
 	return shown
+}
+
+// blockOf shows what a block sells even to a client that knows neither Except nor Lost. [AsBooked] undoes that.
+func blockOf(b contract.Block, standing contract.Contract) api.Block {
+	shown := api.Block{From: b.From.Time(), To: b.To.Time(), Products: b.Products, Shares: b.SharesUnder(standing), Lost: b.Lost}
+	usual, others := b.Usual(standing)
+	if usual == nil && len(b.Products) < len(standing.Shares) {
+		return shown
+	}
+	all := standing
+	if usual != nil {
+		all.Product = *usual
+	}
+	all = all.WithProducts(func(region string) contract.Product { return b.SaleOf(region, standing).Product })
+	shown.Product, shown.Products = &all.Product, all.Products
+	for _, region := range others {
+		if _, named := b.Products[region]; !named {
+			shown.Except = append(shown.Except, region)
+		}
+	}
+	return shown
+}
+
+// AsBooked returns a block without the shares and the products that only show what follows from a standing contract.
+func AsBooked(b api.Block, standing contract.Contract) api.Block {
+	b.Products, b.Shares = maps.Clone(b.Products), maps.Clone(b.Shares)
+	for _, region := range b.Except {
+		if b.Products[region] == standing.ProductOf(region) {
+			delete(b.Products, region)
+		}
+	}
+	maps.DeleteFunc(b.Shares, func(region string, share unit.Watts) bool {
+		held, named := b.Products[region]
+		if !named {
+			if held = standing.ProductOf(region); b.Product != nil && !slices.Contains(b.Except, region) {
+				held = *b.Product
+			}
+		}
+		return share == 0 && slices.Contains(b.Lost[region], held)
+	})
+	return b
+}
+
+// StandingOf returns the products and the shares of a contract that has been shown.
+func StandingOf(shown api.Contract) contract.Contract {
+	return contract.Contract{Terms: contract.Terms{Product: shown.Product}, Shares: shown.Shares, Products: shown.Products}
 }
 
 // A Clash refuses a contract that is sound in itself, but does not fit what is booked.
@@ -43,24 +83,33 @@ func (c Clash) Unwrap() error { return c.error }
 // Merge returns the schedule that setting a contract would make, in a fleet with the given regions.
 func Merge(old contract.Schedule, c api.Contract, regions []string) (contract.Schedule, error) {
 	given := ScheduleOf(c, old.Standing)
-	if err := given.Check(regions); err != nil {
+	if err := cmp.Or(given.Check(regions), checkExceptions(c.Blocks, regions)); err != nil {
 		return old, err
 	}
-	if c.ReplaceBlocks {
-		old = old.Without(func(booked contract.Block) bool {
-			_, replaced := given.Booked(booked.From)
-			return replaced
-		})
-	}
 	old.Standing = given.Standing
-	next, err := old.Book(given.Blocks)
+	book, kept := old.Book, old
+	if c.ReplaceBlocks {
+		book, kept = old.Replace, old.Displaced(given.Blocks)
+	}
+	next, err := book(given.Blocks)
 	for i := 0; err == nil && i < len(c.Blocks); i++ {
-		err = checkUnnamed(i, c.Blocks[i], old)
+		err = checkUnnamed(i, c.Blocks[i], kept)
 	}
 	if err != nil {
 		return old, Clash{err}
 	}
 	return next, nil
+}
+
+func checkExceptions(blocks []api.Block, regions []string) error {
+	for i, b := range blocks {
+		for _, region := range b.Except {
+			if !slices.Contains(regions, region) {
+				return field.Item("blocks", i, field.Errorf("except", "block %d: unknown region %q: the regions are %q", i+1, region, regions))
+			}
+		}
+	}
+	return nil
 }
 
 // checkUnnamed refuses a block for some regions' shares whose one product would also change another region's booked sale.
@@ -71,7 +120,7 @@ func checkUnnamed(i int, b api.Block, old contract.Schedule) error {
 		}
 		named := contract.Block{Products: b.Products, Shares: b.Shares}
 		for _, region := range booked.Regions() {
-			if sold := booked.SaleOf(region, old.Standing); booked.Shares[region] > 0 && sold.Product != *b.Product && !named.Names(region) {
+			if sold := booked.SaleOf(region, old.Standing); booked.Shares[region] > 0 && sold.Product != *b.Product && !named.Names(region) && !slices.Contains(b.Except, region) {
 				return fmt.Errorf("block %d gives every region %v, but %s has sold %v from %v: name the regions that you mean, under products",
 					i+1, b.Product, region, sold.Product, booked.From)
 			}
@@ -98,14 +147,17 @@ func ScheduleOf(c api.Contract, old contract.Contract) contract.Schedule {
 	maps.Copy(covers, c.Covers)
 	s := contract.Schedule{Standing: contract.Contract{Terms: terms, Shares: c.Shares, Products: withProducts(old.Products, c.Products, c.Product), Covers: covers}}
 	for i, b := range c.Blocks {
-		products := make(map[string]contract.Product)
+		b, products := AsBooked(b, old), make(map[string]contract.Product)
 		if b.Product != nil && i < contract.MaxBlocks { // any more are refused, and must not fill the memory first
 			for region := range old.Shares {
 				products[region] = *b.Product
 			}
 		}
+		for _, region := range b.Except {
+			delete(products, region)
+		}
 		maps.Copy(products, b.Products)
-		s.Blocks = append(s.Blocks, contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Products: products, Shares: b.Shares})
+		s.Blocks = append(s.Blocks, contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Products: products, Shares: b.Shares, Lost: b.Lost})
 	}
 	return s
 }

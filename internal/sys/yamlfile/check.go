@@ -31,6 +31,9 @@ const commaRemedy = "a comma splits this value: write a number as 0.5 or 96000, 
 // Check refuses what the library would change or drop in silence, on its way from a document into v. It cuts off a
 // fraction, reads 072 as octal, and writes a number out again where text is wanted. It drops a whole section if one key
 // in it is not text, as the 5 of {mw: 0,5} is not. The error is a [yaml.Error].
+//
+// It also rewrites each time in the one form that the library reads well. A reader of our own would be given a copy of its text,
+// for which the library goes over the whole file.
 func Check(document ast.Node, v any) error {
 	c := checker{anchors: make(map[string]ast.Node)}
 	c.walk(document, reflect.TypeOf(v))
@@ -80,6 +83,9 @@ func (c *checker) walk(node ast.Node, t reflect.Type) {
 	case ast.ScalarNode:
 		if remedy := misread(n, t); remedy != "" {
 			c.refuse(n, remedy)
+		} else if written, isText := n.(*ast.StringNode); isText && t == reflect.TypeFor[time.Time]() {
+			at, _ := timetext.Parse(written.Token.Value) // misread has tried it
+			written.Value = at.Format(time.RFC3339Nano)
 		}
 	}
 }

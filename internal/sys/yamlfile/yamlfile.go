@@ -5,15 +5,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
-
-	"prearm/internal/sys/timetext"
 )
 
 // Decode fills v from text, and refuses a key that v lacks, or a value that would be misread. An error gives the
@@ -36,29 +35,17 @@ func decode(text []byte, v any) error {
 			return explain(err)
 		}
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict(), times)
-	err = decoder.Decode(v)
-	for err == nil {
-		var more any
-		if err = decoder.Decode(&more); more != nil {
-			return errors.New("what follows --- would be ignored: make the file one document")
-		}
-	}
-	if errors.Is(err, io.EOF) {
+	documents := slices.DeleteFunc(file.Docs, func(d *ast.DocumentNode) bool {
+		return d.Body == nil || d.Body.Type() == ast.NullType || d.Body.Type() == ast.DirectiveType
+	})
+	if len(documents) == 0 {
 		return nil
 	}
-	return explain(err)
-}
-
-// times replaces the library's reader, which takes a time with no zone for UTC, and one that it cannot read for the year 1.
-var times = yaml.CustomUnmarshaler(func(t *time.Time, text []byte) error {
-	var written string
-	err := yaml.Unmarshal(text, &written)
-	if err == nil {
-		*t, err = timetext.Parse(written)
+	if err := yaml.NodeToValue(documents[0].Body, v, yaml.Strict()); err != nil || len(documents) == 1 {
+		return explain(err)
 	}
-	return err
-})
+	return errors.New("what follows --- would be ignored: make the file one document")
+}
 
 func explain(err error) error {
 	bad, ok := errors.AsType[yaml.Error](err)
@@ -78,6 +65,8 @@ func describe(t reflect.Type) string {
 	switch v := reflect.Zero(t); {
 	case t == reflect.TypeFor[time.Duration]():
 		return "a duration with its unit, such as 90s or 15m"
+	case t == reflect.TypeFor[time.Time]():
+		return "a time"
 	case v.CanInt(), v.CanUint():
 		return "a whole number, with no unit"
 	case v.CanFloat():
