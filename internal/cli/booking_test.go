@@ -29,7 +29,7 @@ func TestABookingChangesOnlyWhatItNames(t *testing.T) {
 	o := newOperator(t)
 	o.writes("rows.csv", "from,to,region,product,mw\n2030-01-01T08:00Z,2030-01-01T12:00Z,north,static,1\n2030-01-01T08:00Z,2030-01-01T12:00Z,coast,droop,0")
 	o.types("contract book rows.csv --oversell", command.ExitOK, "leaves another product's sale as it is, as in coast")
-	o.sells("- 08 12 north: 1.0 products: north: static")
+	o.sells("- 08 12 north: 1.0 products: north: static lost: {coast: [droop]}")
 
 	// The block has no say in coast's product, even after it has been shown and set.
 	o.writes("shown.yaml", o.types("contract show", command.ExitOK)+"products: {coast: droop}")
@@ -37,7 +37,7 @@ func TestABookingChangesOnlyWhatItNames(t *testing.T) {
 	o.setsBlock(8, 12, "shares_mw: {coast: 2}, product: droop", "", command.ExitFailed, "north has sold static")
 	o.setsBlock(8, 9, "shares_mw: {coast: 2}", "", command.ExitOK)
 	const both = "- 08 09 product: static coast: 2.0 north: 1.0 products: coast: droop"
-	o.sells(both + " - 09 12 north: 1.0 products: north: static")
+	o.sells(both + " - 09 12 north: 1.0 products: north: static lost: {coast: [droop]}")
 
 	o.setsBlock(9, 10, "shares_mw: {north: 1}", "", command.ExitFailed, "overlaps the one that is booked for north")
 	o.setsBlock(9, 10, "shares_mw: {north: 1}", "--overwrite --dry-run", command.ExitOK, "From 2030-01-01T10:00:00")

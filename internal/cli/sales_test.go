@@ -30,19 +30,28 @@ type salesModel struct {
 	shares   map[slot]unit.Watts
 	products map[slot]contract.Product
 	down     map[string]bool
+	lost     map[bid]bool
+}
+
+// A bid is for one product in a slot.
+type bid struct {
+	slot
+	product contract.Product
 }
 
 func (m salesModel) clone() salesModel {
-	return salesModel{maps.Clone(m.standing), maps.Clone(m.shares), maps.Clone(m.products), maps.Clone(m.down)}
+	return salesModel{maps.Clone(m.standing), maps.Clone(m.shares), maps.Clone(m.products), maps.Clone(m.down), maps.Clone(m.lost)}
 }
 
 func (m salesModel) sold(s slot) contract.Sale {
 	sale := m.standing[s.region]
-	if share, ok := m.shares[s]; ok {
-		sale.Share = share
-	}
 	if product, ok := m.products[s]; ok {
 		sale.Product = product
+	}
+	if share, ok := m.shares[s]; ok {
+		sale.Share = share
+	} else if m.lost[bid{s, sale.Product}] {
+		sale.Share = 0
 	}
 	return sale
 }
@@ -53,9 +62,22 @@ func (m salesModel) sell(s slot, share unit.Watts, product *contract.Product) {
 	} else if share > 0 {
 		m.products[s] = m.sold(s).Product
 	}
+	maps.DeleteFunc(m.lost, func(b bid, _ bool) bool { return b.slot == s && (share == 0 || b.product == m.products[s]) })
+}
+
+// lose books a row of 0 for a product. A share of 0 that names no product stays.
+func (m salesModel) lose(s slot, product contract.Product) {
+	if m.lost[bid{s, product}] = true; m.shares[s] > 0 && m.products[s] == product {
+		if delete(m.shares, s); product == m.standing[s.region].Product {
+			delete(m.products, s)
+		}
+	} else if share, ok := m.shares[s]; ok && share == 0 {
+		delete(m.lost, bid{s, product})
+	}
 }
 
 func (m salesModel) forget(match func(slot) bool) {
+	maps.DeleteFunc(m.lost, func(b bid, _ bool) bool { return match(b.slot) })
 	maps.DeleteFunc(m.shares, func(s slot, _ unit.Watts) bool { return match(s) })
 	maps.DeleteFunc(m.products, func(s slot, _ contract.Product) bool { return match(s) })
 }
@@ -145,9 +167,10 @@ func (d *salesDay) booksRows() {
 	model := d.clone()
 	for hour := from; hour < to; hour++ {
 		switch s := (slot{region, hour}); {
+		case product != nil && share == 0:
+			model.lose(s, *product)
 		case product == nil || *product == model.sold(s).Product:
 			model.sell(s, share, nil)
-		case share == 0:
 		case model.shares[s] == 0:
 			model.sell(s, share, product)
 		case err == nil:
@@ -177,7 +200,8 @@ func (d *salesDay) booksABlock() {
 	}
 	next, err := d.sets(func(c *api.Contract) { c.Blocks = []api.Block{block} })
 	for hour := from; hour < to && err != nil; hour++ {
-		if _, booked := d.shares[slot{region, hour}]; booked {
+		_, booked := d.shares[slot{region, hour}]
+		if _, withdrawn := d.products[slot{region, hour}]; booked || withdrawn {
 			return // only the region's own sale may be in the way
 		}
 	}
@@ -285,7 +309,7 @@ func TestRandomBookingsSellWhatAPlainModelDoes(t *testing.T) {
 			config, err := fleet.Found("test", layout, first, "secret", unit.FromTime(start.Add(-48*time.Hour)))
 			must(err)
 			d := &salesDay{T: t, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), start: start.In(zone), hours: c.hours}
-			d.salesModel = salesModel{map[string]contract.Sale{"north": {}}, map[slot]unit.Watts{}, map[slot]contract.Product{}, map[string]bool{}}
+			d.salesModel = salesModel{map[string]contract.Sale{"north": {}}, map[slot]unit.Watts{}, map[slot]contract.Product{}, map[string]bool{}, map[bid]bool{}}
 			d.must(fleet.Command{Change: &fleet.Founding{Config: *config}})
 			steps := []func(){d.booksRows, d.booksRows, d.booksRows, d.booksABlock, d.booksABlock, d.changesTheStanding, d.cancels, d.cancels, d.armsOrDisarms, d.addsOrRetires}
 			for range 100 {
