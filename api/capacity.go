@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -31,19 +32,51 @@ type Region struct {
 	Product contract.Product `json:"product"`
 	Curve   Levels           `json:"curve" doc:"That product's frequencies."`
 	Reserve
+
+	Sustain  Seconds        `json:"sustain_s,omitempty" doc:"The time for which its homes size their offers now."`
+	Lasting  []LastingOffer `json:"lasting,omitempty" doc:"How much of offered_w is known to last for each of some longer times, in order."`
+	Unstated unit.Watts     `json:"unstated_w,omitempty" doc:"The part of offered_w that is from homes which do not say how long it would last. It is not in lasting."`
 }
 
-// OfferFor returns what the region could deliver of a product. Basic devices' offers are not summed apart,
-// so each is taken to be the region's mean.
-func (r Region) OfferFor(p contract.Product) unit.Watts {
-	offered := r.Offered - r.Unsellable
-	if p.BatteriesOnly {
-		offered = r.Offered - r.OfferedByLoads
+// A LastingOffer is the part of a region's offer that would be left under a sustain time.
+type LastingOffer struct {
+	Sustain        Seconds    `json:"sustain_s"`
+	Offered        unit.Watts `json:"offered_w"`
+	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty"`
+}
+
+// OfferFor is OfferUnder, for the product's own endurance, or else for the present sustain time.
+func (r Region) OfferFor(p contract.Product) unit.Watts { return r.OfferUnder(contract.Terms{}.Under(p)) }
+
+// Outlasted reports whether some terms last longer than the region's offers are sized for.
+func (r Region) Outlasted(t contract.Terms) bool {
+	present := cmp.Or(r.Sustain.Duration(), r.Product.Endurance)
+	return present != 0 && t.Sustain > present
+}
+
+// OfferUnder returns what the region is known to be able to deliver of a product, for a sustain time. Basic
+// devices' offers are not summed apart, so each is taken to be the region's mean.
+func (r Region) OfferUnder(t contract.Terms) unit.Watts {
+	p := t.Product
+	suited := func(all, byLoads unit.Watts) unit.Watts {
+		if p.BatteriesOnly {
+			return all - byLoads
+		}
+		return max(all-r.Unsellable, 0)
 	}
+	offered := suited(r.Offered, r.OfferedByLoads)
 	if d := r.Devices; d.Basic > 0 && r.Product.Basic() && !p.Basic() {
 		offered = offered * unit.Watts(d.Leased-d.Basic) / unit.Watts(max(d.Leased, 1))
 	}
-	return offered
+	if !r.Outlasted(t) {
+		return offered
+	}
+	for _, lasting := range r.Lasting {
+		if lasting.Sustain.Duration() >= t.Sustain {
+			return min(offered, suited(lasting.Offered, lasting.OfferedByLoads))
+		}
+	}
+	return 0
 }
 
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover

@@ -35,7 +35,7 @@ func (a *agent) boundHeld(e *device.Equipment, o limitInputs) {
 	if !binds {
 		return
 	}
-	if o.baseline > noise && spare < energy(o.baseline, o.lease+o.sustain) {
+	if o.outlasts(spare) {
 		e.Lasting, e.Reason, a.limited = device.OffLimits, checkin.Empty, "the battery is discharging, and a response could hold it so past its reserve"
 		e.RunningOut = e.RunningOut || held > noise && spare < energy(held, device.RunningOutHorizon)
 	}
@@ -63,4 +63,9 @@ func (t *tap) mayHold(noise unit.Watts) unit.Watts {
 		return 0
 	}
 	return device.OffLimits
+}
+
+// outlasts reports whether a response could hold a discharging battery so until it has given more than spare.
+func (o limitInputs) outlasts(spare unit.Joules) bool {
+	return o.baseline > o.rating.Percent(2) && spare < energy(o.baseline, o.lease+o.sustain)
 }

@@ -46,6 +46,14 @@ func TestTheOwnersLimits(t *testing.T) {
 	}
 }
 
+func TestTheOwnersLimitsAreWorkedOutForLongerSustainTimesToo(t *testing.T) {
+	s := driver.State{Stored: 2000*driver.WattHour + energy(rating, maxOverrunDelay), Capacity: 10_000 * driver.WattHour}
+	got := Limits{}.longer(s, limitInputs{kind: checkin.Battery, rating: rating, lease: lease, sustain: 30 * time.Second})
+	if got != [...]unit.Watts{-5000, -3870, -2000, -500} {
+		t.Errorf("2 kWh would last at %v W", got)
+	}
+}
+
 func TestAnIdleLoadIsNotOfferedAtItsOldBaseline(t *testing.T) {
 	e, why := Limits{}.apply(driver.State{Idle: true}, limitInputs{kind: checkin.EVCharger, rating: 7000, baseline: 7000})
 	if e.Lasting != device.OffLimits || why == "" {

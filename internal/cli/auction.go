@@ -71,7 +71,7 @@ from,to,region,product,mw
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), oversell); err != nil {
+		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), before.Contract.Sustain, oversell); err != nil {
 			return err
 		}
 		status, err := s.Book(s.ctx, rows.results)
@@ -96,7 +96,7 @@ func (s session) marketZone() (*time.Location, error) {
 }
 
 // refuseOverselling names each region's first sale that is over what it offers now. Each result must name its product.
-func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
+func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, confirmed bool) error {
 	if confirmed || len(results) == 0 {
 		return nil
 	}
@@ -104,11 +104,17 @@ func (s session) refuseOverselling(results []api.Result, confirmed bool) error {
 	var over []string
 	for _, region := range c.Regions {
 		for _, r := range results {
-			product := *r.Product
-			if offered := region.OfferFor(product); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
+			product, terms := *r.Product, contract.Terms{Sustain: sustain.Duration()}.Under(*r.Product)
+			if offered := region.OfferUnder(terms); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
 				if region.Unsellable > 0 && !product.BatteriesOnly {
 					over = append(over, fmt.Sprintf("%s MW more is from loads that draw too far under their ratings to fill a share", megawatts(region.Unsellable)))
+				}
+				if region.Outlasted(terms) {
+					over = append(over, fmt.Sprintf("that is what would last for %v", terms.Sustain))
+					if region.Unstated > 0 {
+						over = append(over, fmt.Sprintf("%s MW more is from homes that have not said how long it would last, as old agents never do", megawatts(region.Unstated)))
+					}
 				}
 				if region.Devices.Basic > 0 && !product.Basic() {
 					over = append(over, fmt.Sprintf("%d of its homes cannot serve %v until their agents are upgraded", region.Devices.Basic, product))
@@ -136,14 +142,21 @@ func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
 	if err != nil {
 		return nil
 	}
-	for _, change := range reserve.Resales(old, next, now) {
+	changes := reserve.Resales(old, next, now)
+	if next.Standing.Sustain > old.Standing.Sustain { // which any sale may have to last for
+		changes = append(changes, reserve.Resale{Before: old.Standing, After: next.Standing})
+		for _, b := range next.Blocks {
+			changes = append(changes, reserve.Resale{From: b.From, To: b.To, Before: old.At(b.From), After: next.At(b.From)})
+		}
+	}
+	for _, change := range changes {
 		block, _ := next.BlockAt(change.From)
 		for _, region := range regions {
 			sale := change.After.SaleOf(region)
 			if _, own := block.Shares[region]; change.To != 0 && !own && sale == next.Standing.SaleOf(region) {
 				continue // it is judged with the standing contract
 			}
-			if harder(sale, change.Before.SaleOf(region), next.Standing.Terms) {
+			if harder(sale, change.Before.SaleOf(region), next.Standing.Terms, old.Standing.Terms) {
 				raised = append(raised, api.Result{To: cmp.Or(change.To, unit.LastUTC).Time(), Region: region, Product: &sale.Product, Share: sale.Share})
 			}
 		}
@@ -152,10 +165,10 @@ func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
 }
 
 // harder reports whether a sale is larger than another, or lasts longer, or fewer homes can serve its product.
-func harder(sale, than contract.Sale, terms contract.Terms) bool {
+func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
 	p, q := sale.Product, than.Product
 	return sale.Share > than.Share ||
-		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Under(p).Sustain > terms.Under(q).Sustain)
+		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
 }
 
 // withProducts returns results that all name their product. One that names none is repeated for each that its region has in its time.

@@ -57,7 +57,7 @@ func changedShares(before, after contract.Contract, c *api.Capacity) (changes []
 			Before: before.Shares[r.Name], After: after.Shares[r.Name],
 		}
 		if r.Unknown == 0 {
-			change.Offered = new(r.OfferFor(after.ProductOf(r.Name)))
+			change.Offered = new(r.OfferUnder(after.TermsOf(r.Name)))
 		}
 		changes = append(changes, change)
 	}

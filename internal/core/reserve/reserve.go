@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -44,6 +45,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	for _, name := range regions {
 		sold := rollout.Due.ProductOf(name)
 		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, regions, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		addLasting(&region, readings)
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
@@ -66,6 +68,27 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	}
 	c.Warnings = reserveWarnings(&c, readings, rollout.Ordered.Lease)
 	return c
+}
+
+// addLasting says for how long a region's offer would last. While a change rolls out, it goes by the shard that asks for the least time.
+func addLasting(region *api.Region, readings []Reading) {
+	region.Unstated = region.Offered
+	for _, sustain := range checkin.LongSustains {
+		region.Lasting = append(region.Lasting, api.LastingOffer{Sustain: api.InSeconds(sustain)})
+	}
+	for i := range readings {
+		r := &readings[i]
+		if r.Region != region.Name || !r.Heard {
+			continue
+		}
+		sustain := api.InSeconds(r.Assignment.Terms.Sustain)
+		region.Sustain = min(cmp.Or(region.Sustain, sustain), sustain)
+		region.Unstated = max(region.Unstated-r.Metered.Stated, 0)
+		for j := range region.Lasting {
+			region.Lasting[j].Offered += r.Metered.Lasting[j]
+			region.Lasting[j].OfferedByLoads += r.Metered.LastingSwitched[j]
+		}
+	}
 }
 
 // reserve sums the regions for which in returns true.

@@ -18,12 +18,30 @@ type Metered struct {
 	Unplanned unit.Watts
 	// Age is the mean time since those readings arrived.
 	Age time.Duration
+	// Stated sums the offers of those that say how long theirs would last.
+	Stated unit.Watts
+	// Lasting is how much of that would last for each of [checkin.LongSustains], and LastingSwitched the loads' part.
+	Lasting, LastingSwitched [len(checkin.LongSustains)]unit.Watts
 }
 
 // A reading is one home's. at counts seconds on the ledger's slow clock, from 1. The zero reading is none.
 type reading struct {
 	draw, delivered, unplanned int32
 	at                         uint32
+	// offer is zero unless percent says how much of it would last.
+	offer    int32
+	percent  [len(checkin.LongSustains)]uint8
+	switched bool
+}
+
+func (m *Metered) addOffer(r *reading, sign unit.Watts) {
+	m.Stated += sign * unit.Watts(r.offer)
+	for i, percent := range r.percent {
+		lasting := sign * (unit.Watts(r.offer) * unit.Watts(percent) / 100)
+		if m.Lasting[i] += lasting; r.switched {
+			m.LastingSwitched[i] += lasting
+		}
+	}
 }
 
 // readings are by position in the roster.
@@ -44,6 +62,8 @@ func (rs *readings) set(position int, r reading) {
 	rs.sum.Draw += unit.Watts(r.draw - old.draw)
 	rs.sum.Delivered += unit.Watts(r.delivered - old.delivered)
 	rs.sum.Unplanned += unit.Watts(r.unplanned - old.unplanned)
+	rs.sum.addOffer(&old, -1)
+	rs.sum.addOffer(&r, 1)
 	rs.at += int64(r.at) - int64(old.at)
 }
 
@@ -56,7 +76,13 @@ func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts)
 		return
 	}
 	r := reading{draw: int32(min(max(t.Draw, -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second()}
-	if cut := q.Holding.Watts - s.ledger.Account(position).Floor().Watts; q.Frozen && cut > 0 {
+	a := s.ledger.Account(position)
+	if q.Stamina.Given && a.Offer > 0 {
+		r.offer, r.percent, r.switched = int32(a.Offer), q.Stamina.Percent, a.Switched
+	} else if before := s.readings.each; q.HasReports() && a.Offer > 0 && position < len(before) && before[position].offer > 0 {
+		r.offer, r.percent, r.switched = int32(a.Offer), before[position].percent, a.Switched
+	}
+	if cut := q.Holding.Watts - a.Floor().Watts; q.Frozen && cut > 0 {
 		r.unplanned = int32(unit.Watts(r.delivered) * cut / q.Holding.Watts)
 	}
 	s.readings.set(position, r)
@@ -73,7 +99,11 @@ func (s *Shard) metered() Metered {
 // appendSelling appends what the shard keeps for the month's end and for telemetry.
 func (s *Shard) appendSelling(b []byte) []byte {
 	return wire.List(s.looks.append(b), s.readings.each, func(b []byte, r reading) []byte {
-		return wire.Uint(wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at), r.unplanned)
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at), r.unplanned)
+		if b = wire.Uint(b, r.offer); r.offer > 0 {
+			b = append(wire.Flags(b, r.switched), r.percent[:]...)
+		}
+		return b
 	})
 }
 
@@ -88,6 +118,12 @@ func (s *Shard) readSelling(r *wire.Reader, read layout) {
 func readReading(r *wire.Reader) reading {
 	whole := readMeasured(r)
 	whole.unplanned = int32(r.UpTo(uint64(checkin.MaxWatts)))
+	if whole.offer = int32(r.UpTo(uint64(checkin.MaxWatts))); whole.offer > 0 {
+		r.Flags(&whole.switched)
+		for i := range whole.percent {
+			whole.percent[i] = uint8(r.UpTo(100))
+		}
+	}
 	return whole
 }
 

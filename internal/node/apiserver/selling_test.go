@@ -80,6 +80,23 @@ func TestAHomeThatKnowsOnlyTheFirstTwoProductsGetsNoShareOfAnother(t *testing.T)
 	})
 }
 
+func TestARegionsOfferForALongerSaleIsWhatItsHomesSayWouldLast(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.exchange(homes[len(homes)-1], checkin.Request{
+			Telemetry: checkin.Telemetry{Given: true}, Stamina: checkin.Stamina{Given: true, Percent: [...]uint8{100, 90, 50, 0}},
+		})
+		c := must(w.Contract(w.ctx)).Contract
+		coast := must(w.Capacity(w.ctx)).Regions[1]
+		stated := coast.Offered - coast.Unstated
+		for sustain, want := range map[time.Duration]unit.Watts{c.Sustain.Duration(): coast.Offered, 30 * time.Minute: stated * 9 / 10, time.Hour: stated / 2, 2 * time.Hour: 0} {
+			if got := coast.OfferUnder(contract.Terms{Sustain: sustain}); got != want || stated == 0 {
+				w.Errorf("for %v it offers %d W, want %d: %+v", sustain, got, want, coast.Lasting)
+			}
+		}
+	})
+}
+
 // prearm pay --out asks for every region's holders.
 func TestARegionThatHasNoShardYetHasNoHolders(t *testing.T) {
 	depth.SkipUnlessLong(t)
