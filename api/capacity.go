@@ -219,5 +219,8 @@ func (r Region) MarshalJSON() ([]byte, error) {
 		Product contract.Product `json:"product"`
 		Curve   Levels           `json:"curve"`
 		reserveJSON
-	}{r.Name, r.Product, r.Curve, r.asSent()})
+		Sustain  Seconds        `json:"sustain_s,omitempty"`
+		Lasting  []LastingOffer `json:"lasting,omitempty"`
+		Unstated unit.Watts     `json:"unstated_w,omitempty"`
+	}{r.Name, r.Product, r.Curve, r.asSent(), r.Sustain, r.Lasting, r.Unstated})
 }

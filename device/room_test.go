@@ -29,10 +29,10 @@ func TestARequestSaysHowMuchOfItsOfferWouldLastLonger(t *testing.T) {
 	if s := r.stamina(r.now, 4000); s.Given {
 		t.Errorf("with equipment that does not say, it says %+v", s)
 	}
-	// It charges at 1 kW for 40 minutes more, and could discharge at 3 kW.
+	// It charges at 1 kW for 40 minutes more, and could discharge at 2 kW.
 	r.natural.Draw, r.natural.Fills, r.natural.Room = 1000, true, unit.Watts(1000).For(40*time.Minute)
-	r.natural.Least, r.natural.Lasting = -3000, -3000
-	r.natural.Longer, r.natural.KnowsLonger = [...]unit.Watts{-5000, -2000, -1000, OffLimits}, true
+	r.natural.Least, r.natural.Lasting = -2000, -2000
+	r.natural.Longer, r.natural.KnowsLonger = [...]unit.Watts{-5000, -1250, -750, OffLimits}, true
 	r.observe()
 	if s := r.stamina(r.now, r.Offer(r.now)); s.Percent != [...]uint8{100, 75, 25, 0} {
 		t.Errorf("of %d W, %v%% would last", r.Offer(r.now), s.Percent)
