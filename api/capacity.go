@@ -46,7 +46,9 @@ type LastingOffer struct {
 }
 
 // OfferFor is OfferUnder, for the product's own endurance, or else for the present sustain time.
-func (r Region) OfferFor(p contract.Product) unit.Watts { return r.OfferUnder(contract.Terms{}.Under(p)) }
+func (r Region) OfferFor(p contract.Product) unit.Watts {
+	return r.OfferUnder(contract.Terms{}.Under(p))
+}
 
 // Outlasted reports whether some terms last longer than the region's offers are sized for.
 func (r Region) Outlasted(t contract.Terms) bool {
