@@ -74,17 +74,17 @@ func TestAnOfferLeavesOutTheHomesThatCannotServeTheProduct(t *testing.T) {
 	}
 	offers("droop", 1000)
 	offers("nordic-fcr-d-up", 100)
-	r.Product = offers("nordic-ffr", 250)
+	r.Product, r.Lasting = offers("nordic-ffr", 250), []api.LastingOffer{{Sustain: 1200, Offered: 1000, OfferedByLoads: 600}}
 	offers("nordic-fcr-d-up", 400) // the basic homes already offer nothing
 }
 
 // The region's batteries can give 640 kW for 30 s, but have the charge for only 576 kW for half an hour.
 func TestALongerProductIsNotOversold(t *testing.T) {
-	r := api.Region{Product: contract.NordicFFR, Reserve: api.Reserve{Offered: 640_000}}
-	if offer := r.OfferFor(contract.GBStaticFFR); offer != 0 {
+	r := api.Region{Product: contract.NordicFFR, Reserve: api.Reserve{Offered: 640_000}, Unstated: 640_000}
+	if offer := r.OfferFor(contract.GBStaticFFR); offer != 640_000/60 {
 		t.Errorf("with no word of how long it lasts, %d W may be sold with no question", offer)
 	}
-	r.Lasting = []api.LastingOffer{{Sustain: 1200, Offered: 600_000, OfferedByLoads: 100_000}, {Sustain: 1860, Offered: 576_000}}
+	r.Unstated, r.Lasting = 0, []api.LastingOffer{{Sustain: 1200, Offered: 600_000, OfferedByLoads: 100_000}, {Sustain: 1860, Offered: 576_000}}
 	for p, want := range map[contract.Product]unit.Watts{contract.NordicFFR: 640_000, contract.FCRDUp: 500_000, contract.GBStaticFFR: 576_000} {
 		if offer := r.OfferFor(p); offer != want {
 			t.Errorf("%d W of %v may be sold with no question, want %d", offer, p, want)
