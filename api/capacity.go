@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -50,10 +51,12 @@ func (r Region) OfferFor(p contract.Product) unit.Watts {
 	return r.OfferUnder(contract.Terms{}.Under(p))
 }
 
+// sizedFor returns the time for which the region's offers are sized, or zero if an earlier node has not said.
+func (r Region) sizedFor() time.Duration { return cmp.Or(r.Sustain.Duration(), r.Product.Endurance) }
+
 // Outlasted reports whether some terms last longer than the region's offers are sized for.
 func (r Region) Outlasted(t contract.Terms) bool {
-	present := cmp.Or(r.Sustain.Duration(), r.Product.Endurance)
-	return present != 0 && t.Sustain > present
+	return r.sizedFor() != 0 && t.Sustain > r.sizedFor()
 }
 
 // OfferUnder returns what the region is known to be able to deliver of a product, for a sustain time. Basic
@@ -73,12 +76,12 @@ func (r Region) OfferUnder(t contract.Terms) unit.Watts {
 	if !r.Outlasted(t) {
 		return offered
 	}
-	for _, lasting := range r.Lasting {
-		if lasting.Sustain.Duration() >= t.Sustain {
-			return min(offered, suited(lasting.Offered, lasting.OfferedByLoads))
-		}
+	// Of a home that does not say, only the energy that it now offers is known.
+	lasts := unit.Watts(float64(max(suited(r.Unstated, r.OfferedByLoads), 0)) * r.sizedFor().Seconds() / t.Sustain.Seconds())
+	if i := slices.IndexFunc(r.Lasting, func(l LastingOffer) bool { return l.Sustain.Duration() >= t.Sustain }); i >= 0 {
+		lasts += suited(r.Lasting[i].Offered, r.Lasting[i].OfferedByLoads)
 	}
-	return 0
+	return min(offered, lasts)
 }
 
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover

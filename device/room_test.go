@@ -34,7 +34,7 @@ func TestARequestSaysHowMuchOfItsOfferWouldLastLonger(t *testing.T) {
 	r.natural.Least, r.natural.Lasting = -2000, -2000
 	r.natural.Longer, r.natural.KnowsLonger = [...]unit.Watts{-5000, -1250, -750, OffLimits}, true
 	r.observe()
-	if s := r.stamina(r.now, r.Offer(r.now)); s.Percent != [...]uint8{100, 75, 25, 0} {
-		t.Errorf("of %d W, %v%% would last", r.Offer(r.now), s.Percent)
+	if s := r.stamina(r.now, 3000); s.Percent != [...]uint8{100, 75, 25, 0} {
+		t.Errorf("of 3 kW, %v%% would last", s.Percent)
 	}
 }

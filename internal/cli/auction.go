@@ -113,7 +113,7 @@ func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, co
 				if region.Outlasted(terms) {
 					over = append(over, fmt.Sprintf("that is what would last for %v", terms.Sustain))
 					if region.Unstated > 0 {
-						over = append(over, fmt.Sprintf("%s MW more is from homes that have not said how long it would last, as old agents never do", megawatts(region.Unstated)))
+						over = append(over, fmt.Sprintf("homes that offer %s MW have not said how long it would last, as old agents never do, and count only for the energy that they offer now", megawatts(region.Unstated)))
 					}
 				}
 				if region.Devices.Basic > 0 && !product.Basic() {

@@ -90,6 +90,9 @@ func TestARegionsOfferForALongerSaleIsWhatItsHomesSayWouldLast(t *testing.T) {
 		coast := must(w.Capacity(w.ctx)).Regions[1]
 		stated := coast.Offered - coast.Unstated
 		for sustain, want := range map[time.Duration]unit.Watts{c.Sustain.Duration(): coast.Offered, 30 * time.Minute: stated * 9 / 10, time.Hour: stated / 2, 2 * time.Hour: 0} {
+			if sustain > c.Sustain.Duration() {
+				want += coast.Unstated * unit.Watts(c.Sustain.Duration()/time.Second) / unit.Watts(sustain/time.Second)
+			}
 			if got := coast.OfferUnder(contract.Terms{Sustain: sustain}); got != want || stated == 0 {
 				w.Errorf("for %v it offers %d W, want %d: %+v", sustain, got, want, coast.Lasting)
 			}
