@@ -52,6 +52,17 @@ func TheftsIn(audit []api.AuditEntry) (thefts []Theft) {
 	return thefts
 }
 
+// RestoredAfterTheft reports whether a cluster's directory tells of a theft from before the cluster began, which a copy
+// of the old audit log does not record. Only a restore after a theft makes one.
+func (a Authority) RestoredAfterTheft(keys api.Keys, audit []api.AuditEntry) (bool, error) {
+	d, err := directory.Open(a.SigningKey.Public(), keys.Directory)
+	if err != nil {
+		return false, err
+	}
+	recorded := slices.ContainsFunc(TheftsIn(audit), func(t Theft) bool { return t.serial == d.LastTheft })
+	return d.LastTheft != 0 && !recorded && (a.Founded == 0 || d.LastTheft < a.Founded), nil
+}
+
 // is reports whether a node is the stolen one, and not a later one with its name.
 func (t Theft) is(n *directory.Node) bool {
 	return n != nil && uint64(n.ID) < t.lastNode && !slices.Contains(t.listed, uint64(n.ID))
