@@ -11,10 +11,11 @@ import (
 // each new epoch gives every shard those that it lacks, before any other (promises 6 and 9).
 
 // Bounds on the orders that are kept, for the whole fleet, in devices: each is about 2 MB. Those that bring
-// devices have a bound of their own, so that a large enrolment pushes out no revocation.
+// devices have a bound of their own, and so do those that revoke, so that nothing that a token can do pushes out a revocation.
 const (
-	maxKeptArrivals = 2 * maxClaim
-	maxKeptChanges  = maxClaim
+	maxKeptArrivals    = 2 * maxClaim
+	maxKeptChanges     = maxClaim
+	maxKeptRevocations = maxClaim
 	// parcelWeight is how many applicants take the room of one parcel.
 	parcelWeight = 10
 	// applicantBytes is about the room of one.
@@ -23,7 +24,10 @@ const (
 
 // weights returns what an order counts towards each bound.
 func weights(o *shard.Order) (arrivals, changes int) {
-	arrivals, changes = len(o.Enroll)+len(o.Resave)/applicantBytes, len(o.Revoke)+len(o.Former)
+	if revocations(o) > 0 {
+		return 0, 0
+	}
+	arrivals = len(o.Enroll) + len(o.Resave)/applicantBytes
 	if o.Edit != nil {
 		changes += len(o.Edit.Devices)
 	}
@@ -35,6 +39,8 @@ func weights(o *shard.Order) (arrivals, changes int) {
 	}
 	return 0, max(changes, 1)
 }
+
+func revocations(o *shard.Order) int { return len(o.Revoke) + len(o.Former) }
 
 // keep adds an order that has been obeyed. A name that the shard has erased is erased here too.
 func (q *Queue) keep(o shard.Order) {
@@ -49,6 +55,7 @@ func (q *Queue) keep(o shard.Order) {
 func (s *State) trimKept() {
 	s.trimKeptTo(maxKeptArrivals, func(o *shard.Order) int { arrivals, _ := weights(o); return arrivals })
 	s.trimKeptTo(maxKeptChanges, func(o *shard.Order) int { _, changes := weights(o); return changes })
+	s.trimKeptTo(maxKeptRevocations, revocations)
 }
 
 // trimKeptTo drops the oldest orders of whichever shard has most, until all are within a bound.

@@ -41,3 +41,15 @@ func TestNoKeptOrderHasTheNameOfAForgottenDevice(t *testing.T) {
 		t.Errorf("it keeps %+v", kept)
 	}
 }
+
+func TestNoNumberOfEditsPushesOutARevocation(t *testing.T) {
+	g := founded(t)
+	revoked := g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: 1}}})
+	for range 3 {
+		g.obeyed(shard.Order{Edit: &shard.Edit{Devices: make([]checkin.DeviceID, maxKeptChanges/2), Retag: true, Tags: "street"}})
+	}
+	g.goBack(g.Snapshot(), false)
+	if got := g.deliver(1).Repeats; got != revoked.Place {
+		t.Errorf("it is first given %+v again, want %+v", got, revoked.Place)
+	}
+}
