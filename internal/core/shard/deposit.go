@@ -133,7 +133,7 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 		x.Members[i].correct(w.times, x.Through)
 	}
 	w.data = make([]byte, 0, len(x.Members)*homeBytes)
-	w.data = wire.List(x.Timeline.Append(wire.Uint(w.data, x.Through)), x.Members, appendCorrected)
+	w.data = wire.List(x.Timeline.AppendLearnt(x.Timeline.Append(wire.Uint(w.data, x.Through))), x.Members, appendCorrected)
 	w.data = wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay)
 	return w
 }
@@ -238,6 +238,7 @@ func openExtract(data []byte) (x Extract, r wire.Reader, reports int) {
 	r, count := wire.NewReader(data[:end]), wire.NewReader(data[end:])
 	x.Through = r.Uint()
 	x.Timeline.Read(&r)
+	x.Timeline.ReadLearnt(&r)
 	n := r.Count()
 	for x.Members = slices.Grow(x.Members, min(n, MaxMembers)); n > 0 && !r.Failed(); n-- {
 		x.Members = append(x.Members, readCorrected(&r))

@@ -1,14 +1,16 @@
 package shard
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
 
-// A Resaving has reports that were saved on a disk which a loss gave up, after the authority's signature.
+// A Resaving has reports that were saved on a disk which a loss gave up, after the authority's signature and that disk's timeline.
 // That takes the place of their vouchers, so a stolen node still cannot file a report (promise 9).
 type Resaving []byte
 
@@ -34,14 +36,15 @@ func (x *Extract) Resavings(authority ed25519.PrivateKey) (all []Resaving) {
 	for i := range x.Parts {
 		parts[x.Parts[i].Device] = append(parts[x.Parts[i].Device], &x.Parts[i].Report)
 	}
-	var b []byte
+	b := x.Timeline.Append(nil)
+	head := len(b)
 	counts := make(map[checkin.DeviceID]int)
 	for i := range x.Reports {
 		f := &x.Reports[i]
 		own := slices.DeleteFunc(slices.Clone(parts[f.Device]), func(p *checkin.Report) bool { return p.ID() != f.Report.ID() })
 		b = wire.List(f.Report.Append(wire.Fixed(b, f.Device)), own, func(b []byte, p *checkin.Report) []byte { return p.Append(b) })
-		if counts[f.Device]++; len(b) >= resavingBytes || counts[f.Device] == resavingPerDevice || i == len(x.Reports)-1 {
-			all, b = append(all, append(ed25519.Sign(authority, resavingText(b)), b...)), b[:0]
+		if counts[f.Device]++; len(b)-head >= resavingBytes || counts[f.Device] == resavingPerDevice || i == len(x.Reports)-1 {
+			all, b = append(all, append(ed25519.Sign(authority, resavingText(b)), b...)), b[:head]
 			clear(counts)
 		}
 	}
@@ -54,24 +57,25 @@ func (v Resaving) SignedBy(authority checkin.PublicKey) bool {
 }
 
 // read returns nothing if any of it is malformed.
-func (v Resaving) read() (all []salvaged) {
+func (v Resaving) read() (dates timeline.Timeline, all []salvaged) {
 	readReport := func(r *wire.Reader) (report checkin.Report) {
 		report.Read(r)
 		return report
 	}
 	r := wire.NewReader(v[min(len(v), ed25519.SignatureSize):])
-	for r.More() {
+	for dates.Read(&r); r.More(); {
 		all = append(all, salvaged{checkin.DeviceID(r.Fixed()), readReport(&r), wire.ReadList(&r, readReport)})
 	}
 	if r.End() != nil {
-		return nil
+		return timeline.Timeline{}, nil
 	}
-	return all
+	return dates, all
 }
 
 // Devices returns the device of each report.
 func (v Resaving) Devices() (devices []checkin.DeviceID) {
-	for _, one := range v.read() {
+	_, all := v.read()
+	for _, one := range all {
 		devices = append(devices, one.device)
 	}
 	return devices
@@ -82,7 +86,9 @@ func (s *Shard) resave(into *Deposit) {
 	if s.resaving == nil {
 		return
 	}
-	for _, one := range s.resaving.read() {
+	dates, all := s.resaving.read()
+	s.timeline.Learn(dates, s.index)
+	for _, one := range all {
 		position, presence := s.presence(one.device)
 		if presence == Absent || presence == Gone || s.hasSaved(position, &one.report) {
 			continue
@@ -106,9 +112,25 @@ func (s *Shard) hasSaved(position int, r *checkin.Report) bool {
 		slices.ContainsFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub == stubOf(r) })
 }
 
+// holds reports whether a request's report is saved for good. One that was saved again with a forgotten clock's date is
+// not, if its home can date it by a present one: the meter may never be known to have read the old clock (promise 10).
+func (s *Shard) holds(c *contact, q *checkin.Request, r *checkin.Report) bool {
+	if !c.filing.holds(&s.stubs, r, cmp.Or(q.Nonce, c.nonce)) {
+		return false
+	}
+	if !s.timeline.HasLearnt() || !s.awaitsDate(q, r) && !s.datedNow(r) {
+		return true
+	}
+	saved := slices.DeleteFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub != stubOf(r) })
+	return len(saved) == 0 || !s.timeline.Learnt(saved[len(saved)-1].date.Era)
+}
+
+func (s *Shard) datedNow(r *checkin.Report) bool { return !Vague(r) && s.timeline.Has(r.Dating.Era) }
+
 // savedOf returns the places in a Resaving of the reports that the shard has.
 func (s *Shard) savedOf(v Resaving) (places []int) {
-	for i, one := range v.read() {
+	_, all := v.read()
+	for i, one := range all {
 		if position, known := s.roster.positions.Find(one.device); known && s.hasSaved(position, &one.report) {
 			places = append(places, i)
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 )
 
 // Reports are looked up by date, so whoever reads a misdated one may not see that it was dated again, and
@@ -13,10 +12,11 @@ import (
 func isWithdrawal(r *checkin.Report) bool { return r.Partial && len(r.Power) == 0 }
 
 // withdrawMisdated withdraws the saved reports that r dates again. One that was only a little out stays,
-// since a reader sees both, and the first may have more of the power's shape.
+// since a reader sees both, and the first may have more of the power's shape; but not if a forgotten clock dated it.
 func (s *Shard) withdrawMisdated(from *arrival, r *checkin.Report, into *Deposit) {
 	for _, saved := range s.contacts[from.position].filing.namesakes(&s.stubs, r) {
-		if saved.redatedBy(r) && r.Crossing.Sub(saved.date.Time).Abs() > MaxUncertainty {
+		forgotten := saved.stub == stubOf(r) && s.timeline.Learnt(saved.date.Era) && s.datedNow(r)
+		if forgotten || saved.redatedBy(r) && r.Crossing.Sub(saved.date.Time).Abs() > MaxUncertainty {
 			s.store(from, &checkin.Report{
 				Nonce: r.Nonce, Number: r.Number, Duration: r.Duration, Energy: r.Energy, Partial: true,
 				Crossing: saved.date.Time, Dating: checkin.Dating{Era: saved.date.Era, Uncertainty: saved.date.Uncertainty},
@@ -49,9 +49,11 @@ func (x *Extract) DropWithdrawn() {
 func (x *Extract) Drop(withdrawals []Filed, journeys Journeys) {
 	type key struct {
 		devicesStub
-		crossing unit.UTC
+		crossing checkin.Moment
 	}
-	keyOf := func(f *Filed) key { return key{devicesStub{f.Device, stubOf(&f.Report)}, f.Report.Crossing} }
+	keyOf := func(f *Filed) key {
+		return key{devicesStub{f.Device, stubOf(&f.Report)}, checkin.Moment{Era: f.Report.Dating.Era, Time: f.Report.Crossing}}
+	}
 	withdrawnAt := map[key]uint64{}
 	for i := range withdrawals {
 		w := &withdrawals[i]
