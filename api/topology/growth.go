@@ -49,7 +49,18 @@ func (t Topology) DoubtShards() Topology {
 		}
 	}
 	next.FirstFresh = GroupID(min(t.nextFresh()+maxForgotten, math.MaxUint16))
+	if next.FirstDoubted == 0 {
+		for next.Made(next.FirstDoubted + 1) {
+			next.FirstDoubted++
+		}
+		next.FirstDoubted++
+	}
 	return next
+}
+
+// MayBeReused reports whether a forgotten shard, in another region, may have had a shard's number.
+func (t Topology) MayBeReused(id checkin.ShardID) bool {
+	return t.FirstDoubted != 0 && GroupID(id) >= t.FirstDoubted
 }
 
 func (t Topology) nextFresh() int { return max(len(t.Groups), int(t.FirstFresh)) }
@@ -73,6 +84,22 @@ func (t Topology) withBirth(g GroupID, birth uint64) Topology {
 		births := map[GroupID]uint64{g: birth}
 		maps.Copy(births, t.Births)
 		t.Births = births
+	}
+	return t
+}
+
+// BornAtLoss returns a topology from before there were births, in which each shard has that of the last loss. Any may have been made
+// again since. A disk that has not heard of that loss gives its seats an earlier birth, and so is refilled.
+func (t Topology) BornAtLoss() Topology {
+	if t.Loss == 0 {
+		return t
+	}
+	t.Births = nil
+	births := make(map[GroupID]uint64)
+	for g := range GroupID(len(t.Groups)) {
+		if g != Fleet && t.Made(g) {
+			births[g], t.Births = t.Loss, births
+		}
 	}
 	return t
 }
@@ -121,7 +148,7 @@ func (t Topology) Reserve(name string, id checkin.ShardID) (Topology, error) {
 		if !slices.Contains(r.Shards, id) && !slices.Contains(r.Reserved, id) {
 			continue
 		} else if r.Name != name {
-			return t, fmt.Errorf("shard %d is in region %q, not %q", id, r.Name, name)
+			return t, fmt.Errorf("shard %d is in region %q, not %q: add the region with no shard, and then enrol its devices with --held and --authority", id, r.Name, name)
 		}
 		return t, nil
 	}

@@ -199,4 +199,6 @@ type Ordering struct {
 	AlreadySo bool `json:",omitempty"`
 	// AsSeen says that the Orders are right only for the shards as they were read. They are refused if another has come between.
 	AsSeen bool `json:",omitempty"`
+	// FirstRoutes are for devices that are enrolled outside the shards that their ids name.
+	FirstRoutes topology.Routes `json:",omitempty"`
 }

@@ -72,6 +72,25 @@ func (c *Config) setRoutes(routes topology.Routes) {
 	c.Topology.Routes, c.Rerouted = routes, c.Version
 }
 
+// refuseRoutes checks the first routes of some devices.
+func (s *State) refuseRoutes(routes topology.Routes) *Refusal {
+	t := s.Config.Topology
+	if len(t.Routes)+len(routes) > topology.MaxRoutes {
+		return refuse(Invalid, "over %d devices would be outside the shards that their ids name, which is the most: give these new credentials", topology.MaxRoutes)
+	}
+	for _, r := range routes {
+		if len(t.Routes.Of(r.Device).Shards) > 1 {
+			return refuse(Stale, "devices have been moved meanwhile")
+		}
+	}
+	return nil
+}
+
+// enrolsStrangers reports whether the order has an applicant whose id names another shard.
+func (o Order) enrolsStrangers() bool {
+	return slices.ContainsFunc(o.Enroll, func(a shard.Applicant) bool { return a.ID.Shard() != o.Shard })
+}
+
 // doubtRoutes has every move checked again. A shard that has forgotten entries may have a device that it had released, or lack one that it had adopted.
 func (c *Config) doubtRoutes() {
 	routes := slices.Clone(c.Topology.Routes)
@@ -111,7 +130,7 @@ func (o *Order) misses(routes topology.Routes) bool {
 func (s *State) OpenMoves(turn int) []topology.Route {
 	busy := make(map[shard.ID]bool)
 	for id, q := range s.Queues {
-		busy[id] = q.Doubted > 0 || slices.ContainsFunc(q.Waiting, func(o Order) bool { return o.Transfer != nil })
+		busy[id] = q.Doubted > 0 || slices.ContainsFunc(q.Waiting, func(o Order) bool { return o.Transfer != nil || o.enrolsStrangers() })
 	}
 	var packed, others []topology.Route
 	for _, r := range cmp.Or(s.Config, new(Config)).Topology.Routes {

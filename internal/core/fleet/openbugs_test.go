@@ -10,20 +10,6 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Format 2 made shard 1 again after a loss. The lost disks have another shard 1, whose birth is zero.
-func TestAShardThatTheReleaseMadeAgainDiffersFromTheForgottenOne(t *testing.T) {
-	if known.Bug(t, "O622", "has the forgotten one's birth") {
-		return
-	}
-	c, err := InheritConfig([]byte(`{"Topology": {"loss": 1800000000000, "groups": [[1, 2, 3, 4, 5], [1, 2, 3, 4, 5]]}}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if c.Topology.Births[1] == 0 {
-		t.Error("the shard has the forgotten one's birth")
-	}
-}
-
 // Promise 5. There is no live meter. A minute after the booking, all the nodes restart with clocks that are an hour fast.
 func TestNoBlockBeginsEarlyThoughAllTheClocksAreFast(t *testing.T) {
 	if known.Bug(t, "C8", "an hour early") {
@@ -75,5 +61,22 @@ func TestOneDeadShardDoesNotHoldTheOthersAfterARestore(t *testing.T) {
 	g.Config = g.Config.Restored(g.Config.Topology)
 	if g.stepWithout(shard.Summary{Shard: 3}); g.Config.Assignment(2).Hold {
 		t.Error("shard 2 may raise no share")
+	}
+}
+
+func TestAShardThatHasLostEntriesIsGivenEveryEnrolmentAgain(t *testing.T) {
+	if known.Bug(t, "K1", "is not given again") {
+		return
+	}
+	g := founded(t)
+	g.must(enrol(0, maxClaim))
+	first := g.deliver(1)
+	for next := maxClaim; next <= maxKeptArrivals; next += maxClaim {
+		g.must(enrol(next, maxClaim))
+		g.deliver(1)
+	}
+	g.goBack(g.Snapshot(), false)
+	if g.deliver(1).Repeats != first.Place {
+		t.Error("the oldest enrolment is not given again")
 	}
 }

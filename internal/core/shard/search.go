@@ -167,7 +167,7 @@ func (s *Shard) Search(q Search) (found Found) {
 			continue
 		}
 		state, cause := s.standing(i)
-		own := s.contacts[i].id.Shard() == s.id
+		own := s.enrolledHere(&s.contacts[i])
 		counted, moved := q.Moved[s.contacts[i].id]
 		if counted = counted || own && !moved; counted {
 			if s.contacts[i].travel.presence == Gone && s.roster.members[i].Revoked == 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 // The routes and the two shards are each read at another moment of a move.
@@ -40,5 +41,19 @@ func TestShardsCountAMovingHomeOnceWheneverEachIsRead(t *testing.T) {
 	}
 	if count(left, 2) != 0 || count(arrived, 2) != 1 {
 		t.Error("once it has arrived, its new shard alone should list it")
+	}
+}
+
+func TestAHomeThatWasEnrolledBesideItsIDsShardIsListedOnceWhereverItGoes(t *testing.T) {
+	id := checkin.Place("home", []ID{1})
+	ids, named, first := []checkin.DeviceID{id}, New(1), New(2)
+	if _, err := first.enroll([]Applicant{{ID: id, Name: "home", Rating: 1000, Holds: new(plan.Curve)}}, 0); err != nil {
+		t.Fatal(err)
+	}
+	first.transfer(&Transfer{Leave: ids, Release: ids})
+	where, _ := first.Whereabouts(ids)
+	named.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}})
+	if q := (Search{Enrolled: true, Limit: 9}); len(first.Search(q).Devices) != 1 || len(named.Search(q).Devices) != 0 {
+		t.Errorf("its first shard lists %v, and the other %v", first.Search(q).Devices, named.Search(q).Devices)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -43,6 +44,18 @@ type travel struct {
 	moves     uint32
 	// after is the last version that it was granted before its last move.
 	after plan.Version
+	// origin, unless zero, is the shard that enrolled it, in place of the one that its id names.
+	origin ID
+}
+
+// enrolledHere reports whether this is a member's first shard.
+func (s *Shard) enrolledHere(c *contact) bool { return cmp.Or(c.travel.origin, c.id.Shard()) == s.id }
+
+// noteOrigin makes a new member whose id names another shard like one that has come from there, and that has been forgotten there.
+func (s *Shard) noteOrigin(c *contact) {
+	if c.id.Shard() != s.id {
+		c.travel.origin, s.roster.stays = s.id, append(s.roster.stays, Stay{Device: c.id, Index: s.index})
+	}
 }
 
 // A Stay is a device's time in a shard. It is noted when the device arrives, or first leaves the shard that enrolled it.
@@ -198,7 +211,7 @@ func (s *Shard) adopt(p parcel) {
 	}
 	suspended := c.travel.suspended
 	c.id, c.rating, c.voter, c.breaches, c.suspended = m.ID, m.Rating, voter{}, 0, false
-	c.travel = travel{moves: c.travel.moves + 1, after: c.granted}
+	c.travel = travel{moves: c.travel.moves + 1, after: c.granted, origin: c.travel.origin}
 	c.filing.stubs = s.stubs.addBase(p.stubs.base(c.filing.stubs))
 	c.filing.quotaFull += s.ledger.Now.Slow
 	c.filing.activeUntil += s.age
@@ -251,12 +264,18 @@ func (x *Extract) Movers() map[checkin.DeviceID]bool {
 }
 
 func (t travel) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Flags(wire.Uint(b, t.presence), t.suspended), t.moves), t.after)
+	if b = wire.Flags(wire.Uint(b, t.presence), t.suspended, t.origin != 0); t.origin != 0 {
+		b = wire.Uint(b, t.origin)
+	}
+	return wire.Uint(wire.Uint(b, t.moves), t.after)
 }
 
 func readTravel(r *wire.Reader) travel {
 	t := travel{presence: Presence(r.UpTo(uint64(Gone)))}
-	r.Flags(&t.suspended)
+	var hasOrigin bool
+	if r.Flags(&t.suspended, &hasOrigin); hasOrigin {
+		t.origin = ID(r.UpTo(math.MaxUint16))
+	}
 	t.moves, t.after = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
 	return t
 }

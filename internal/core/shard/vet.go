@@ -47,6 +47,7 @@ func (s *Shard) vetWithin(applicants []Applicant, leastShare unit.Watts) error {
 func (s *Shard) vet(applicants []Applicant) error {
 	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
 	for _, a := range applicants {
+		held := a.Holds != nil // so its id cannot be changed
 		a.Holds = nil
 		old, known := fresh[a.ID]
 		if i, ok := s.roster.positions.Find(a.ID); ok {
@@ -57,7 +58,7 @@ func (s *Shard) vet(applicants []Applicant) error {
 			known = true
 		}
 		switch {
-		case a.ID.Shard() != s.id && !known:
+		case a.ID.Shard() != s.id && !known && !held:
 			return fmt.Errorf("%q belongs to shard %d, not %d", a.Name, a.ID.Shard(), s.id)
 		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
 			return fmt.Errorf("%q is rated %d W; give a rating from 1 to %d W", a.Name, a.Rating, checkin.MaxWatts)

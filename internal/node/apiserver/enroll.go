@@ -150,10 +150,14 @@ func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (x f
 	if err != nil {
 		return x, nil, 0, err
 	}
-	batches := sortIntoShards(in, placed.ids, s.cfg.FleetConfig().Topology)
+	t := s.cfg.FleetConfig().Topology
+	if placed.routes != nil {
+		t.Routes = t.Routes.With(placed.routes...)
+	}
+	batches := sortIntoShards(in, placed.ids, t)
 	orders, newcomers, err := s.vet(ctx, in.Devices, batches, progress)
 	x = fleet.Ordering{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(in.Devices, len(newcomers))}
-	x.Sought = placed.search(newcomers, progress)
+	x.Sought, x.FirstRoutes = placed.search(newcomers, progress), placed.routes
 	return x, batches, len(newcomers), err
 }
 

@@ -13,6 +13,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 )
 
@@ -93,6 +94,21 @@ func TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog(t *testing.T) {
 			if stolen, _ := config.Topology.Node(1); stolen.State != topology.Removed || config.Keys.LastTheft == 0 || (change.Serial != 0) != due {
 				w.Errorf("after the change %+v, the stolen node is %s, and the last theft is %d", change, stolen.State, config.Keys.LastTheft)
 			}
+		}
+	})
+}
+
+func TestAStolenNodeIsNoMemberOnceALossIsAccepted(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "K93", "the stolen node is") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.copyEarly()
+		must(w.loadAuthority().Admit(w.ctx, w.authority, api.JoinRequest{Site: topology.Site{Name: "n1"}, Replaces: "n1", Stolen: true}, vfs.NewMem(), folder))
+		w.goOnFromEarly()
+		if stolen, _ := w.nodes[2].FleetConfig().Topology.Node(1); stolen.State != topology.Removed {
+			w.Errorf("the stolen node is %s", stolen.State)
 		}
 	})
 }

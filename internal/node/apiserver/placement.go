@@ -45,7 +45,7 @@ func (s *Server) members(id shard.ID) int {
 }
 
 // forgottenShards returns the region of each shard that the held ids name, and the cluster lacks. A shard never
-// leaves its region, so it first checks that every row could then keep its id.
+// leaves its region, so it first checks that the rows agree.
 func forgottenShards(in api.Applications, t topology.Topology) (map[shard.ID]string, error) {
 	forgotten, firstRow := make(map[shard.ID]string), make(map[shard.ID]int)
 	for row, a := range in.Devices {
@@ -58,7 +58,7 @@ func forgottenShards(in api.Applications, t topology.Topology) (map[shard.ID]str
 		}
 		region, exists := t.RegionOf(t.ShardOf(id))
 		switch first, named := firstRow[id.Shard()]; {
-		case id != idIn(id.Shard(), a.Name), exists && region.Name != a.Region:
+		case id != idIn(id.Shard(), a.Name), exists && region.Name != a.Region && !t.MayBeReused(id.Shard()):
 			return nil, cannotKeep(row, a, id, "check its region, or give it a new credential")
 		case exists:
 		case !named:
@@ -124,6 +124,8 @@ type placement struct {
 	// claimed are the names that had been claimed, and sought the rows that were looked for in each shard.
 	claimed fleet.NameKeys
 	sought  map[shard.ID][]int
+	// routes are for the held ids whose shards have since been made in other regions.
+	routes topology.Routes
 }
 
 func (p *placement) isClaimed(name string) bool {
@@ -156,7 +158,7 @@ func (s *Server) place(ctx context.Context, in api.Applications) (*placement, er
 		return nil, err
 	}
 	t := s.cfg.FleetConfig().Topology
-	p := &placement{make([]checkin.DeviceID, len(in.Devices)), claimed, make(map[shard.ID][]int)}
+	p := &placement{ids: make([]checkin.DeviceID, len(in.Devices)), claimed: claimed, sought: make(map[shard.ID][]int)}
 	for row, a := range in.Devices {
 		region, _ := t.Region(a.Region)
 		if route, moved := t.Routes.Named(a.Name); moved {
@@ -169,7 +171,7 @@ func (s *Server) place(ctx context.Context, in api.Applications) (*placement, er
 		}
 		p.ids[row] = checkin.Place(a.Name, region.Open())
 		if held, ok := in.HeldIDs[a.Name]; ok {
-			if p.ids[row] = held; held != idIn(held.Shard(), a.Name) || !slices.Contains(region.Shards, t.ShardOf(held)) {
+			if p.ids[row] = held; held != idIn(held.Shard(), a.Name) || !slices.Contains(region.Shards, t.ShardOf(held)) && !t.MayBeReused(held.Shard()) {
 				return nil, cannotKeep(row, a, held, "check its region, or give it a new credential")
 			}
 		}
@@ -179,7 +181,26 @@ func (s *Server) place(ctx context.Context, in api.Applications) (*placement, er
 			}
 		}
 	}
-	return p, s.findEnrolled(ctx, in.Devices, p.sought, p.ids)
+	if err := s.findEnrolled(ctx, in.Devices, p.sought, p.ids); err != nil {
+		return nil, err
+	}
+	if p.routes = routesFor(in.Devices, p.ids, t); p.routes != nil && caller(ctx).Role != fleet.Authority {
+		return nil, huma.Error403Forbidden(fmt.Sprintf("device %v names a shard of another region: check its region, or use --authority to enrol it all the same", p.routes[0].Device))
+	}
+	return p, nil
+}
+
+// routesFor leads each applicant whose id names another region's shard to one of its own region. No restore can know
+// which numbers an earlier restore or loss gave out, and no list can prove which region a forgotten shard was in.
+func routesFor(applicants []api.Applicant, ids []checkin.DeviceID, t topology.Topology) topology.Routes {
+	var routes []topology.Route
+	for row, a := range applicants {
+		if region, _ := t.Region(a.Region); !slices.Contains(region.Shards, t.ShardOf(ids[row])) {
+			at := checkin.Place(a.Name, region.Open()).Shard()
+			routes = append(routes, topology.Route{Device: ids[row], At: at, Shards: []shard.ID{ids[row].Shard(), at}})
+		}
+	}
+	return topology.Routes(nil).With(routes...)
 }
 
 func idIn(home shard.ID, name string) checkin.DeviceID { return checkin.Place(name, []shard.ID{home}) }

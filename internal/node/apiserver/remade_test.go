@@ -18,7 +18,6 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -229,11 +228,8 @@ func TestANewShardNeverTakesTheNumberOfAForgottenOne(t *testing.T) {
 	})
 }
 
-func TestTwoRestoresOfOneBackupGiveTheirNewShardsDifferentNumbers(t *testing.T) {
+func TestAHomeKeepsItsCredentialThoughASecondRestoreGivesItsShardsNumberAway(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "O401", "which it cannot have") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		var backup bytes.Buffer
 		w.ok(w.Backup(w.ctx, &backup))
@@ -349,11 +345,8 @@ func TestAShardComesBackThoughSeveralLossesLieBetweenItAndTheBackup(t *testing.T
 	})
 }
 
-func TestANewShardTakesNoNumberThatWasGivenAfterAForgottenLoss(t *testing.T) {
+func TestAHomeKeepsItsCredentialThoughARestoreRepeatsAForgottenLosssNumber(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "O575", "which it cannot have") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		h := w.restoreAcrossLosses(1)
 		w.addRegion("dale", 0)
@@ -374,15 +367,15 @@ func TestNoReportOfAnotherFleetIsSavedAgain(t *testing.T) {
 // No wall clock is trusted. The copy that was set aside is dated by the forgotten shard's clock, and the home's by the new one's.
 func TestAReportThatIsSavedAgainHidesNoBetterDateFromItsHome(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	for name, resaves := range map[string]bool{"resent": false, "saved again first": true} {
+	for name, c := range map[string]struct{ resaves, resends bool }{
+		"resent": {false, true}, "saved again first": {true, true}, "saved again alone": {true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
-			if resaves && known.Bug(t, "O576", "Unplaced:1") {
-				return
-			}
 			inWorld(t, 5, func(w *world) {
 				w.copyEarly()
 				w.addRegion("hill", 0)
 				h := w.homes("hill", 1)[0]
+				old := api.Trace{Boot: 1, Samples: recording(time.Now(), 50), Trips: w.ClockReader().Read(w.ctx, time.Now)}
 				trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), []float64{49.8}, steady(49.6, 4), steady(50, 15))...)
 				w.live([]*home{h}, 25*time.Second)
 				report := h.wholeReport(1, trace[4].Time, 5*time.Second)
@@ -393,17 +386,21 @@ func TestAReportThatIsSavedAgainHidesNoBetterDateFromItsHome(t *testing.T) {
 				w.awaitHealth()
 				w.addRegion("hill", h.ID.Shard())
 				w.enrolHeld(h)
+				if !c.resends { // every node has rebooted, so only this says how the old clocks stood
+					w.ok(w.PostLive(w.ctx, old))
+				}
 				w.postLive(recording(time.Now().Add(time.Second), steady(50, 10)...), 0, func(int) uint64 { return 1 })
 				w.ok(bootstrap.EachSalvage(w.bench.Disk, dataOf(1), func(_ string, s bootstrap.Salvage) (err error) {
-					if resaves {
+					if c.resaves {
 						_, err = s.Resave(w.ctx, w.authority, w.loadAuthority(), 0)
 					}
 					return err
 				}))
-				report.Dating.Era = w.exchange(h, checkin.Request{}).Era
-				w.checkIn(h, report)
+				if report.Dating.Era = w.exchange(h, checkin.Request{}).Era; c.resends {
+					w.checkIn(h, report)
+				}
 				w.ok(w.ImportMeter(w.ctx, trace))
-				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() {
+				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() || s.Activations != 1 {
 					w.Errorf("the statement has %+v", s.Totals)
 				}
 			})
@@ -424,6 +421,48 @@ func TestAListThatPutsAForgottenShardInTwoRegionsGivesItToNeither(t *testing.T) 
 		_, err := w.authority.EnrollAgain(w.ctx, moved, nil)
 		w.refused(err, http.StatusConflict, "none was enrolled")
 		w.enrolHeld(homes...)
+	})
+}
+
+// The first list has only a home that had moved, with its present region. The other home has a report from the forgotten time.
+func TestHomesAreServedAndPaidInTheirRegionThoughTheirShardWasGivenToAnother(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.addRegion("hill", 0)
+		homes := w.homes("hill", 2)
+		mover, h := homes[0], homes[1]
+		trace := recording(time.Now().Add(time.Second), slices.Concat(steady(50, 4), []float64{49.8}, steady(49.6, 4), steady(50, 15))...)
+		w.live(homes, 25*time.Second)
+		w.restore(backup.Bytes())
+		w.addRegion("hill", 0)
+		mover.Region = "coast"
+		w.enrolHeld(mover)
+		_, err := w.EnrollAgain(w.ctx, heldBy(homes[1:]), nil)
+		w.refused(err, http.StatusForbidden, "--authority")
+		w.enrolHeld(h)
+		w.enrolHeld(h)
+
+		*h = home{Credential: h.Credential, client: handshake.NewClient(h.Handshake(handshaketest.DeviceKey(h.Name)), handshake.Kept{}), number: h.number}
+		report := h.wholeReport(1, trace[4].Time, 5*time.Second)
+		w.checkIn(h, report)
+		w.ok(w.ImportMeter(w.ctx, trace))
+		event := must(w.Events(w.ctx))[0].ID
+		for _, region := range []string{"hill", "north", "coast"} {
+			if region != "hill" {
+				w.move(h, region)
+			}
+			listed := must(w.Devices(w.ctx, client.DeviceFilter{})).Devices
+			if i := slices.IndexFunc(listed, func(d api.Device) bool { return d.ID == h.ID }); len(listed) != 2 || i < 0 || listed[i].Region != region {
+				w.Errorf("with the home in %s, the list is %+v", region, listed)
+			}
+			s := must(w.Settle(w.ctx, event))
+			if records := must(w.file(event, client.RecordsCSV)); strings.Count(records, ",hill-") != 2 || s.Energy != report.Energy.Joules() || !strings.Contains(records, h.Name+",hill") {
+				w.Errorf("with the home in %s, the records are\n%s", region, records)
+			}
+		}
 	})
 }
 
