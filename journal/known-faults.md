@@ -12,7 +12,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 |---|---|---|
 | **Lost data** | | |
 | [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | No time. Marked |
-| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, for the last 30,000 |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, for the last 40,000 |
 | [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
 | [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |

@@ -8,6 +8,6 @@ Fixed.
 - **Fix.** A row of 0 books nothing where the region has another product, and `contract book` says so if a sale stays. The design is under [B400](B400-a-row-pinned-other-regions-products.md).
 - **What lost.** To book the 0 unless the standing share was above 0. The same loss then came in the other order, when that share was raised after the row.
 - **Test.** `cli.TestABookingChangesOnlyWhatItNames`, `cli.TestRandomBookingsSellWhatAPlainModelDoes`.
-- **Cost.** Such a row is not remembered. If the standing product later becomes the row's, its hour has the standing share until the file is booked again.
+- **Cost.** Such a row was not remembered, until B613's fix.
 
-**Attacked** with the two changes in the other order, which still loses the hour: [B613](B613-a-lost-hour-follows-a-new-standing-product.md).
+**Attacked** with the two changes in the other order, which still lost the hour: [B613](B613-a-lost-hour-follows-a-new-standing-product.md).

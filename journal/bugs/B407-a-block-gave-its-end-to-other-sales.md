@@ -12,4 +12,4 @@ Fixed.
 - **Test.** `cli.TestABookingChangesOnlyWhatItNames`, `cli.TestRandomBookingsSellWhatAPlainModelDoes`.
 - **Cost.** To shorten a block takes `--overwrite`, or `replace_blocks`.
 
-**Attacked** with `--overwrite` on a block that another region's had cut in pieces. Only the first piece is replaced: [B612](B612-a-block-in-pieces-is-not-shortened.md).
+**Attacked** with `--overwrite` on a block that another region's had cut in pieces. Only the first piece was replaced: [B612](B612-a-block-in-pieces-is-not-shortened.md).

@@ -11,6 +11,6 @@ Fixed.
   - A loss gives up every spare. The survivors may know a group only as a spare after it has joined a region, and the emptied nodes would seed it with no loss accepted. The rule that kept a spare with members for its region is deleted.
   - `recover` had the same mistake: it took the forgotten log for the newest. It also counted given-up and damaged disks as copies, and so said that nothing was lost.
 - **Not chosen.** Seeding the new group with a `raftstore.Loss`. Every new shard would then begin an epoch for the whole fleet, and three old disks would still be a majority among themselves.
-- **Cost.** One byte in each message, and six for a group that is made after a loss. A spare's entries are set aside, where they were kept. A shard that format 2 made again has the same birth as its predecessor, and nothing can tell those apart.
+- **Cost.** One byte in each message, and six for a group that is made after a loss. A spare's entries are set aside, where they were kept.
 - **Tests.** `apiserver.TestLostDisksThatComeBackChangeNothingInAShardThatWasMadeAgain`, `TestARecoveryTakesNoForgottenShardForTheOneThatWasMadeAgain`, `TestARecoveryCountsNoDamagedDiskAsACopy`.
-- **Attacked.** On real processes, two losses were accepted from the same old disks, and the shard was made again each time. A disk from between them changed nothing, and `recover` from disks of all three histories took the last. A shard that the release made again is still overwritten: [O622](O622-a-shard-that-the-release-remade.md).
+- **Attacked.** On real processes, two losses were accepted from the same old disks, and the shard was made again each time. A disk from between them changed nothing, and `recover` from disks of all three histories took the last. A shard that the release made again was still overwritten: [O622](O622-a-shard-that-the-release-remade.md).

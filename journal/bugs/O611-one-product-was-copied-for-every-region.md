@@ -10,5 +10,5 @@ Fixed.
 - **Tests.** `contract.TestAProductThatMostRegionsSellIsStoredOnce` and `fleet.TestTheAuditLogNamesOnlyTheRegionsThatSellAnotherProductThanMost`.
 - **Cost.** A short text can stand for many entries, so the reader bounds them.
 - **What the first fix missed.** The API took a block's `product` from its first region. Where that was the exception it listed all the rest, so in 170 regions `contract show` printed 2.4 MB, which `contract set` had not read after two minutes.
-  It now shows the usual product (`reserve.TestABlockIsShownWithTheProductThatMostRegionsSell`), but [not once a region is added](O614-a-new-region-swells-the-shown-contract.md).
+  It now shows the usual product (`reserve.TestABlockIsShownWithTheProductThatMostRegionsSell`), but at first [not once a region was added](O614-a-new-region-swells-the-shown-contract.md).
   Even then a change of contract did not end in two minutes. `Schedule.At` now goes over every region, and `Config.TakenFrom` called it for each shard at each edge. It now does so once for each edge (`fleet.TestWhatAChangeTakesIsWorkedOutOnceForAllShards`).

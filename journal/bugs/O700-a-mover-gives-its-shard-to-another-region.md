@@ -1,6 +1,6 @@
 # O700: a refused enrolment gives a forgotten shard to the wrong region
 
-Partly fixed.
+Fixed.
 
 - **Found by** a tester of the cluster and the reserve, on five real nodes at d134ffbf.
 - **Symptom.** North split after the backup, and one home of its new shard was moved to the coast. After the restore, the list for `device enroll --held` gave that home its present region.
@@ -10,7 +10,7 @@ Partly fixed.
 - **Fix.** `forgottenShards` checks every held id of a request before any shard is reserved, and refuses rows that put one shard in two regions.
 - **Test.** `apiserver.TestAListThatPutsAForgottenShardInTwoRegionsGivesItToNeither`. The first case and its control pass on real nodes.
 - **Cost.** Each held id is checked twice.
-- **Left,** by reading, with no test and no attempt. If all of a request's rows for a shard give one wrong region, the shard goes there for good. A long list is sent as several requests, so its rows can still disagree unseen.
-  A request that is refused for another reason, such as a name that is taken, also keeps its shards.
+- **The rest.** A shard still goes to the region that the first list gives it, even if that list is then refused. But the right list is now taken, by [O575](O575-a-restore-forgets-a-losss-skip.md)'s fix.
+  `apiserver.TestHomesAreServedAndPaidInTheirRegionThoughTheirShardWasGivenToAnother` shows it. On real nodes a list of the mover alone locked the others out before that fix, and not after it.
 - **Attacked.** On five real nodes. A list that put the shard in two regions reserved nothing. A token without the authority could neither make the shard, nor give an enrolled name another key.
-  Two of the cases that are left each showed in two runs of two: a list of the mover alone, and one that was refused for another row's rating. The shard went to the coast, and the right list was then refused. Without them it was taken.
+  Two cases that the first fix left each showed in two runs of two: a list of the mover alone, and one that was refused for another row's rating. The shard went to the coast, and the right list was then refused. Without them it was taken.
