@@ -125,7 +125,7 @@ var kinds = []anyKind{
 	kind[Reclaimed]{begins: "Reclaimed", do: quietly(func(s *State, x *Reclaimed) { s.NamesInDoubt = s.NamesInDoubt && x.Epoch != s.Config.Epoch })},
 	kind[Receipt]{under: "Receipt", do: quietly((*State).takeReceipt)},
 	kind[Ordering]{
-		begins: "Claim Sought KeyOwners Note Orders AlreadySo AsSeen", roleFor: (*Ordering).needs, aboutFor: (*Ordering).subject,
+		begins: "Claim Sought KeyOwners Note Orders AlreadySo AsSeen FirstRoutes", roleFor: (*Ordering).needs, aboutFor: (*Ordering).subject,
 		do: (*State).orderAndNote,
 	},
 }
