@@ -132,7 +132,8 @@ func TestALostAuctionTakesOnlyFromItsOwnProduct(t *testing.T) {
 		"both":                  {[]contract.Result{row(contract.Droop, 0), row(contract.Static, 0)}, 0},
 	} {
 		for _, withBlocks := range []bool{false, true} {
-			s, err := nothingSold(), error(nil)
+			var err error
+			s := nothingSold()
 			for _, r := range c.rows {
 				if s, err = s.WithResults([]contract.Result{r}); err != nil {
 					t.Fatal(err)
