@@ -1,6 +1,6 @@
 # Swapping products
 
-**Today,** where regions sell different products, a region gains a product only as fast as the others let go of it. [`swaps.go`](../internal/core/fleet/swaps.go) has the rule. Meanwhile its homes' old plans [are renewed](#renewing-the-earlier-product).
+**Today,** where regions sell different products, a region gains a product only as fast as the others let go of it. [`swaps.go`](../internal/core/fleet/swaps.go) has the rule. Meanwhile its homes' old plans [are renewed](#renewing-the-earlier-product). Homes that cannot serve the new product [leave in turn](bugs/V800-a-swap-in-calm-is-briefly-short.md).
 
 ## The problem
 

@@ -31,7 +31,15 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 }
 
 // mustMakeWay reports whether a wasteful load keeps the shard short. Nobody can take its share before its room is free,
-// so it goes first, unless earlier leavers have yet to be replaced.
+// so it goes first, unless another gap is open. A large one also lets more wasteful loads go before it, since each of
+// those leaves the shard less short for the next.
 func (d *decision) mustMakeWay() bool {
-	return d.mark(low) < d.Target && d.wasteful() && d.others.Floor.Total+d.keep.Watts >= d.mark(whole-contract.TolerancePercent)
+	filled := d.mark(low)
+	if !d.batteriesCouldFill(d.keep.Watts) {
+		filled = d.mark(whole - contract.TolerancePercent) // no load may fit what is left
+	}
+	if d.mark(low) >= d.Target || !d.wasteful() || d.others.Floor.Total+d.keep.Watts < filled {
+		return false
+	}
+	return d.keep.Watts <= d.Target.Percent(largeLoss) || !d.others.PlansMoreWasteful(d.a)
 }

@@ -67,6 +67,8 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 		period = min(period, max(recallDelay, min(handover.SpareCheckIn(s.assignment.Terms.CheckIn), s.swapLeft()/6)))
 	}
 	switch {
+	case a.Recalled && s.keepsEarlier(a.Sent.Curve): // those that wait to leave must not come back together
+		c.next = between(recallDelay/4, recallDelay, d.interval)
 	case a.Recalled:
 		soon := min(recallDelay, period*3/4)
 		c.next = between(soon, soon*5/4, d.interval)

@@ -5,14 +5,16 @@ import (
 
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/planner"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
-// A region gains a product only as others let go of it. Meanwhile its homes' plans of the earlier product are
-// renewed, which takes no room that they did not have. See journal/swapping-products.md.
+// A region gains a product only as others let go of it, and a home's share passes to another only once its room is free.
+// Meanwhile homes keep their plans of the earlier product, which takes no room that they did not have.
+// See journal/swapping-products.md.
 
 const (
 	// swapMargin is how long before the end of a change's one lease the last such plan ends.
@@ -23,8 +25,10 @@ const (
 
 // A swap is the shard's last change of product.
 type swap struct {
-	from contract.Product
-	// ends is the shard's age when no plan of that product may be valid any more (promise 5).
+	// renews says that plans of the product that it turned from may have new leases. Any other is kept only for the rest of its own.
+	renews bool
+	from   contract.Product
+	// ends is the shard's age when no plan of an earlier product may be valid any more (promise 5).
 	ends time.Duration
 }
 
@@ -32,25 +36,28 @@ func (w swap) append(b []byte) []byte {
 	if b = wire.Uint(b, w.ends); w.ends == 0 {
 		return b
 	}
-	return w.from.Append(b)
+	return w.from.Append(wire.Flags(b, w.renews))
 }
 
 func readSwap(r *wire.Reader) (w swap) {
 	if w.ends = time.Duration(r.Uint()); w.ends != 0 {
+		r.Flags(&w.renews)
 		w.from = contract.ReadProduct(r)
 	}
 	return w
 }
 
-// swapTo returns the swap that an assignment of another product begins. There is none if the plans have yet to
-// follow an earlier change, whose lease ends sooner, or if the shard has missed one.
+// swapTo returns the swap that an assignment of another product begins. There is none if the shard has missed a turn.
+// It renews no plan unless it is told when the change began, nor if the plans have yet to follow a smaller share, whose lease may end sooner.
 func (s *Shard) swapTo(o *Assignment) swap {
-	from, lease := s.assignment.Terms.Product, min(s.assignment.Terms.Lease, o.Terms.Lease)
-	left := lease - swapMargin - max(0, s.timeline.Now.Sub(o.TurnedAt))
-	if o.Kept == 0 || from != o.TurnedFrom || left <= 0 || s.budgetFor(s.ledger.Leased.Needs(from)) > s.budget().Target {
+	from, left := s.assignment.Terms.Product, min(s.assignment.Terms.Lease, o.Terms.Lease)-swapMargin
+	if o.Kept == 0 {
+		return swap{from: from, ends: s.age + max(0, left)}
+	}
+	if left -= max(0, s.timeline.Now.Sub(o.TurnedAt)); from != o.TurnedFrom || left <= 0 {
 		return swap{}
 	}
-	return swap{from, s.age + left}
+	return swap{s.budgetFor(s.ledger.Leased.Needs(from)) <= s.budget().Target, from, s.age + left}
 }
 
 // swapLeft returns the longest lease that a plan of the earlier product may have.
@@ -70,9 +77,22 @@ func (s *Shard) swapIsLate() bool {
 	return s.assignment.Kept > s.assignment.Share.Percent(contract.CeilingPercent-100-contract.TolerancePercent) && s.kept() == 0
 }
 
-// keepsEarlier reports whether a curve is of the product that the shard is leaving in a swap.
+// replacesLoads reports whether switched loads have yet to leave their shares to batteries. The more room those have, the faster that goes.
+func (s *Shard) replacesLoads() bool {
+	return s.assignment.Terms.Product.BatteriesOnly && s.ledger.PlannedSwitched > 0 && s.assignment.Kept == 0 && s.ledger.Holding == 0
+}
+
+// keepsEarlier reports whether a curve is of a product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
-	return s.swap.ends > s.age && c.Watts > 0 && s.swap.from.Granted(c) && !s.assignment.Terms.Product.Granted(c)
+	return s.swap.ends > s.age && c.Watts > 0 && !s.assignment.Terms.Product.Granted(c)
+}
+
+// keptLease returns the longest lease with which the request's home may be sent such a curve.
+func (s *Shard) keptLease(c plan.Curve) time.Duration {
+	if s.swap.renews && s.swap.from.Granted(c) {
+		return s.swapLeft()
+	}
+	return min(s.swapLeft(), s.request.Left)
 }
 
 // renewableFor returns how much longer plans of the earlier product are renewed. That stops while their homes
@@ -81,9 +101,21 @@ func (s *Shard) renewableFor() time.Duration {
 	return s.swapLeft() - max(s.assignment.Terms.Lease/10, leastKeptLease)
 }
 
-// mayKeep reports whether a home holds such a plan, and it may be renewed.
-func (s *Shard) mayKeep(a *ledger.Account) bool {
-	return s.keepsEarlier(a.Gives(a.Held.Curve)) && s.renewableFor() > 0 && !s.outgrewResponse(a)
+// hasTimeToKeep reports whether the request's home may be sent such a curve once more.
+func (s *Shard) hasTimeToKeep(c plan.Curve) bool {
+	return s.keepsEarlier(c) && s.renewableFor() > 0 && s.keptLease(c) > leastKeptLease && !s.learning()
+}
+
+// atRest reports whether the request's home is in no activation, and gives nothing.
+func (s *Shard) atRest() bool { return !s.request.Frozen && s.request.Holding.Watts == 0 }
+
+// mayKeep reports whether a home holds such a plan, and may keep it. With room in the present product, only a load at rest
+// needs to, or a home that cannot serve that product. Any other turns as it is, or gives way in part.
+func (s *Shard) mayKeep(a *ledger.Account, b planner.Budget, suited bool) bool {
+	if !s.hasTimeToKeep(a.Gives(a.Held.Curve)) || s.outgrewResponse(a) {
+		return false
+	}
+	return b.Kept > 0 || (a.Switched || !suited) && s.atRest() && !a.Deaf()
 }
 
 // mostEarlier returns how much of a target may still be in such plans. It falls to nothing in the last sixth of a

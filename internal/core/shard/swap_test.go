@@ -42,3 +42,61 @@ func TestASwapRenewsNoResponseThatALoadHasOutgrown(t *testing.T) {
 		}
 	}
 }
+
+// leastDeliverable runs the world, and returns the least that its first region could deliver, as a percentage.
+func (w *world) leastDeliverable(d time.Duration) float64 {
+	least := w.deliverable(w.regions[0])
+	w.run(d, func() { least = min(least, w.deliverable(w.regions[0])) })
+	return least
+}
+
+// Most homes cannot serve the new product: they are loads, or their agents cannot take the widening that it needs.
+func TestHomesThatCannotServeANewProductLeaveAsOthersTakeOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		battery unit.Watts
+		loads   int
+	}{"loads": {800, 100}, "old agents": {4000, 0}} {
+		terms := static
+		terms.Lease, terms.CheckIn = 24*time.Second, 2*time.Second
+		w := newWorld(t, 1, terms, 400)
+		r := w.regions[0]
+		r.assignment.Share, w.delay = 100_000, 500*time.Millisecond
+		offering(r, c.battery, c.loads)
+		for i, h := range r.homes {
+			if i%15 < 2 || c.loads > 0 {
+				h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.Telemetry.Widened = true, 1 }
+			}
+		}
+		w.run(time.Minute)
+		w.reorder(r, func(o *shard.Assignment) {
+			o.Terms.Product, o.Widening = contract.Droop, shard.Widening{Issued: 1, Needed: true}
+			o.Terms.Product.BatteriesOnly = true
+		})
+		if least := w.leastDeliverable(terms.Lease); least < 97-7 || r.floor() < 100 {
+			t.Errorf("%s: the region fell to %.1f%%, and has %.1f%% of its new product after a lease", name, least, r.floor())
+		}
+	}
+}
+
+// Promise 5. The region is cut off soon after the turn, so no plan can be taken back.
+func TestATurnSoonAfterAShrinkingKeepsPlansOnlyForTheirOwnLeases(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	r := w.regions[0]
+	offering(r, 4000, 100)
+	w.run(time.Minute)
+	shrunk := w.now
+	w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+	w.run(2 * time.Second)
+	w.reorder(r, func(o *shard.Assignment) {
+		o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, r.Summary().Time
+	})
+	w.run(static.Lease / 3)
+	r.cut = true
+	if got := w.inForce(r, plan.Full); got < r.assignment.Kept.Percent(97)-7000 {
+		t.Errorf("it keeps %d W of %d W", got, r.assignment.Kept)
+	}
+	renewedBefore := r.assignment.Kept.Percent(10) // in the 2 s between the changes
+	if w.run(shrunk + static.Lease - w.now); w.inForce(r, plan.Full) > renewedBefore {
+		t.Errorf("%d W outlast the first change's lease", w.inForce(r, plan.Full))
+	}
+}
