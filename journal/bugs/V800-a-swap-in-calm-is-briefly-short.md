@@ -1,15 +1,19 @@
 # V800: a swap in calm is briefly short
 
-Open: a fix was tried, and failed. A sweep of seeds 1 to 70 found it in `TestProductSchedules/29`, which is kept.
+Fixed. A sweep of seeds 1 to 70 found it in `TestProductSchedules/29`. Product/7 and Selling/7 showed it too. All are kept.
 
-A region turns to a product that only batteries may serve. Each load loses its plan at its next check-in. A battery can have that room only once the load has acknowledged, and must then check in and acknowledge too.
-So when several loads leave within half a second, the region lacks them all for about that long. It needs no swap. We saw up to 8% of a share more than the promise allows. That is reported.
+- **Symptom.** A region that turned to a product for batteries was short for about a second at a time, by up to 8% of its share more than the promise allows. In a swap it was up to 32%, for 3 s.
+- **Cause.** A home that could not serve the new product lost its plan at its next check-in, even while the region had no room in that product. Another home can have its room only once it has acknowledged. So every home that left within half a second was lacking at once.
+  That was also so of a battery whose agent cannot follow the new product, and of a load that found no step on a new droop line.
+- **Fix.** Such a home still counts for its earlier plan. It gives that up when others have room in the new product, and no other gap is open (`neededUntilReplaced`). Until then it keeps the plan, and asks again within a second. Batteries fill the ceiling meanwhile.
+  Every turn now begins a swap in the shard. If the region has no need to wait for others, a kept plan gets only the rest of its own lease, so promise 5 cannot be touched.
+- **Tests.** `shard.TestHomesThatCannotServeANewProductLeaveAsOthersTakeOver`, `TestLoadsLeaveAProductForBatteriesAsFastAsThoseTakeOver` and `TestLoadsKeepTheirPlansInASwapUntilBatteriesHaveRoom`.
+  We also played 30 turns and swaps in calm, with leases of 12, 20 and 60 s. Before, 22 fell short. Now two do, which are [V1070](V1070-a-swap-under-a-short-lease-is-late.md).
+- **Cost.** The new product is whole later: after about 6 s in place of 3, with a lease of 12 s. No plan is kept with under 6 s left, so a lease of 10 s or less gains little.
 
-We had a load of over 2% of the share keep its plan, unrenewed and for at most half a lease, until the last gap was filled. The south then held under three orders. But it freed its product later, and the north, which waited for that,
-fell short in 2 runs of 11. A fix must pace the loads without slowing a swap. To hold each load for only one more check-in made most shortfalls smaller, but left them in 7 runs of 12.
+## What failed
 
-`TestLoadsLeaveAProductForBatteriesAsFastAsThoseTakeOver` is marked. Each of its three runs has shown the bug under every order tried.
+We had a load of over 2% of the share keep its plan, for at most half a lease, until the last gap was filled. The south then held, but the north, which waited for its product, fell short in 2 runs of 11.
+To hold each load for only one more check-in left shortfalls in 7 runs of 12.
 
-Product/7 shows it under order 1. Two chargers of 7.4 kW leave 0.6 s apart, and the north is 2 kW beyond the promise for 20 ms.
-The checker of d134ffbf leaves that moment unjudged, as part of a second change of product. That commit passes orders 1 to 6, which so shows nothing.
-Selling/7 shows it too, but on top of [V950](V950-a-region-that-shrinks-as-it-turns-keeps-no-plans.md).
+With the usual recall of a second, the last loads came back together, and only one could go each time. One run of 15 then ran out of lease.

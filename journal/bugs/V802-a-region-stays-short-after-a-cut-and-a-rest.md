@@ -1,13 +1,19 @@
 # V802: a region stays short after a cut and a rest
 
-Open, and no fix has been tried. `TestSellingSchedules/5` found it, and is kept. It is not marked: it showed under one order of three, and at a later commit not in eight plays of that one.
+Open in part, with a proof that running responses force the rest. `TestSellingSchedules/5` and `9` found it, and are kept. We traced only 9, which has two causes.
 
-The north sells static FCR-D, and some of its loads' draw varies. It is cut off through a dip, a fifth of its homes' disks go back, and frequency rests at 49.925 Hz until a second dip. It then stays near 85% of its share for 30 s. That is reported.
+## A load that came to draw more: fixed
 
-It has not been traced. It may be [C563](C563-a-short-region-lends-nothing.md)'s cause, that loads count at their ratings.
+Under order 1 the north stood at 88%. A load's draw outgrew its plan of 3 kW, and it was given none, though a gap was open.
+The planner took such a load for one with no share, so none of its rules for sparing the floor applied. That rule was older than counting loads at their ratings, when a raise needed room.
+Its share now follows its draw, and it leaves only as any other load would. `shard.TestALoadThatComesToDrawMoreKeepsAShareWhileAGapIsOpen` tests that. It costs nothing that we could measure.
 
-A second reader played it under orders 1 to 7 at 4b474140, and it held under each. So it has no trace, and no small scenario.
+## Loads that are rerated while they are off: open
 
-Selling/9 is as short under order 1, at 88%, and was traced. From the second dip its ceiling is full: 6.2 kW are responses with no plan, and 4.4 kW are loads' headroom.
-At 137.2 s a load's draw outgrows its plan of 3 kW, and it is given none (`outgrew`). The north is then 1,155 W beyond the promise for 0.2 s.
-That rule is as it was at d134ffbf, whose checker fails this history too. That commit cannot play the schedule. We have not shown that Selling/5 has the same cause.
+That is why the north stood at 88%. The cut and the rest had no part in it. Under order 2 the operator halves the ratings of three loads that are responding with 16 kW, and the north has 72% until it restores them.
+
+No fix exists. A load can shed only all that it draws, so it may have no plan under a lower rating. No server can end its response, which stays in the ceiling until the load is back (promise 5).
+So the region's plans can reach only 105% less those responses. They did: the ceiling was full to the watt throughout. The shortfall is reported.
+
+The checker allows for the responses of an earlier contract and of borrowers, and not for these. We left it so. Selling/9 passes under orders 1, 3 and 4, and fails under 2 and 5.
+`TestARegionKeepsItsReserveThoughLoadsThatAreOffAreRerated` is marked.

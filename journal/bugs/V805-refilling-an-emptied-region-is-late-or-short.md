@@ -1,14 +1,35 @@
 # V805: refilling an emptied region is late, or leaves another short
 
-The late refill is fixed, and the shortfall is open. `TestEmptyingSchedules/11` and `9` found them, and are kept. They have different causes.
+Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They pass, and are kept.
+
+## The late refill: fixed
 
 In 11 the added region had no reserve 61 s after its share began. One of the homes that were leaving had a stuck sensor and no share. No home moves in a dip, and its claim of one was believed for 80 s. The operator's next move waited for that one.
 A home that holds nothing now moves once others have seen 15 s of calm since its claim. `TestAHomeThatAloneClaimsADipDoesNotHoldUpAMove` tests that. One that is truly responding still waits for its sustain time.
 
-In 9 the north is up to 275 W further under its share than the promise allows, for under a second. The move is not the cause. Its loads draw under their ratings, so a full ceiling holds only 96.5% of the share.
-The planner then takes the share of a 7 kW load, to give its room to thriftier homes, which cannot have it sooner (`mustMakeWay`). No fix has been tried. To let the most wasteful load go first would spare this one, but any load that makes way deepens such a shortfall.
+## Loads that made way too soon: fixed
 
-`TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip` is marked. It shows such a shortfall with no move and no fault. Not every run does, so it plays eight.
+In 9 the north's loads drew under their ratings, so a full ceiling held only 96.5% of the share. The planner then took the share of a load that drew 6.9 kW of 7.4, to gain 0.4 kW of room. Nobody could have that room sooner.
 
-Growth/9 shows it under order 1. As the north splits, `mustMakeWay` takes a load's 6.9 kW, and the region is up to 846 W beyond the promise for 0.4 s.
-The checker of d134ffbf fails this history too. That commit itself fails the schedule under order 5, by 1,258 W at 118.8 s.
+Three rules let a load go while the region was short, and each now asks more:
+
+| rule | now |
+|---|---|
+| A wasteful load makes way | Where batteries have power to spare, only once they have filled the last gap. A large load lets more wasteful ones go first |
+| A load ends its turn | Headroom no longer lowers the floor that it must leave, beyond the buyer's tolerance |
+| The plans are over a share that has shrunk | A large load leaves a small cut to the batteries |
+
+`shard.TestWastefulLoadsMakeWayWithoutLeavingTheRegionShorterThanOneOfThem` tests that. The cost is that large loads make way one class of waste at a time, and that a small cut can wait for a battery's check-in.
+
+## A region with too few thrifty homes: open
+
+`TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip` is still marked. Nine homes in ten are cars whose draw jumps about, and the batteries are all full.
+The best choice of homes at each moment would give only 94 to 102% of the share, since the ceiling counts ratings ([C239](C239-relays-that-rise-together-in-a-cut.md)). So the ceiling is always full, and every exchange of loads takes one away first.
+From under 97%, that or one car's slowing down can pass the promise. It is reported.
+
+| 24 runs each | mean floor | time beyond the promise, of 58 s |
+|---|---|---|
+| before | 94.5% | 5.3 s |
+| now | 94.8% | 3.2 s |
+
+To wait until every gap was filled made it far worse: no load fitted the last gap, so none made way, and the region stayed at 82%.
