@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,7 @@ func (d *device) inEachRegion(add func()) {
 		stay.to = max(stay.from, d.firstHeldAfter(move.After))
 		d.moments, d.now.acked = only(moments, stay), now.acked*int32(count(stay.from < forever && stay.to == forever))
 		add()
+		d.addStaying(span{stay.from, min(stay.to, cmp.Or(move.Asked, forever))})
 		d.totals.regions[d.life.Region].left.add(d.totals.tick(stay.to), 1)
 		d.totals.regions[move.Region].came.add(d.totals.tick(stay.to), 1)
 		nth := 1 + slices.Index(d.Moves, move)
@@ -41,7 +43,23 @@ func (d *device) inEachRegion(add func()) {
 		d.moments, d.now.acked = only(moments, stay), now.acked*int32(count(stay.from < forever))
 	}
 	add()
+	d.addStaying(stay)
 	d.moments, d.now, d.life.Region = moments, now, first
+}
+
+// addStaying adds what the home could give, from when it can have been planned in its region until it is asked to leave.
+func (d *device) addStaying(stay span) {
+	if len(d.Moves) == 0 || stay.from == forever {
+		return
+	}
+	staying := d.totals.regions[d.life.Region].staying
+	for i := range d.moments {
+		m := &d.moments[i]
+		if from, to := max(m.from, stay.from+handBackWithin), min(m.to, stay.to); from < to {
+			staying.add(d.totals.tick(from-d.host.Offset), int64(m.couldGive()))
+			staying.add(d.totals.tick(to-d.host.Offset), -int64(m.couldGive()))
+		}
+	}
 }
 
 // grantors returns the region that granted a plan, or for nil each that the device has been in.

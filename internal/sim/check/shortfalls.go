@@ -92,7 +92,7 @@ func (f *fleet) forcedByOutages(region int, outages []span) []float64 {
 	return forced
 }
 
-// emptied returns when a region can hold no share because its operator has moved every home out. A home gives up its
+// emptied returns when a region may lack homes for its share because its operator has moved every home out. A home gives up its
 // share once it is to move, and goes when its load is back. That lasts until those that replace them have all come.
 func (f *fleet) emptied(region int) span {
 	r, end := &f.totals.regions[region], f.totals.ticks-1
@@ -128,7 +128,10 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tal
 			continue
 		}
 		held, faults := max(f.heldByOldResponses(i, at, disturbed), lent[tick]), float64(f.totals.regions[i].dark[tick])+unplanned[tick]
-		if short[tick] <= held+faults || emptied.has(at) {
+		if emptied.has(at) {
+			faults += max(0, enough*f.share(i, at)-float64(f.totals.regions[i].staying[tick]))
+		}
+		if short[tick] <= held+faults {
 			continue
 		}
 		if n := len(breaches); n == 0 || breaches[n-1].last < tick-1 {

@@ -108,3 +108,25 @@ func TestARegionThatAlwaysHadAHomeWasNotEmptied(t *testing.T) {
 		}
 	}
 }
+
+// Every home is moved out, from a region that keeps its share.
+func TestAnEmptiedRegionMayBeShortOnlyOnceItsHomesAreAskedToLeave(t *testing.T) {
+	for asked, breach := range map[float64]bool{69: false, 71: true} {
+		s := faultless()
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south"})
+		for i := range s.calls {
+			s.calls[i].Regions = append(s.calls[i].Regions, history.Capacity{Region: "south"})
+			if i >= 69 {
+				s.calls[i].Regions[0].Armed = 0
+			}
+		}
+		for _, h := range s.homes {
+			h.facts["asks"], h.facts["cut"], h.facts["takes"] = sent(70, 5, 20), got(70.05, granting(5, 30, plan.Curve{}, 120)), holds(70.1, 30, plan.Curve{})
+			h.facts["asks there"], h.facts["new"], h.facts["moved"] = sent(72, 6, 30), got(72.05, granting(6, 40, plan.Curve{}, 120)), holds(72.1, 40, plan.Curve{})
+			s.run.Moves = append(s.run.Moves, history.Move{Device: uint64(h.ID), After: 30, Region: 1, Asked: after(asked)})
+		}
+		if got := s.judge(t).Shortfalls; (got.Broken > 0) != breach {
+			t.Errorf("plans end at 70.1 s, for a move that is asked for at %v s: got %+v", asked, got)
+		}
+	}
+}

@@ -106,6 +106,8 @@ type Move struct {
 	Device uint64 `json:"device"`
 	After  uint64 `json:"after"`
 	Region int    `json:"region"` // its place in Run.Regions
+	// Asked, unless zero, is when the operator first asked for the move, since Zero.
+	Asked time.Duration `json:"asked_ns,omitempty"`
 }
 
 // A Point is the true frequency at a time since Zero.

@@ -99,25 +99,58 @@ func (o *Observer) moveDevices(ctx context.Context, step int) error {
 		}
 		return nil
 	})
-	if err == nil {
-		err = insist(ctx, func() error { return o.client.Move(ctx, ids, move.To) })
-	}
 	if err != nil {
 		return err
 	}
-	return insist(ctx, func() error { return o.noteArrivals(ctx, move, ids) })
+	asked := time.Since(o.zero)
+	err = insist(ctx, func() error { return o.client.Move(ctx, ids, move.To) })
+	var arrived []history.Move
+	if err == nil {
+		err = insist(ctx, func() (err error) {
+			arrived, err = o.allArrivals(ctx, move, ids)
+			return err
+		})
+	}
+	if err != nil {
+		// The run has ended. The homes that have come must still be judged in their new region.
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastLookTimeout)
+		defer cancel()
+		err = errors.Join(err, insist(last, func() (err error) {
+			arrived, err = o.arrivals(last, move, ids)
+			return err
+		}))
+	}
+	o.tell("%d devices moved from %s to %s", len(arrived), move.From, move.To)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range arrived {
+		m.Asked = asked
+		o.moves = append(o.moves, m)
+	}
+	return err
 }
 
-// noteArrivals records where in its plans each device changed its region, if all have.
-func (o *Observer) noteArrivals(ctx context.Context, move *scenario.Move, ids []checkin.DeviceID) error {
+// lastLookTimeout is how long the end of a run waits to learn which homes an unfinished move has moved.
+const lastLookTimeout = 10 * time.Second
+
+// allArrivals is arrivals, but fails unless the move is over.
+func (o *Observer) allArrivals(ctx context.Context, move *scenario.Move, ids []checkin.DeviceID) ([]history.Move, error) {
 	if open, err := o.client.Moves(ctx); err != nil || len(open) > 0 {
-		return errors.Join(err, fmt.Errorf("devices are still moving: %v", open))
+		return nil, errors.Join(err, fmt.Errorf("devices are still moving: %v", open))
 	}
-	var arrived []history.Move
+	arrived, err := o.arrivals(ctx, move, ids)
+	if err == nil && len(arrived) != len(ids) {
+		err = fmt.Errorf("%s lists %d of the %d devices that were moved there", move.To, len(arrived), len(ids))
+	}
+	return arrived, err
+}
+
+// arrivals returns where in its plans each device changed its region, for those that have.
+func (o *Observer) arrivals(ctx context.Context, move *scenario.Move, ids []checkin.DeviceID) (arrived []history.Move, _ error) {
 	for filter := (client.DeviceFilter{Region: move.To, Limit: api.MaxEnrolment}); ; {
 		page, err := o.client.Devices(ctx, filter)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, d := range page.Devices {
 			if slices.Contains(ids, d.ID) {
@@ -125,17 +158,9 @@ func (o *Observer) noteArrivals(ctx context.Context, move *scenario.Move, ids []
 			}
 		}
 		if filter.After = page.Next; page.Next == "" {
-			break
+			return arrived, nil
 		}
 	}
-	if len(arrived) != len(ids) {
-		return fmt.Errorf("%s lists %d of the %d devices that were moved there", move.To, len(arrived), len(ids))
-	}
-	o.tell("%d devices moved from %s to %s", len(ids), move.From, move.To)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.moves = append(o.moves, arrived...)
-	return nil
 }
 
 // forRegionsSoFar returns a contract without the regions that have no share, and have yet to be added.

@@ -3,7 +3,10 @@ package virtual
 import (
 	"context"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -168,4 +171,27 @@ func TestARegionIsEmptiedAndFilledAgainAmidFaults(t *testing.T) {
 	s.Amendments[0].At = s.Duration
 	s.Duration += 61 * time.Second
 	play(t, s, drawDeath(7300003), at(s.Duration-time.Second), hasShards(4)).demandTimelyRecovery(t)
+}
+
+// Some of the homes are cut off, so the run ends before the move does.
+func TestAnUnfinishedMoveRecordsTheHomesThatHaveCome(t *testing.T) {
+	t.Parallel()
+	s := parsed(t, `{name: unfinished, duration: 15s, contract: {lease: 24s}, regions: [{name: north, devices: 60, mw: 0.01}, {name: south, devices: 20, mw: 0.005}],
+		growth: [{at: 2s, move: {from: north, to: south, devices: 30}}], faults: [{at: 1s, do: cut_region, region: north, share: 0.3}]}`)
+	record := new(history.Memory)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay))
+		c, err := newCluster(s, func(int) string { return "" }, crash, io.Discard)
+		must(t, err)
+		if err = conduct(t.Context(), s, c, record, io.Discard, nil); err == nil || !strings.Contains(err.Error(), "was not finished") {
+			t.Errorf("the run ended with %v", err)
+		}
+		c.blackout()
+		time.Sleep(time.Minute)
+	})
+	run, err := history.ReadRun(record)
+	must(t, err)
+	if n := len(run.Moves); n == 0 || n == 30 {
+		t.Errorf("the history has %d moves, want some of the 30", n)
+	}
 }
