@@ -500,3 +500,14 @@ Those marks are replaced. In some seeds, `openShortfalls` lets one region be sho
 | fa417bc2: a remainder's end | **Looser** after the sustain time, and rightly, by rule 13. It takes that time from the device itself, so it would miss one that is too early | The same |
 
 The bounds in `openShortfalls` now cover the whole of each breach, with its peak and its end, as their reader asked. That change had no reader of its own. Six true shortfalls still pass there until their bugs are fixed.
+
+## Those excuses, taken away
+
+These changes have had no reader yet.
+
+| check | now |
+|---|---|
+| `openShortfalls` | Deleted. Its six schedules pass the whole check, and are kept |
+| `emptied` | In the same time, the region may lack only what its homes cannot give, without those that have been asked to leave or came in the last 4 s. `TestAnEmptiedRegionMayBeShortOnlyOnceItsHomesAreAskedToLeave` has a history that passed before |
+| `owedAt` | No answer of 0 W is excused. `rescue` waits for every node to report some reserve before it dips a new cluster |
+| an unfinished move | It still fails the run. The history now has the homes that had come, so they are judged in their new region |

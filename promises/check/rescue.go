@@ -66,6 +66,10 @@ func pilotDevices(c *Call) []pilotDevice {
 	return decode[struct{ Devices []pilotDevice }](c.Answer).Devices
 }
 
+func armedIn(capacity *Call) int64 {
+	return decode[struct{ Fleet pilotDevice }](capacity.Answer).Fleet.Armed
+}
+
 func (t *trial) playRescue(ctx context.Context, prearm, dir string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(t.Duration)*time.Second)
 	defer cancel()
@@ -148,13 +152,23 @@ func (r rescuer) home(name string) (found pilotDevice) {
 	return found
 }
 
+// awaitPlans waits until every home has a new plan, and every node reports some reserve.
 func (r rescuer) awaitPlans() {
 	since := time.Now()
 	r.await(rearmed, func() bool {
 		return !slices.ContainsFunc(r.devices(), func(d pilotDevice) bool {
 			return d.Name != homeName(revokedHome) && (d.Heard.Before(since) || d.LeaseLeft == 0)
-		})
+		}) && r.allReportReserve()
 	})
+}
+
+func (r rescuer) allReportReserve() bool {
+	for node := range nodes {
+		if call := r.ask(node, get("capacity")); call.ok() && armedIn(call) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (r rescuer) mark(name string, at time.Time) {

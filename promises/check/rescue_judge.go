@@ -103,13 +103,11 @@ func (j *judge) rescued() {
 }
 
 // owedAt returns what the batteries owe a dip: all that the last answer about capacity, or about the homes, called armed.
-// The last answer about capacity can predate every plan of a new cluster. So it may be 0 if it was asked for before
-// the homes were listed with shares. Then the next 2 s must bring one that is not.
 func (j *judge) owedAt(at int64) (watts int64, reported bool) {
-	var listed, listedAt, asked int64
+	var listed int64
 	for _, c := range j.confirmed("GET devices") {
 		if c.End < at {
-			listed, listedAt = 0, c.End
+			listed = 0
 			for _, d := range pilotDevices(c) {
 				listed += d.Armed
 			}
@@ -117,10 +115,7 @@ func (j *judge) owedAt(at int64) (watts int64, reported bool) {
 	}
 	for _, c := range j.confirmed("GET capacity") {
 		if c.End < at {
-			asked = c.Start
-		}
-		if c.End < at || watts == 0 && listed > 0 && asked < listedAt && c.End < at+2*second {
-			watts = decode[struct{ Fleet pilotDevice }](c.Answer).Fleet.Armed
+			watts = armedIn(c)
 		}
 	}
 	return max(watts, listed), watts > 0

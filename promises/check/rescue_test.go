@@ -16,11 +16,10 @@ func TestBatteriesOweADipWhatWasCalledArmed(t *testing.T) {
 		watts    int64
 		reported bool
 	}{
-		"the last answer is fresh":   {[]*Call{capacity(dip-2, 9180), capacity(dip+1, 100)}, 9180, true},
-		"it predates a plan":         {[]*Call{capacity(dip-2, 5000)}, 9000, true},
-		"it predates them all":       {[]*Call{capacity(dip-2, 0), capacity(dip+1, 9000)}, 9000, true},
-		"a later question gets 0":    {[]*Call{capacity(dip-1, 0), capacity(dip+1, 9000)}, 9000, false},
-		"nothing is reported in 2 s": {[]*Call{capacity(dip-2, 0), capacity(dip+1, 0), capacity(dip+2*second, 9000)}, 9000, false},
+		"the last answer is fresh": {[]*Call{capacity(dip-2, 9180), capacity(dip+1, 100)}, 9180, true},
+		"it predates a plan":       {[]*Call{capacity(dip-2, 5000)}, 9000, true},
+		"it predates them all":     {[]*Call{capacity(dip-2, 0), capacity(dip+1, 9000)}, 9000, false},
+		"a later question gets 0":  {[]*Call{capacity(dip-1, 0), capacity(dip+1, 9000)}, 9000, false},
 	} {
 		j := &judge{routes: map[string][]*Call{"GET capacity": c.answers, "GET devices": homes}}
 		if watts, reported := j.owedAt(dip); watts != c.watts || reported != c.reported {
