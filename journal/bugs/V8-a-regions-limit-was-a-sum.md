@@ -10,5 +10,5 @@ Its share had shrunk in a shallow dip. The plans of the responding batteries wer
 Such a load now gives its step up, and a home that is responding takes the share. The cost is that less is reported until that home's next check-in.
 
 Attacked: shares were cut by a fifth to a half in shallow dips, some of which deepened. The plans in force kept to the limit, where eight runs of eight had passed it before.
-But far less is reported meanwhile ([C630](C630-a-shrunk-droop-share-is-reported-short.md)), and valid plans could pass the line ([C631](C631-a-responding-home-was-raised-over-the-line.md)).
+But far less was reported meanwhile ([C630](C630-a-shrunk-droop-share-is-reported-short.md)), and valid plans could pass the line ([C631](C631-a-responding-home-was-raised-over-the-line.md)).
 The peak also allowed a small share more than the sum had, once most loads were back. The checker now applies both bounds.

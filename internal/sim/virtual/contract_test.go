@@ -11,7 +11,6 @@ import (
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -196,13 +195,14 @@ func shows(what string, is func(fleet, north, south api.Reserve) bool, warnings 
 
 func TestADroopShareThatShrinksInADipIsReportedInFull(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "C630", "of the share was reported") {
-		return
+	for name, fleet := range map[string]string{"usual": "{}", "loads": "{mix: {battery: 0.15, water_heater: 0.5, ev_charger: 0.35}}"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, `{name: shrunk, duration: 45s, contract: {product: droop, lease: 20s}, regions: [{name: north, devices: 500, mw: 0.3}], fleet: `+fleet+`,
+				frequency: {points: [[0s, 50], [5s, 50], [7s, 49.68], [36s, 49.68], [37s, 50]]}, amendments: [{at: 12s, mw: {north: 0.15}}]}`), crash)
+			o.demandTimelyRecovery(t)
+			north := o.Regions[0]
+			o.demand(t, north.ReportedMin >= 0.97-north.DeviceRating, "only %v of the share was reported", north.ReportedMin)
+		})
 	}
-	o := play(t, parsed(t, `{name: shrunk, duration: 45s, contract: {product: droop, lease: 20s}, regions: [{name: north, devices: 500, mw: 0.3}],
-		frequency: {points: [[0s, 50], [5s, 50], [7s, 49.68], [36s, 49.68], [37s, 50]]}, amendments: [{at: 12s, mw: {north: 0.15}}]}`), crash)
-	o.demandTimelyRecovery(t)
-	north := o.Regions[0]
-	o.demand(t, north.ReportedMin >= 0.97-north.DeviceRating, "only %v of the share was reported", north.ReportedMin)
 }
