@@ -3,6 +3,7 @@ package planner
 import (
 	"prearm/internal/core/ledger"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -30,16 +31,33 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 	}
 }
 
-// mustMakeWay reports whether a wasteful load keeps the shard short. Nobody can take its share before its room is free,
-// so it goes first, unless another gap is open. A large one also lets more wasteful loads go before it, since each of
-// those leaves the shard less short for the next.
+// keepsShardShort reports whether the load is wasteful, and the shard cannot cover its budget while such loads have shares.
+func (d *decision) keepsShardShort() bool { return d.mark(low) < d.Target && d.wasteful() }
+
+// mustMakeWay reports whether such a load is to go now. Nobody can take its share before its room is free, so it goes
+// first, unless another gap is open.
 func (d *decision) mustMakeWay() bool {
-	filled := d.mark(low)
-	if !d.batteriesCouldFill(d.keep.Watts) {
-		filled = d.mark(whole - contract.TolerancePercent) // no load may fit what is left
-	}
-	if d.mark(low) >= d.Target || !d.wasteful() || d.others.Floor.Total+d.keep.Watts < filled {
-		return false
-	}
-	return d.keep.Watts <= d.Target.Percent(largeLoss) || !d.others.PlansMoreWasteful(d.a)
+	return d.keepsShardShort() && !d.gapIsOpen() && !d.letsOthersGoFirst()
+}
+
+// letsOthersGoFirst reports whether a large load would leave the shard short by more than its rating, and
+// there are more wasteful ones. Each of those leaves the shard less short for the next.
+func (d *decision) letsOthersGoFirst() bool {
+	return d.isLarge(d.keep.Watts) && d.others.Floor.Total+d.a.Reach(d.keep).Watts < d.Target && d.others.PlansMoreWasteful(d.a)
+}
+
+// waitsToMakeWay reports whether a load that keeps the shard short should soon be asked again. Few are large, so that causes no storm.
+func (d *decision) waitsToMakeWay(c plan.Curve) bool {
+	return d.isLarge(c.Watts) && !d.a.Frozen && d.a.Holding.Watts == 0 && d.keepsShardShort()
+}
+
+func (d *decision) isLarge(share unit.Watts) bool { return share > d.Target.Percent(largeLoss) }
+
+// gapIsOpen reports whether earlier leavers have yet to be replaced. A small gap counts only while shares
+// are changing hands, since no home may fit it.
+func (d *decision) gapIsOpen() bool {
+	o := d.others
+	changing := o.Ceiling.Total-o.Headroom-o.UnplannedResponses-o.Floor.Total > d.Target.Percent(Aim-low)
+	floor := o.Floor.Total + d.keep.Watts
+	return floor < d.mark(whole-contract.TolerancePercent) || changing && floor < d.mark(low)
 }
