@@ -15,7 +15,7 @@ Three rules let a load go while the region was short, and each now asks more:
 
 | rule | now |
 |---|---|
-| A wasteful load makes way | Not while other shares are changing hands. A large load lets more wasteful ones go first, and is recalled meanwhile |
+| A wasteful load makes way | Not while other shares are changing hands, or batteries have the power and the room to fill a gap. A large load lets more wasteful ones go first, and is recalled meanwhile |
 | A load ends its turn | Headroom no longer lowers the floor that it must leave, beyond the buyer's tolerance |
 | The plans are over a share that has shrunk | A large load leaves a small cut to the batteries |
 

@@ -53,11 +53,29 @@ func (d *decision) waitsToMakeWay(c plan.Curve) bool {
 
 func (d *decision) isLarge(share unit.Watts) bool { return share > d.Target.Percent(largeLoss) }
 
-// gapIsOpen reports whether earlier leavers have yet to be replaced. A small gap counts only while shares
-// are changing hands, since no home may fit it.
+// gapIsOpen reports whether earlier leavers have yet to be replaced. No home may fit a small gap, so that counts only
+// while shares are changing hands, or if batteries will fill it.
 func (d *decision) gapIsOpen() bool {
 	o := d.others
-	changing := o.Ceiling.Total-o.Headroom-o.UnplannedResponses-o.Floor.Total > d.Target.Percent(Aim-low)
 	floor := o.Floor.Total + d.keep.Watts
-	return floor < d.mark(whole-contract.TolerancePercent) || changing && floor < d.mark(low)
+	switch gap := d.mark(low) - floor; {
+	case gap <= 0:
+		return false
+	case floor < d.mark(whole-contract.TolerancePercent):
+		return true
+	default:
+		changing := o.Ceiling.Total-o.Headroom-o.UnplannedResponses-o.Floor.Total > d.Target.Percent(Aim-low)
+		return changing || d.batteriesCouldFill(gap) && d.roomForBatteries() >= gap
+	}
+}
+
+// roomForBatteries returns the least that the ceiling leaves them, if the load keeps its step.
+func (d *decision) roomForBatteries() unit.Watts {
+	reach, size := d.a.Reach(d.keep).Watts, d.kept().ceiling()
+	slope := reach
+	if d.keep.Level > 0 {
+		slope = reach * unit.Watts(plan.Deepest) / unit.Watts(d.keep.Level)
+	}
+	form := plan.Curve{Shape: d.Product.Shape, Rules: d.Product.GrantedRules()}
+	return d.others.Room(new(ledger.Account), form, d.Product, max(0, size-reach), max(0, size-slope))
 }
