@@ -15,7 +15,7 @@ Three rules let a load go while the region was short, and each now asks more:
 
 | rule | now |
 |---|---|
-| A wasteful load makes way | Not while other shares are changing hands, or batteries have the power and the room to fill a gap. A large load lets more wasteful ones go first, and is recalled meanwhile |
+| A wasteful load makes way | If that could break the promise, not while a gap is closing, and a large load lets more wasteful ones go first. Those that wait are recalled |
 | A load ends its turn | Headroom no longer lowers the floor that it must leave, beyond the buyer's tolerance |
 | The plans are over a share that has shrunk | A large load leaves a small cut to the batteries |
 
@@ -33,4 +33,4 @@ From under 97%, that or one car's slowing down can pass the promise. It is repor
 | now | 94.8% | 3.2 s |
 
 To wait until every gap was filled made it far worse: no load fitted the last gap, so none made way, and the region stayed at 82%.
-To wait wherever batteries had power to spare stalled under droop, where they may have no room on the line (`TestHarshSchedules/18`). Without the recall, large loads waited a whole period for each class of waste.
+To wait wherever batteries had power to spare stalled under droop, where they may have no room on the line (`TestHarshSchedules/18`). Without the recall, and with those waits at any floor, a new region of unsteady loads took over 40 s to fill, in place of 16.

@@ -35,38 +35,42 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 func (d *decision) keepsShardShort() bool { return d.mark(low) < d.Target && d.wasteful() }
 
 // mustMakeWay reports whether such a load is to go now. Nobody can take its share before its room is free, so it goes
-// first, unless another gap is open.
+// first, unless earlier leavers have yet to be replaced. Where that could break the promise of 97%, it waits for even a
+// small gap to close. A large load then also lets more wasteful ones go first, since each leaves the shard less short.
 func (d *decision) mustMakeWay() bool {
-	return d.keepsShardShort() && !d.gapIsOpen() && !d.letsOthersGoFirst()
+	floor := d.others.Floor.Total + d.keep.Watts
+	switch {
+	case !d.keepsShardShort(), floor < d.mark(whole-contract.TolerancePercent):
+		return false
+	case !d.risksPromise():
+		return true
+	default:
+		return !d.isClosing(d.mark(low)-floor) && (!d.isLarge(d.keep.Watts) || !d.others.PlansMoreWasteful(d.a))
+	}
 }
 
-// letsOthersGoFirst reports whether a large load would leave the shard short by more than its rating, and
-// there are more wasteful ones. Each of those leaves the shard less short for the next.
-func (d *decision) letsOthersGoFirst() bool {
-	return d.isLarge(d.keep.Watts) && d.others.Floor.Total+d.a.Reach(d.keep).Watts < d.Target && d.others.PlansMoreWasteful(d.a)
+// risksPromise reports whether the shard has 97% of its target, less its largest home, and would have little more without the device.
+func (d *decision) risksPromise() bool {
+	without := d.others.Floor.Total + d.Largest
+	return without < d.Target && without+d.keep.Watts >= d.Target.Percent(whole-contract.TolerancePercent)
 }
 
-// waitsToMakeWay reports whether a load that keeps the shard short should soon be asked again. Few are large, so that causes no storm.
+// waitsToMakeWay reports whether a load that has kept a curve for that reason should soon be asked again. Few loads
+// are large, and the others wait only as long as batteries take, so this causes no storm.
 func (d *decision) waitsToMakeWay(c plan.Curve) bool {
-	return d.isLarge(c.Watts) && !d.a.Frozen && d.a.Holding.Watts == 0 && d.keepsShardShort()
+	if c.Watts == 0 || d.a.Frozen || d.a.Holding.Watts > 0 || !d.keepsShardShort() || !d.risksPromise() {
+		return false
+	}
+	return d.isLarge(c.Watts) || d.isClosing(d.mark(low)-d.others.Floor.Total-c.Watts)
 }
 
 func (d *decision) isLarge(share unit.Watts) bool { return share > d.Target.Percent(largeLoss) }
 
-// gapIsOpen reports whether earlier leavers have yet to be replaced. No home may fit a small gap, so that counts only
-// while shares are changing hands, or if batteries will fill it.
-func (d *decision) gapIsOpen() bool {
+// isClosing reports whether shares are changing hands, or batteries will fill a gap. Otherwise no home may ever fit it.
+func (d *decision) isClosing(gap unit.Watts) bool {
 	o := d.others
-	floor := o.Floor.Total + d.keep.Watts
-	switch gap := d.mark(low) - floor; {
-	case gap <= 0:
-		return false
-	case floor < d.mark(whole-contract.TolerancePercent):
-		return true
-	default:
-		changing := o.Ceiling.Total-o.Headroom-o.UnplannedResponses-o.Floor.Total > d.Target.Percent(Aim-low)
-		return changing || d.batteriesCouldFill(gap) && d.roomForBatteries() >= gap
-	}
+	changing := o.Ceiling.Total-o.Headroom-o.UnplannedResponses-o.Floor.Total > d.Target.Percent(Aim-low)
+	return gap > 0 && (changing || d.batteriesCouldFill(gap) && d.roomForBatteries() >= gap)
 }
 
 // roomForBatteries returns the least that the ceiling leaves them, if the load keeps its step.
