@@ -10,10 +10,10 @@ Its share now follows its draw, and it leaves only as any other load would. `sha
 
 ## Loads that are rerated while they are off: open
 
-That is why the north stood at 88%. The cut and the rest had no part in it. Under order 2 the operator halves the ratings of three loads that are responding with 16 kW, and the north has 72% until it restores them.
+That is why the north stood at 88%. The cut and the rest had no part in it. In one run the operator halved the ratings of three loads that were responding with 16 kW, and the north had 72% until it restored them.
 
 No fix exists. A load can shed only all that it draws, so it may have no plan under a lower rating. No server can end its response, which stays in the ceiling until the load is back (promise 5).
 So the region's plans can reach only 105% less those responses. They did: the ceiling was full to the watt throughout. The shortfall is reported.
 
-The checker allows for the responses of an earlier contract and of borrowers, and not for these. We left it so. Selling/9 passes under orders 1, 3 and 4, and fails under 2 and 5.
+The checker allows for the responses of an earlier contract and of borrowers, and not for these. We left it so. A drawn schedule shows this only if several of the 12 rerated homes hold shares, and Selling/9 now passes orders 1 to 5 by that chance.
 `TestARegionKeepsItsReserveThoughLoadsThatAreOffAreRerated` is marked.

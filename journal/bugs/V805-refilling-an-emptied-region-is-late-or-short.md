@@ -30,7 +30,7 @@ From under 97%, that or one car's slowing down can pass the promise. It is repor
 | 24 runs each | mean floor | time beyond the promise, of 58 s |
 |---|---|---|
 | before | 94.5% | 5.3 s |
-| now | 94.8% | 3.2 s |
+| now | 95.1% | 1.5 s |
 
 To wait until every gap was filled made it far worse: no load fitted the last gap, so none made way, and the region stayed at 82%.
 To wait wherever batteries had power to spare stalled under droop, where they may have no room on the line (`TestHarshSchedules/18`). Without the recall, and with those waits at any floor, a new region of unsteady loads took over 40 s to fill, in place of 16.
