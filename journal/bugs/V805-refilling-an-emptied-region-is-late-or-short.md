@@ -19,6 +19,9 @@ Three rules let a load go while the region was short, and each now asks more:
 | A load ends its turn | Headroom no longer lowers the floor that it must leave, beyond the buyer's tolerance |
 | The plans are over a share that has shrunk | A large load leaves a small cut to the batteries |
 
+`TestProductSchedules/9`, which is kept, then showed how a region comes to be so short. It turned in a dip, and the first loads to be heard drew 40% of their ratings. They responded at once, and held 9 kW of headroom for 40 s.
+In a dip, a load with much headroom now gets a new share only once it has been recalled.
+
 `shard.TestWastefulLoadsMakeWayWithoutLeavingTheRegionShorterThanOneOfThem` tests that. The cost is that large loads make way one class of waste at a time, and that a small cut can wait for a battery's check-in.
 
 ## A region with too few thrifty homes: open

@@ -22,7 +22,13 @@ func (d *decision) wasteful() bool {
 // thrifty takes the share from such a load.
 func (d *decision) thrifty(want unit.Watts) unit.Watts {
 	switch {
-	case d.a.Holding.Watts > 0, !d.wasteful(): // a response's room is taken anyway
+	case d.a.Holding.Watts > 0: // a response's room is taken anyway
+		return want
+	case d.a.Frozen && d.keep.Watts == 0 && !d.a.Recalled && d.isLarge(d.a.Headroom(d.a.Offer)):
+		// It would respond at once, and could not make way until it was back. Thriftier homes may not have been
+		// heard yet, so it leaves the room to them, and is recalled if they leave a gap.
+		return 0
+	case !d.wasteful():
 		return want
 	case d.a.Frozen:
 		return min(want, d.keep.Watts)
