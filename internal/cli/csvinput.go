@@ -221,7 +221,7 @@ func (h *header) pick(cells, row []string, columns []column) error {
 }
 
 // splitNumber matches two cells, joined by a line feed, that a decimal comma or a comma between thousands could have made of one.
-var splitNumber = regexp.MustCompile(`\d\n(\d{3}\.|\d+([^\d.]|$))`)
+var splitNumber = regexp.MustCompile(`(?m)(^\s*-?[\d\pZ]+|:\d\d:\d\d)\n(\d{3}\.|\d+([^\d.]|$))`)
 
 // splitsANumber reports whether a row's spare cell could have come from a number, and not from a separator at its end.
 func splitsANumber(row []string) bool { return splitNumber.MatchString(strings.Join(row, "\n")) }

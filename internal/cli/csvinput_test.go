@@ -20,6 +20,7 @@ func TestASpreadsheetsListOfDevicesIsReadOrItsFaultNamed(t *testing.T) {
 		"Homes\r\n" + header + "\r\na,SE3,battery,1.10E+04,KEY":                                          "refused:\n:3: rating_w \"1.10E+04\": give whole watts",
 		"Homes\nname,region,kind,rating_kw,public_key":                                                   `:2: there is no column "rating_w": start the file with the header ` + header,
 		"public_key,name,region,kind,rating_w,note\nKEY,a,SE3,battery,11000,,":                           right,
+		"public_key,name,region,kind,fitted,rating_w\nKEY,a,SE3,battery,2027-01-12,11000,":               right,
 		"public_key,name,region,kind,rating_w,note\nKEY,a,SE3,battery,110,000,":                          "refused:\n:2: wrong number of fields: this row has 7, and the header 6; put any that holds a ',' in quotes",
 		header + "\na,SE3,battery,11.000,KEY":                                                            "refused:\n:2: rating_w \"11.000\": give whole watts",
 		header + ",Name\na,SE3,battery,11000,KEY,b":                                                      `:1: column 6, "Name", is repeated: keep one`,

@@ -209,7 +209,10 @@ func TestABodyFullOfFaultsGetsABriefRefusal(t *testing.T) {
 		for i := range 500 {
 			unknown[fmt.Sprint("f", i)] = 0
 		}
-		for want, body := range map[string]any{"unexpected property": unknown, "send it in parts": map[string]any{"samples": make([]struct{}, 600_000)}} {
+		for want, body := range map[string]any{
+			"name has over": map[string]any{strings.Repeat("k", 300): unknown}, "unexpected property": unknown,
+			"send it in parts": map[string]any{"samples": make([]struct{}, 600_000)},
+		} {
 			err := w.Call(w.ctx, http.MethodPost, "/v1/meter", body, nil)
 			if refusal, ok := errors.AsType[*api.Problem](err); !ok || len(refusal.Errors) > api.MaxFaults || !strings.Contains(err.Error(), want) {
 				w.Errorf("want a brief %q, got %.300v", want, err)

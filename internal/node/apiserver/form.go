@@ -2,8 +2,6 @@ package apiserver
 
 import (
 	"bytes"
-	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -11,8 +9,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-
-	"prearm/api"
 )
 
 // The library would let "ROLE" pass unchecked beside "role", and JSON's decoder then takes it for that field.
@@ -57,28 +53,4 @@ func saysSomething(body io.Reader) bool {
 	const enough = 16
 	start, err := io.ReadAll(io.LimitReader(body, enough))
 	return err != nil || len(start) == enough || !slices.Contains([]string{"", "{}", "null"}, string(bytes.Join(bytes.Fields(start), nil)))
-}
-
-// maxValues bounds the memory that a body takes while the library checks it, which is hundreds of bytes for each value.
-const maxValues = 1 << 20
-
-// unmarshalBounded refuses a body with too many values before it makes any. Each value but the first follows one of three signs.
-func unmarshalBounded(body []byte, into any) error {
-	if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("[")) > maxValues {
-		return fmt.Errorf("the body has over %d values: send it in parts", maxValues)
-	}
-	return json.Unmarshal(body, into)
-}
-
-// briefFaults keeps a refusal's first faults. The library would repeat, with each, all of the object that it lies in.
-func briefFaults(_ huma.Context, _ string, answer any) (any, error) {
-	refusal, ok := answer.(*huma.ErrorModel)
-	if !ok || len(refusal.Errors) == 0 {
-		return answer, nil
-	}
-	brief := *refusal
-	brief.Errors = each(refusal.Errors[:min(len(refusal.Errors), api.MaxFaults)], func(fault *huma.ErrorDetail) *huma.ErrorDetail {
-		return &huma.ErrorDetail{Location: fault.Location, Message: fault.Message}
-	})
-	return &brief, nil
 }

@@ -2,14 +2,20 @@ package apiserver
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/semaphore"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
@@ -103,5 +109,26 @@ func TestAFloodOfReadinessChecksSharesOneSurvey(t *testing.T) {
 		if n := surveys.Load(); n != 10 {
 			t.Errorf("1,000 checks in a second made %d surveys of the nodes; want 10", n)
 		}
+	})
+}
+
+// S1034.
+func TestLargeBodiesAreCheckedInTurnAndHoldUpNoSmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := &Server{values: semaphore.NewWeighted(maxValues)}, time.Now()
+		var callers sync.WaitGroup
+		for i, values := range []int{600_000, 600_000, 600_000, 10} {
+			callers.Go(func() {
+				request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(",", values)))
+				s.withinMemory(humago.NewContext(nil, request, httptest.NewRecorder()), func(h huma.Context) {
+					if body, _ := io.ReadAll(h.BodyReader()); len(body) != values || time.Since(began) != time.Duration(i%3)*time.Second {
+						t.Errorf("body %d came after %v, with %d bytes", i, time.Since(began), len(body))
+					}
+					time.Sleep(time.Second)
+				})
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
 	})
 }
