@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
 )
 
 // restoredFrom backs up the cluster in /first through one of its nodes, stops it, and starts its restore in /third.
@@ -38,7 +39,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 		if err != nil || taken[key] != "north" {
 			b.Errorf("the name belongs to %q: %v", taken[key], err)
 		}
-		keys, err := nodes[0].FleetServer().KeysTaken(b.Context(), fleet.KeyOwners{fleet.OwnerOf(home.PublicKey, "twin")})
+		keys, err := nodes[0].FleetServer().KeysTaken(b.Context(), fleet.KeyOwners{fleet.OwnerOf(handshake.Identity(home.PublicKey), "twin")})
 		if err != nil || len(keys) != 1 {
 			b.Errorf("the public key is free: %v", err)
 		}

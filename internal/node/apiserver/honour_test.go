@@ -29,13 +29,19 @@ func (w *world) hold(pattern, token string, length int) *tls.Conn {
 
 const closing = "POST /v1/events/1/statements/1/close"
 
+// takeSparePlace takes the place in the gate for exports that no one token can.
+func (w *world) takeSparePlace() *tls.Conn {
+	return w.hold(closing, must(w.CreateToken(w.ctx, "third", "operate")).Secret, 2)
+}
+
 func TestARevokedTokensRequestsGiveUpTheirPlaces(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		stolen := must(w.CreateToken(w.ctx, "stolen", "operate")).Secret
 		for range 34 {
 			defer w.hold(closing, stolen, 2).Close()
 		}
-		if resp, _ := w.request(http.MethodGet, "/v1/strays", w.profile.Token, nil); resp.StatusCode != http.StatusServiceUnavailable {
+		defer w.takeSparePlace().Close()
+		if resp, _ := w.request(http.MethodGet, "/v1/strays", stolen, nil); resp.StatusCode != http.StatusServiceUnavailable {
 			w.Fatalf("the gate is not full: %s", resp.Status)
 		}
 		w.ok(w.RevokeToken(w.ctx, "stolen"))
@@ -51,6 +57,7 @@ func TestAReadThatWaitedWhileItsTokenWasRevokedIsRefused(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		stolen := must(w.CreateToken(w.ctx, "stolen", "read")).Secret
 		first, second := w.hold(closing, w.profile.Token, 2), w.hold(closing, w.profile.Token, 2)
+		defer w.takeSparePlace().Close()
 		read := w.hold("GET /v1/strays", stolen, 0)
 		defer read.Close()
 		w.ok(w.RevokeToken(w.ctx, "stolen"))
@@ -73,6 +80,7 @@ func TestARevokedTokensUnreadBackupsGiveUpTheirPlaces(t *testing.T) {
 			fmt.Fprint(conn, strings.Repeat("GET /v1/backup HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "+stolen+"\r\n\r\n", 100))
 		}
 		time.Sleep(25 * time.Second)
+		defer w.takeSparePlace().Close()
 		w.ok(w.RevokeToken(w.ctx, "stolen"))
 		began := time.Now()
 		if resp, body := w.request(http.MethodGet, "/v1/strays", w.profile.Token, nil); resp.StatusCode != http.StatusOK || time.Since(began) > 10*time.Second {
