@@ -41,7 +41,7 @@ var scoredDips = []scoredDip{
 }
 
 // Ordinary runs play each preset alone, and several in one fleet. The audit adds every pair, and the half-hour preset.
-// Droop is played with batteries (C770), and the half hour with homes that stay as they are (C290). Marked tests play the rest.
+// The half hour is played with homes that stay as they are, and marked tests play the rest (C290).
 func TestASoundFleetIsPaidInFullUnderEveryPreset(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	fleets := [][]contract.Product{
@@ -64,7 +64,7 @@ func TestASoundFleetIsPaidInFullUnderEveryPreset(t *testing.T) {
 				}
 				t.Parallel()
 				var fleet []string
-				if sold[0].Side == plan.High || slices.Contains(sold, contract.Droop) {
+				if sold[0].Side == plan.High {
 					fleet = append(fleet, "mix: {battery: 1, water_heater: 0, ev_charger: 0}")
 				}
 				if slices.Contains(sold, contract.GBStaticFFR) {
@@ -76,14 +76,29 @@ func TestASoundFleetIsPaidInFullUnderEveryPreset(t *testing.T) {
 	}
 }
 
-func TestSwitchedLoadsArePaidInFullUnderDroop(t *testing.T) {
+// The batteries offer about 190 kW. The dips come once the first round of check-ins has sorted the shares.
+func TestADroopShareThatNeedsHeatersIsPaidInFull(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, dip := range scoredDips[:6] {
+		t.Run(dip.name, func(t *testing.T) {
+			t.Parallel()
+			dip.corners = slices.Clone(dip.corners)
+			for i := range dip.corners {
+				dip.corners[i][0] += 120
+			}
+			demandFullPay(t, strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "devices: 800", "devices: 300", 1))
+		})
+	}
+}
+
+func TestLoadsAloneArePaidInFullUnderDroop(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	if known.Bug(t, "C770", "droop is not paid in full") {
 		return
 	}
 	for _, dip := range scoredDips[:4] {
-		demandFullPay(t, dip.scenario([]contract.Product{contract.Droop}))
+		demandFullPay(t, dip.scenario([]contract.Product{contract.Droop})+"fleet: {mix: {battery: 0, water_heater: 0.3, ev_charger: 0.7}}")
 	}
 }
 
@@ -115,13 +130,10 @@ fleet: {mix: {battery: 0, water_heater: 0.5, ev_charger: 0.5}}
 frequency: {points: [[0s, 50], [5s, 50], [7s, 49.6], [13s, 49.6], [14s, 50]]}`)
 }
 
-// Twelve of the 171 homes with shares stop, and all are batteries.
+// About a dozen of the batteries with shares stop, as their owners opt out.
 func TestBatteriesLastThroughALongTimedResponse(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	t.Parallel()
-	if known.Bug(t, "C290", "gb-static-ffr is not paid in full") {
-		return
-	}
 	for _, dip := range scoredDips[:2] {
 		demandFullPay(t, dip.scenario([]contract.Product{contract.GBStaticFFR}))
 	}
