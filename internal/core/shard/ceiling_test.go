@@ -55,7 +55,7 @@ func TestWhatIsCalledSellableCanBeArmed(t *testing.T) {
 
 // shrinkBesideAFalseStep cuts a share to so many percent, after the sensor of a load on the line's first step has stuck (promise 8).
 func shrinkBesideAFalseStep(t *testing.T, percent int, within time.Duration) {
-	w := armed(t, 1, droop(), 1500)
+	w := newWorld(t, 1, droop(), 1500).drain().steady()
 	r := w.regions[0]
 	l := w.liar(slices.IndexFunc(r.homes, func(h *home) bool { return h.plan.Curve.Level == 1 }))
 	step := l.held.Curve

@@ -89,7 +89,7 @@ func TestAHomeKeepsNoShallowStepInARegionThatLends(t *testing.T) {
 // new line, but not with that response, which must cost other regions only its excess.
 func TestOneStuckResponseDoesNotHoldUpASmallerDroopShare(t *testing.T) {
 	for _, seed := range []uint64{95, 130} { // in most fleets the plans leave room by chance
-		w := armed(t, seed, droop(), 60)
+		w := newWorld(t, seed, droop(), 60).drain().steady()
 		r := w.regions[0]
 		w.quiet = false
 		i := slices.IndexFunc(r.homes, func(h *home) bool { return h.plan.Curve.Level > 0 })

@@ -44,6 +44,13 @@ func (l *liar) ask(q checkin.Request) (reply checkin.Reply, out shard.Outcome) {
 	return reply, out
 }
 
+// join makes a first request, and a second if that one only recalls it.
+func (l *liar) join(offer unit.Watts) {
+	if l.ask(checkin.Request{Offer: offer}); l.held.Curve.Watts == 0 {
+		l.ask(claiming(l.held, offer))
+	}
+}
+
 // claiming returns a request that names a plan, with most of its lease left.
 func claiming(p plan.Plan, offer unit.Watts) checkin.Request {
 	return checkin.Request{Offer: offer, Version: p.Version, Curve: p.Curve, Left: 100 * time.Second}
@@ -53,7 +60,7 @@ func claiming(p plan.Plan, offer unit.Watts) checkin.Request {
 func armedLiar(t *testing.T, terms contract.Terms, position int) (*world, *liar) {
 	w := newWorld(t, 1, terms, 400)
 	l := w.liar(position)
-	l.ask(checkin.Request{Offer: l.Rating})
+	l.join(l.Rating)
 	w.run(30 * time.Second)
 	if l.held.Curve.Watts == 0 {
 		t.Fatal("the liar was given no share")
@@ -65,7 +72,7 @@ func armedLiar(t *testing.T, terms contract.Terms, position int) (*world, *liar)
 func (w *world) liarOnTheFirstStep(offer unit.Watts) *liar {
 	for position := 4; ; position += 5 {
 		l := w.liar(position)
-		l.ask(checkin.Request{Offer: offer})
+		l.join(offer)
 		if l.held.Curve.Level == 1 {
 			return l
 		}

@@ -33,6 +33,7 @@ type world struct {
 	// These are the chances a tick that a home's offer changes, and that it reboots.
 	drift, reboot float64
 	quiet         bool
+	drained       bool // see [world.drain]
 	post          []packet
 }
 
@@ -126,11 +127,26 @@ func (w *world) newClock() nodeClock {
 	return nodeClock{process: w.dice.Uint64(), offset: w.upTo(1000 * time.Hour), ppm: w.dice.Int64N(2*plan.DriftPPM) - plan.DriftPPM}
 }
 
+// drain halves the batteries' offers for good. Loads must then hold half of each share, even under droop.
+func (w *world) drain() *world {
+	w.drained = true
+	for _, r := range w.regions {
+		for _, h := range r.homes {
+			if !h.Kind.Switched() {
+				h.offer /= 2
+			}
+		}
+	}
+	return w
+}
+
 func (w *world) redraw(h *home) {
 	h.offer = 0
 	switch {
 	case !h.Kind.Switched():
-		h.offer = unit.Watts(w.dice.IntN(4000))
+		if h.offer = unit.Watts(w.dice.IntN(4000)); w.drained {
+			h.offer /= 2
+		}
 	case w.dice.IntN(4) == 0:
 		h.offer = h.Rating
 	}

@@ -57,7 +57,7 @@ faults: [%s]
 }
 
 // These are the homes of schedule 4100075, with no dip and no other fault. Two in the north respond falsely, with 7,360 W each.
-// A home does so only if it holds a share as its sensor fails, so there are up to three plays.
+// A home does so only if it holds a share as its sensor fails, so the product is one that uses cars, and there are up to three plays.
 func TestASmallRegionRecoversBesideTwoFalseResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
@@ -70,7 +70,7 @@ name: two-false-responses
 seed: 4100075
 duration: 90s
 cluster: {nodes: 5}
-contract: {product: droop, lease: 12s, sustain: 15m, cover_percent: 25}
+contract: {product: static, lease: 12s, sustain: 15m, cover_percent: 25}
 regions: [{name: north, devices: 80, mw: 0.05}, {name: south, devices: 160, mw: 0.09}]
 fleet: {stuck: {share: 0.05}}`), powerLoss).demandRecovery(t)
 	}
