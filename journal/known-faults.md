@@ -134,7 +134,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time, and no test |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
-| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet with no batteries |
+| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet whose loads have no sum within the tolerance |
 | K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and loads under droop. For those, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |

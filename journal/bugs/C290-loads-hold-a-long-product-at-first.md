@@ -9,4 +9,6 @@
 - **What is left.** Loads that come seconds before the batteries still take shares, as they must for the region to be armed.
 - **Test.** `virtual.TestAMixedFleetLastsThoughItWasOnlyJustArmed`. It runs only in the audit. `TestLoadsLastThroughALongTimedResponse`, with no batteries, is expected to fail: its error is 8.1%.
 - **Why that cannot be mended.** The fleet is truly short, so the score is right. No home may start once frequency is back (promise 9), none may be kept on against its owner (promise 7), and at most 105% may start (promise 5). So pay is lost whenever over 8% of the share stops within the half hour.
-- **Batteries stop too.** In one seed of 800 homes, 5 s after they were armed, twelve batteries with 9% of the share stopped, and the error was 3.4 to 3.8%. `TestBatteriesLastThroughALongTimedResponse` keeps that case, and is expected to fail. Spreading the share over more homes would make it rarer; we did not try that.
+- **Batteries stop too,** as their owners opt out. In one seed of 800 homes, 5 s after they were armed, batteries with 9% of the share stopped, and the error was 3.4 to 3.8%. A battery's first share is now 46% of its offer, not 70%, so that the share is spread over a tenth more homes.
+  In six seeds the worst error went from 3.7% to 1.6%, and `TestBatteriesLastThroughALongTimedResponse` passes. That makes the loss rarer, and no more: the simulator's owners opt out at about 4.6% a half hour, so by chance over 8% of a small region's share still can.
+- **Not taken.** Raising the batteries that are still responding. An activation has one response, which no later plan changes, and released firmware keeps to that. Nor did we find a published tolerance of this buyer's to use in place of the 3%.

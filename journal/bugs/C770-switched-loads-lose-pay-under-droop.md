@@ -1,18 +1,34 @@
 # C770: switched loads lose pay under droop
 
-Open. Two attempts failed.
+Fixed where batteries and heaters can carry the share. Open where cars must hold it.
 
 - **Found by** a tester of the books, as a lead: 800 mixed homes got pay factors of 0 to 0.58 in five dips.
-- **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase has dents, in which it lies up to 6% under the line. And on a recovery of 12 mHz a second it lies 4 to 6% over: a load waits for 7 mHz and 0.3 s, and a car then takes seconds to resume.
-- **Test.** `virtual.TestSwitchedLoadsArePaidInFullUnderDroop` is expected to fail.
+- **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase had dents, in which it lay up to 6% under the line. And on a recovery of 12 mHz a second it lay 4 to 6% over: a load waits for 7 mHz and 0.3 s, or 3.6 s after its second shedding, and a car then takes seconds to resume.
+  Loads held half of the share, though batteries could have carried it all.
+- **Fix.** On a line that must be followed, the planner ranks homes: batteries, then heaters, then cars. It is the rule that long timed products had, in `planner/rank.go`. A load gets nothing at its first request, and gives up a share that those ahead could carry while 98% stays armed.
+  Each step goes to the shallowest level that has room, as in [V1](V1-a-small-regions-staircase-lost-pay.md), on a staircase as high as the batteries leave. None of this applies while an earlier product's curves take room.
+- **Tests.** `virtual.TestASoundFleetIsPaidInFullUnderEveryPreset` has its loads back under droop. `TestADroopShareThatNeedsHeatersIsPaidInFull` and `shard.TestALineGoesToBatteriesThenHeatersThenCars` are new.
 
-Each row is the eight traces of `TestASoundFleetIsPaidInFullUnderEveryPreset`, with 800 homes, 200 kW and one seed.
+These are that test's traces, with 800 mixed homes and one seed. The dips begin 5 s after the homes are first armed, unless a row says otherwise.
 
-| | traces paid in full | worst error | |
+| share | planner | traces paid in full | worst error |
 |---|---|---|---|
-| mixed homes | 1 | 7.3% | |
-| a load gives up its share while batteries could carry it | 1 | 10.5% | under drift the reserve fell to 90% |
-| [V1](V1-a-small-regions-staircase-lost-pay.md)'s rules for placing steps | 3 | 5.7% | it mends most dents, but not the recovery. A test of a shrinking share failed |
-| batteries alone | 8 | 1.8% | |
+| 200 kW | before | 1 of 9 | 6.4% |
+| | batteries first | 9 of 9 | 2.2% |
+| 600 kW | before | 3 of 6 | 7.8% |
+| | now, while cars still hold 15% | 5 of 6 | 4.5% |
+| | now, two minutes later, with heaters at 20% | 6 of 6 | 2.4% |
 
-A shorter wait [makes relays chatter](../droop.md). The second attempt is worth finishing, but full pay needs cars kept off the line, and a shard cannot tell a car from a heater.
+**What failed.**
+
+- An earlier attempt let a load give up its share while batteries could carry it. The worst error was 10.5%, and under drift the reserve fell to 90%.
+- With the ranks, but steps at the emptiest level, 270 homes with 200 kW were paid in full in 11 runs of 16. With the shallowest level it was 15, and the other region needed its cars.
+- Ranking during a swap of products left a region at 92.6%.
+- A heater at level 2 kept batteries off the line for good, at 88%. So any steep step now moves down when there is a gap, where only large ones did.
+- In a region of 30 kW, a car was placed for loads that never came, and left 86% armed. So a step that is larger than the tolerance counts on no others.
+
+**Cost.** Under droop, loads earn only what batteries cannot carry. At 750 W a home, a battery holds 62 to 100% of its offer, where it held 25 to 65%, so a long dip drains it further. A fleet of loads alone is armed about a second later.
+Tests that sell little under droop no longer have a staircase, so those that need one now have fewer or weaker batteries.
+
+**What is left.** Cars hold shares if the rest offer too little, and for about a minute after a fleet boots together or turns to droop, if batteries alone cannot carry it. `virtual.TestLoadsAloneArePaidInFullUnderDroop` is expected to fail.
+No plan can mend that. A car takes 1 to 3 s to resume, and the buyer allows 0.55 s, so a fast enough recovery finds every car that was shed still off. Leaving the cars out would break the 97%. A shorter wait [makes relays chatter](../droop.md).

@@ -1,6 +1,6 @@
 # K59: a dip in a hand-over lost pay
 
-Fixed.
+Fixed, but for a small fleet whose loads have no sum within the tolerance.
 
 - **Found by** reading [our own account](../full-pay.md), which preferred this to a hole in the reserve.
 - **Symptom.** With one region's homes cut off, a sound static fleet gave 104% in a dip, and lost a quarter of its pay.
@@ -8,5 +8,7 @@ Fixed.
 - **Fix.** The surplus stops at the product's tolerance, if that is under the ceiling.
 - **Test.** `virtual.TestADipInAHandOverIsPaidInFull` has an error of 4.0% without the fix, and 2.4% with it.
 - **Cost.** Under static and droop, a hand-over has two points less of surplus to pay for its lag. The tests of hand-overs still keep their 97%.
-- **What is left.** A small fleet with no batteries can pass 103% by one load, since covering the share comes first.
+- **A small fleet with no batteries** passed 103% by one load, since any load could fill any gap. A car that would do so now leaves a gap of up to 3% to the heaters, if they have enough to spare. And while loads alone are over 103%, any that is not needed leaves at once.
+  In `shard.TestASmallRegionOfLoadsKeepsWithinTheTolerance`, regions of 100 kW were over for 0.61% of the time, and now for 0.10%. The first rule alone gives 0.20%, and the second alone 0.56%. The time under 97% went from 0.80% to 0.89%.
+- **What is left.** A car still fills a larger gap, for the moment until a smaller load leaves. And some fleets have no right sum: thirteen cars of 7.36 kW are 95.7% of 100 kW, and fourteen are 103.04%. `shard.TestARegionOfLikeCarsKeepsWithinTheTolerance` is expected to fail.
 - **Attacked.** By reading only, which found nothing.

@@ -20,6 +20,6 @@ Our first draft did so in a change of product too, and left a region at 94% in t
 The tests are `TestEachProductKeepsEveryPromiseAndItsScore`, at 100 kW again, and `TestAStepLargerThanTheToleranceIsALastResort`.
 The cost is that large chargers in a small region get less of the duty, and that a gap which only they can fill takes one more check-in.
 
-A dent can still pass the tolerance, as the table shows, and will where a region needs its large chargers. Plain droop is planned as before: its tolerance of 3% would leave out nearly every load of a small region. That is [C770](C770-switched-loads-lose-pay-under-droop.md).
+A dent can still pass the tolerance, as the table shows, and will where a region needs its large chargers. Plain droop has only the second rule, since its tolerance of 3% would leave out nearly every load of a small region. See [C770](C770-switched-loads-lose-pay-under-droop.md).
 
 Attacked: regions of 20 to 100 kW, of chargers alone, of loads alone and mixed, met two dips or a share that grew in a dip, in virtual time. None fell under 97%, less one device. Their scores were not read.
