@@ -40,7 +40,7 @@ func (d *decision) coveredWithout(spare unit.Watts) bool {
 	case gap <= 0:
 		return true
 	case d.keep.Watts > 0: // on a line, the surplus is too small for a large load to leave by
-		return d.follows() && gap <= d.Target.Percent(contract.TolerancePercent-1)
+		return d.follows() && d.others.Floor.Total+d.keep.Watts >= d.mark(low) && gap <= d.Target.Percent(contract.TolerancePercent-1)
 	default: // steep steps can leave batteries no room
 		return spare > soonFills*gap && (!d.follows() || d.others.PlannedReach().Needs(d.Product)+gap <= d.kept().ceiling())
 	}
