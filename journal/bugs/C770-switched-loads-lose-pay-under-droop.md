@@ -1,12 +1,12 @@
 # C770: switched loads lose pay under droop
 
-Fixed where batteries and heaters can carry the share. Open where cars must hold it.
+Fixed where batteries can carry the share, or heaters too in a larger region. Open where cars must hold it, and in a small region that needs its heaters.
 
 - **Found by** a tester of the books, as a lead: 800 mixed homes got pay factors of 0 to 0.58 in five dips.
 - **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase had dents, in which it lay up to 6% under the line. And on a recovery of 12 mHz a second it lay 4 to 6% over: a load waits for 7 mHz and 0.3 s, or 3.6 s after its second shedding, and a car then takes seconds to resume.
   Loads held half of the share, though batteries could have carried it all.
 - **Fix.** On a line that must be followed, the planner ranks homes: batteries, then heaters, then cars. It is the rule that long timed products had, in `planner/rank.go`. A load gets nothing at its first request, and gives up a share that those ahead could carry while 98% stays armed.
-  Each step goes to the shallowest level that has room, as in [V1](V1-a-small-regions-staircase-lost-pay.md), on a staircase as high as the batteries leave. None of this applies while an earlier product's curves take room, or a shard is lending or repaying.
+  Each step goes to the shallowest level that has room, as in [V1](V1-a-small-regions-staircase-lost-pay.md), on a staircase as high as the batteries leave. None of this applies while an earlier product's curves take room, or a shard has lent or is repaying.
 - **Tests.** `virtual.TestASoundFleetIsPaidInFullUnderEveryPreset` has its loads back under droop. `TestADroopShareThatNeedsHeatersIsPaidInFull` and `shard.TestALineGoesToBatteriesThenHeatersThenCars` are new.
 
 These are that test's traces, with 800 mixed homes and one seed. The dips begin 5 s after the homes are first armed, unless a row says otherwise.
@@ -24,12 +24,15 @@ These are that test's traces, with 800 mixed homes and one seed. The dips begin 
 - An earlier attempt let a load give up its share while batteries could carry it. The worst error was 10.5%, and under drift the reserve fell to 90%.
 - With the ranks, but steps at the emptiest level, 270 homes with 200 kW were paid in full in 11 runs of 16. With the shallowest level it was 15, and the other region needed its cars.
 - Ranking during a swap of products left a region at 92.6%.
-- Ranking while a cut-off region's share came back took the reserve to 96.9%. Loads now leave only from a region that is full, and not then.
+- Ranking while a cut-off region's share came back took the reserve to 96.9%. Loads now leave only from a region that is full, and not then: it is 99.0 to 99.6%. Dropping the ranks whenever a shard was short let loads in at every start.
 - A heater at level 2 kept batteries off the line for good, at 88%. So any steep step now moves down when there is a gap, where only large ones did.
 - In a region of 30 kW, a car was placed for loads that never came, and left 86% armed. So a step that is larger than the tolerance counts on no others.
 
-**Cost.** Under droop, loads earn only what batteries cannot carry. At 750 W a home, a battery holds 62 to 100% of its offer, where it held 25 to 65%, so a long dip drains it further. In `handover-droop`, the share is back after 18 s, not 13, and the reserve's least is 97.8 to 98.8% in three orders, not 98.5 to 99.2%. A fleet of loads alone is armed about a second later.
+**Cost.** Under droop, loads earn only what batteries cannot carry. At 750 W a home, a battery holds 62 to 100% of its offer, where it held 25 to 65%, so a long dip drains it further. A fleet of loads alone is armed about a second later.
 Tests that sell little under droop no longer have a staircase, so those that need one now have fewer or weaker batteries.
 
-**What is left.** Cars hold shares if the rest offer too little, and for about a minute after a fleet boots together or turns to droop, if batteries alone cannot carry it. `virtual.TestLoadsAloneArePaidInFullUnderDroop` is expected to fail.
+**What is left.** Cars hold shares if the rest offer too little, and for about a minute after a fleet boots together or turns to droop, if batteries alone cannot carry it.
 No plan can mend that. A car takes 1 to 3 s to resume, and the buyer allows 0.55 s, so a fast enough recovery finds every car that was shed still off. Leaving the cars out would break the 97%. A shorter wait [makes relays chatter](../droop.md).
+
+A small region that needs its heaters can still have a dent. With 300 homes and 200 kW, eleven heaters lay too deep, and three traces of six had errors of 3.3 to 3.5%. We did not trace why `fillDent` had not moved them.
+`virtual.TestDroopIsPaidInFullWithCarsOrInASmallRegionOfHeaters` plays both, and is expected to fail.

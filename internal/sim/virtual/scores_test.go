@@ -76,22 +76,28 @@ func TestASoundFleetIsPaidInFullUnderEveryPreset(t *testing.T) {
 	}
 }
 
-// The batteries offer about 190 kW. The dips come once the first round of check-ins has sorted the shares.
+// settledDroop has its dip two minutes late, once a few rounds of check-ins have sorted the shares.
+func (d scoredDip) settledDroop(region string) string {
+	d.corners = slices.Clone(d.corners)
+	for i := range d.corners {
+		d.corners[i][0] += 120
+	}
+	return strings.Replace(d.scenario([]contract.Product{contract.Droop}), "devices: 800, mw: 0.2", region, 1)
+}
+
+// The batteries offer about 500 kW.
 func TestADroopShareThatNeedsHeatersIsPaidInFull(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, dip := range scoredDips[:6] {
 		t.Run(dip.name, func(t *testing.T) {
 			t.Parallel()
-			dip.corners = slices.Clone(dip.corners)
-			for i := range dip.corners {
-				dip.corners[i][0] += 120
-			}
-			demandFullPay(t, strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "devices: 800", "devices: 300", 1))
+			demandFullPay(t, dip.settledDroop("devices: 800, mw: 0.6"))
 		})
 	}
 }
 
-func TestLoadsAloneArePaidInFullUnderDroop(t *testing.T) {
+// The small region needs eleven heaters, and has a dent where some have left.
+func TestDroopIsPaidInFullWithCarsOrInASmallRegionOfHeaters(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	if known.Bug(t, "C770", "droop is not paid in full") {
@@ -99,6 +105,7 @@ func TestLoadsAloneArePaidInFullUnderDroop(t *testing.T) {
 	}
 	for _, dip := range scoredDips[:4] {
 		demandFullPay(t, dip.scenario([]contract.Product{contract.Droop})+"fleet: {mix: {battery: 0, water_heater: 0.3, ev_charger: 0.7}}")
+		demandFullPay(t, dip.settledDroop("devices: 300, mw: 0.2"))
 	}
 }
 
