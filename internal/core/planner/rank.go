@@ -16,7 +16,7 @@ func (d *decision) ranked(want unit.Watts) unit.Watts {
 		return want
 	}
 	offered, planned, alike := d.ahead()
-	if d.newcomer() || offered.Percent(ledger.BatteryUse)+alike >= d.mark(Aim) && d.coveredWithout(offered-planned) {
+	if d.newcomer() || offered.Percent(ledger.BatteryUse)+alike >= d.mark(Aim) && d.mayStandBy(offered-planned) {
 		return 0
 	}
 	return want
@@ -34,8 +34,8 @@ func (d *decision) ahead() (offered, planned, alike unit.Watts) {
 	return o.Fillable - o.OfferedSwitched, o.Planned.Total - o.PlannedSwitched, alike
 }
 
-// coveredWithout reports whether the target is covered without the load, or soon will be by homes with so much to spare.
-func (d *decision) coveredWithout(spare unit.Watts) bool {
+// mayStandBy reports whether the target is covered without the load, or soon will be by homes with so much to spare.
+func (d *decision) mayStandBy(spare unit.Watts) bool {
 	switch gap := d.Target - d.others.Floor.Total; {
 	case gap <= 0:
 		return true
