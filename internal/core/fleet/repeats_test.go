@@ -53,3 +53,14 @@ func TestNoNumberOfEditsPushesOutARevocation(t *testing.T) {
 		t.Errorf("it is first given %+v again, want %+v", got, revoked.Place)
 	}
 }
+
+func TestARepeatedOrderSaysWhenItWasFirstObeyed(t *testing.T) {
+	g := founded(t)
+	first, obeyed := g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: 1}}}), g.Time
+	for range 2 {
+		g.goBack(g.Snapshot(), false)
+		if again := g.deliver(1); first.Obeyed != 0 || again.Obeyed != obeyed {
+			t.Errorf("it is dated %v, and then %v, want %v", first.Obeyed, again.Obeyed, obeyed)
+		}
+	}
+}

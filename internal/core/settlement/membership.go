@@ -125,7 +125,7 @@ func gapsAround(e Event, gaps []shard.Gap, times *timeline.Map) (around eventGap
 
 // hide reports whether a device's enrolment or revocation may repeat a forgotten one, from either side of the event.
 func (a eventGaps) hide(m *shard.Member) bool {
-	changedAfter := func(g shard.Gap) bool { return max(m.Index, m.RevokedIndex) > g.After }
+	changedAfter := func(g shard.Gap) bool { return m.Index > g.After || m.RevokedIndex > g.After && !m.RevokedInGap }
 	enrolledAfter := func(g shard.Gap) bool { return m.Index > g.After }
 	// One that came with a credential was first enrolled in some gap, which may be one after the event.
 	heldSinceBefore := m.Earliest != checkin.Moment{} && m.Enrolled <= a.end

@@ -32,8 +32,13 @@ type visit struct {
 	member *shard.Member
 	// later says that it surely began after the event, so the rating that it brought may have been raised since.
 	later bool
-	// began is Since on the trace.
-	began unit.UTC
+	// began is Since on the trace, and left, unless zero, is when the shard let the device go.
+	began, left unit.UTC
+	// times dates the shard's timestamps, and gaps are those of its gaps that may meet the event.
+	times *timeline.Map
+	gaps  []shard.Gap
+	// perhaps says that the event may have fallen in it, for all that is known of some forgotten moves.
+	perhaps bool
 }
 
 // DropStays takes some devices' stays out of the answers to a query for movers.
@@ -64,28 +69,16 @@ func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool
 }
 
 // GatherMovers sorts out a shard's movers. The extracts answer a query for movers, from the [Revision.Joint] cuts of that
-// shard and of its partners. A wrong clock can put a record in the wrong region, but never in two or in none.
+// shard and of its partners. Each partner comes to the same owner for a device, so no record is in two.
 func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
-	visits := make(map[checkin.DeviceID][]visit)
-	for i := range extracts {
-		x, members := &extracts[i], make(map[checkin.DeviceID]*shard.Member)
-		for j := range x.Members {
-			members[x.Members[j].ID] = &x.Members[j]
-		}
-		times := x.Timeline.Map(r.Around.Clocks)
-		for _, s := range x.Stays {
-			// The shard that enrolled a device gives it a record, unless that shard is read here too.
-			if members[s.Device] != nil && r.IsJoint(s.Device.Shard()) {
-				began := times.Locate(checkin.Moment{Era: times.EraOf(s.Index), Time: s.Since})
-				visits[s.Device] = append(visits[s.Device], visit{s, x, members[s.Device], began.From > r.Event.End, began.Best})
-			}
-		}
-	}
+	visits, reports := r.visitsIn(extracts), reportsAfterGaps(extracts)
 	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
 		visits[id] = genuine(id, visits[id])
-		if m.devices[id] = nil; ownerOf(visits[id], r.Event) == own {
-			m.add(visits[id])
+		r.recallMoves(visits[id], reports[id])
+		m.devices[id] = nil
+		if owner, unread := r.ownerOf(id, visits[id]); owner == own {
+			m.add(visits[id], unread)
 			m.visits[id] = visits[id]
 		}
 	}
@@ -116,19 +109,73 @@ func genuine(id checkin.DeviceID, visits []visit) []visit {
 	return slices.DeleteFunc(visits, func(v visit) bool { return v.member.PublicKey != enrolled })
 }
 
-func ownerOf(visits []visit, e Event) shard.ID {
-	owner := visits[0].in.Shard
-	for _, v := range visits {
-		if v.Since <= e.Crossing {
-			owner = v.in.Shard
+// visitsIn returns each device's visits, in no order.
+func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]visit {
+	visits := make(map[checkin.DeviceID][]visit)
+	for i := range extracts {
+		x, members := &extracts[i], make(map[checkin.DeviceID]*shard.Member)
+		for j := range x.Members {
+			members[x.Members[j].ID] = &x.Members[j]
+		}
+		times, left := x.Timeline.Map(r.Around.Clocks), make(map[shard.Stay]unit.UTC)
+		locate := func(s shard.Stay) timeline.Date {
+			return times.Locate(checkin.Moment{Era: times.EraOf(s.Index), Time: s.Since})
+		}
+		for _, d := range x.Departures {
+			left[shard.Stay{Device: d.Device, Moves: d.Moves}] = locate(d).Best
+		}
+		gaps := gapsAround(r.Event, x.Gaps, times).meeting
+		for _, s := range x.Stays {
+			// The shard that enrolled a device gives it a record, unless that shard is read here too, or is away.
+			if first := s.Device.Shard(); members[s.Device] != nil && (r.IsJoint(first) || r.isAway(first)) {
+				began := locate(s)
+				visits[s.Device] = append(visits[s.Device], visit{
+					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End,
+					began: began.Best, left: left[shard.Stay{Device: s.Device, Moves: s.Moves}], times: times, gaps: gaps,
+				})
+			}
 		}
 	}
-	return owner
+	return visits
 }
 
-// add puts a device in an extract. That has the timeline and the gaps of its first shard, which date its enrolment, and the timelines of its others.
-func (m *Movers) add(visits []visit) {
-	first, member, overfull := visits[0].in, *visits[0].member, false
+// visitAt returns the place of the last visit that had begun by a time on the trace, or else of the first.
+func visitAt(visits []visit, t unit.UTC) (at int) {
+	for i, v := range visits {
+		if v.began <= t {
+			at = i
+		}
+	}
+	return at
+}
+
+// ownerOf returns the shard that a device was in when the event began, or zero if that is one which is away.
+// It also reports whether the device went on to such a shard, which may then have its report.
+func (r *Revision) ownerOf(id checkin.DeviceID, visits []visit) (owner shard.ID, unread bool) {
+	at := visitAt(visits, r.Event.Crossing)
+	v := visits[at]
+	if !slices.ContainsFunc(r.Joint, func(c Cut) bool { return c.Through == 0 }) {
+		return v.in.Shard, false
+	}
+	wentAway := func(i int) bool {
+		if i+1 < len(visits) {
+			return visits[i+1].Moves > visits[i].Moves+1
+		}
+		return visits[i].left != 0
+	}
+	cameLater := v.Moves > 0 && v.began > r.Event.Crossing && r.isAway(id.Shard())
+	if cameLater || wentAway(at) && v.left != 0 && v.left <= r.Event.Crossing {
+		return 0, false
+	}
+	for i := at; i < len(visits); i++ {
+		unread = unread || wentAway(i)
+	}
+	return v.in.Shard, unread
+}
+
+// add puts a device in an extract, and notes whether some of its reports are unread. That has the timeline and the gaps of its first shard, which date its enrolment, and the timelines of its others.
+func (m *Movers) add(visits []visit, overfull bool) {
+	first, member := visits[0].in, *visits[0].member
 	var route []shard.ID
 	var timelines []timeline.Timeline
 	for _, v := range visits {
@@ -166,6 +213,9 @@ func (m *Movers) Post(f *Folded, regionOf func(shard.ID) string) *Folded {
 				p.From = last.To
 			}
 			record.postings = append(record.postings, p)
+			if v.perhaps {
+				record.perhapsIn = append(record.perhapsIn, p.region)
+			}
 		}
 	}
 	return f
@@ -181,6 +231,11 @@ func (m *Movers) LeaveOut(x *shard.Extract) *shard.Extract {
 
 // IsJoint reports whether a shard is among the revision's [Revision.Joint] cuts.
 func (r *Revision) IsJoint(id shard.ID) bool { return r.JointCut(id).Through != 0 }
+
+// isAway reports whether a shard has had movers, and did not answer for its joint cut.
+func (r *Revision) isAway(id shard.ID) bool {
+	return slices.ContainsFunc(r.Joint, func(c Cut) bool { return c.Shard == id && c.Through == 0 })
+}
 
 // JointCut returns a shard's joint cut, or an empty cut if it has none.
 func (r *Revision) JointCut(id shard.ID) Cut {

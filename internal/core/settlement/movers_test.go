@@ -1,10 +1,16 @@
 package settlement
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -21,6 +27,160 @@ func TestAMoverHasTheRatingOfTheShardsThatItHadReachedByTheEvent(t *testing.T) {
 		found := append(r.GatherMovers(1, extracts).Extracts, r.GatherMovers(2, extracts).Extracts...)
 		if len(found) != 1 || found[0].Members[0].Rating != want {
 			t.Errorf("moved %v after the event, it is in %+v", moved, found)
+		}
+	}
+}
+
+const traveller = 1<<48 | 7
+
+// moveOf returns the answers of two shards, the first of which let a home go to the second at a time on their clocks.
+func moveOf(at unit.UTC) []shard.Extract {
+	extracts := make([]shard.Extract, 2)
+	for i := range extracts {
+		x := &extracts[i]
+		x.Shard, x.Members = shard.ID(i+1), []shard.Member{{Applicant: shard.Applicant{ID: traveller, Rating: 3000}}}
+		x.Timeline.Advance(timeline.Reading{Index: 1, Clock: uint64(i + 1), Time: theDip.Start.Add(-24 * time.Hour)})
+	}
+	extracts[0].Stays = []shard.Stay{{Device: traveller, Index: 8}}
+	extracts[0].Departures = []shard.Stay{{Device: traveller, Index: 8, Since: at}}
+	extracts[1].Stays = []shard.Stay{{Device: traveller, Index: 8, Moves: 1, Since: at}}
+	return extracts
+}
+
+func jointRevision() *Revision {
+	r := &Revision{Event: theDip, Around: aroundTheDip, Joint: []Cut{{Shard: 1, Through: 9}, {Shard: 2, Through: 9}}}
+	r.Around.Clocks = timeline.Evidence{TrustWall: true}
+	return r
+}
+
+// owners returns the shards that give the home a record.
+func owners(r *Revision, extracts []shard.Extract) (ids []shard.ID) {
+	for _, x := range extracts {
+		if len(r.GatherMovers(x.Shard, extracts).Extracts) > 0 {
+			ids = append(ids, x.Shard)
+		}
+	}
+	return ids
+}
+
+func TestAMoversRegionGoesByTheTrueTimeOfItsMove(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Hour, 0, time.Hour} {
+		for moved, want := range map[time.Duration]shard.ID{-time.Minute: 2, time.Minute: 1} {
+			r := jointRevision()
+			r.Around.Clocks.Links = []timeline.Link{{Told: timeline.Range{To: unit.LastUTC}, Ahead: timeline.Millis(ahead.Milliseconds())}}
+			if got := owners(r, moveOf(theDip.Crossing.Add(moved+ahead))); !slices.Equal(got, []shard.ID{want}) {
+				t.Errorf("moved %v after the crossing, by clocks %v ahead, it is in %v", moved, ahead, got)
+			}
+		}
+	}
+}
+
+func TestWhileAShardIsAwayAnotherHasJustTheMoversThatItHadAtTheEvent(t *testing.T) {
+	for moved, owner := range map[time.Duration]int{-time.Hour: 1, time.Hour: 0} {
+		for heard := range 2 {
+			r, extracts := jointRevision(), moveOf(theDip.Crossing.Add(moved))[heard:heard+1]
+			r.Joint[1-heard].Through = 0
+			var got, want []Status
+			movers := r.GatherMovers(extracts[0].Shard, extracts)
+			for _, x := range append(movers.Extracts, movers.LeaveOut(&extracts[0])) {
+				for _, record := range r.Fold(x).Records {
+					got = append(got, record.Status())
+				}
+			}
+			if heard == owner {
+				want = []Status{[]Status{Unplaced, Missing}[owner]} // a later shard may have its report
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("moved %v after the crossing, its records in shard %d are %v, want %v", moved, heard+1, got, want)
+			}
+		}
+	}
+}
+
+// A backup from before the dip is restored after it, and the home is then moved.
+func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
+	const forgotten = 0
+	restored := theDip.End.Add(time.Hour)
+	for name, c := range map[string]struct {
+		heard   []shard.ID // the shards whose eras dated the report, before it was sent again
+		owner   shard.ID
+		inDoubt bool
+		under   *contract.Product // that of its plan, unless that says nothing
+	}{
+		"it had not moved":                {[]shard.ID{1}, 1, false, nil},
+		"it had moved":                    {[]shard.ID{1, 2}, 2, false, nil},
+		"it had moved, and a leader fell": {[]shard.ID{2, forgotten}, 2, false, nil},
+		"a leader fell, or else it moved": {[]shard.ID{1, forgotten}, 1, true, nil},
+		"its plan is of the new product":  {[]shard.ID{forgotten}, 2, false, &contract.Droop},
+		"its plan is of the old product":  {[]shard.ID{1, forgotten}, 1, false, &contract.Static},
+		"its only era is forgotten":       {[]shard.ID{forgotten}, 1, true, nil},
+	} {
+		r, extracts, eras := jointRevision(), moveOf(restored.Add(time.Minute)), []checkin.Era{forgotten: 99}
+		r.Sale = Sale{Shares: map[string]unit.Watts{"1": 1000, "2": 1000}, Products: map[string]contract.Product{"2": contract.Droop}}
+		for i := range extracts {
+			x := &extracts[i]
+			eras = append(eras, x.Timeline.Era())
+			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
+			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
+			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+		}
+		report := checkin.Report{
+			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
+			Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: extracts[0].Timeline.Era()},
+		}
+		if c.under != nil {
+			r.Epoch, report.Curve.Shape = 2, c.under.Shape
+			r.NoteJointProducts(func(id shard.ID) string { return fmt.Sprint(id) })
+		}
+		for _, id := range c.heard {
+			report.Dating.Others = append(report.Dating.Others, checkin.Date{Moment: checkin.Moment{Era: eras[id], Time: theDip.Crossing}})
+		}
+		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: report}}
+		if got := owners(r, extracts); !slices.Equal(got, []shard.ID{c.owner}) {
+			t.Errorf("%s: it is in %v", name, got)
+			continue
+		}
+		movers, own, fleet := r.GatherMovers(c.owner, extracts), NewSeries(theDip), NewSeries(theDip)
+		own.Region = fmt.Sprint(c.owner)
+		own.Add(movers.Post(r.Fold(movers.Extracts[0]), func(id shard.ID) string { return fmt.Sprint(id) }).Records)
+		sent, err := DecodeSeries(theDip, own.Append(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Merge(fleet, sent)
+		if given := slices.Max(fleet.part(int(c.owner - 1)).Response()); given != 1000 || (fleet.Estimated == 1000) != c.inDoubt {
+			t.Errorf("%s: its region gave %d W, and %d W are estimated", name, given, fleet.Estimated)
+		}
+	}
+}
+
+// No era ends with the gap, since the same machines lead after the restore.
+func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
+	restored := theDip.End.Add(time.Hour)
+	const near, far = 20 * time.Millisecond, time.Minute
+	for name, c := range map[string]struct {
+		heard       []shard.ID
+		uncertainty time.Duration // of the last
+		sure        bool
+	}{
+		"it had moved, and was sent again to its old shard": {[]shard.ID{1, 2, 1}, far, true},
+		"it had moved, and was sent again to its new shard": {[]shard.ID{1, 2}, near, true},
+		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, far, false},
+	} {
+		extracts := moveOf(restored.Add(time.Minute))
+		for i := range extracts {
+			era := extracts[i].Timeline.Era()
+			extracts[i].Gaps = []shard.Gap{{After: 5, From: checkin.Moment{Era: era, Time: theDip.Start.Add(-time.Hour)}, To: checkin.Moment{Era: era, Time: restored}}}
+		}
+		var dates []checkin.Date
+		for _, id := range c.heard {
+			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}})
+		}
+		last := len(dates) - 1
+		dating := checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]}
+		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{Number: 1, Crossing: theDip.Crossing, Dating: dating}}}
+		if visits := jointRevision().GatherMovers(2, extracts).visits[traveller]; len(visits) != 2 || visits[0].perhaps == c.sure {
+			t.Errorf("%s: its new shard has the visits %+v", name, visits)
 		}
 	}
 }

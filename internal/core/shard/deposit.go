@@ -114,7 +114,7 @@ type ExtractWriter struct {
 func (s *Shard) BeginExtract(q Query) Extract {
 	x := Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q), Gaps: s.gapsBefore(q.Through)}
 	if q.Movers {
-		x.Stays = s.roster.staysThrough(q.Through)
+		x.Stays, x.Departures = staysThrough(s.roster.stays, q.Through), staysThrough(s.departures, q.Through)
 		movers := x.Movers()
 		x.Members = slices.DeleteFunc(x.Members, func(m Member) bool { return !movers[m.ID] })
 	} else if s.roster.stays != nil && q.Device == 0 {
@@ -130,11 +130,11 @@ const homeBytes = 192
 func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	w := &ExtractWriter{query: q, movers: x.Movers(), times: x.Timeline.Map(q.Clocks)}
 	for i := range x.Members {
-		x.Members[i].correct(w.times, x.Through)
+		x.Members[i].correct(w.times, x.Through, x.Gaps)
 	}
 	w.data = make([]byte, 0, len(x.Members)*homeBytes)
 	w.data = wire.List(x.Timeline.AppendLearnt(x.Timeline.Append(wire.Uint(w.data, x.Through))), x.Members, appendCorrected)
-	w.data = wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay)
+	w.data = wire.List(wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay), x.Departures, appendStay)
 	return w
 }
 
@@ -243,7 +243,7 @@ func openExtract(data []byte) (x Extract, r wire.Reader, reports int) {
 	for x.Members = slices.Grow(x.Members, min(n, MaxMembers)); n > 0 && !r.Failed(); n-- {
 		x.Members = append(x.Members, readCorrected(&r))
 	}
-	x.Gaps, x.Stays = wire.ReadList(&r, readGap), wire.ReadList(&r, readStay)
+	x.Gaps, x.Stays, x.Departures = wire.ReadList(&r, readGap), wire.ReadList(&r, readStay), wire.ReadList(&r, readStay)
 	return x, r, int(min(count.Fixed(), uint64(r.Len()/leastFiled)))
 }
 
@@ -265,7 +265,7 @@ func (x *Extract) readReports(r *wire.Reader) {
 
 // correct drops a revocation that came after the log entry through, and puts the member's times
 // on the trace. Where a time is uncertain, it errs towards a longer membership.
-func (m *Member) correct(times *timeline.Map, through uint64) {
+func (m *Member) correct(times *timeline.Map, through uint64, gaps []Gap) {
 	enrolled, revoked := m.Told(times.Timeline)
 	m.Enrolled = times.Locate(enrolled).From
 	m.EnrolledAhead = enrolled.Time - m.Enrolled
@@ -277,6 +277,7 @@ func (m *Member) correct(times *timeline.Map, through uint64) {
 		m.RevokedIndex = 0
 		return
 	}
+	m.RevokedInGap = revokedInGap(gaps, m.RevokedIndex, m.Revoked)
 	m.Revoked = times.Locate(revoked).To
 	m.RevokedAhead = revoked.Time - m.Revoked
 }
@@ -291,16 +292,18 @@ func (m *Member) Told(t *timeline.Timeline) (enrolled, revoked checkin.Moment) {
 func (m *Member) Follow(later *Member, t *timeline.Timeline) {
 	if _, revoked := later.Told(t); later.Revoked != 0 {
 		m.Revoked, m.RevokedAhead, m.revokedEra = later.Revoked, later.RevokedAhead, revoked.Era
+		m.RevokedInGap = later.RevokedInGap
 		m.DisownedIndex = cmp.Or(later.DisownedIndex, m.DisownedIndex)
 	}
 }
 
 func appendCorrected(b []byte, m Member) []byte {
-	return wire.Int(wire.Int(appendMember(b, m), m.EnrolledAhead), m.RevokedAhead)
+	return wire.Flags(wire.Int(wire.Int(appendMember(b, m), m.EnrolledAhead), m.RevokedAhead), m.RevokedInGap)
 }
 
 func readCorrected(r *wire.Reader) Member {
 	m := readMember(r)
 	m.EnrolledAhead, m.RevokedAhead = unit.UTC(r.Int()), unit.UTC(r.Int())
+	r.Flags(&m.RevokedInGap)
 	return m
 }

@@ -19,6 +19,26 @@ type Gap struct {
 
 func (g Gap) open() bool { return g.To == checkin.Moment{} }
 
+// holds reports whether a time lies inside the gap, where no entry that the log still has was stamped.
+func (g Gap) holds(t unit.UTC) bool { return g.From.Time < t && t < g.To.Time }
+
+// dateOf returns when an order takes effect: now, unless it first did so in a gap.
+func (s *Shard) dateOf(o *Order) unit.UTC {
+	if o.Obeyed == 0 || len(s.gaps) == 0 {
+		return s.timeline.Now
+	}
+	if slices.ContainsFunc(s.gaps, func(g Gap) bool { return g.holds(o.Obeyed) }) {
+		return o.Obeyed
+	}
+	last := s.gaps[len(s.gaps)-1] // the receipt was late, or the two groups' clocks differed
+	return min(max(o.Obeyed, last.From.Time+1), last.To.Time-1)
+}
+
+// revokedInGap reports whether a revocation, in the given entry, has the date of a forgotten one that it repeats.
+func revokedInGap(gaps []Gap, index uint64, at unit.UTC) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.After < index && g.holds(at) })
+}
+
 func (s *Shard) gapFromNow() Gap { return Gap{After: s.index, From: s.moment()} }
 
 func (s *Shard) beginGap(g Gap) {

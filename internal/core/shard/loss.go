@@ -25,7 +25,7 @@ func (s *Shard) NoteLoss(number uint64) {
 // next entry's, so no statement of the backup's changes.
 func (s *Shard) RevokeAgain(id checkin.DeviceID, disown bool) {
 	s.index++
-	_ = s.revoke(id, disown) // the device may be another shard's, or newer than the backup
+	_ = s.revoke(id, disown, s.timeline.Now) // the device may be another shard's, or newer than the backup
 	s.index--
 }
 

@@ -24,6 +24,8 @@ type Order struct {
 	Place Place `json:",omitzero"`
 	// Repeats, unless zero, is the place at which the shard once obeyed it. The shard may have lost that entry.
 	Repeats Place `json:",omitzero"`
+	// Obeyed, unless zero, is the cluster time at which the fleet group first heard that it had been.
+	Obeyed unit.UTC `json:",omitempty"`
 
 	Enroll Applicants `json:",omitempty"`
 	// LeastShare, with Enroll, is the shard's part of the least share that is sold for any time. Zero sets no bound on fallbacks.
@@ -116,13 +118,13 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		}
 		return s.enroll(o.Enroll, o.LeastShare)
 	case len(o.Revoke) > 0:
-		return nil, s.revokeAll(o.Revoke, o.Disown)
+		return nil, s.revokeAll(o.Revoke, o.Disown, s.dateOf(o))
 	case o.Suspension.Action != 0:
 		return nil, s.applySuspension(o.Suspension)
 	case o.Edit != nil:
 		s.edit(o.Edit)
 	case o.Transfer != nil:
-		s.transfer(o.Transfer)
+		s.transfer(o.Transfer, s.dateOf(o))
 	case len(o.Past) > 0:
 		s.takePast(o.Past)
 	case len(o.Resave) > 0:
@@ -144,7 +146,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	if b = wire.Flags(b, o != nil); o == nil {
 		return b
 	}
-	b = wire.Uint(wire.List(o.Repeats.append(o.Place.append(b)), o.Enroll, appendApplication), o.LeastShare)
+	b = wire.Uint(wire.List(wire.Uint(o.Repeats.append(o.Place.append(b)), o.Obeyed), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.List(wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown), o.Former, wire.Fixed)
 	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
 
@@ -156,7 +158,7 @@ func readOrder(r *wire.Reader) *Order {
 	if r.Flags(&present); !present {
 		return nil
 	}
-	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
+	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Obeyed: unit.UTC(r.Uint()), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
 	o.Former = wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -20,9 +21,9 @@ type Revoked struct {
 }
 
 // revokeAll returns ErrNotEnrolled if one of the devices is not. It revokes the others even so.
-func (s *Shard) revokeAll(devices []Revoked, disown bool) (failure error) {
+func (s *Shard) revokeAll(devices []Revoked, disown bool, at unit.UTC) (failure error) {
 	for _, d := range devices {
-		if err := s.revoke(d.Device, disown); err != nil {
+		if err := s.revoke(d.Device, disown, at); err != nil {
 			failure = err
 		} else {
 			s.roster.revocations.keep(d.Device, d.Signature)

@@ -19,9 +19,9 @@ func TestShardsCountAMovingHomeOnceWheneverEachIsRead(t *testing.T) {
 		return s
 	}
 	left, arrived := enrolled(), New(2)
-	left.transfer(&Transfer{Leave: ids, Release: ids})
+	left.transfer(&Transfer{Leave: ids, Release: ids}, 0)
 	where, _ := left.Whereabouts(ids)
-	arrived.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}})
+	arrived.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
 
 	count := func(s *Shard, routedAt ID) int {
 		q := Search{State: StateNew, Limit: 9}
@@ -50,9 +50,9 @@ func TestAHomeThatWasEnrolledBesideItsIDsShardIsListedOnceWhereverItGoes(t *test
 	if _, err := first.enroll([]Applicant{{ID: id, Name: "home", Rating: 1000, Holds: new(plan.Curve)}}, 0); err != nil {
 		t.Fatal(err)
 	}
-	first.transfer(&Transfer{Leave: ids, Release: ids})
+	first.transfer(&Transfer{Leave: ids, Release: ids}, 0)
 	where, _ := first.Whereabouts(ids)
-	named.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}})
+	named.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
 	if q := (Search{Enrolled: true, Limit: 9}); len(first.Search(q).Devices) != 1 || len(named.Search(q).Devices) != 0 {
 		t.Errorf("its first shard lists %v, and the other %v", first.Search(q).Devices, named.Search(q).Devices)
 	}

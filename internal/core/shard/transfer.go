@@ -111,7 +111,7 @@ func (s *Shard) holdsNothing(position int) bool {
 	return a.Ceiling().Watts == 0 && !shedsFallback && (!a.Frozen || !a.Sure() || s.ledger.Belied(a))
 }
 
-func (s *Shard) transfer(t *Transfer) {
+func (s *Shard) transfer(t *Transfer, at unit.UTC) {
 	for _, id := range t.Leave {
 		if i, presence := s.presence(id); presence == Here {
 			s.contacts[i].travel.presence, s.roster.leaversWaitUntil = Leaving, 0
@@ -127,14 +127,14 @@ func (s *Shard) transfer(t *Transfer) {
 			c := &s.contacts[i]
 			c.travel.presence, c.travel.suspended = Gone, c.suspended
 			s.stopServing(i)
-			s.departures = append(s.departures, Stay{Device: id, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
+			s.departures = append(s.departures, Stay{Device: id, Index: s.index, Moves: c.travel.moves, Since: at})
 		}
 	}
 	s.noteFirstStays(t.Release)
 	s.expireSuspects()
 	for _, packed := range t.Adopt {
 		if p, err := unpack(packed); err == nil {
-			s.adopt(p)
+			s.adopt(p, at)
 		}
 	}
 }
@@ -193,7 +193,7 @@ func unpack(packed []byte) (parcel, error) {
 	return p, r.End()
 }
 
-func (s *Shard) adopt(p parcel) {
+func (s *Shard) adopt(p parcel, at unit.UTC) {
 	m, c := p.member, p.contact
 	i, presence := s.presence(m.ID)
 	switch presence {
@@ -221,7 +221,7 @@ func (s *Shard) adopt(p parcel) {
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
 	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))
-	s.roster.stays = append(s.roster.stays, Stay{Device: m.ID, Index: s.index, Moves: c.travel.moves, Since: s.timeline.Now})
+	s.roster.stays = append(s.roster.stays, Stay{Device: m.ID, Index: s.index, Moves: c.travel.moves, Since: at})
 }
 
 // doubtMoversReports forgets which reports the devices that came from other shards have had saved, since those shards may
@@ -250,8 +250,8 @@ func (r *roster) readmit(position int, rating unit.Watts, index uint64, now unit
 }
 
 // staysThrough returns the stays that had been noted by a log entry.
-func (r *roster) staysThrough(index uint64) []Stay {
-	return slices.DeleteFunc(slices.Clone(r.stays), func(s Stay) bool { return s.Index > index })
+func staysThrough(stays []Stay, index uint64) []Stay {
+	return slices.DeleteFunc(slices.Clone(stays), func(s Stay) bool { return s.Index > index })
 }
 
 // Movers returns the devices of the extract's stays.

@@ -39,6 +39,11 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 		}
 		left = append(left, cut)
 	}
+	for _, id := range r.Lacking {
+		if slices.Contains(routed, id) {
+			r.Joint = append(r.Joint, settlement.Cut{Shard: id})
+		}
+	}
 	return left
 }
 
@@ -53,7 +58,7 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 	var reading errgroup.Group
 	reading.SetLimit(workers())
 	for i, cut := range r.Joint {
-		if !slices.Contains(partners, cut.Shard) {
+		if cut.Through == 0 || !slices.Contains(partners, cut.Shard) {
 			continue
 		}
 		q := ask(r, cut)

@@ -1,0 +1,127 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+)
+
+// A restore can forget a move, which is then made again under a later date. But a home's report says where it was at
+// the time: it is dated by the eras of the shard that served it, and has a curve of that shard's product.
+
+// reportsAfterGaps returns each device's dated reports, if any shard has forgotten some time.
+func reportsAfterGaps(extracts []shard.Extract) map[checkin.DeviceID][]checkin.Report {
+	reports := make(map[checkin.DeviceID][]checkin.Report)
+	if !slices.ContainsFunc(extracts, func(x shard.Extract) bool { return len(x.Gaps) > 0 }) {
+		return reports
+	}
+	for i := range extracts {
+		for _, f := range slices.Concat(extracts[i].Reports, extracts[i].Parts) {
+			if f.Report.Crossing != 0 {
+				reports[f.Device] = append(reports[f.Device], f.Report)
+			}
+		}
+	}
+	return reports
+}
+
+// recallMoves dates before the event any move that a device's reports show to have been made by then. If they
+// leave a doubt, it takes the likeliest visit, and marks each other in which the event may have fallen.
+func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
+	visits = visits[visitAt(visits, r.Event.Crossing):]
+	possible := 1 + slices.IndexFunc(visits[1:], func(v visit) bool { return !v.mayRepeat() })
+	if possible > 0 {
+		visits = visits[:possible]
+	}
+	if len(visits[0].gaps) == 0 || len(visits) == 1 {
+		return
+	}
+	at, sure := r.witness(visits, reports)
+	for i := range visits {
+		v := &visits[i]
+		if v.perhaps = !sure && i != at; 0 < i && i <= at {
+			v.began = min(v.began, r.Event.Shown().From)
+		}
+	}
+}
+
+// mayRepeat reports whether the visit was noted after a gap that meets the event, and has no date from within that.
+func (v visit) mayRepeat() bool {
+	return slices.ContainsFunc(v.gaps, func(g shard.Gap) bool { return g.After < v.Index && v.Since >= g.To.Time })
+}
+
+// witness returns the visit in which a device most likely made its reports of the event.
+func (r *Revision) witness(visits []visit, reports []checkin.Report) (at int, sure bool) {
+	spell := Span{cmp.Or(r.Since, r.Event.Start), r.Event.End}.widened(nearby)
+	for i := range reports {
+		report := &reports[i]
+		dates := append(slices.Clone(report.Dating.Others), report.Date())
+		if !slices.ContainsFunc(dates, func(d checkin.Date) bool {
+			return spell.Holds(visits[max(0, visitOfEra(visits, d.Era))].times.Locate(d.Moment).Best)
+		}) {
+			continue
+		}
+		if at, sure = byDates(visits, dates); sure {
+			return at, true
+		}
+		if only, found := r.byCurve(visits, report); found {
+			return only, true
+		}
+	}
+	return at, false
+}
+
+func visitOfEra(visits []visit, era checkin.Era) int {
+	return slices.IndexFunc(visits, func(v visit) bool { return v.in.Timeline.Has(era) })
+}
+
+// byDates returns the visit whose shard a home had last heard when it made a report. The dates are in the order of hearing.
+func byDates(visits []visit, dates []checkin.Date) (at int, sure bool) {
+	wentOn := false // to an era that is forgotten too, and may have been any shard's
+	for i, date := range slices.Backward(dates) {
+		at = visitOfEra(visits, date.Era)
+		if wentOn = wentOn || at < 0; at < 0 {
+			continue
+		}
+		v := visits[at]
+		gap := v.gaps[len(v.gaps)-1]
+		before := v.in.Timeline.AsOf(gap.After)
+		perhapsLater := i > 0 && i == len(dates)-1 && v.mayHaveDatedLater(date, gap)
+		if !before.Has(date.Era) || perhapsLater && at == 0 {
+			continue // it was dated again, when it was sent again
+		}
+		return at, !perhapsLater && (!wentOn || visits[at].in == visits[len(visits)-1].in)
+	}
+	return 0, false
+}
+
+// byCurve returns the visit whose shard alone sold the product of a report's plan.
+func (r *Revision) byCurve(visits []visit, report *checkin.Report) (at int, found bool) {
+	fits := func(v visit) bool {
+		product, known := r.JointProducts[v.in.Shard]
+		return !known || product.Has(report.Curve)
+	}
+	at = slices.IndexFunc(visits, fits)
+	return at, statusOf(report) == Delivered && at >= 0 && !slices.ContainsFunc(visits[at+1:], fits)
+}
+
+// NoteJointProducts sets [Revision.JointProducts], once the joint cuts have been made.
+func (r *Revision) NoteJointProducts(regionOf func(shard.ID) string) {
+	if r.Epoch <= 1 || len(r.Sale.Products) == 0 || len(r.Former)+len(r.Changes) > 0 || r.Sale.Source == Assumed {
+		return
+	}
+	r.JointProducts = make(map[shard.ID]contract.Product, len(r.Joint))
+	for _, cut := range r.Joint {
+		r.JointProducts[cut.Shard] = r.Sale.ProductOf(regionOf(cut.Shard))
+	}
+}
+
+// mayHaveDatedLater reports whether a home can have heard a date's era after a gap. An era outlasts one if the same
+// machine leads again. The date then allows for all that the home's clock can have drifted since the crossing.
+func (v visit) mayHaveDatedLater(date checkin.Date, gap shard.Gap) bool {
+	return date.Era == gap.To.Era && date.Uncertainty >= plan.Drift(max(gap.To.Time, v.Since).Sub(date.Time))
+}
