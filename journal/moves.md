@@ -19,7 +19,7 @@ exception to routing by id. The code is in `shard/transfer.go`, `fleet/moves.go`
 and the other after it. A restore has every route checked again.
 
 **Reports stay where they were saved.** Copying them would change cuts that closed statements name. A revision first cuts the logs of all shards that homes have moved between. It then gathers each such home's reports
-from all of them into one record, in the shard that had it when the event began. A wrong clock can put that record in the wrong region, but not in two or in none.
+from all of them into one record, in the shard that had it when the event began. The move is dated on the trace, and [one that a restore forgot](bugs/O1041-a-forgotten-move-costs-two-regions-their-pay.md) by the home's report.
 
 **Routes are a list, and not ranges.** Ids are hashes, so a feeder's homes are not adjacent. Forwarding by the first shard would need no list, but the home would depend on that shard for good.
 

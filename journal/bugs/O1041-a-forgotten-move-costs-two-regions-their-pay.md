@@ -1,9 +1,13 @@
 # O1041: a move that a restore forgot costs two regions their pay
 
-Open.
+Fixed.
 
 - **Found by** a tester of the operator's tools, on five real nodes, in two runs of two.
 - **Symptom.** After a backup, 40 homes were moved from a region of `static` to one of `droop`. A dip then had a pay factor of 1 in both. The backup was restored, the sale declared, the move repeated and the recording imported, as the guides say.
   The statement had the same energy, but the movers' records were under their old region, and both factors were 0. It closed with no question. With a backup from after the move, both stayed 1.
 - **Cause.** `Shard.adopt` dates a repeated move by the time of the repeat, and `ownerOf` and `Movers.Post` believe that. An enrolment, a revocation or a raise that follows a gap is taken as perhaps repeated, but a move is not. No command can state its first time.
-- **Not tried.** By reading, a move that is delivered again after an accepted loss is dated in the same way.
+- **Fix.** A move that follows a gap may repeat a forgotten one, and for an event in that gap the home's report decides (`settlement/recall.go`). A report is dated by the eras of the shards that the home has heard, in order, so the last from before the gap's end names its shard.
+  If that era is forgotten too, the plan's curve names it, where the regions sold different products. If neither tells, the power counts in `estimated_w` where that changes a score. Over 2% of the peak, there is no pay factor, and closing needs a reason.
+- **What failed.** The first try took any era that began before the gap as proof. But an era outlasts a restore if the same machine leads again, and a resent report is dated again by it: 23 to 35 of 40 records stayed wrong. Such a date is told apart by its place in the order, and by its uncertainty, which has the drift since the crossing.
+- **Tests.** `settlement.TestAReportSaysWhetherAMoveRepeatsAForgottenOne` and `TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove`. The tester's script and its control pass.
+- **Cost.** The move must be made again before the event is settled. A home with no report stays under its old region, and so can the energy of one whose eras are forgotten, if both regions sold one product.

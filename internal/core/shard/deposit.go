@@ -114,7 +114,7 @@ type ExtractWriter struct {
 func (s *Shard) BeginExtract(q Query) Extract {
 	x := Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q), Gaps: s.gapsBefore(q.Through)}
 	if q.Movers {
-		x.Stays, x.Departures = staysThrough(s.roster.stays, q.Through), staysThrough(s.departures, q.Through)
+		x.Stays, x.Departures = staysThrough(s.roster.stays, q.Through), staysThrough(s.allDepartures(), q.Through)
 		movers := x.Movers()
 		x.Members = slices.DeleteFunc(x.Members, func(m Member) bool { return !movers[m.ID] })
 	} else if s.roster.stays != nil && q.Device == 0 {

@@ -70,3 +70,15 @@ func TestARepeatedRevocationKeepsItsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardSaysWhenAHomeLeftItThoughThatWasBeforeTheUpgrade(t *testing.T) {
+	w := armed(t, 1, static, 60)
+	r := w.regions[0]
+	w.release(r, 1)
+	q := shard.Query{Movers: true, Through: r.Summary().Index}
+	kept := r.BeginExtract(q).Departures
+	r.ForgetDepartures()
+	if got := r.BeginExtract(q).Departures; len(kept) != 1 || len(got) != 1 || kept[0].Since.Sub(got[0].Since).Abs() > static.Lease {
+		t.Errorf("its departures are %+v, want about %+v", got, kept)
+	}
+}

@@ -254,6 +254,22 @@ func staysThrough(stays []Stay, index uint64) []Stay {
 	return slices.DeleteFunc(slices.Clone(stays), func(s Stay) bool { return s.Index > index })
 }
 
+// allDepartures adds those that the previous format did not keep. Such a device left when it was last heard, or later.
+func (s *Shard) allDepartures() []Stay {
+	all, kept := slices.Clip(s.departures), make(map[Stay]bool, len(s.departures))
+	for _, d := range all {
+		kept[Stay{Device: d.Device, Moves: d.Moves}] = true
+	}
+	for _, stay := range s.roster.stays {
+		i, _ := s.roster.positions.Find(stay.Device)
+		if c := &s.contacts[i]; c.travel.presence == Gone && c.travel.moves == stay.Moves && !kept[Stay{Device: stay.Device, Moves: stay.Moves}] {
+			stay.Since = max(c.heard, stay.Since, s.roster.members[i].Enrolled)
+			all = append(all, stay)
+		}
+	}
+	return all
+}
+
 // Movers returns the devices of the extract's stays.
 func (x *Extract) Movers() map[checkin.DeviceID]bool {
 	movers := make(map[checkin.DeviceID]bool, len(x.Stays))
