@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// ByDevice returns each device's reports, once each, in the order that they happened.
+// ByDevice returns each device's reports, once each. Each boot's are in order, and boots are in the order of saving.
 func ByDevice(x *shard.Extract) map[checkin.DeviceID][]*shard.Filed {
 	// Each report is chained to its device's next, so that all the lists can share one array.
 	first, next := make(map[checkin.DeviceID]int32, len(x.Members)), make([]int32, len(x.Reports))
@@ -37,9 +37,9 @@ func inOrder(reports []*shard.Filed) bool {
 	return true
 }
 
-// withoutCopies keeps one form of each of a device's activations, in order of time: the first that was saved, unless that is a
+// withoutCopies keeps one form of each of a device's activations: the first that was saved, unless that is a
 // checkpoint of a later one with no less energy. So whatever is saved later, a home is neither paid twice nor paid less.
-// Boots go by the order of saving, since an old disk repeats numbers.
+// Boots go by the order of saving, since an old disk repeats numbers. [Placer.cameAfter] says where that is the order of time.
 func withoutCopies(reports []*shard.Filed) []*shard.Filed {
 	if inOrder(reports) {
 		return reports

@@ -20,7 +20,8 @@ func (p *Placer) mayBeFalse(placements []Placement, i int) bool {
 		for 0 <= j && j < len(placements) && placements[j].shapeless() {
 			j += step
 		}
-		return 0 <= j && j < len(placements) && placements[j].onlyEvent() == event && !p.tooShallow(&placements[j])
+		return 0 <= j && j < len(placements) && placements[j].line == this.line &&
+			placements[j].onlyEvent() == event && !p.tooShallow(&placements[j])
 	}
 	return !slices.ContainsFunc(p.around.meeting(this.options[0].crossing.widened(edgeMargin)), func(d Dip) bool {
 		stay := d.Stay.widened(edgeMargin)

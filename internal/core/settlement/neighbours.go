@@ -9,8 +9,41 @@ import (
 
 // This file lets one device's reports bound each other's times, for place.go.
 
-// follow puts a report in the run of the one before, if their distance is known.
+// cameAfter reports whether a report is known to be later than the one before it in the list. Within a boot it is. But boots are
+// listed as they were saved, and a disk that is put back brings earlier ones. So the second must be able to come from the disk that
+// held the first: its number is higher, and its boot knew of every time that the first one shows to have passed.
+func (p *Placer) cameAfter(second, first *checkin.Report) bool {
+	if second.Nonce == first.Nonce {
+		return true
+	}
+	if second.Number <= first.Number {
+		return false
+	}
+	knew, passed := second.Dating.NotBefore, first.Dating.NotAfter
+	if second.Crossing != 0 {
+		knew = checkin.Moment{Era: second.Dating.Era, Time: second.Crossing.Add(second.Dating.Uncertainty)}
+	}
+	switch {
+	case first.Crossing != 0:
+		passed = checkin.Moment{Era: first.Dating.Era, Time: first.Crossing.Add(-first.Dating.Uncertainty)}
+	case first.Merged > 0 || second.Crossing == 0 && foundTogether(first, second):
+		passed = first.Dating.NotBefore
+	}
+	if knew.Era == passed.Era {
+		return knew.Time.Add(dateMargin) >= passed.Time
+	}
+	return p.times.Locate(knew).To.Add(dateMargin) >= p.times.Locate(passed).From
+}
+
+// foundTogether reports whether one boot gave two undated reports their upper bounds, which are its start less their durations.
+func foundTogether(a, b *checkin.Report) bool {
+	apart := a.Dating.NotAfter.Time.Add(a.Duration).Sub(b.Dating.NotAfter.Time.Add(b.Duration))
+	return a.Dating.NotAfter.Era == b.Dating.NotAfter.Era && apart.Abs() <= dateMargin+plan.Drift(a.Duration+b.Duration)
+}
+
+// follow puts a report in the line of the one before, and in its run if their distance is known.
 func (p *Placement) follow(before *Placement) {
+	p.line = before.line
 	gap, uncertainty, known := gapBetween(&before.Report, &p.Report)
 	if !known {
 		return
@@ -40,11 +73,14 @@ func gapBetween(first, second *checkin.Report) (gap, uncertainty time.Duration, 
 	return 0, 0, false
 }
 
-// distance bounds the time from one report's crossing to a later one's.
+// distance bounds the time from one report's crossing to that of one further down the list.
 func distance(first, second *Placement) (least, most time.Duration) {
+	const century = 100 * 365 * 24 * time.Hour
+	if first.line != second.line {
+		return -century, century
+	}
 	least = first.Report.Duration - timeMargin
 	if first.run != second.run {
-		const century = 100 * 365 * 24 * time.Hour
 		return least, century
 	}
 	gap := second.sinceRun - first.sinceRun
@@ -125,7 +161,7 @@ func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
 // keepAfter moves a report back to its own date, if fitting it to a dip has made it
 // overlap the device's previous report. A dip gives a device only one activation.
 func (p *Placement) keepAfter(before *Placement) {
-	if p.Event == 0 || p.Event != before.Event {
+	if p.Event == 0 || p.Event != before.Event || p.line != before.line {
 		return
 	}
 	dated := p.options[0].crossing
@@ -141,7 +177,9 @@ func outOfOrder(placements []Placement, i int, e Event) bool {
 	if placements[i].Report.Merged > 0 {
 		return false
 	}
-	elsewhere := func(p *Placement) bool { return p.Event != 0 && p.Event != e.ID && !p.date.loose }
+	elsewhere := func(p *Placement) bool {
+		return p.line == placements[i].line && p.Event != 0 && p.Event != e.ID && !p.date.loose
+	}
 	for j := range placements {
 		if other := &placements[j]; elsewhere(other) && (j < i && other.Crossing > e.End || j > i && other.Crossing < e.Start) {
 			return true

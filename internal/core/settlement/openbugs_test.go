@@ -46,17 +46,6 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	}
 }
 
-// Promise 10. The home answers the first dip with no time, the second on a spare card, and is off in the third.
-func TestAReportOnACardThatIsPutBackStaysOutOfALaterEvent(t *testing.T) {
-	if known.Bug(t, "H721", "is missing in the first event, and") {
-		return
-	}
-	first, second, third := square{100, 4, 49.6}, square{200, 20, 49.6}, square{300, 4, 49.6}
-	onSpare, putBack := second.dated(200, 0.1), first.seen()
-	onSpare.Nonce, putBack.Nonce, putBack.Dating.NotAfter.Time = 2, 1, at(400)
-	wantOnlyInTheFirst(t, surroundingsOf(first, second, third), 3, onSpare, putBack)
-}
-
 // Promise 10. The events begin at 49.9 Hz, but the home still counts its depth from 49.8 Hz.
 func TestAHomeThatMissedAWideningIsPaidInNoOtherEvent(t *testing.T) {
 	if known.Bug(t, "H723", "is missing in the first event, and") {
@@ -66,14 +55,4 @@ func TestAHomeThatMissedAWideningIsPaidInNoOtherEvent(t *testing.T) {
 	m.Watches = Watches{{Band: contract.FCRDUp.Rules.Band()}}
 	m.Add(corners(0, 50, 99.95, 50, 100.05, 49.7, 103.95, 49.7, 104.05, 50, 199.95, 50, 200.05, 49.82, 203.95, 49.82, 204.05, 50, 400, 50).sampled(Tick))
 	wantOnlyInTheFirst(t, m.Surroundings(Span{0, endOfTime}), 2, square{100, 4, 49.7}.between(50, 250))
-}
-
-// wantOnlyInTheFirst checks the records of a home that answered the first event, and missed another.
-func wantOnlyInTheFirst(t *testing.T, around Surroundings, missed EventID, reports ...checkin.Report) {
-	t.Helper()
-	home := alikeHomes(1, reports...)
-	first, other := settled(around, Wall, 1, home)[0], settled(around, Wall, missed, home)[0]
-	if first == Missing || other != Missing && other != Unplaced {
-		t.Errorf("the home is %v in the first event, and %v in the one that it missed", first, other)
-	}
 }

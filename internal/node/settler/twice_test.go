@@ -1,21 +1,18 @@
 package settler
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
 
 // Line 31. The home misses a like dip an hour later. A copy of its card then brings the first dip's report again.
 func TestAnOldCardsReportIsNotPaidAgain(t *testing.T) {
-	if known.Bug(t, "H724", "is paid in both") {
-		return
-	}
 	second := crossing.Add(time.Hour)
 	paid := checkin.Report{Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Depth: 200, Duration: 21 * time.Second}
 	between, copied := paid, paid
@@ -40,5 +37,34 @@ func TestAnOldCardsReportIsNotPaidAgain(t *testing.T) {
 	}
 	if delivered(&d.Revision) > 0 && s.CheckPaidOnce(t.Context(), &d.Revision) == nil {
 		t.Error("the report is paid in both statements")
+	}
+}
+
+// Line 31. The home's sensor reads low, so only its date placed the report. The copy has none, and fits just the deeper dip.
+func TestAnOldCardsCopyThatFitsOnlyAnotherEventCannotBeClosed(t *testing.T) {
+	second := crossing.Add(time.Hour)
+	for number, want := range map[checkin.ReportNumber]error{1: ErrPaidTwice, 2: nil} {
+		paid := checkin.Report{Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Depth: 400, Duration: 21 * time.Second}
+		copied := paid
+		paid.Crossing, copied.Number = crossing, number
+		copied.Dating.NotBefore.Time, copied.Dating.NotAfter.Time = crossing.Add(-30*time.Second), second.Add(time.Minute)
+
+		f := &madeUpFleet{homes: 1, deposits: 1}
+		f.deposit = func(n int, add func(int, *checkin.Report)) { add(0, []*checkin.Report{&paid, &copied}[n]) }
+		s := f.dips(49_600, 20*time.Second).settler(1)
+		settle := func(e settlement.Event) settlement.Revision {
+			d, err := s.Draft(t.Context(), f.caseOf(e, settlement.Wall), nil)
+			if err != nil || delivered(&d.Revision) != 1 {
+				t.Fatalf("event %d does not pay it: %v", e.ID, err)
+			}
+			return d.Revision
+		}
+		f.closed = append(f.closed, settle(f.meter.Events[0]))
+		f.deposits = 2
+		f.dipsAt(crossing.Add(140*time.Second), plan.Nominal, 3330*time.Second)
+		again := settle(f.dipsAt(second, 49_400, 20*time.Second).meter.Events[1])
+		if err := s.CheckPaidOnce(t.Context(), &again); !errors.Is(err, want) {
+			t.Errorf("report %d: %v, want %v", number, err, want)
+		}
 	}
 }
