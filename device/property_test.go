@@ -22,6 +22,7 @@ type onlooker struct {
 
 	firstSent map[checkin.Number]unit.Instant
 	newest    checkin.Number
+	counted   checkin.Number // the newest whose boot count was on disk
 	named     plan.Version
 	reported  map[checkin.ReportID]checkin.Report
 	granted   plan.Version
@@ -46,6 +47,7 @@ type boot struct {
 	delivering       unit.Watts
 	awaitsFresh      bool
 	slowestTrip      time.Duration
+	newest           checkin.Number
 }
 
 func TestPromisesHoldWhateverHappens(t *testing.T) {
@@ -164,9 +166,9 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 		w.t.Fatalf("resent a request of %v", w.firstSent[q.Number])
 	case send == SendAgain:
 		return
-	case q.Number <= w.newest || q.Version < w.named:
-		w.t.Fatalf("sent %+v after number %x and version %d", q, w.newest, w.named)
-	case uint32(q.Number>>32) != disk.Boot || q.Version != disk.Version || w.lastReport() > disk.Filed && !onlyReports:
+	case q.Number <= max(w.counted, b.newest) || q.Version < w.named:
+		w.t.Fatalf("sent %+v after number %x and version %d", q, max(w.counted, b.newest), w.named)
+	case q.Number.Boot() != disk.Boot && !(onlyReports && q.Number.Boot() > disk.Boot) || q.Version != disk.Version || w.lastReport() > disk.Filed && !onlyReports:
 		w.t.Fatalf("sent %+v with only %+v on disk", q, disk)
 	case q.Left > 0 && (q.Curve != b.held.Curve || w.now.Add(q.Left) > b.expires):
 		w.t.Fatalf("claimed %+v, but holds %+v until %v (promise 2)", q, b.held, b.expires)
@@ -179,7 +181,10 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 	case q.Holding != b.following && b.delivering > 0 && b.following != w.config.Fallback:
 		w.t.Fatalf("said that it holds %v while following %v (promise 5)", q.Holding, b.following)
 	}
-	w.newest, w.named, w.firstSent[q.Number] = q.Number, q.Version, w.now
+	w.newest, b.newest, w.named, w.firstSent[q.Number] = q.Number, q.Number, q.Version, w.now
+	if q.Number.Boot() == disk.Boot { // the next boot may repeat only a count that never reached the disk
+		w.counted = q.Number
+	}
 	for _, r := range q.Reports {
 		earlier, ok := w.reported[r.ID()]
 		if w.fromMemory[r.ID()] && r.Nonce != w.nonce { // its date never reached the disk
