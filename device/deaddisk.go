@@ -10,7 +10,7 @@ import (
 
 // A device sends nothing until its state is on disk. But if the disk has failed, the cluster is the only place where its reports
 // can last (promise 10). It then sends them from memory, in requests that ask for no plan. After a reboot that disk is an
-// old one, whose report numbers the nonce tells apart: see numbers.go.
+// old one, whose boot count and report numbers the nonce tells apart: see numbers.go.
 
 // diskTimeout is for how long a disk may finish no write before it counts as failed.
 const diskTimeout = 10 * time.Second
@@ -37,7 +37,7 @@ func (d *Device) sendsFrom(now unit.Instant) unit.Instant {
 	}
 	k.failsAt = min(k.failsAt, now.Add(diskTimeout))
 	switch {
-	case len(k.Reports) == 0, k.synced < k.bootCounted:
+	case len(k.Reports) == 0:
 		return never
 	case k.lacksPlan():
 		// It may not name its plan (promise 3). Naming the one before would free room that this one holds (promise 5).

@@ -59,3 +59,37 @@ func TestAFailedDisksReportsAreEachSavedOnce(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10. Its boot count cannot reach the disk.
+func TestAHomeThatStartsOnAFailedDiskStillReports(t *testing.T) {
+	h := newServed(t)
+	h.live(10*time.Second, plan.Nominal)
+	h.diskDead = true
+	h.bootFrom(h.disk)
+	if h.dips(1); len(h.stored) == 0 {
+		t.Error("a minute after its response, it has saved no report")
+	}
+}
+
+// Promises 3 and 10. Each start takes the same boot count and report number from the disk.
+func TestEveryStartOnAFailedDiskReportsOnceAndDrawsNoPlan(t *testing.T) {
+	h := newServed(t)
+	h.dips(1)
+	h.live(10*time.Second, plan.Nominal)
+	h.diskDead = true
+	granted := h.granted
+	for range 3 {
+		h.bootFrom(h.disk)
+		h.serve()
+		h.live(10*time.Second, plan.Nominal)
+		h.dips(2)
+	}
+	if len(h.stored) != 7 || h.granted != granted {
+		t.Fatalf("%d of 7 reports are saved, and it drew %d plans", len(h.stored), h.granted-granted)
+	}
+	h.diskDead = false
+	h.bootFrom(h.disk)
+	h.serve()
+	h.dips(1)
+	h.expect(8)
+}

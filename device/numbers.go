@@ -27,7 +27,6 @@ func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 	x := &d.exchange
 	d.disk.Boot = boot
 	d.disk.changes++
-	d.disk.bootCounted = d.disk.changes
 	x.next = now
 	if x.restarted {
 		x.next = now.Add(defaultResendDelay/2 + d.randomDuration(defaultResendDelay))

@@ -39,20 +39,6 @@ func TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld(t *testing.T) {
 	b.answersTruly(t, "in the second dip")
 }
 
-// Promise 10. Its boot count must be on disk before its first request.
-func TestAHomeThatStartsOnAFailedDiskStillReports(t *testing.T) {
-	if known.Bug(t, "H890", "has saved no report") {
-		return
-	}
-	h := newServed(t)
-	h.live(10*time.Second, plan.Nominal)
-	h.diskDead = true
-	h.bootFrom(h.disk)
-	if h.dips(1); len(h.stored) == 0 {
-		t.Error("a minute after its response, it has saved no report")
-	}
-}
-
 // Lines 26 and 345. A receipt is what the home resends after a restore, and the dip is then scored on it.
 func TestAnOlderReceiptKeepsItsShape(t *testing.T) {
 	if known.Bug(t, "B72", "only its mean power") {

@@ -108,7 +108,7 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 	case errors.Is(err, flash.ErrInUse):
 		return err
 	case err != nil:
-		// Run without a disk. The device then never checks in, and responds by its fallback.
+		// Run without a disk. The device then responds by its fallback, and checks in only to report that.
 		fault := fmt.Errorf("%w; mend that and restart the agent", err)
 		w.save = func([]byte) error { return fault }
 	default:
