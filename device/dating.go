@@ -40,6 +40,8 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	} else {
 		report.Dating.NotBefore = c.earliest(a.crossed)
 	}
+	report.Widened = d.band.Widened()
+	report.Unwidened = !report.Widened && c.stale(a.crossed) // it takes a byte, and a good date needs no shape
 	gap := a.crossed.Sub(d.disk.lastCrossed)
 	poorlyDated := c.stale(a.crossed) || c.best.Era != d.disk.lastEra
 	if poorlyDated && d.disk.lastCrossed != never && gap <= checkin.MaxGap {

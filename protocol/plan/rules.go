@@ -161,6 +161,12 @@ func BandOf(trigger unit.Millihertz) Band {
 	return Band(max(trigger-Trigger, NominalNear(trigger)-Nominal))
 }
 
+// Usual returns the band that a device on the same grid has until its envelope is widened beyond that.
+func (b Band) Usual() Band { return Band(b.Nominal() - Nominal) }
+
+// Widened reports whether the band is above the usual one.
+func (b Band) Widened() bool { return b > b.Usual() }
+
 // Trigger is [Trigger] in the band.
 func (b Band) Trigger() unit.Millihertz { return Trigger + unit.Millihertz(b) }
 

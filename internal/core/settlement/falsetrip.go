@@ -41,7 +41,7 @@ func (p *Placer) tooShallow(this *Placement) bool {
 		if crossing := dip.crossingOf(r); dip.Event != first.event || crossing.From > crossing.To {
 			continue
 		}
-		if !dip.deeperThan(r) || this.date.within(dip.Stay) {
+		if !dip.seenBy(r).deeperThan(r) || this.date.within(dip.Stay) {
 			return false
 		}
 		fitted = true
@@ -58,7 +58,7 @@ func (p *Placer) mayReadHigh(this *Placement) bool {
 	told, anyDepth := this.date.told.Time, this.Report
 	anyDepth.Depth = 0
 	return this.date.Holds(told) && slices.ContainsFunc(p.around.meeting(Span{told, told}.widened(edgeMargin)), func(d Dip) bool {
-		return d.Event != this.onlyEvent() && this.Report.Depth < d.MinDepth && d.crossingOf(&anyDepth).Holds(told)
+		return d.Event != this.onlyEvent() && this.Report.Depth < d.seenBy(&anyDepth).MinDepth && d.crossingOf(&anyDepth).Holds(told)
 	})
 }
 

@@ -33,13 +33,14 @@ func (p *Placer) misreading(this *Placement) unit.Millihertz {
 	}
 	anyDepth.Depth = 0
 	dips := p.look(this.date.widened(dateMargin))
-	if len(dips) != 1 || dips[0].Depth == 0 || dips[0].MinDepth <= r.Depth && r.Depth <= dips[0].MaxDepth {
+	if len(dips) != 1 || fitsAny(r, dips) {
 		return 0
 	}
-	if crossing := dips[0].crossingOf(&anyDepth).overlap(this.date.Span); crossing.From > crossing.To {
+	dip := dips[0].seenBy(&anyDepth)
+	if crossing := dip.crossingByShape(&anyDepth).overlap(this.date.Span); dip.Depth == 0 || crossing.From > crossing.To {
 		return 0
 	}
-	return r.Depth - dips[0].Depth
+	return r.Depth - dip.Depth
 }
 
 // crossingIn is [Dip.crossingOf], by the depth as read or else as corrected. The sensor may have been sound at the time, so both count.

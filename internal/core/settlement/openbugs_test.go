@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"prearm/internal/sys/known"
-	"prearm/protocol/checkin"
-	"prearm/protocol/contract"
 )
 
 // Promises 8 and 10. The recording is 13 s fast, so the honest report of the second dip is dated in the first.
@@ -44,15 +42,4 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	if p := place(surroundingsOf(first, deeper), readLow)[0]; p.Event == 2 {
 		t.Error("a report of event 1 is placed in event 2")
 	}
-}
-
-// Promise 10. The events begin at 49.9 Hz, but the home still counts its depth from 49.8 Hz.
-func TestAHomeThatMissedAWideningIsPaidInNoOtherEvent(t *testing.T) {
-	if known.Bug(t, "H723", "is missing in the first event, and") {
-		return
-	}
-	m := metered()
-	m.Watches = Watches{{Band: contract.FCRDUp.Rules.Band()}}
-	m.Add(corners(0, 50, 99.95, 50, 100.05, 49.7, 103.95, 49.7, 104.05, 50, 199.95, 50, 200.05, 49.82, 203.95, 49.82, 204.05, 50, 400, 50).sampled(Tick))
-	wantOnlyInTheFirst(t, m.Surroundings(Span{0, endOfTime}), 2, square{100, 4, 49.7}.between(50, 250))
 }

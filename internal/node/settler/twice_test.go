@@ -53,7 +53,7 @@ func TestAnOldCardsCopyThatFitsOnlyAnotherEventCannotBeClosed(t *testing.T) {
 		f.deposit = func(n int, add func(int, *checkin.Report)) { add(0, []*checkin.Report{&paid, &copied}[n]) }
 		s := f.dips(49_600, 20*time.Second).settler(1)
 		settle := func(e settlement.Event) settlement.Revision {
-			d, err := s.Draft(t.Context(), f.caseOf(e, settlement.Wall), nil)
+			d, err := s.Draft(t.Context(), f.caseOf(e, settlement.Measured), nil)
 			if err != nil || delivered(&d.Revision) != 1 {
 				t.Fatalf("event %d does not pay it: %v", e.ID, err)
 			}
