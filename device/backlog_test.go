@@ -105,6 +105,33 @@ func TestAnActivationHasCheckpointsThoughTheBacklogIsFull(t *testing.T) {
 	}
 }
 
+// Promise 10. A home is cut off for six years of 300 dips, and restarts halfway.
+func TestYearsOfRealDipsEachKeepTheirOwnReport(t *testing.T) {
+	const dips = 6 * 300
+	h := newServed(t)
+	h.live(10*time.Second, plan.Nominal)
+	h.offline = true
+	for n := range dips {
+		h.now = h.now.Add(365 * 24 * time.Hour / 300)
+		h.run(2*time.Second, plan.Nominal)
+		if h.trip(); n == dips/2 {
+			h.bootFrom(h.disk)
+		}
+	}
+	stored := h.rig.stored()
+	if size := len(stored.Append(nil)); len(stored.Reports) != dips || size > 128<<10 {
+		t.Fatalf("%d dips left %d reports, in %d bytes", dips, len(stored.Reports), size)
+	}
+	h.offline = false
+	for range 4 {
+		h.live(3*time.Minute, plan.Nominal)
+		t.Logf("%d are unsaved", h.Backlog())
+		h.now = h.now.Add(24 * time.Hour)
+	}
+	h.live(3*time.Minute, plan.Nominal)
+	h.expect(dips)
+}
+
 // Promise 10. A merged report fits no one event.
 func TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff(t *testing.T) {
 	if known.Bug(t, "B60", "can be in no statement") {
