@@ -94,3 +94,11 @@ func TestANewHomeIsArmedInTimeThoughItLosesAPacket(t *testing.T) {
 		t.Errorf("a home is armed %v after the outage", longest)
 	}
 }
+
+// Promise 10. The home's demand falls after the meter's last measurement before the dip.
+func TestABatteryWithASlowMeterSaysThatItIsUnderpaid(t *testing.T) {
+	if known.Bug(t, "H70", "too little, with no caveat") {
+		return
+	}
+	wantNoneUnderpaidInSilence(t, softBattery{perSecond: unit.Megawatt, measureEvery: time.Second})
+}

@@ -37,6 +37,8 @@ A *dip* is what a sound device would see of an event, if its sensor may be 25 mH
 to about 1 s, and on a slow one it is as loose as it must be. A report's *option* is the span in which its crossing must lie to be of that dip. Between two reports of a device lies a least distance (the first one's length) or a
 known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
 
+That holds across boots only if [one disk can have held both](bugs/H721-a-card-put-back-is-paid-in-another-event.md). A dip is seen from [the home's own band](bugs/H723-an-unwidened-home-is-paid-in-another-event.md).
+
 A faulty sensor can make one dip look like another, so times come before shapes. An undated report must leave room for the later ones whose gaps are known, even those that fit nothing.
 If a known gap contradicts two reports' options, those without a good date lose all of theirs, but for a whole dip whose date allows one event, and the passes are made again. A faulty sensor whose story contradicts nothing is believed, unless a well-dated report has [shown its error](bugs/B271-scored-outside-its-own-date.md).
 

@@ -2,10 +2,10 @@
 
 - **Status.** Open, and cannot be cured with a disk of any fixed size.
 - **Found by** the review of 4872d94, as a claim that the documents took back.
-- **Symptom.** A home with over 1,024 unsaved reports merges those with the least energy. The merged report is saved with its energy, and its records say `unplaced`, so those events are settled short (promise 10).
+- **Symptom.** A home whose backlog is full merges those with the least energy. The merged report is saved with its energy, and its records say `unplaced`, so those events are settled short (promise 10).
 - **Proof.** A home that is cut off for *n* dips must keep each one's energy to within 2%, which is at least a bit for each. For a disk of *b* bits and *n* over *b*, two histories that differ in some event leave the same disk. The cluster has heard nothing else, so it settles one of them wrongly.
   Sharing the merged energy out would only be a guess, and would pay for false trips. A home that stops responding when it is full would break promise 1.
-- **How far it reaches.** The bound can be moved, but not removed. It is over three years of events with no check-in, or a faulty sensor, whose false trips are merged first (`device.TestAFlappingSensorCostsARealDipNothing`).
+- **How far it reaches.** The bound can be moved, but not removed. It is nearly seven years of events with no check-in, or a faulty sensor, whose false trips are merged first (`device.TestAFlappingSensorCostsARealDipNothing`).
   An event is over 2% short only if such homes gave over 2% of it. No energy goes unreported, and `prearm strays` lists it.
 - **Test.** `device.TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff` is expected to fail.
 - **Attacked,** by reading. The proof holds for any fixed disk. The 1,024 is a choice, as the page says.
@@ -32,7 +32,12 @@ Spilling to more files was not built, since it could only lengthen that wait.
 A bound of 1,500 would delay nothing for reports as brief as these, but only moves the bug. The patch also writes a state that earlier agents refuse, and fails `TestAFullBacklogLosesNoActivationAndNoEnergy`, which expects the merge at 1,024.
 The product gives no figure that it does not know: the records of merged reports say `unplaced`.
 
-## Left to try
+## Kept: one more report for each day
 
-The proof holds for endless false trips, but 25 years of real dips take only 360 KB. A home could keep one more report for each day that it is cut off, and its quota could accrue while it is silent.
-That also needs a larger state file, and a larger allowance in `shard.Pile`, which bounds a reader's memory by the fullest backlog. It has not been built.
+Real dips come less than once a day, and false trips far more often. So the backlog has room for 1,024 reports, and one more for each day that its oldest has waited, up to 2,048.
+Each further report takes the room of twelve points of power, so the state still fits the agent's flash. A sensor that flaps for hours gains no room, and delays nothing.
+
+`device.TestYearsOfRealDipsEachKeepTheirOwnReport` has six years of 300 dips. Before, 777 were merged. Now each is saved: all but 127 at once, and those within two days, as the quota allows.
+
+- **Cost.** Beyond 1,024 reports, more of them keep only their mean power. An earlier agent refuses a state with over 1,066.
+- **Why no further.** The state is written whole, in at most 256 KiB. Any larger bound falls to the proof above.

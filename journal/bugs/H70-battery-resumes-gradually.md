@@ -46,4 +46,7 @@ A ramp to the old demand, and a step followed by a fall in demand, read the same
 So the record must say what is in doubt. Of 1,440 cases that we played, 219 were overpaid by more than 2%, and each of those said `unsettled_baseline`.
 `device.TestABatteryThatIsOverpaidForAFallInDemandSaysSoAndByHowMuch` now demands that, and that `assumed_j` covers the excess, to 2% of the record.
 Another 71 were underpaid with no caveat. In 51 the meter measured once a second, and in those of the rest that we read, the draw was climbing to a new demand after a rest.
-We did not try flagging every call within 1.5 s of a change, which would also flag batteries that had come back in full.
+Now any call within 1.5 s of a rise after a hand-back has the caveat, unless the draw is back at its old baseline. In `device.TestABatteryThatIsUnderpaidAsItComesBackSaysSo`, 6 of 200 cases had none before, and none lacks it now.
+
+That did not mend a meter that measures once a second: 19 of its 100 cases still have no caveat. The demand fell after the last measurement, so the readings are those of a home whose demand stood still.
+That can happen before any dip, and only a caveat on every such record would cover it. `device.TestABatteryWithASlowMeterSaysThatItIsUnderpaid` is expected to fail.

@@ -1,8 +1,10 @@
 # H890: a home that starts on a failed card sends no report
 
-Open. No fix was tried.
+Fixed.
 
 - **Found by** the developer who mended [H534](H534-a-failed-card-never-reports.md), in the device's test rig.
 - **Symptom.** The home answers a dip on its fallback, and never sends the report.
-- **Cause.** The protocol's first rule is that the boot count is on disk before the first request. A fix needs a way to report that uses no boot count.
-- **Test.** `device.TestAHomeThatStartsOnAFailedDiskStillReports` is expected to fail.
+- **Cause.** The device waited for its boot count to reach the disk. But a disk that takes no write is only an old disk at each start, which the nonce and `restart` already allow for.
+- **Fix.** That wait is gone for the requests of a failed disk, which ask for no plan and name the version that is on disk. Nothing that is sent has changed its layout.
+- **Tests.** `device.TestAHomeThatStartsOnAFailedDiskStillReports` and `TestEveryStartOnAFailedDiskReportsOnceAndDrawsNoPlan`, with a real shard, fail without it.
+- **Cost.** One more round trip in each start after the first. A report is lost if the home loses power before it is saved.
