@@ -168,7 +168,7 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 		return
 	case q.Number <= max(w.counted, b.newest) || q.Version < w.named:
 		w.t.Fatalf("sent %+v after number %x and version %d", q, max(w.counted, b.newest), w.named)
-	case q.Number.Boot() != disk.Boot && !(onlyReports && q.Number.Boot() > disk.Boot) || q.Version != disk.Version || w.lastReport() > disk.Filed && !onlyReports:
+	case q.Number.Boot() < disk.Boot || q.Number.Boot() > disk.Boot && !onlyReports || q.Version != disk.Version || w.lastReport() > disk.Filed && !onlyReports:
 		w.t.Fatalf("sent %+v with only %+v on disk", q, disk)
 	case q.Left > 0 && (q.Curve != b.held.Curve || w.now.Add(q.Left) > b.expires):
 		w.t.Fatalf("claimed %+v, but holds %+v until %v (promise 2)", q, b.held, b.expires)
