@@ -13,13 +13,13 @@ const noon = unit.UTC(1_800_000_000_000)
 
 func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
 	const minute = 60_000
-	static := func(from, to unit.UTC) timeline.Range { return timeline.Range{From: noon + from, To: noon + to} }
-	dated, sold := []Dating{{Era: 1, Length: 15 * minute}}, []timeline.Range{static(0, minute)}
-	first := Figures{From: noon, Mean: 500, Basis: Basis{Until: noon + 15*minute, Datings: dated, Static: sold}}
+	static := func(from, to unit.UTC) Sold { return Sold{From: noon + from, To: noon + to} }
+	dated, sold := []Dating{{Era: 1, Length: 15 * minute}}, []Sold{static(0, minute)}
+	first := Figures{From: noon, Mean: 500, Basis: Basis{Until: noon + 15*minute, Datings: dated, Sold: sold}}
 	redated := func(mean unit.Watts, d ...Dating) Figures {
-		return Figures{Mean: mean, Basis: Basis{Datings: d, Static: sold}}
+		return Figures{Mean: mean, Basis: Basis{Datings: d, Sold: sold}}
 	}
-	resold := func(s ...timeline.Range) Figures { return Figures{Mean: 490, Basis: Basis{Datings: dated, Static: s}} }
+	resold := func(s ...Sold) Figures { return Figures{Mean: 490, Basis: Basis{Datings: dated, Sold: s}} }
 	for name, c := range map[string]struct {
 		then  Figures
 		mean  unit.Watts
@@ -29,6 +29,7 @@ func TestFiguresFallOnlyInANewRevisionThatSaysWhy(t *testing.T) {
 		"static is sold from later on":    {resold(sold[0], static(15*minute, 30*minute)), 500, ""},
 		"static proves to be sold":        {resold(sold[0], static(15*minute-1, 30*minute)), 490, Product},
 		"as much static, at another time": {resold(static(minute, 2*minute)), 490, Product},
+		"another product was sold":        {resold(Sold{noon, noon + minute, 7}), 490, Product},
 		"a correction that takes none":    {redated(510, Dating{1, minute, 15 * minute}), 510, ""},
 		"a clock is corrected":            {redated(490, Dating{1, minute, 15 * minute}), 490, Clock},
 		"a clock is only read again":      {redated(490, Dating{1, 2, 15*minute - 2}), 500, ""},

@@ -1,6 +1,9 @@
 package armed
 
 import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -14,6 +17,8 @@ const (
 	tolerance = timeline.Millis(unit.StepTolerance / time.Millisecond)
 	// maxDatings bounds a Basis. The last takes the time of any more.
 	maxDatings = 16
+	// maxSold bounds its sales.
+	maxSold = 32
 )
 
 // A Basis sums up what some figures rest on, so that a correction of it is noticed.
@@ -21,9 +26,31 @@ type Basis struct {
 	// Disownings grows with each device that is disowned.
 	Disownings unit.Watts `json:",omitempty"`
 	Datings    []Dating   `json:",omitempty"`
-	// Until is the end of the last time that a shard counted under droop. Static is when the static product was sold.
-	Until  unit.UTC         `json:",omitempty"`
-	Static []timeline.Range `json:",omitempty"`
+	// Until is the end of the last time that a shard counted. Sold says which products were sold when.
+	Until unit.UTC `json:",omitempty"`
+	Sold  []Sold   `json:"Static,omitempty"` // the previous format had only the static times
+}
+
+// Sold is a time for which each region sold one product.
+type Sold struct {
+	From, To unit.UTC
+	// Mark is a hash of those products, or zero if all are static.
+	Mark uint32 `json:",omitempty"`
+}
+
+// SoldIn returns the parts of some times, which are in order, that lie in a half hour. Of too many, the last stands for the rest.
+func SoldIn(all []Sold, half timeline.Range) (in []Sold) {
+	first, _ := slices.BinarySearchFunc(all, half.From+1, func(s Sold, t unit.UTC) int { return cmp.Compare(s.To, t) })
+	for i := first; i < len(all) && all[i].From < half.To; i++ {
+		s := Sold{max(all[i].From, half.From), min(all[i].To, half.To), all[i].Mark}
+		if len(in) < maxSold {
+			in = append(in, s)
+		} else {
+			last := &in[maxSold-1]
+			last.To, last.Mark = s.To, crc32.ChecksumIEEE(fmt.Append(nil, *last, s))
+		}
+	}
+	return in
 }
 
 // A Dating is all the time that shards counted in a half hour, by clocks that were about equally far out.
@@ -56,15 +83,15 @@ func (b *Basis) outdatedBy(newer *Basis) Cause {
 		return Disowning
 	case slices.ContainsFunc(b.Datings, newer.lacks):
 		return Clock // which also moves what was sold
-	case slices.ContainsFunc(newer.Static, b.mayHaveCountedAsDroop):
+	case slices.ContainsFunc(newer.Sold, b.mayHaveCountedOtherwise):
 		return Product
 	}
 	return ""
 }
 
-func (b *Basis) mayHaveCountedAsDroop(r timeline.Range) bool {
+func (b *Basis) mayHaveCountedOtherwise(r Sold) bool {
 	r.To = min(r.To, b.Until)
-	return r.From < r.To && !slices.ContainsFunc(b.Static, func(known timeline.Range) bool { return known.From <= r.From && r.To <= known.To })
+	return r.From < r.To && !slices.ContainsFunc(b.Sold, func(known Sold) bool { return known.Mark == r.Mark && known.From <= r.From && r.To <= known.To })
 }
 
 // lacks reports whether some of an earlier dating's time is no longer dated so.

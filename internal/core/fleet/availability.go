@@ -1,12 +1,18 @@
 package fleet
 
 import (
+	"hash/crc32"
+	"maps"
+	"slices"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/core/armed"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
+	"prearm/protocol/wire"
 )
 
 // Availability is what was armed in each half hour, as it has been answered.
@@ -51,12 +57,66 @@ func CheckPeriod(span settlement.Span) *Refusal {
 	return nil
 }
 
-// FloorsQuery returns what to ask of every shard, for the half hours that meet a span.
-func (b *Books) FloorsQuery(span settlement.Span) shard.Query {
+// A FloorsQuery is what to ask of the shards about their floors.
+type FloorsQuery struct {
+	shard.Query
+	// Regional takes the place of the query's Sold, in the regions that sold a product of their own for any of the time.
+	Regional map[string]shard.SoldTimes `json:",omitempty"`
+	// Marks sum up both.
+	Marks []armed.Sold `json:",omitempty"`
+}
+
+// For returns what to ask of one shard.
+func (q FloorsQuery) For(t *topology.Topology, id shard.ID) shard.Query {
+	region, _ := t.RegionOf(id)
+	if own, found := q.Regional[region.Name]; found {
+		q.Sold = own
+	}
+	return q.Query
+}
+
+// FloorsQuery returns that for the half hours that meet a span.
+func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 	whole := settlement.Span{From: shard.PeriodOf(span.From), To: shard.PeriodOf(span.To).Add(shard.Period) - 1}
 	// What a shard counted is dated by its start, which may lie in the half hour before.
 	dated := settlement.Span{From: whole.From.Add(-shard.Period), To: whole.To}
-	return shard.Query{From: whole.From, To: whole.To, Clocks: b.Surroundings(dated).Clocks.Clone(), Static: b.StaticTimes(whole)}
+	q := FloorsQuery{Query: shard.Query{From: whole.From, To: whole.To, Clocks: b.Surroundings(dated).Clocks.Clone()}, Regional: map[string]shard.SoldTimes{}}
+	sales := b.Sales.history(b.Meter.Evidence())
+	edges := sales.edges(whole.From, whole.To+1)
+	for i := 1; i < len(edges); i++ {
+		q.add(edges[i-1], edges[i], sales.at(edges[i-1]))
+	}
+	return q
+}
+
+// add adds the next sale.
+func (q *FloorsQuery) add(from, to unit.UTC, sale settlement.Sale) {
+	extended := func(sold shard.SoldTimes, p contract.Product) shard.SoldTimes {
+		if n := len(sold); n > 0 && sold[n-1].Product == p {
+			sold[n-1].To = to
+			return sold
+		}
+		return append(sold, shard.SoldTime{From: from, To: to, Product: p})
+	}
+	var named []byte
+	if sale.Product != contract.Static {
+		named = sale.Product.Append(named)
+	}
+	for _, region := range slices.Sorted(maps.Keys(sale.Products)) {
+		named = sale.Products[region].Append(wire.Bytes(named, region))
+		if _, found := q.Regional[region]; !found {
+			q.Regional[region] = slices.Clone(q.Sold)
+		}
+	}
+	for region, sold := range q.Regional {
+		q.Regional[region] = extended(sold, sale.ProductOf(region))
+	}
+	q.Sold = extended(q.Sold, sale.Product)
+	if mark, n := crc32.ChecksumIEEE(named), len(q.Marks); n > 0 && q.Marks[n-1].Mark == mark {
+		q.Marks[n-1].To = to
+	} else {
+		q.Marks = append(q.Marks, armed.Sold{From: from, To: to, Mark: mark})
+	}
 }
 
 func (s *State) recordArmed(a *Armed) *Refusal {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 )
 
 // A Month is what the books hold of a period that is to be paid for.
@@ -15,7 +14,7 @@ type Month struct {
 	// Events are as from [Books.Latest].
 	Events []Case
 	// Floors asks each shard what it held.
-	Floors shard.Query
+	Floors FloorsQuery
 }
 
 // Month returns that of a span, which leaves out its end.

@@ -75,12 +75,12 @@ func (parts armedParts) disown(from, to time.Duration, most unit.Watts) {
 	}
 }
 
-// leastIntegral returns the least that the floor's integral can be between two true times, leaving out static time.
-func (parts armedParts) leastIntegral(begins, first, last unit.UTC, static StaticTimes) (sum int64) {
+// leastIntegral returns the least that the floor's integral can be between two true times, leaving out some time.
+func (parts armedParts) leastIntegral(begins, first, last unit.UTC, unmet ranges) (sum int64) {
 	for _, p := range parts {
 		ends := begins.Add(p.length)
 		if from, to := max(begins, first), min(ends, last); from < to {
-			rest := p.length - to.Sub(from) + static.within(from, to)
+			rest := p.length - to.Sub(from) + unmet.within(from, to)
 			sum += max(p.wattMillis-int64(p.highest)*rest.Milliseconds(), 0)
 		}
 		begins = ends

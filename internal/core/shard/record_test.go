@@ -72,11 +72,11 @@ func TestTheRecordNeverOverstatesWhateverIsCorrected(t *testing.T) {
 					if n := len(r.static); m.static && n > 0 && r.static[n-1].To == from {
 						r.static[n-1].To = from.Add(time.Minute)
 					} else if m.static {
-						r.static = append(r.static, timeline.Range{From: from, To: from.Add(time.Minute)})
+						r.static = append(r.static, SoldTime{From: from, To: from.Add(time.Minute)})
 					}
 				}
-				q := Query{From: start, To: start, Clocks: timeline.Evidence{Ties: r.ties}, Static: r.static}
-				if r.record.Add(SumFloors(q, r.availability.answer(&r.timeline, q))[0], r.truth, nil); len(r.record) == 0 {
+				q := Query{From: start, To: start, Clocks: timeline.Evidence{Ties: r.ties}, Sold: r.static}
+				if r.record.Add(SumFloors(q, r.marks(), r.availability.answer(&r.timeline, q))[0], r.truth, nil); len(r.record) == 0 {
 					return
 				}
 				got := r.record[len(r.record)-1]
@@ -96,7 +96,7 @@ func TestADisowningIsNoticedThoughTheShardsOwnBoundIsNothing(t *testing.T) {
 	r.pass(0, 0)
 	r.pass(18*time.Second, 10_000)
 	before := r.answer(start)
-	r.static = StaticTimes{{From: r.truth, To: start.Add(Period)}}
+	r.static = SoldTimes{{From: r.truth, To: start.Add(Period)}}
 	for _, floor := range slices.Repeat([]unit.Watts{0, 10_000}, 600) {
 		r.pass(time.Second, floor)
 	}

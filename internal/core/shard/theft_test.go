@@ -172,7 +172,7 @@ func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
 	q.From = r.Availability(q)[0].From
 	q.To = q.From
 	var record books.Record
-	answer := func() { record.Add(shard.SumFloors(q, r.Availability(q))[0], 0, nil) }
+	answer := func() { record.Add(shard.SumFloors(q, nil, r.Availability(q))[0], 0, nil) }
 	answer()
 	before := record[0]
 	for _, h := range r.homes {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/pay"
 	"prearm/internal/core/settlement"
@@ -65,7 +66,7 @@ func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, 
 		return none, clocks, err
 	}
 	t := s.cfg.FleetConfig().Topology
-	floors, err := s.floors(ctx, t.Shards(), books.Floors)
+	floors, err := s.floors(ctx, &t, books.Floors)
 	if err != nil {
 		return none, clocks, err // a sum without that shard would look like a shortfall
 	}
@@ -85,13 +86,13 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	return reply(m, nil)
 }
 
-func (s *Server) floors(ctx context.Context, ids []shard.ID, q shard.Query) (map[shard.ID][]shard.PeriodFloor, error) {
+func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]shard.PeriodFloor, error) {
 	var mu sync.Mutex
 	floors := make(map[shard.ID][]shard.PeriodFloor)
 	asking, ctx := errgroup.WithContext(ctx)
-	for _, id := range ids {
+	for _, id := range t.Shards() {
 		asking.Go(func() error {
-			own, err := s.cfg.Shards.Availability(ctx, id, q)
+			own, err := s.cfg.Shards.Availability(ctx, id, q.For(t, id))
 			mu.Lock()
 			defer mu.Unlock()
 			floors[id] = own

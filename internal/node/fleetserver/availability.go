@@ -79,7 +79,7 @@ func (s *Server) gatherFloors(ctx context.Context, span settlement.Span) (_ []ar
 	if err := s.confirmLeading(); err != nil {
 		return nil, 0, err
 	}
-	var q shard.Query
+	var q fleet.FloorsQuery
 	config := s.committed()
 	err := s.read(ctx, func(state *fleet.State) { q, additions = state.FloorsQuery(span), state.Availability.Additions })
 	if err != nil || config == nil {
@@ -90,14 +90,14 @@ func (s *Server) gatherFloors(ctx context.Context, span settlement.Span) (_ []ar
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, id := range ids {
 		asking.Go(func() (err error) {
-			floors[i], err = s.cfg.Shards.Availability(ctx, id, q)
+			floors[i], err = s.cfg.Shards.Availability(ctx, id, q.For(&config.Topology, id))
 			return err
 		})
 	}
 	if err := asking.Wait(); err != nil {
 		return nil, 0, err
 	}
-	return shard.SumFloors(q, slices.Concat(floors...)), additions, nil
+	return shard.SumFloors(q.Query, q.Marks, slices.Concat(floors...)), additions, nil
 }
 
 // commitNews commits those of the figures that would change the record.
