@@ -2,8 +2,11 @@ package settlement
 
 import (
 	"testing"
+	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
 )
 
 // Promises 8 and 10. The recording is 13 s fast, so the honest report of the second dip is dated in the first.
@@ -41,5 +44,23 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	readLow.Depth += 60
 	if p := place(surroundingsOf(first, deeper), readLow)[0]; p.Event == 2 {
 		t.Error("a report of event 1 is placed in event 2")
+	}
+}
+
+// Line 112. The home was moved before the dip, and again after the restore. It has no report.
+func TestASilentHomeIsNotMissingInARegionThatItMayHaveLeft(t *testing.T) {
+	if known.Bug(t, "O1041", "it is missing in its old region") {
+		return
+	}
+	restored := theDip.End.Add(time.Hour)
+	r, extracts := jointRevision(), moveOf(restored.Add(time.Minute))
+	for i := range extracts {
+		era := extracts[i].Timeline.Era()
+		extracts[i].Gaps = []shard.Gap{{After: 5, From: checkin.Moment{Era: era, Time: theDip.Start.Add(-time.Hour)}, To: checkin.Moment{Era: era, Time: restored}}}
+	}
+	for _, x := range r.GatherMovers(1, extracts).Extracts {
+		if Total(r.Fold(x).Records).Devices[Missing] > 0 {
+			t.Error("it is missing in its old region")
+		}
 	}
 }
