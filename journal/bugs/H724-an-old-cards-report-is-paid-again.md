@@ -1,6 +1,7 @@
 # H724: an old card's report is paid in two closed statements
 
-Fixed.
+Open, for one word: the report is paid once, but the missed event's record says `unplaced` and not `missing`. No fix of that was built.
+`settler.TestAnOldCardsCopyLeavesAMissedEventMissing` is expected to fail.
 
 - **Found by** a tester of homes and clients, on real processes.
 - **Symptom.** A home's card was copied while it held an undated report. That report was then saved, and its statement closed. After a restart and 52 more activations, the home missed a like dip, and the copy was put in. The missed event's record had the same report, of 2,018 J, and closing it was not refused, in two runs of two. With the home's own card it said `missing`.
@@ -8,7 +9,6 @@ Fixed.
 - **Fix.** With H721 fixed, the copy fits its true event too, and is paid in no other. But a faulty sensor's copy can fit only the wrong one.
   So if a vague report may be older than what was read, closing checks every closed statement that its date allows, whenever that was cut (`Extract.AsSavedBefore`). It is refused if one holds the report.
 - **Tests.** `settler.TestAnOldCardsReportIsNotPaidAgain` and `TestAnOldCardsCopyThatFitsOnlyAnotherEventCannotBeClosed` fail without it.
-- **Run again.** The missed event's record says `unplaced`, and has no energy. The control says `missing`.
+- **Run again.** The missed event's record says `unplaced`, and has no energy. The tester's script wants `missing`, and so still fails. The control says `missing`.
 - **Cost.** Closing an event that may hold such a report lists all closed statements, and replays those within the report's dates. That was not timed.
-  The missed event says `unplaced`, where a reading of the whole archive would show `missing`. Neither pays.
 - **Not chosen.** To seek the first copy whenever an event is settled. One home with a very old lower bound would then make every draft read the whole archive, and keep retention from deleting it (promise 8).

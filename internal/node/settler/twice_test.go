@@ -11,8 +11,15 @@ import (
 	"prearm/protocol/plan"
 )
 
-// Line 31. The home misses a like dip an hour later. A copy of its card then brings the first dip's report again.
+// Line 31.
 func TestAnOldCardsReportIsNotPaidAgain(t *testing.T) {
+	if s, missed := missedBeforeAnOldCard(t); delivered(missed) > 0 && s.CheckPaidOnce(t.Context(), missed) == nil {
+		t.Error("the report is paid in both statements")
+	}
+}
+
+// missedBeforeAnOldCard drafts a dip that a home missed, an hour after a like one. A copy of its card has brought the first one's report again.
+func missedBeforeAnOldCard(t *testing.T) (*Settler, *settlement.Revision) {
 	second := crossing.Add(time.Hour)
 	paid := checkin.Report{Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Depth: 200, Duration: 21 * time.Second}
 	between, copied := paid, paid
@@ -35,9 +42,7 @@ func TestAnOldCardsReportIsNotPaidAgain(t *testing.T) {
 	if d, err = s.Draft(t.Context(), f.caseOf(e, settlement.Wall), nil); err != nil {
 		t.Fatal(err)
 	}
-	if delivered(&d.Revision) > 0 && s.CheckPaidOnce(t.Context(), &d.Revision) == nil {
-		t.Error("the report is paid in both statements")
-	}
+	return s, &d.Revision
 }
 
 // Line 31. The home's sensor reads low, so only its date placed the report. The copy has none, and fits just the deeper dip.

@@ -1,0 +1,18 @@
+package settler
+
+import (
+	"testing"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/sys/known"
+)
+
+// Line 25. The archive has the report's first copy, which shows that it is of another event.
+func TestAnOldCardsCopyLeavesAMissedEventMissing(t *testing.T) {
+	if known.Bug(t, "H724", "is not missing") {
+		return
+	}
+	if _, missed := missedBeforeAnOldCard(t); missed.Cuts[0].Totals.Devices[settlement.Missing] != 1 {
+		t.Error("the home is not missing in the event that it missed")
+	}
+}
