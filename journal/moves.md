@@ -43,6 +43,7 @@ Only the last was built. With 112 of 400 homes leaving, and all asking at once:
 | paced | 99.0% | 65 s |
 
 Leavers stop waiting if nobody has power to spare, or if one gap lasts for a lease and 75 s. Otherwise a home that offers power and never takes it could stop a move for good.
+While the shard relearns its plans they all wait, unless it can spare them ([C1050](bugs/C1050-a-move-after-a-restore-empties-a-region.md)).
 They skip the 75 s if no plan or response is about to change ([C941](bugs/C941-a-leaver-waited-for-loads-that-could-not-fit.md)).
 
 ## Reports follow their home's journey

@@ -1,8 +1,13 @@
 # O1040: after a restore, a moved home's reports are listed twice
 
-Open. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
+Fixed. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** Ten homes were moved after a dip whose statement was closed. A backup was then restored, and nothing was lost. `prearm device show` had that dip twice for each, and `prearm strays` listed all ten paid reports as `late_or_paid`.
   Homes that had not moved showed neither. Reports that had been exported and deleted came back too. Statements and pay stayed right.
-- **Cause.** `Shard.doubtMoversReports` has the new shard store again what the old one still has. Statements join a mover's shards, and skip the copies. `Server.activations` and `Server.findStrays` read each shard alone.
+- **Cause.** O701's first fix has the new shard store again what the old one still has. Statements join a mover's shards, and skip the copies. `Server.activations` and `Server.findStrays` read each shard alone.
+- **Fix.** Readers of one shard already read its movers' other shards, for withdrawals. `shard.Elsewhere` now also drops a report that an earlier shard on the home's journey has, unless that one is withdrawn.
+  A shard no longer stores again what it saved itself since the home came.
+- **Test.** `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/kept` lists the home's activations.
+- **Cost.** Such a reader holds a stub of each report that other shards have of its movers, in the time that it asks about.
+- **Left.** By reading, a report that the old shard has exported and deleted still comes back, if it is among the home's last 42. The new shard cannot tell that from a loss.

@@ -7,11 +7,10 @@ Fixed.
   In one the statement had 399 kJ for 422, and no stray was listed. With no move, every report came back.
 - **Cause.** `Node.writeContents` copied the old shard before the dip, and the new one after the move. `Shard.adopt` takes the stubs of reports that only the old shard has stored.
   `fileReports` still believes those in the new epoch, so it stores no resent copy.
-- **Fix.** Each new epoch has every shard forget the stubs of the homes that came from another, and renew their allowances. What they resend is stored again, and readers skip the copies.
+- **Fix.** Each new epoch has every shard doubt the stubs that its homes brought from another. What they resend is stored again, and readers skip the copies.
+  The first fix dropped those stubs. It missed [O1001](O1001-a-repeated-move-brings-back-stubs-of-lost-reports.md) and [O1049](O1049-o701-stays-with-an-older-backup.md), and brought [H1004](H1004-a-movers-receipts-block-its-new-reports.md) and [O1040](O1040-a-movers-reports-are-listed-twice.md).
 - **Run again.** The first case and its control pass on real nodes, once each.
 - **A second cause.** After an accepted loss in the old shard alone, the mover was still `missing`. That shard had forgotten the release, and noted no stay until it could release the home again.
   So `Settler.readMovers` dropped the new shard's reports. A shard now notes the stay as soon as it is told to release the home. `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/lost` fails without that.
   By reading, if the fleet group no longer has the order to repeat, the home is `missing` until the move has been made again.
-- **Cost.** Up to 42 copies are stored for each mover in each epoch. Its quota and its bound on active time begin again, as after a theft.
-- **Not tried.** A home that is still moving as the epoch begins, and whether `prearm strays` lists a copy whose event was closed before the restore.
-- **Attacked.** By reading only, which found nothing new.
+- **Cost.** Up to 42 copies are stored for each mover in each epoch.

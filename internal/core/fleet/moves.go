@@ -22,6 +22,9 @@ const maxPacked = 1000
 // maxSighted bounds the other devices that one step asks about. A shard's answer may have a parcel for each.
 const maxSighted = 5 * maxPacked
 
+// LeastSighted is how many devices a shard is asked about, however thin its link. Their parcels take 20 kB at most.
+const LeastSighted = 32
+
 // A Move sends devices to a region.
 type Move struct {
 	Devices []checkin.DeviceID
@@ -142,13 +145,17 @@ func (s *State) OpenMoves(turn int) []topology.Route {
 			others = append(others, r)
 		}
 	}
-	if parts := (len(others) + maxSighted - 1) / maxSighted; parts > 1 {
-		others = others[turn%parts*maxSighted:]
+	if len(others) == 0 {
+		return packed
 	}
-	return append(packed, others[:min(len(others), maxSighted)]...)
+	parts := (len(others) + maxSighted - 1) / maxSighted
+	others = others[turn%parts*maxSighted:]
+	others = others[:min(len(others), maxSighted)]
+	first := turn / parts * LeastSighted % len(others) // on a thin link only the first few are asked about
+	return slices.Concat(packed, others[first:], others[:first])
 }
 
-// Sightings are what the shards that answered have of some devices.
+// Sightings are what shards have of the devices for which they answered.
 type Sightings map[shard.ID]map[checkin.DeviceID]shard.Whereabouts
 
 // NextTransfer returns the command that takes each open move one step on, if all of its shards have answered. It reports false if there is no step to take.
@@ -157,7 +164,7 @@ func (c *Config) NextTransfer(open []topology.Route, seen Sightings) (_ Command,
 	x := &Rerouting{Since: c.Rerouted}
 	for _, packed := range []bool{true, false} { // those that no shard serves go first
 		for _, r := range open {
-			if r.Packed != packed || slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return seen[id] == nil }) {
+			if r.Packed != packed || slices.ContainsFunc(r.Shards, func(id shard.ID) bool { _, sighted := seen[id][r.Device]; return !sighted }) {
 				continue
 			}
 			if next := p.step(r); next.At != r.At || next.To != r.To || next.Packed != r.Packed {
@@ -225,6 +232,10 @@ func (p *transferPlan) arrive(r topology.Route, there shard.Presence) topology.R
 		}
 	}
 	switch {
+	case there.Served() && newest.Parcel != nil && newest.Moves >= p.seen[r.To][r.Device].Moves: // it has forgotten that the device was away
+		if p.hasRoom() {
+			p.of(r.To).Adopt = append(p.of(r.To).Adopt, newest.Parcel)
+		}
 	case there == shard.Here, there == shard.Expelled:
 		r.At, r.To, r.Packed = r.To, 0, false
 	case there == shard.Leaving, there == shard.Ready:

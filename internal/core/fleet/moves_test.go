@@ -3,6 +3,8 @@ package fleet
 import (
 	"testing"
 
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -41,5 +43,31 @@ func TestEveryMoveHasItsTurnAndNoStepAsksAboutThemAll(t *testing.T) {
 	}
 	if len(asked) != devices {
 		t.Errorf("three steps ask about %d of %d", len(asked), devices)
+	}
+}
+
+// A backup has the first shard from before a move, and the other from after the move back.
+func TestAShardIsGivenTheParcelOfAHomeWhoseAbsenceItHasForgotten(t *testing.T) {
+	const device = 1<<48 | 1
+	route := topology.Route{Device: device, At: 1, To: 1, Shards: []shard.ID{1, 2}}
+	for moves, parcels := range map[uint32]int{0: 1, 2: 0} {
+		seen := Sightings{1: {device: {Presence: shard.Here, Moves: moves}}, 2: {device: {Presence: shard.Gone, Moves: 1, Parcel: []byte{1}}}}
+		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen)
+		if x := step.Change.(*Rerouting); len(x.Orders) != parcels || len(x.Routes) != 1-parcels {
+			t.Errorf("with %d moves counted, the step is %+v", moves, x)
+		}
+	}
+}
+
+func TestEveryMoveHasItsTurnAmongTheFirstFew(t *testing.T) {
+	const devices = 10 * LeastSighted
+	g, asked := moving(t, devices), map[checkin.DeviceID]bool{}
+	for turn := range 10 {
+		for _, r := range g.OpenMoves(turn)[:LeastSighted] {
+			asked[r.Device] = true
+		}
+	}
+	if len(asked) != devices {
+		t.Errorf("ten steps ask about %d of %d", len(asked), devices)
 	}
 }

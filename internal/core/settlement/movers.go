@@ -179,7 +179,7 @@ func (m *Movers) add(visits []visit, overfull bool) {
 	var route []shard.ID
 	var timelines []timeline.Timeline
 	for _, v := range visits {
-		if member.Follow(v.member, &v.in.Timeline); !v.later {
+		if member.Follow(first, v.member, v.in); !v.later {
 			member.Rating = max(member.Rating, v.member.Rating)
 		}
 		overfull = overfull || v.in.Overfull[member.ID]

@@ -184,3 +184,33 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 		}
 	}
 }
+
+// The event is in the time that a restore forgot. That repeats each revocation in the shard that the home had left.
+func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testing.T) {
+	const mover = 1<<48 | 7
+	backup, restore := theDip.Start.Add(-time.Hour), theDip.End.Add(time.Hour)
+	for name, c := range map[string]struct {
+		first, second uint64 // the entries that revoked it
+		at            unit.UTC
+		hidden        bool
+	}{
+		"before the backup":          {11, 400, backup.Add(-time.Hour), false},
+		"after the restore":          {0, 600, restore.Add(time.Hour), true},
+		"repeated from an audit log": {11, 501, backup.Add(-time.Second), true},
+	} {
+		r := &Revision{Event: theDip, Joint: []Cut{{Shard: 1, Through: 999}, {Shard: 2, Through: 999}}}
+		r.Around.Clocks.TrustWall = true
+		in := func(id shard.ID, last, revoked uint64, at unit.UTC) shard.Extract {
+			m := shard.Member{Applicant: shard.Applicant{ID: mover}, Index: 1, RevokedIndex: revoked}
+			if revoked != 0 {
+				m.Revoked = at
+			}
+			gap := shard.Gap{After: last, From: checkin.Moment{Time: backup}, To: checkin.Moment{Time: restore}}
+			return shard.Extract{Shard: id, Members: []shard.Member{m}, Stays: []shard.Stay{{Device: mover, Moves: uint32(id - 1)}}, Gaps: []shard.Gap{gap}}
+		}
+		x := r.GatherMovers(2, []shard.Extract{in(1, 10, c.first, backup), in(2, 500, c.second, c.at)}).Extracts[0]
+		if hidden := (eventGaps{meeting: x.Gaps}).hide(&x.Members[0]); hidden != c.hidden {
+			t.Errorf("revoked %s: in doubt is %v", name, hidden)
+		}
+	}
+}

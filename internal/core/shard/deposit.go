@@ -288,12 +288,30 @@ func (m *Member) Told(t *timeline.Timeline) (enrolled, revoked checkin.Moment) {
 		checkin.Moment{Era: cmp.Or(m.revokedEra, t.EraOf(m.RevokedIndex)), Time: m.Revoked + m.RevokedAhead}
 }
 
-// Follow gives a member of an extract any revocation of the same device's in a later stay, whose shard has the given timeline.
-func (m *Member) Follow(later *Member, t *timeline.Timeline) {
-	if _, revoked := later.Told(t); later.Revoked != 0 {
-		m.Revoked, m.RevokedAhead, m.revokedEra = later.Revoked, later.RevokedAhead, revoked.Era
-		m.RevokedInGap = later.RevokedInGap
-		m.DisownedIndex = cmp.Or(later.DisownedIndex, m.DisownedIndex)
+// Follow gives a member of an extract any revocation of the same device's in a later stay, which is in another extract.
+// Its RevokedIndex then says only which of its own extract's gaps came before the revocation.
+func (m *Member) Follow(own *Extract, later *Member, in *Extract) {
+	if later.Revoked == 0 {
+		return
+	}
+	_, revoked := later.Told(&in.Timeline)
+	m.Revoked, m.RevokedAhead, m.revokedEra = later.Revoked, later.RevokedAhead, revoked.Era
+	m.RevokedInGap = later.RevokedInGap
+	m.DisownedIndex = cmp.Or(later.DisownedIndex, m.DisownedIndex)
+	if m.RevokedIndex = later.RevokedIndex; in == own {
+		return
+	}
+	made := revoked.Time
+	for _, g := range in.Gaps {
+		if g.After < later.RevokedIndex { // one that a restore repeats has the time of the backup
+			made = max(made, g.To.Time)
+		}
+	}
+	m.RevokedIndex = m.Index
+	for _, g := range own.Gaps {
+		if g.From.Time < made {
+			m.RevokedIndex = g.After + 1
+		}
 	}
 }
 

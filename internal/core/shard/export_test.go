@@ -10,3 +10,6 @@ func Restore(snapshot []byte) (*Shard, error) { return RestoreFrom(piecewise.Of(
 
 // ForgetDepartures leaves the shard as an upgrade from format 2 does, which kept none.
 func (s *Shard) ForgetDepartures() { s.departures = nil }
+
+// EpochMark returns what replies carry.
+func (s *Shard) EpochMark() uint32 { return s.epochMark }

@@ -11,9 +11,13 @@ import (
 // by one home at most. They all go if nobody has power to spare, or if a gap outlasts a lease and the return of load:
 // a home that offers power and never takes it must not stop a move (promise 8). After the lease alone every home has been
 // asked, so they wait on only while something may yet change: the spare power may be all in loads too large to fit.
+// While plans are being relearnt, only those go that the shard does not need.
 func (s *Shard) leaversOffer(a *ledger.Account, offer, target unit.Watts) unit.Watts {
 	l, counted := &s.ledger, a.Floor().Watts
 	switch {
+	case s.learning() && l.Floor.Total-counted < target: // nobody can be given its share yet, and its own floor may be forgotten
+		s.roster.leaversWaitUntil = 0
+		return offer
 	case l.Floor.Total >= target:
 		s.roster.leaversWaitUntil = 0
 		return 0

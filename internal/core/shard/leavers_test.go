@@ -114,3 +114,30 @@ func TestMoversKeepASmallerRegionsFallbacksWithinTheirLimit(t *testing.T) {
 		t.Errorf("a share of %d W has %d W of fallbacks", share, got)
 	}
 }
+
+// No share can be raised until the longest lease has passed.
+func TestLeaversKeepTheirSharesWhilePlansAreRelearnt(t *testing.T) {
+	for name, caught := range map[string]bool{"told after the restore": false, "told before the backup": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, static, 100)
+			r := w.regions[0]
+			w.run(time.Minute)
+			if caught {
+				w.leave(r, 30)
+			}
+			r.assignment.LongestLease = 10 * time.Minute
+			w.restore(r, r.Snapshot())
+			if !caught {
+				w.run(30 * time.Second)
+			}
+			ready, least := w.leave(r, 30), 100.0
+			w.until("the leavers hold nothing", 20*time.Minute, func() bool {
+				least = min(least, w.deliverable(r))
+				return ready()
+			})
+			if least < 90 {
+				t.Errorf("the region fell to %.1f%%", least)
+			}
+		})
+	}
+}

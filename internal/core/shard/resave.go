@@ -108,14 +108,15 @@ func (s *Shard) resave(into *Deposit) {
 func (s *Shard) hasSaved(position int, r *checkin.Report) bool {
 	c := &s.contacts[position]
 	s.clampToFile(r, c, s.roster.members[position].Rating, c.nonce)
-	return c.filing.holds(&s.stubs, r, c.nonce) ||
-		slices.ContainsFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub == stubOf(r) })
+	same := func(saved datedStub) bool { return saved.stub == stubOf(r) }
+	remembered := c.filing.holds(&s.stubs, r, c.nonce) || slices.ContainsFunc(c.filing.namesakes(&s.stubs, r), same)
+	return remembered && !s.onlyDoubted(c, r, func(saved datedStub) bool { return same(saved) || saved.covers(r) })
 }
 
 // holds reports whether a request's report is saved for good. One that was saved again with a forgotten clock's date is
 // not, if its home can date it by a present one: the meter may never be known to have read the old clock (promise 10).
 func (s *Shard) holds(c *contact, q *checkin.Request, r *checkin.Report) bool {
-	if !c.filing.holds(&s.stubs, r, cmp.Or(q.Nonce, c.nonce)) {
+	if !c.filing.holds(&s.stubs, r, cmp.Or(q.Nonce, c.nonce)) || s.onlyDoubted(c, r, func(saved datedStub) bool { return saved.covers(r) }) {
 		return false
 	}
 	if !s.timeline.HasLearnt() || !s.awaitsDate(q, r) && !s.datedNow(r) {

@@ -28,6 +28,9 @@ const (
 	Absent
 )
 
+// Served reports whether the shard answers the device.
+func (p Presence) Served() bool { return p == Here || p == Leaving || p == Ready }
+
 // A Transfer takes some devices one step each. Repeating it changes nothing.
 type Transfer struct {
 	// Stay undoes Leave.
@@ -41,11 +44,13 @@ type travel struct {
 	presence Presence
 	// suspended says that it was when it was released.
 	suspended bool
-	moves     uint32
-	// after is the last version that it was granted before its last move.
-	after plan.Version
 	// origin, unless zero, is the shard that enrolled it, in place of the one that its id names.
 	origin ID
+	moves  uint32
+	// after is the last version that it was granted before its last move.
+	after plan.Version
+	// reports says which of its stubs are believed.
+	reports provenance
 }
 
 // enrolledHere reports whether this is a member's first shard.
@@ -80,8 +85,11 @@ func (s *Shard) Whereabouts(devices []checkin.DeviceID) ([]Whereabouts, error) {
 	all := make([]Whereabouts, len(devices))
 	for n, id := range devices {
 		i, presence := s.presence(id)
-		if all[n].Presence = presence; presence == Gone {
-			all[n].Moves, all[n].Parcel = s.contacts[i].travel.moves, s.pack(i)
+		if all[n].Presence = presence; presence != Absent {
+			all[n].Moves = s.contacts[i].travel.moves
+		}
+		if presence == Gone {
+			all[n].Parcel = s.pack(i)
 		}
 	}
 	return all, nil
@@ -132,10 +140,49 @@ func (s *Shard) transfer(t *Transfer, at unit.UTC) {
 	}
 	s.noteFirstStays(t.Release)
 	s.expireSuspects()
+	var parcels []parcel
 	for _, packed := range t.Adopt {
 		if p, err := unpack(packed); err == nil {
-			s.adopt(p, at)
+			parcels = append(parcels, p)
 		}
+	}
+	s.takeBack(parcels, at)
+	for _, p := range parcels {
+		s.adopt(p, at)
+	}
+}
+
+// takeBack takes the parcels of devices that have been away, though the shard still serves them: it has forgotten their leaving, or
+// could not release them again in time. It has heard from them since, so it takes only what the operator changed, and the count of moves.
+func (s *Shard) takeBack(parcels []parcel, at unit.UTC) {
+	var returned []checkin.DeviceID
+	missed := func(p *parcel) (position int, _ bool) {
+		i, presence := s.presence(p.member.ID)
+		return i, presence.Served() && p.contact.travel.moves >= s.contacts[i].travel.moves
+	}
+	for n := range parcels {
+		if _, is := missed(&parcels[n]); is {
+			returned = append(returned, parcels[n].member.ID)
+		}
+	}
+	s.noteFirstStays(returned)
+	for _, p := range parcels {
+		i, is := missed(&p)
+		if !is {
+			continue
+		}
+		c := &s.contacts[i]
+		if c.travel.moves == 0 {
+			c.travel.reports.own = maxRemembered
+		}
+		c.travel.presence, c.travel.moves, c.travel.after = Here, p.contact.travel.moves+1, p.contact.granted
+		if p.member.PublicKey == s.roster.members[i].PublicKey {
+			s.rerate(i, p.member.Rating)
+			s.rerate(i, cmp.Or(p.contact.about.limit, p.member.Rating))
+			s.setSuspended(i, p.contact.travel.suspended)
+			s.roster.labels[i].tags = p.label.tags
+		}
+		s.roster.stays = append(s.roster.stays, Stay{Device: c.id, Index: s.index, Moves: c.travel.moves, Since: at})
 	}
 }
 
@@ -167,6 +214,8 @@ type parcel struct {
 	stubs   stubStore // has the contact's
 	// held and sent are its plans, so that a request which is sent again gets the same answer (promise 3).
 	held, sent plan.Plan
+	// epoch is the one in which it was packed, or zero if that was in the previous format.
+	epoch uint64
 }
 
 // pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
@@ -175,18 +224,22 @@ func (s *Shard) pack(position int) []byte {
 	m.Earliest, _ = m.Told(&s.timeline)
 	c.filing.quotaFull -= s.ledger.Now.Slow
 	c.filing.activeUntil -= s.age
-	p := parcel{member: m, contact: c, label: s.roster.labels[position], held: a.Held.Plan, sent: a.Sent.Plan}
+	p := parcel{member: m, contact: c, label: s.roster.labels[position], held: a.Held.Plan, sent: a.Sent.Plan, epoch: s.assignment.Epoch}
 	return p.pack(&s.stubs)
 }
 
 func (p *parcel) pack(stubs *stubStore) []byte {
-	return checkin.AppendPlan(checkin.AppendPlan(appendContact(appendMember(nil, p.member), &p.contact, &p.label, stubs), p.held), p.sent)
+	b := appendContact(appendMember(nil, p.member), &p.contact, &p.label, stubs)
+	return wire.Uint(checkin.AppendPlan(checkin.AppendPlan(b, p.held), p.sent), p.epoch)
 }
 
 func unpack(packed []byte) (parcel, error) {
 	r := wire.NewReader(packed)
 	p := parcel{member: readMember(&r)}
 	p.contact, p.held, p.sent = readContact(&r, &p.label, &p.stubs), checkin.ReadPlan(&r), checkin.ReadPlan(&r)
+	if r.More() {
+		p.epoch = r.Uint()
+	}
 	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
 		r.Fail()
 	}
@@ -211,7 +264,10 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	}
 	suspended := c.travel.suspended
 	c.id, c.rating, c.voter, c.breaches, c.suspended = m.ID, m.Rating, voter{}, 0, false
-	c.travel = travel{moves: c.travel.moves + 1, after: c.granted, origin: c.travel.origin}
+	c.travel = travel{moves: c.travel.moves + 1, after: c.granted, origin: c.travel.origin, reports: provenance{doubted: c.travel.reports.doubted}}
+	if p.epoch != s.assignment.Epoch {
+		c.doubtEarlierShards()
+	}
 	c.filing.stubs = s.stubs.addBase(p.stubs.base(c.filing.stubs))
 	c.filing.quotaFull += s.ledger.Now.Slow
 	c.filing.activeUntil += s.age
@@ -222,16 +278,6 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	s.ledger.Receive(i, p.held, p.sent)
 	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))
 	s.roster.stays = append(s.roster.stays, Stay{Device: m.ID, Index: s.index, Moves: c.travel.moves, Since: at})
-}
-
-// doubtMoversReports forgets which reports the devices that came from other shards have had saved, since those shards may
-// have lost them (promise 4). What such a home sends again is stored again, and readers skip any copy.
-func (s *Shard) doubtMoversReports() {
-	for i := range s.contacts {
-		if c := &s.contacts[i]; c.travel.moves > 0 {
-			c.filing = filing{highest: c.filing.highest, count: c.filing.count}
-		}
-	}
 }
 
 // readmit counts a member again that had gone. Its rating may have been raised meanwhile.
@@ -280,17 +326,24 @@ func (x *Extract) Movers() map[checkin.DeviceID]bool {
 }
 
 func (t travel) append(b []byte) []byte {
-	if b = wire.Flags(wire.Uint(b, t.presence), t.suspended, t.origin != 0); t.origin != 0 {
+	hasReports := t.reports != provenance{}
+	if b = wire.Flags(wire.Uint(b, t.presence), t.suspended, t.origin != 0, hasReports); t.origin != 0 {
 		b = wire.Uint(b, t.origin)
+	}
+	if hasReports {
+		b = t.reports.append(b)
 	}
 	return wire.Uint(wire.Uint(b, t.moves), t.after)
 }
 
 func readTravel(r *wire.Reader) travel {
 	t := travel{presence: Presence(r.UpTo(uint64(Gone)))}
-	var hasOrigin bool
-	if r.Flags(&t.suspended, &hasOrigin); hasOrigin {
+	var hasOrigin, hasReports bool
+	if r.Flags(&t.suspended, &hasOrigin, &hasReports); hasOrigin {
 		t.origin = ID(r.UpTo(math.MaxUint16))
+	}
+	if hasReports {
+		t.reports = readProvenance(r)
 	}
 	t.moves, t.after = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
 	return t

@@ -46,22 +46,31 @@ func (x *Extract) DropWithdrawn() {
 	x.Drop(x.Withdrawals, nil)
 }
 
+// A datedReport is what a withdrawal names.
+type datedReport struct {
+	devicesStub
+	crossing checkin.Moment
+}
+
+func datedReportOf(f *Filed) datedReport {
+	return datedReport{devicesStub{f.Device, stubOf(&f.Report)}, checkin.Moment{Era: f.Report.Dating.Era, Time: f.Report.Crossing}}
+}
+
+// lastWithdrawals returns the index of the last withdrawal of each report.
+func lastWithdrawals(withdrawals []Filed) map[datedReport]uint64 {
+	last := map[datedReport]uint64{}
+	for i := range withdrawals {
+		key := datedReportOf(&withdrawals[i])
+		last[key] = max(last[key], withdrawals[i].Index)
+	}
+	return last
+}
+
 // Drop drops the reports that are named by a later one of some withdrawals, which are placed along the same journeys.
 func (x *Extract) Drop(withdrawals []Filed, journeys Journeys) {
-	type key struct {
-		devicesStub
-		crossing checkin.Moment
-	}
-	keyOf := func(f *Filed) key {
-		return key{devicesStub{f.Device, stubOf(&f.Report)}, checkin.Moment{Era: f.Report.Dating.Era, Time: f.Report.Crossing}}
-	}
-	withdrawnAt := map[key]uint64{}
-	for i := range withdrawals {
-		w := &withdrawals[i]
-		withdrawnAt[keyOf(w)] = max(withdrawnAt[keyOf(w)], w.Index)
-	}
+	withdrawnAt := lastWithdrawals(withdrawals)
 	if len(withdrawnAt) > 0 {
-		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return journeys.Along(f).Index <= withdrawnAt[keyOf(&f)] })
+		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return journeys.Along(f).Index <= withdrawnAt[datedReportOf(&f)] })
 	}
 }
 

@@ -502,6 +502,9 @@ func TestAMoversResentReportIsSavedIfItsOldShardHasLostIt(t *testing.T) {
 				if s := must(w.Settle(w.ctx, must(w.Events(w.ctx))[0].ID)); s.Energy != report.Energy.Joules() {
 					w.Errorf("%v was delivered, and the statement has %+v", report.Energy, s.Totals)
 				}
+				if saved := must(w.Activations(w.ctx, homes[0].ID)); len(saved) != 1 {
+					w.Errorf("the home's one activation is listed as %+v", saved)
+				}
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package fleetserver
 import (
 	"context"
 	"sync"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
@@ -27,10 +28,8 @@ func (s *Server) moveDevices(ctx context.Context) error {
 	return err
 }
 
-// sight asks the shards of some routes what they have of their devices. It leaves out those that do not answer.
+// sight asks the shards of some routes what they have of their devices. It leaves out what they do not answer in time.
 func (s *Server) sight(ctx context.Context, routes []topology.Route) fleet.Sightings {
-	ctx, cancel := context.WithTimeout(ctx, 2*shardTimeout)
-	defer cancel()
 	asked := make(map[shard.ID][]checkin.DeviceID)
 	for _, r := range routes {
 		for _, id := range r.Shards {
@@ -42,18 +41,41 @@ func (s *Server) sight(ctx context.Context, routes []topology.Route) fleet.Sight
 	var asking sync.WaitGroup
 	for id, devices := range asked {
 		asking.Go(func() {
-			answers, err := s.cfg.Shards.Whereabouts(ctx, id, devices)
-			if err != nil || len(answers) != len(devices) {
-				return
-			}
+			answers := s.sightIn(ctx, id, devices)
 			mu.Lock()
 			defer mu.Unlock()
-			seen[id] = make(map[checkin.DeviceID]shard.Whereabouts, len(devices))
-			for i, device := range devices {
-				seen[id][device] = answers[i]
+			seen[id] = make(map[checkin.DeviceID]shard.Whereabouts, len(answers))
+			for i, answer := range answers {
+				seen[id][devices[i]] = answer
 			}
 		})
 	}
 	asking.Wait()
 	return seen
+}
+
+// slowPage is how much longer than the first a page of whereabouts may take, and still be followed by a larger one.
+const slowPage = 300 * time.Millisecond
+
+// sightIn returns the whereabouts of as many of the first devices as the link carries quickly. The step's orders have
+// those parcels and no others, so they too are as small as the link needs.
+func (s *Server) sightIn(ctx context.Context, id shard.ID, devices []checkin.DeviceID) (answers []shard.Whereabouts) {
+	var first time.Duration
+	for size := fleet.LeastSighted; len(answers) < len(devices); size *= 4 {
+		asked, began := devices[len(answers):min(len(answers)+size, len(devices))], time.Now()
+		brief, cancel := context.WithTimeout(ctx, 2*shardTimeout)
+		page, err := s.cfg.Shards.Whereabouts(brief, id, asked)
+		cancel()
+		if err != nil || len(page) != len(asked) {
+			break
+		}
+		answers = append(answers, page...)
+		took := time.Since(began)
+		if size == fleet.LeastSighted {
+			first = took
+		} else if took > first+slowPage {
+			break
+		}
+	}
+	return answers
 }

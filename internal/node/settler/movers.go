@@ -89,15 +89,16 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 	return r.GatherMovers(id, extracts), nil
 }
 
-// Standing is [Settler.Bundles], less the reports that other shards have withdrawn.
+// Standing is [Settler.Bundles], less the reports that other shards have withdrawn, or had saved first.
 func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
 	var failure error
-	elsewhere := sync.OnceValues(func() (withdrawn, error) { return s.withdrawnElsewhere(ctx, id, q) })
+	elsewhere := sync.OnceValues(func() (*shard.Elsewhere, error) { return s.elsewhere(ctx, id, q) })
 	err := s.Bundles(ctx, id, &q, func(x *shard.Extract) {
 		if len(x.Reports) > 0 {
-			var w withdrawn
-			w, failure = elsewhere()
-			x.Drop(w.withdrawals, w.own)
+			var e *shard.Elsewhere
+			if e, failure = elsewhere(); failure == nil {
+				e.Prune(x)
+			}
 		}
 		if failure == nil {
 			visit(x)
@@ -106,39 +107,35 @@ func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visi
 	return cmp.Or(err, failure)
 }
 
-// DropWithdrawnElsewhere drops from the answer to a query the reports that their homes have dated again in other shards (promise 10).
-func (s *Settler) DropWithdrawnElsewhere(ctx context.Context, x *shard.Extract, q shard.Query) error {
+// KeepStanding drops the same from the answer to a query (promise 10).
+func (s *Settler) KeepStanding(ctx context.Context, x *shard.Extract, q shard.Query) error {
 	if len(x.Reports) == 0 {
 		return nil
 	}
-	w, err := s.withdrawnElsewhere(ctx, x.Shard, q)
-	x.Drop(w.withdrawals, w.own)
+	e, err := s.elsewhere(ctx, x.Shard, q)
+	if err == nil {
+		e.Prune(x)
+	}
 	return err
 }
 
-// withdrawn is what [shard.Extract.Drop] needs.
-type withdrawn struct {
-	withdrawals []shard.Filed
-	own         shard.Journeys
-}
-
-func (s *Settler) withdrawnElsewhere(ctx context.Context, own shard.ID, q shard.Query) (w withdrawn, _ error) {
+func (s *Settler) elsewhere(ctx context.Context, own shard.ID, q shard.Query) (*shard.Elsewhere, error) {
 	q.Movers, q.NoParts, q.Through = true, true, 0
-	for _, id := range s.FleetConfig().Topology.Routes.Partners(own) {
+	routes := s.FleetConfig().Topology.Routes
+	e := shard.NewElsewhere(own)
+	for _, id := range routes.Partners(own) {
 		err := s.eachPage(ctx, id, q, func(page *shard.Extract) {
-			journeys := page.Journeys()
-			if id == own {
-				w.own = journeys
-			}
-			for _, part := range page.Parts {
-				w.withdrawals = append(w.withdrawals, journeys.Along(part))
-			}
+			page.Reports = slices.DeleteFunc(page.Reports, func(f shard.Filed) bool {
+				route := routes.Of(f.Device).Shards
+				return !slices.Contains(route, own) || !slices.Contains(route, id)
+			})
+			e.Add(id, page)
 		})
 		if err != nil {
-			return withdrawn{}, err
+			return nil, err
 		}
 	}
-	return w, nil
+	return e, nil
 }
 
 // otherEras are the timelines of the shards that have been asked for them.
