@@ -10,5 +10,6 @@ Fixed.
   These parcels had long names and tags, and no reports. With a full history, at 640 bytes, 1,000 need 2.6 Mbit/s, and 5,000 need 13.
 - **Fix.** `sightIn` asks about 32 devices, and then four times as many, for as long as a page takes under 0.3 s more than the first. Each page has its own 2 s. The step goes on with the devices that were answered for, so its orders shrink with the link too.
   Released homes are asked about first, and the others take turns at the front.
-- **Tests.** `fleetserver.TestAStepOfAMoveIsAsLargeAsTheLinkCarries` and `fleet.TestEveryMoveHasItsTurnAmongTheFirstFew`.
-- **Cost.** A step makes up to five calls to a shard, where it made one. At 1 Mbit/s the move of 1,000 takes most of a minute, and a released home has no answer until its turn.
+  With that alone, all 1,000 were released at once, and the last had no answer for most of a minute. So a `fleet.Window` releases 128 at first, and then about as many as a step has carried.
+- **Tests.** `fleetserver.TestAStepOfAMoveIsAsLargeAsTheLinkCarries`, `fleet.TestEveryMoveHasItsTurnAmongTheFirstFew` and `TestNoMoreHomesAreBetweenShardsThanTheLinksCarryInTwoSteps`.
+- **Cost.** A step makes up to five calls to a shard, where it made one. A leader's first large move takes six rounds to reach 1,000 at once.

@@ -158,13 +158,40 @@ func (s *State) OpenMoves(turn int) []topology.Route {
 // Sightings are what shards have of the devices for which they answered.
 type Sightings map[shard.ID]map[checkin.DeviceID]shard.Whereabouts
 
+// cover reports whether all of a route's shards have answered for its device.
+func (seen Sightings) cover(r topology.Route) bool {
+	return !slices.ContainsFunc(r.Shards, func(id shard.ID) bool { _, answered := seen[id][r.Device]; return !answered })
+}
+
+// A Window is how many devices may be released at once, or zero at first. Nobody serves them until their parcels have
+// crossed, so it follows what the links have carried in one step. It only sets the pace, so a new leader may begin afresh.
+type Window int
+
+func (w Window) size() int { return cmp.Or(int(w), 4*LeastSighted) }
+
+// After returns the window that follows a step's sightings.
+func (w Window) After(open []topology.Route, seen Sightings) Window {
+	packed, carried := 0, 0
+	for _, r := range open {
+		if r.Packed {
+			if packed++; seen.cover(r) {
+				carried++
+			}
+		}
+	}
+	if carried < packed {
+		return Window(max(carried, LeastSighted))
+	}
+	return Window(min(max(w.size(), carried*3/2), maxPacked))
+}
+
 // NextTransfer returns the command that takes each open move one step on, if all of its shards have answered. It reports false if there is no step to take.
-func (c *Config) NextTransfer(open []topology.Route, seen Sightings) (_ Command, due bool) {
-	p := transferPlan{seen: seen, transfers: make(map[shard.ID]*shard.Transfer)}
+func (c *Config) NextTransfer(open []topology.Route, seen Sightings, window Window) (_ Command, due bool) {
+	p := transferPlan{seen: seen, window: window, transfers: make(map[shard.ID]*shard.Transfer)}
 	x := &Rerouting{Since: c.Rerouted}
 	for _, packed := range []bool{true, false} { // those that no shard serves go first
 		for _, r := range open {
-			if r.Packed != packed || slices.ContainsFunc(r.Shards, func(id shard.ID) bool { _, sighted := seen[id][r.Device]; return !sighted }) {
+			if r.Packed != packed || !seen.cover(r) {
 				continue
 			}
 			if next := p.step(r); next.At != r.At || next.To != r.To || next.Packed != r.Packed {
@@ -182,6 +209,7 @@ type transferPlan struct {
 	seen      Sightings
 	transfers map[shard.ID]*shard.Transfer
 	packed    int
+	window    Window
 }
 
 func (p *transferPlan) of(id shard.ID) *shard.Transfer {
@@ -210,7 +238,7 @@ func (p *transferPlan) step(r topology.Route) topology.Route {
 			continue
 		case presence == shard.Here:
 			p.of(id).Leave = append(p.of(id).Leave, r.Device)
-		case presence == shard.Ready && p.hasRoom():
+		case presence == shard.Ready && p.packed < p.window.size() && p.hasRoom():
 			p.of(id).Release, r.Packed = append(p.of(id).Release, r.Device), true
 		}
 		if held = true; in(r.At) == shard.Absent || in(r.At) == shard.Gone {

@@ -52,7 +52,7 @@ func TestAShardIsGivenTheParcelOfAHomeWhoseAbsenceItHasForgotten(t *testing.T) {
 	route := topology.Route{Device: device, At: 1, To: 1, Shards: []shard.ID{1, 2}}
 	for moves, parcels := range map[uint32]int{0: 1, 2: 0} {
 		seen := Sightings{1: {device: {Presence: shard.Here, Moves: moves}}, 2: {device: {Presence: shard.Gone, Moves: 1, Parcel: []byte{1}}}}
-		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen)
+		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen, 0)
 		if x := step.Change.(*Rerouting); len(x.Orders) != parcels || len(x.Routes) != 1-parcels {
 			t.Errorf("with %d moves counted, the step is %+v", moves, x)
 		}
@@ -69,5 +69,30 @@ func TestEveryMoveHasItsTurnAmongTheFirstFew(t *testing.T) {
 	}
 	if len(asked) != devices {
 		t.Errorf("ten steps ask about %d of %d", len(asked), devices)
+	}
+}
+
+// Every home is ready. The link carries so many parcels in a step, and any number of other answers.
+func TestNoMoreHomesAreBetweenShardsThanTheLinksCarryInTwoSteps(t *testing.T) {
+	for link, want := range map[int][2]int{160: {160, 320}, 5000: {maxPacked, maxPacked}} {
+		var window Window
+		most := 0
+		for range 10 {
+			open, seen := make([]topology.Route, 2*maxPacked), Sightings{1: {}, 2: {}}
+			for i := range open {
+				id := checkin.DeviceID(i + 1)
+				open[i] = topology.Route{Device: id, At: 1, To: 2, Shards: []shard.ID{1, 2}}
+				seen[1][id], seen[2][id] = shard.Whereabouts{Presence: shard.Ready}, shard.Whereabouts{Presence: shard.Absent}
+			}
+			step, _ := new(Config).NextTransfer(open, seen, window)
+			packed := step.Change.(*Rerouting).Routes
+			for _, r := range packed[min(link, len(packed)):] {
+				delete(seen[1], r.Device)
+			}
+			window, most = window.After(packed, seen), max(most, len(packed))
+		}
+		if most < want[0] || most > want[1] {
+			t.Errorf("with %d parcels a step, up to %d homes are released at once", link, most)
+		}
 	}
 }

@@ -19,7 +19,9 @@ func (s *Server) moveDevices(ctx context.Context) error {
 		return nil //nolint:nilerr // a seat that cannot be read does not lead for long
 	}
 	s.moveTurn++
-	step, due := config.NextTransfer(open, s.sight(ctx, open))
+	seen := s.sight(ctx, open)
+	s.moveWindow = s.moveWindow.After(open, seen)
+	step, due := config.NextTransfer(open, seen, s.moveWindow)
 	if !due {
 		return nil
 	}
