@@ -116,10 +116,8 @@ func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region,
 		if err != nil || !c.Time.Before(test.End) {
 			continue
 		}
-		for _, r := range c.Regions {
-			if r.Name == tested.Name && (r.Share != tested.Share || r.Product != tested.Product) {
-				return fmt.Errorf("%s was to play %g MW of %v, and now has %g MW of %v", r.Name, tested.Share.MW(), tested.Product, r.Share.MW(), r.Product)
-			}
+		if err := checkSameSale(tested, c.Regions); err != nil {
+			return err
 		}
 		if slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "under_test" }) {
 			continue
@@ -130,6 +128,20 @@ func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region,
 	}
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
+	}
+	return nil
+}
+
+// checkSameSale returns an error if a region's homes are now planned for anything but what is tested.
+func checkSameSale(tested api.Region, now []api.Region) error {
+	for _, r := range now {
+		switch {
+		case r.Name != tested.Name:
+		case r.Share != tested.Share || r.Product != tested.Product:
+			return fmt.Errorf("%s was to play %g MW of %v, and now has %g MW of %v", r.Name, tested.Share.MW(), tested.Product, r.Share.MW(), r.Product)
+		case r.Borrowed > tested.Share.Percent(mostAbsentPercent):
+			return fmt.Errorf("%s was to play %g MW, and now also covers %g MW for others", r.Name, tested.Share.MW(), r.Borrowed.MW())
+		}
 	}
 	return nil
 }

@@ -182,6 +182,21 @@ fleet: {mix: {battery: 1}}
 regions: [{name: tested, devices: 30, mw: 0.04}, {name: other, devices: 30, mw: 0}]
 `
 
+// O1152.
+func TestATestDoesNotCountIfItsRegionCoversForAnother(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	scenario := strings.Replace(smallTestedFleet, "mw: 0}", "mw: 0.04}", 1) + "faults: [{at: 41s, do: cut_region, region: other, for: 90s}]"
+	play(t, parsed(t, scenario), crash, at(40*time.Second), func(o *operator) error {
+		if _, err := o.player("tested").Play(o.ctx, briefTest); err == nil {
+			return errors.New("the test counts as played")
+		} else if !strings.Contains(err.Error(), "for others") {
+			return err
+		}
+		return nil
+	})
+}
+
 func TestATestThatWasNotPlayedThroughDoesNotCount(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
