@@ -98,27 +98,51 @@ type work[V any] struct {
 	expires time.Time // zero until done
 }
 
+func (w *work[V]) await(ctx context.Context) (V, error) {
+	select {
+	case <-w.done:
+		return w.value, w.err
+	case <-ctx.Done():
+		return *new(V), ctx.Err()
+	}
+}
+
+// shared returns the work that a caller may take for its own, if any. The caller holds m.mu.
+func (m *memo[K, V]) shared(key K) *work[V] {
+	if w := m.latest; w != nil && m.key == key && (w.expires.IsZero() || w.err == nil && time.Now().Before(w.expires)) {
+		return w
+	}
+	return nil
+}
+
+// getInTurn is get, for work that must pass a gate. It is shared only once it has, so nobody waits in another token's lane.
+func (m *memo[K, V]) getInTurn(ctx context.Context, g *gate, key K, keep time.Duration, compute func(context.Context) (V, error)) (V, error) {
+	m.mu.Lock()
+	w := m.shared(key)
+	m.mu.Unlock()
+	if w != nil {
+		return w.await(ctx)
+	}
+	leave, err := g.enter(ctx)
+	if err != nil {
+		return *new(V), err
+	}
+	defer leave()
+	return m.get(ctx, key, keep, compute)
+}
+
 // get returns compute's result for key, or a cached one that is at most keep old. compute goes on even
 // if the caller that started it gives up, since others may be waiting for it.
 func (m *memo[K, V]) get(ctx context.Context, key K, keep time.Duration, compute func(context.Context) (V, error)) (V, error) {
 	m.mu.Lock()
-	w := m.latest
-	shared := w != nil && m.key == key && (w.expires.IsZero() || w.err == nil && time.Now().Before(w.expires))
-	if !shared {
-		w = &work[V]{done: make(chan struct{})}
-		m.key = key
-		m.latest = w
+	if w := m.shared(key); w != nil {
+		m.mu.Unlock()
+		return w.await(ctx)
 	}
+	w := &work[V]{done: make(chan struct{})}
+	m.key, m.latest = key, w
 	m.mu.Unlock()
 
-	if shared {
-		select {
-		case <-w.done:
-			return w.value, w.err
-		case <-ctx.Done():
-			return *new(V), ctx.Err()
-		}
-	}
 	defer close(w.done)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longTimeout)
 	defer cancel()

@@ -69,6 +69,32 @@ func TestATokenThatFillsAGateKeepsNoOtherWaiting(t *testing.T) {
 	})
 }
 
+// S1153.
+func TestNobodyWaitsForADraftInAnotherTokensLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGate("exports", 1, 3), time.Now()
+		as := func(token string) context.Context {
+			return context.WithValue(t.Context(), callerKey{}, principal{Token: fleet.Token{Name: token}})
+		}
+		var m memo[int, int32]
+		var drafts atomic.Int32
+		draft := func(token string) {
+			_, _ = m.getInTurn(as(token), g, 1, time.Hour, func(context.Context) (int32, error) { return drafts.Add(1), nil })
+		}
+		endDownload, _ := g.enter(as("slow"))
+		time.AfterFunc(time.Minute, endDownload)
+		var callers sync.WaitGroup
+		callers.Go(func() { draft("slow") })
+		synctest.Wait()
+		if draft("other"); time.Since(began) > 0 {
+			t.Errorf("the other token waited for %v", time.Since(began))
+		}
+		if callers.Wait(); drafts.Load() != 1 {
+			t.Errorf("made %d drafts", drafts.Load())
+		}
+	})
+}
+
 func TestTenConsolesShareOneDraft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m memo[int, int]
