@@ -32,3 +32,5 @@ A tester of promises saw line 141 break in every run of `links`. `virtual.TestAN
 For ten minutes after a storm has filled a node's link, that node's silence is noticed up to 2 s later, and it waits up to 4 s longer for a silent peer. A killed process is noticed at once, as before.
 
 The other costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take 2 s to answer.
+
+- **Attacked.** The trial `links` held on real processes, with seed 115001. By reading, the console shows a congested node as sound, and `cluster drain` no longer asks one for its own seats.

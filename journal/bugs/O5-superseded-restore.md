@@ -24,3 +24,4 @@
   The open test passes unchanged, with all 60 homes back, and so does `TestNoSilenceMakesAHomeBelieveARetiredCluster`, which ended the first attempt.
   But a home believed the folders of an unused restore at the 22nd try, **even after it had been told of a later theft**. That breaks promise 9, so it is not in the product.
   To refuse what is older than the last theft would mend that case, but not the proof's, where nobody knows of the copy. The keys are only in memory; on disk they would grow with every node that the home has known.
+- **Attacked again.** `call-homes` brought every home back on real nodes. But a cluster that had run before doubts nothing ([B1150](B1150-call-homes-doubts-nothing.md)), and the warning can be missing ([O1151](O1151-some-homes-are-locked-out-unsaid.md)).

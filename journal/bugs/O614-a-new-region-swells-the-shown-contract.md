@@ -10,3 +10,4 @@ Fixed.
 - **What lost.** To show the new region's standing product as a plain exception. To set that file again would pin it, which is B400. The API does show it, for clients that do not know `except`, and takes it out again.
 - **Tests.** `reserve.TestABlockIsShownAsBrieflyOnceARegionIsAdded` and `cli.TestAWeekOfManyRegionsSalesIsReadQuickly`, which took 25 s and now takes 1. The first case was not played again on real nodes.
 - **Cost.** Two more fields in the API. A product that under half of the regions sell is still listed for each.
+- **Attacked.** Times with tags, quotes, merges and no zone were read as before, or refused.

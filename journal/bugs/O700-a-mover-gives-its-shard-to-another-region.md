@@ -14,3 +14,4 @@ Fixed.
   `apiserver.TestHomesAreServedAndPaidInTheirRegionThoughTheirShardWasGivenToAnother` shows it. On real nodes a list of the mover alone locked the others out before that fix, and not after it.
 - **Attacked.** On five real nodes. A list that put the shard in two regions reserved nothing. A token without the authority could neither make the shard, nor give an enrolled name another key.
   Two cases that the first fix left each showed in two runs of two: a list of the mover alone, and one that was refused for another row's rating. The shard went to the coast, and the right list was then refused. Without them it was taken.
+- **Attacked again.** On real nodes, 20 homes whose shard's number was another region's were armed, settled, paid, suspended, revoked, forgotten and moved. They outlasted that region's retirement and a second restore, with their names and keys still claimed. A loss was not tried.

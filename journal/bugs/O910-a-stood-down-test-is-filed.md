@@ -9,3 +9,4 @@ Fixed.
 - **Tests.** Two new cases of `virtual.TestATestThatWasNotPlayedThroughDoesNotCount`. The first was the case "played badly" of `TestATestThatWasPlayedThroughHasWhatItsHomesGave`, which demanded this bug. That case now lowers the homes' ratings, and leaves the share.
 - **What failed.** We first had the batteries run down for that case. They either kept up, or were short before the test could begin.
 - **Cost.** A read of the capacity every 2 s, in place of every 10. A change that is undone between two looks is missed.
+- **Attacked.** On real nodes, `prearm disarm` now stops the test. A loan did not: [O1152](O1152-a-test-under-a-loan-is-filed.md).

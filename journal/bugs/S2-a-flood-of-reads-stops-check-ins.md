@@ -18,3 +18,4 @@ Fixed.
   But 40 connections of a read token that never read their answers kept a route's gate for good, even once the token was revoked, and every other reader of `/metrics` got 503.
   An answer must now be read within a minute of its route's timeout, so after 70 s on most routes and 11 minutes on the slowest. `apiserver.TestACallerThatReadsNoAnswersIsCutOff` failed before.
 - **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.
+- **Attacked again.** A draft was still shared from one token's lane: [S1153](S1153-a-shared-draft-waits-in-one-tokens-lane.md).

@@ -511,3 +511,19 @@ These changes have had no reader yet.
 | `emptied` | In the same time, the region may lack only what its homes cannot give, without those that have been asked to leave or came in the last 4 s. `TestAnEmptiedRegionMayBeShortOnlyOnceItsHomesAreAskedToLeave` has a history that passed before |
 | `owedAt` | No answer of 0 W is excused. `rescue` waits for every node to report some reserve before it dips a new cluster |
 | an unfinished move | It still fails the run. The history now has the homes that had come, so they are judged in their new region |
+
+## The checks changed with the fixes to sales, gates and `call-homes`
+
+| change | verdict |
+|---|---|
+| b81f7d62: the plain model keeps lost products | Stricter. It demanded B613. A withdrawn sale may refuse a block, as its share of 0 did before, and a lost auction no longer may |
+| a77c033a, 9f75982a: the test of suitable homes is given `Lasting` | As strict, with the same figures. B751's test demands exact offers, where it had a bound |
+| e11c7636: a file vouches only for a whole contract | Stricter: each key is left out in turn. The old test demanded B621. Those of B612, B613 and O614 keep their first cases |
+| 8d6e8df8: the tests of O401, O575, O576 and O622 | The first two are only renamed. O576's also counts activations, and O622's reads the seat's birth too |
+| 3a7773fd: the tests of O5 and O164 run `call-homes` | **Looser,** as the fix needs: the operator takes a step. Stricter in judging the whole run. Neither has a restore that ran before ([B1150](B1150-call-homes-doubts-nothing.md)), or only some homes ([O1151](O1151-some-homes-are-locked-out-unsaid.md)) |
+| 4f41e134: "played badly" lowers ratings | As strict. Its old fault is now a case that must be refused. "It is stood down" sets a share of 0, and does not disarm |
+| 31a1e34b: one person may hold 256 sessions | **Looser** for one person, as S725's fix needs. The total, the other's session and the rate are held as before |
+| e086948b, 0316fbe9: the tests of S2 and O53 moved, and the gate's signature | Unchanged |
+| c3d60cd3: `onlyDisksUnread` | As strict. It takes one line of the decoder's, and only after an unread disk's |
+| 80a42db5: reports from memory | Stricter, in both of the ways that cfb2ac70's reader asked for |
+| 98907a3b, a03567bc, 29c8df7a, 9ecd504f | They add cases, or follow a signature |
