@@ -10,3 +10,4 @@ Fixed.
 - **Not chosen.** To bring back the standing sale when a sale of another product, which had taken its place, is withdrawn. That would arm watts for which nobody has asked again.
 - **Tests.** `reserve.TestALostAuctionTakesOnlyFromItsOwnProduct`, and the plain model of `cli.TestRandomBookingsSellWhatAPlainModelDoes`. The first case showed on real nodes before the fix, and not after it.
 - **Cost.** Every row of 0 now makes a block, and counts among the 336. Rows from before an upgrade apply to any product, and so does one that a released command line shows and sets again.
+- **Attacked.** On real nodes, 611 rows, changes of product and round trips through a file, with 26 kills and pauses, sold what a separate model did. Shortening was not among them.

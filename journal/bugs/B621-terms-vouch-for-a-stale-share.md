@@ -11,3 +11,4 @@ Fixed.
 - **Not chosen.** Ignoring every change of terms alone: the lease may be all that was forgotten.
 - **Tests.** `fleet.TestAChangeOfTermsAloneVouchesForNoRestoredShare` and `cli.TestAFileVouchesForTheContractOnlyIfItGivesAllThatIsSold`.
 - **Cost.** The contract stays assumed until one file gives all of it, as one from `contract show` does. A released command line sends no header, and vouches for all of it.
+- **Attacked.** On real nodes, a dip after a file of shares alone was `assumed`, and one after a whole file was not.

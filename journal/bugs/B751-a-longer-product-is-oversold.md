@@ -12,3 +12,4 @@ Fixed.
 - **Tests.** `cli.TestALongerProductIsNotOversold`, `cli.TestALongerSustainTimeIsCheckedLikeALargerSale`, `apiserver.TestARegionsOfferForALongerSaleIsWhatItsHomesSayWouldLast` and `device.TestARequestSaysHowMuchOfItsOfferWouldLastLonger`.
   On real nodes the first case is now refused, at 582 kW, and so is its control.
 - **Cost.** Six bytes in each request that has an offer and no report, and 12 bytes of memory for each home. A released agent's car is estimated as a battery would be.
+- **Attacked.** With 200 simulated homes and a share of 0, `lasting` was within 4% of what they offered up to 70 s later under 30 minutes and an hour. Real agents were not tried.

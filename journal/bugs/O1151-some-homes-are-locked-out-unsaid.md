@@ -2,7 +2,7 @@
 
 Open.
 
-- **Found by** a tester of [O5](O5-superseded-restore.md)'s fix, on five real nodes with 40 simulated homes.
+- **Found by** a tester of [O5](O5-superseded-restore.md)'s fix, on five real nodes with 40 simulated homes, in two runs of two for each case.
 - **Symptom.** Only the north's 16 homes followed a later restore before the operator went back to the earlier. They stayed on their fallbacks, and `prearm status` blamed the network. So it did when all had followed, and the operator went back to the first cluster.
   When all had followed the later of two restores, it gave `directory_superseded`. In each case `prearm cluster call-homes 0` brought them back.
 - **Cause.** Anyone can forge a hello, so `homeWarnings` heeds them only after a restore, and while under half of the whole fleet is heard. The warning is also the only source of the serial, which a fast clock's restore needs.
