@@ -161,11 +161,12 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 	for name, c := range map[string]struct {
 		heard       []shard.ID
 		uncertainty time.Duration // of the last
+		owner       shard.ID
 		sure        bool
 	}{
-		"it had moved, and was sent again to its old shard": {[]shard.ID{1, 2, 1}, far, true},
-		"it had moved, and was sent again to its new shard": {[]shard.ID{1, 2}, near, true},
-		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, far, false},
+		"it had moved, and was sent again to its old shard": {[]shard.ID{1, 2, 1}, far, 2, true},
+		"it had moved, and was sent again to its new shard": {[]shard.ID{1, 2}, near, 2, true},
+		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, far, 1, false},
 	} {
 		extracts := moveOf(restored.Add(time.Minute))
 		for i := range extracts {
@@ -179,8 +180,8 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 		last := len(dates) - 1
 		dating := checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]}
 		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{Number: 1, Crossing: theDip.Crossing, Dating: dating}}}
-		if visits := jointRevision().GatherMovers(2, extracts).visits[traveller]; len(visits) != 2 || visits[0].perhaps == c.sure {
-			t.Errorf("%s: its new shard has the visits %+v", name, visits)
+		if visits := jointRevision().GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || visits[2-c.owner].perhaps == c.sure {
+			t.Errorf("%s: its shard has the visits %+v", name, visits)
 		}
 	}
 }

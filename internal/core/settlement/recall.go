@@ -81,20 +81,23 @@ func visitOfEra(visits []visit, era checkin.Era) int {
 
 // byDates returns the visit whose shard a home had last heard when it made a report. The dates are in the order of hearing.
 func byDates(visits []visit, dates []checkin.Date) (at int, sure bool) {
-	wentOn := false // to an era that is forgotten too, and may have been any shard's
+	wentOn := false // perhaps to another shard
 	for i, date := range slices.Backward(dates) {
 		at = visitOfEra(visits, date.Era)
 		if wentOn = wentOn || at < 0; at < 0 {
-			continue
+			continue // an era that is forgotten too may have been any shard's
 		}
 		v := visits[at]
 		gap := v.gaps[len(v.gaps)-1]
-		before := v.in.Timeline.AsOf(gap.After)
-		perhapsLater := i > 0 && i == len(dates)-1 && v.mayHaveDatedLater(date, gap)
-		if !before.Has(date.Era) || perhapsLater && at == 0 {
-			continue // it was dated again, when it was sent again
+		switch before := v.in.Timeline.AsOf(gap.After); {
+		case !before.Has(date.Era): // it was dated again, when it was sent again
+		case i == 0 || i < len(dates)-1 || !v.mayHaveDatedLater(date, gap):
+			return at, !wentOn || at == len(visits)-1
+		case at > 0 && date.Uncertainty <= dates[i-1].Uncertainty: // so it was likely heard nearer to the crossing
+			return at, false
+		default:
+			wentOn = at > 0
 		}
-		return at, !perhapsLater && (!wentOn || visits[at].in == visits[len(visits)-1].in)
 	}
 	return 0, false
 }
