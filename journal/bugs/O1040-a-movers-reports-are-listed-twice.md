@@ -1,6 +1,6 @@
 # O1040: after a restore, a moved home's reports are listed twice
 
-Fixed. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
+Fixed, but for reports that were exported and deleted. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** Ten homes were moved after a dip whose statement was closed. A backup was then restored, and nothing was lost. `prearm device show` had that dip twice for each, and `prearm strays` listed all ten paid reports as `late_or_paid`.
@@ -10,4 +10,5 @@ Fixed. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md)
   A shard no longer stores again what it saved itself since the home came.
 - **Test.** `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/kept` lists the home's activations.
 - **Cost.** Such a reader holds a stub of each report that other shards have of its movers, in the time that it asks about.
-- **Left.** By reading, a report that the old shard has exported and deleted still comes back, if it is among the home's last 42. The new shard cannot tell that from a loss.
+- **Left.** A report that the old shard has exported and deleted still comes back, if it is among the home's last 42. The new shard cannot tell that from a loss.
+  `apiserver.TestAMoversDeletedReportDoesNotComeBackAfterARestore` is marked. No fix was built: to hide such reports by their dates would also hide those that truly came late.

@@ -1,0 +1,40 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
+)
+
+func TestAMoversDeletedReportDoesNotComeBackAfterARestore(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "O1040", "its deleted report is back") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		h, report := w.homeInEvent()
+		w.checkIn(h, report)
+		must(w.CloseStatement(w.ctx, 1, must(w.Settle(w.ctx, 1)).Revision))
+		w.move(h, "north")
+		time.Sleep(4 * time.Minute)
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		time.Sleep(35 * time.Second)
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.restore(backup.Bytes())
+		w.await("its route has been checked", func() bool { return len(must(w.Moves(w.ctx))) == 0 })
+		time.Sleep(time.Second)
+		if saved := must(w.Activations(w.ctx, h.ID)); len(saved) > 0 {
+			w.Fatalf("the export has left %+v", saved)
+		}
+		w.checkIn(h, report)
+		if saved := must(w.Activations(w.ctx, h.ID)); len(saved) > 0 {
+			w.Errorf("its deleted report is back: %+v", saved)
+		}
+	})
+}
