@@ -1,6 +1,6 @@
 # B1150: a cluster that calls homes back doubts nothing of the time that it missed
 
-Open.
+Open, for a restore whose contract was set and whose roster was not confirmed.
 
 - **Found by** a tester of [O5](O5-superseded-restore.md)'s fix, on five real nodes with 40 simulated homes, in two runs of two.
 - **Symptom.** Restore A ran, and its roster and contract were confirmed. Restore B took over, doubled the share, revoked a device and had a dip. The operator went back to A, and ran the `call-homes` that `prearm status` gave.
@@ -8,5 +8,6 @@ Open.
   When the backup was restored again instead, the share was `assumed`, and the statement could not be closed.
 - **Cause.** `Authority.CallHomes` only publishes a directory. That begins no epoch, so `forgetSince` and `doubtRevocations` never run. By reading, tokens that B revoked work too. A restore that first starts after the other has stopped is not affected, since its own forgotten time covers the other's.
 - **Also.** The audit log says that a node was stolen.
-- **A lead.** The command could begin an epoch, as a loss in the fleet group does. But the cluster has been running again by then, so its last entry no longer says when the gap began. No fix has been tried.
-- **Test.** `virtual.TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed` is expected to fail. It looks only at the roster.
+- **A lead.** The command could begin an epoch, as a loss in the fleet group does. But the cluster has been running again by then, so its last entry no longer says when the gap began.
+- **Fix, in part.** The command is refused unless the roster is still in doubt, so no revoked device comes back unasked. It costs a second restore in that case.
+- **Test.** `virtual.TestHomesAreNotCalledBackToARestoreThatWasConfirmed`. It takes the place of a marked test that demanded the doubt after a call. The rest has no test.

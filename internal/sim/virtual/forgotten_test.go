@@ -248,3 +248,34 @@ func TestARestorePublishesALoanThatResponsesStillHold(t *testing.T) {
 	o := play(t, s, powerLoss, at(40*time.Second), backUp, at(42*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
 	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
+
+// The first restore runs and is confirmed. A second takes over, and is then given up for the first.
+func TestHomesAreNotCalledBackToARestoreThatWasConfirmed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	var putBack []func()
+	setAside := func(m *machine) error {
+		m.Kill()
+		disk, identity := m.disk, m.identity
+		putBack = append(putBack, func() { m.disk, m.identity = disk, identity })
+		return nil
+	}
+	confirm := func(o *operator) error {
+		return o.insist(20*time.Second, func() error { return o.client.Confirm(o.ctx, api.Confirmation{Roster: true}) })
+	}
+	goBack := func(*operator) error {
+		for _, one := range putBack {
+			one()
+		}
+		return nil
+	}
+	s := parsed(t, `{name: called-back, duration: 140s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
+	play(t, s, powerLoss, at(3*time.Second), backUp, at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...), confirm,
+		at(20*time.Second), on(setAside, allFive...), restore, on(start, allFive...),
+		at(45*time.Second), on(destroy, allFive...), goBack, on(start, allFive...), func(o *operator) error {
+			if err := callHomes(o); err == nil || !strings.Contains(err.Error(), "restore a backup again") {
+				return errors.Join(errors.New("the call was not refused"), err)
+			}
+			return nil
+		})
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"prearm/api"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
@@ -114,33 +113,4 @@ regions: [{name: north, devices: 200, mw: 0.1, product: nordic-ffr}, {name: sout
 frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.5], [13s, 49.5], [13.5s, 50]]}
 fleet: {mix: {battery: 1}}
 amendments: [{at: 12s, products: {north: static, south: nordic-ffr}}]`), crash).demandWholeRegions(t)
-}
-
-// The first restore runs and is confirmed. A second takes over, and is then given up for the first.
-func TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "B1150", "no such warning as roster_unconfirmed") {
-		return
-	}
-	var putBack []func()
-	setAside := func(m *machine) error {
-		m.Kill()
-		disk, identity := m.disk, m.identity
-		putBack = append(putBack, func() { m.disk, m.identity = disk, identity })
-		return nil
-	}
-	confirm := func(o *operator) error {
-		return o.insist(20*time.Second, func() error { return o.client.Confirm(o.ctx, api.Confirmation{Roster: true}) })
-	}
-	goBack := func(*operator) error {
-		for _, one := range putBack {
-			one()
-		}
-		return nil
-	}
-	s := parsed(t, `{name: called-back, duration: 140s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
-	play(t, s, powerLoss, at(3*time.Second), backUp, at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...), confirm,
-		at(20*time.Second), on(setAside, allFive...), restore, on(start, allFive...),
-		at(45*time.Second), on(destroy, allFive...), goBack, on(start, allFive...), callHomes, warned("roster_unconfirmed", "", 20*time.Second))
 }
