@@ -11,3 +11,5 @@ Fixed, but for the region of a home that has no report.
 - **What failed.** The first try took any era that began before the gap as proof. But an era outlasts a restore if the same machine leads again, and a resent report is dated again by it: 23 to 35 of 40 records stayed wrong. Such a date is told apart by its place in the order, and by its uncertainty, which has the drift since the crossing.
 - **Tests.** `settlement.TestAReportSaysWhetherAMoveRepeatsAForgottenOne` and `TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove`. The tester's script and its control pass.
 - **Cost.** The move must be made again before the event is settled. A home with no report stays under its old region, and so can the energy of one whose eras are forgotten, if both regions sold one product. `settlement.TestASilentHomeIsNotMissingInARegionThatItMayHaveLeft` is marked: nothing that the cluster still has says where such a home was, and no status says that a region is unknown.
+- **Attacked,** on five real nodes with one product, and a restore 20 s after the dip. A move that was new after the restore left all 40 records in their old region, in two runs of two.
+  With a repeated one, 39 of 40 were right, in two runs of two. That was not traced. So soon after a dip, drift does not tell a late date from an early one, and the more precise is taken.
