@@ -109,15 +109,25 @@ func (o Offset) carriedBy(votes []vote) bool {
 	return 2*(len(inFavour)-1) > len(all)-1
 }
 
-// narrowed cuts a loose date to what an offset allows, if it has just one. It stays loose, so a false trip beside an event stays out of it.
+// narrowed cuts a loose date to what its offsets allow, if they are all of one event. There is one for each shard that had its era.
+// It stays loose, so a false trip beside an event stays out of it.
 func (p *Placer) narrowed(d date) date {
 	applies := func(o Offset) bool { return o.Era == d.told.Era && o.Told.Holds(d.told.Time) }
 	offsets := p.around.Offsets
 	i := slices.IndexFunc(offsets, applies)
-	if !d.loose || i < 0 || slices.ContainsFunc(offsets[i+1:], applies) {
+	if !d.loose || i < 0 {
 		return d
 	}
-	allowed := offsets[i].By.shifted(d.told.Time.Sub(0)).widened(d.told.Uncertainty)
+	by := offsets[i].By
+	for _, o := range offsets[i+1:] {
+		if !applies(o) {
+			continue
+		} else if o.Event != offsets[i].Event {
+			return d
+		}
+		by = by.Hull(o.By)
+	}
+	allowed := by.shifted(d.told.Time.Sub(0)).widened(d.told.Uncertainty)
 	if !d.meets(allowed) {
 		return d
 	}

@@ -70,3 +70,17 @@ func TestMostHomesDateTheReportOfAFaultySensor(t *testing.T) {
 		}
 	}
 }
+
+// Two shards had one leader, and so one era. Each found its offset, and the revision holds both.
+func TestAnEraThatTwoShardsShareDatesAReportAsItsStatementDid(t *testing.T) {
+	dip := square{100, 6, 49.6}
+	around := surroundingsOf(dip, square{200, 6, 49.3})
+	around.Holes, around.Clocks.TrustWall = nil, false
+	r := changed(square{0, 30, 49.6}.dated(170, 0.02), func(r *checkin.Report) { r.Dating.Era = 7 })
+	by := around.Dips[0].Stay.From - r.Crossing
+	told := Span{r.Crossing - 1000, r.Crossing + 1000}
+	around.Offsets = []Offset{{7, 1, told, Span{by + 100, by + 300}}, {7, 1, told, Span{by + 120, by + 310}}}
+	if got := NewPlacer(around, new(shard.Extract)).Place([]*shard.Filed{{Report: r}})[0].Event; got != 1 {
+		t.Errorf("it is placed in event %d", got)
+	}
+}

@@ -1,0 +1,11 @@
+# B1060: paid reports are listed as strays if two shards share an era
+
+- **Status.** Fixed.
+- **Found by** a developer, when [endorsed replies](../endorsements.md) reshuffled reboot schedule 4100081. It then failed under 4 orders of 12.
+- **How it showed.** Reports that were in an event's records were also listed by `prearm strays`, as fitting several events. The statement was right.
+- **Cause.** An era names a leader's clock, so two shards with one leader share it. Each solves for its own offset, and the revision holds both. `Placer.narrowed` used an offset only if just one applied.
+  A statement is folded with one shard's offsets, but the lists of strays and activations go by the revision's.
+- **Fix.** Offsets of one event are joined. Those of different events still cancel each other.
+- **Test.** `settlement.TestAnEraThatTwoShardsShareDatesAReportAsItsStatementDid` fails without it.
+- **Cost.** None. A shard has one offset for an era and an event, so no record changes.
+- **Left.** The joined offset is a little wider than either shard's, so a report at its very edge could still be listed. An offset would have to name its shard.
