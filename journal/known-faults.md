@@ -11,7 +11,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | id | fault | state |
 |---|---|---|
 | **Lost data** | | |
-| [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | No time. Marked |
+| [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | [Attempt failed](endorsements.md). Marked |
 | [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, for the last 40,000 |
 | [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
 | [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
@@ -40,7 +40,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Marked |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | Fixed, where the homes date it |
-| [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | No time. Marked |
+| [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | [Attempt failed](endorsements.md). Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
@@ -79,7 +79,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
 | K29 | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, no time, and no test |
 | **Security** | | |
-| [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | No time. Marked |
+| [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | No time, and no test |
 | K31 | A home that loses packets keeps a thief's plan | No time. Marked: `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` |
 | K32 | Two stolen nodes forge reports | No time. Marked: `shardserver.TestTwoStolenNodesCannotForgeAReport` |

@@ -89,6 +89,7 @@
 - **Why it cannot be prevented here.** A home takes its plan from one node's reply, and every node has the secrets to make one. A true cluster may grant any one home its whole rating, or nothing, so the home must accept either.
   What is wrong is only the sum, which no home sees. So no rule in the home can refuse the thief's plans and take the true ones, and no true node is on the path. It would take grants that a majority of the nodes sign.
 - **A second reader: it holds** while one node's reply is a grant. It does not show that no fix is possible, and grants that a majority sign were not tried.
+- **The nearest attempt:** [endorsed replies](../endorsements.md) pass both cases unchanged, and also keep a thief from losing or misdating reports, unless it leads the shard. They make a long storm too slow, so they are not in the product.
 - **An attempt:** [`second-opinion`](../../experiments/variants/second-opinion.patch). A home that is granted a plan resends its request to another gateway, and takes the plan only once two have given the same. It needs no new message and no signature.
   **Both cases of the open test pass unchanged.** The cost, with 1,000 homes in virtual time, which charges nothing for CPU, and three seeds:
 

@@ -527,3 +527,17 @@ These changes have had no reader yet.
 | c3d60cd3: `onlyDisksUnread` | As strict. It takes one line of the decoder's, and only after an unread disk's |
 | 80a42db5: reports from memory | Stricter, in both of the ways that cfb2ac70's reader asked for |
 | 98907a3b, a03567bc, 29c8df7a, 9ecd504f | They add cases, or follow a signature |
+
+## Endorsed replies
+
+By a reader who wrote none of the changes. The restoring of the two drills, and the two tests of H1161 and S1160, are that reader's own.
+
+| change | verdict |
+|---|---|
+| virtual `TestTheDrillForAStolenNode` and `TestAStolenNodeIsShutOutWithNoHomeTouched` use credulous homes | **Looser:** no test then took today's agent through the guide's steps. Both now run with either kind. Homes that prove their requests leave the thief, so for them it need only have heard one. All four pass |
+| audit `TestTheDrillForAStolenNode` uses credulous homes | As strict for released agents. On real processes, no test plays the drill with today's |
+| `TestAStolenNodeCannotMakeTheFleetLetGoAtOnce`, and three tests of `apiserver`, use credulous homes | As strict. Each needs a home to take a thief's plan, or a shard to serve a request with no good proof, and only a credulous home allows that |
+| `TestOnlyAHomeThatKnowsNoSeatsHasItsSignatureChecked` expects one check for each home | As strict: the counts are still exact |
+| `proofOf` expects the new flags | As strict, but for `trusting`, which it copies from the request. `TestAThiefWhoCameFirstCannotKeepAHomeFromItsFirstEndorsedReply` demands that flag |
+| the field rig, `TestANewCredentialTakesOver`, and the mark taken off `TestTheFleetKeepsToItsContractWhileANodeIsStolen` | Stricter |
+| 0ed447a1: a checkpoint with more energy no longer outranks a finished report | As strict, by reading. One energy is still demanded, and it is that of the report which was saved. It applies only if the home kept its power and its disk from the activation until it sent that report. No doctored history tests it |
