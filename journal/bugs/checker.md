@@ -530,7 +530,7 @@ These changes have had no reader yet.
 
 ## Endorsed replies
 
-By a reader who wrote none of the changes. The restoring of the two drills, and the two tests of H1161 and S1160, are that reader's own.
+Only the last row is in the product: the rest are of [the variant](../endorsements.md). By a reader who wrote none of the changes. The restoring of the two drills, and the two tests of H1161 and S1160, are that reader's own.
 
 | change | verdict |
 |---|---|
