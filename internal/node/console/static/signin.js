@@ -29,7 +29,8 @@ export async function finishSignIn() {
   if (!answer.has("state")) return undefined;
   const { state, hash, ...pending } = JSON.parse(sessionStorage.getItem(PENDING)) ?? {};
   sessionStorage.removeItem(PENDING);
-  history.replaceState(null, "", `/${hash ?? ""}`);
+  // A page that was chosen while the console loaded comes before the one from which the sign-in began.
+  history.replaceState(null, "", `/${location.hash.startsWith("#/") ? location.hash : hash ?? ""}`);
   // Anyone can send a link with a code of their own.
   if (answer.get("state") !== state) throw new Error("That sign-in did not begin in this tab.");
   if (!answer.has("code")) throw new Error(`The provider says: ${answer.get("error_description") ?? answer.get("error")}`);
