@@ -30,6 +30,9 @@ type onlooker struct {
 	filed, fromMemory map[checkin.ReportID]bool
 	diskDied          unit.Instant
 
+	// readUntil has the last time at which each frequency is read.
+	readUntil map[unit.Millihertz]unit.Instant
+
 	boot boot
 }
 
@@ -39,6 +42,7 @@ type boot struct {
 	expires   unit.Instant
 	activated bool
 	answered  bool
+	version   plan.Version
 	following plan.Curve
 	// earlier is the curve of the last dip's response, which may outlast a smaller one's start until earlierEnds.
 	earlier          plan.Curve
@@ -55,7 +59,7 @@ func TestPromisesHoldWhateverHappens(t *testing.T) {
 		w := &onlooker{
 			rig: newRig(rapid.Uint64().Draw(t, "seed")), t: t,
 			firstSent: map[checkin.Number]unit.Instant{}, reported: map[checkin.ReportID]checkin.Report{},
-			filed: map[checkin.ReportID]bool{}, fromMemory: map[checkin.ReportID]bool{},
+			filed: map[checkin.ReportID]bool{}, fromMemory: map[checkin.ReportID]bool{}, readUntil: map[unit.Millihertz]unit.Instant{},
 		}
 		w.sent, w.served = w.checkSend, w.checkResponse
 		w.rig.boot()
@@ -73,6 +77,9 @@ func oneOf[T any](w *onlooker, name string, choices ...T) T {
 func (w *onlooker) read() {
 	f := oneOf[unit.Millihertz](w, "frequency", 50_000, 50_000, 49_820, 49_790, 49_650, 49_400, 0)
 	d := oneOf(w, "time", 50*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond, 12*time.Second)
+	if f != 0 && d > 200*time.Millisecond { // the median hides less
+		w.readUntil[f] = w.now.Add(d)
+	}
 	w.run(d, f)
 	if f != 0 && f < plan.Trigger && d > 200*time.Millisecond && !w.Activated() {
 		w.t.Fatalf("not activated after %v at %v", d, f)
@@ -219,6 +226,10 @@ func (w *onlooker) checkResponse() {
 		}
 	}
 	b.activated = w.Activated()
+	if version, _ := w.Answer(); b.answered && (!w.Answered() || version != b.version) {
+		w.checkRest()
+		b.answered = false
+	}
 	if version, curve, ok := w.Response(); ok && b.activated && !b.answered && !w.response.released {
 		valid := w.now < b.expires
 		surely := w.now < b.expires.Add(-100*time.Millisecond)
@@ -229,7 +240,7 @@ func (w *onlooker) checkResponse() {
 			b.earlier, b.earlierEnds = b.following, min(w.response.earlier.ends, b.mustEnd)
 		}
 		p, _ := w.Plan()
-		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.ReturnWindow)
+		b.answered, b.version, b.following, b.mustEnd = true, version, curve, w.now.Add(p.Sustain+plan.ReturnWindow)
 		b.longest = b.mustEnd
 	}
 	switch setpoint := w.Setpoint(); {
@@ -241,6 +252,19 @@ func (w *onlooker) checkResponse() {
 		w.t.Fatalf("is due again at once, which would spin its shell")
 	default:
 		b.delivering = setpoint
+	}
+}
+
+// checkRest judges a response that ends before its activation.
+func (w *onlooker) checkRest() {
+	c := w.boot.following
+	if c.Sums() != plan.Line || w.boot.delivering > 0 {
+		w.t.Fatalf("left %v in a dip, while delivering %d W", c, w.boot.delivering)
+	}
+	for f, until := range w.readUntil {
+		if f <= c.Threshold() && w.now.Sub(until) < 4800*time.Millisecond {
+			w.t.Fatalf("left %v only %v after %v", c, w.now.Sub(until), f)
+		}
 	}
 }
 
