@@ -109,7 +109,7 @@ func (w *world) replay(records []record, host hostFile) {
 		carried, called                    = map[int64][]report{}, map[int64]bool{}
 		heard                              = []int64{-never}
 		eye                                = sensor{failed: never}
-		baseline, steadySince              int64
+		baseline, steadySince, idleSince   int64
 		rolled, onPlan                     bool
 		booted                             = records[0].at
 		asked, delivered, canHold, limits  int64
@@ -415,8 +415,9 @@ func (w *world) replay(records []record, host hostFile) {
 			if f[0] != 0 || f[1] != 0 {
 				break
 			}
-			// With no packets it marks a response's own release, so the next crossing is a new one.
-			if open == nil || !open.started || eye.failed == never && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
+			// With no packets it marks a response's own release or its rest, so the next crossing is a new one.
+			rested := open != nil && asked == 0 && w.mayHaveRested(open.curve, now)
+			if open == nil || !open.started || eye.failed == never && !rested && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
 				fail("manner", "released a response too soon")
 				break
 			}
@@ -435,6 +436,12 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			if open != nil && f[0] > asked && open.kept.to != 0 && eye.failed == never && w.releasedBetween(open.curve, max(open.startedAt, open.kept.to), now) {
 				fail("lease", "answered a new crossing with a response whose release had come")
+			}
+			if open != nil && asked == 0 && f[0] > 0 && open.kept.to != 0 && eye.failed == never && w.restedBetween(open.curve, idleSince, now) {
+				fail("lease", "answered a new crossing with a response that had come to rest")
+			}
+			if asked > 0 {
+				idleSince = now
 			}
 			if open != nil && !open.started && f[0] > asked {
 				if open.started = true; open.version != 0 && held.expires < now-100*ms {

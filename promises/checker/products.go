@@ -191,6 +191,25 @@ func (w *world) releasedBetween(c curve, from, to int64) bool {
 	return high >= 2*second
 }
 
+// restFor is how long frequency must be above a curve's threshold before a response that gives nothing is over.
+const restFor = 5 * second
+
+func (c curve) rests() bool { return c.form().manner < latches }
+
+// mayHaveRested reports whether a sound sensor can have been above a curve's threshold for long enough, until now.
+func (w *world) mayHaveRested(c curve, now int64) bool {
+	return c.rests() && w.lowest(now-restFor+100*ms, now-500*ms) >= c.threshold()-2*w.margin-0.001
+}
+
+// restedBetween reports whether any sound sensor must have seen a response come to rest by a time, which has given nothing since another.
+func (w *world) restedBetween(c curve, idleSince, to int64) bool {
+	var high int64
+	for i := w.ticks(max(idleSince-restFor, 0)); i < w.ticks(to) && high < restFor+second; i++ {
+		high = (high + tick) * count(w.hz[i] > c.threshold()+2*w.margin)
+	}
+	return c.rests() && high >= restFor+second
+}
+
 // timedStays returns, for each fall through the trigger of a timed product while that is sold, the time for which it must be given.
 func (w *world) timedStays() (stays []span) {
 	for f, endurance := range w.endurance {

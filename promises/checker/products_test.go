@@ -163,6 +163,7 @@ var productForgeries = []forgery{
 			})
 		})
 	}},
+	{"a line is said to be at rest in mid-dip", "manner:", func(f forger) { f.releaseEarly(isLine, 3*second) }},
 	{"FCR-D does not answer a dip to 49.85 Hz", "act:", func(f forger) {
 		f.run(func(r *runFile) {
 			shallow := slices.Clone(r.Frequency[1:5])
@@ -203,3 +204,48 @@ var productForgeries = []forgery{
 }
 
 func TestForgedProductsAndMoves(t *testing.T) { tryForgeries(t, "testdata/products", productForgeries) }
+
+func isLine(f form) bool { return f.span > 0 }
+
+// restAndAnswer has frequency rest at 49.94 Hz for 10 s after the dip, and fall again. One home's line answers that
+// crossing, and it may first have marked its rest.
+func (f forger) restAndAnswer(marked bool) {
+	var rests int64
+	f.run(func(r *runFile) {
+		low, again := r.Frequency[3], slices.Clone(r.Frequency[1:5])
+		rests = r.Zero + low.At
+		for i, hz := range []float64{49.94, 49.94, low.Hz, low.Hz} {
+			again[i].At, again[i].Hz = low.At+[]int64{100, 10_000, 10_100, 13_000}[i]*ms, hz
+		}
+		r.Frequency[4].At += 13 * second
+		r.Frequency = slices.Insert(r.Frequency, 4, again...)
+	})
+	f.homes(func(devices [][]record) {
+		for d, own := range devices {
+			i := slices.IndexFunc(own, func(r record) bool { return r.kind == began && curve(r.f[1]).watts() > 0 && curve(r.f[1]).line() })
+			if i < 0 {
+				continue
+			}
+			start := own[i]
+			gives := own[slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[0] > 0 })]
+			stops := record{kind: power, at: rests + 200*ms}
+			start.at, gives.at = rests+10_200*ms, rests+10_200*ms
+			own = append(slices.DeleteFunc(own, func(r record) bool { return r.at > rests }), stops)
+			if marked {
+				own = append(own, record{kind: extra, at: rests + 5200*ms}, start)
+			}
+			devices[d] = append(own, gives)
+			return
+		}
+	})
+}
+
+// The other homes answer no forged dip, so other rules break too.
+func TestALineMustEndAtRest(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		said, _ := judgeForged(t, "testdata/products", func(f forger) { f.restAndAnswer(marked) })
+		if strings.Contains(said, "had come to rest") == marked || strings.Contains(said, "manner: ") {
+			t.Errorf("with its rest marked (%v), the checker said:\n%s", marked, said)
+		}
+	}
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // A turn is the part of an activation in which the device responds at most once. That is the whole of it, unless
-// the response is of a product whose release lies under the fleet's. The next turn then begins at that release.
+// the response is of a product whose release lies under the fleet's, or comes to rest. The next turn begins then.
 type turn struct {
 	span                    // to is forever while it runs
 	responded time.Duration // when it reached its own threshold, or forever
@@ -54,7 +54,7 @@ func (d *device) endTurn() {
 	}
 }
 
-// released takes the device's word that it has read its response's own release.
+// released takes the device's word that it has read its response's own release, or that the response has come to rest.
 func (d *device) released() {
 	now := &d.now
 	if !now.active || !now.started {
@@ -62,7 +62,9 @@ func (d *device) released() {
 		return
 	}
 	t := d.turn()
-	if low := d.lowBeforeRelease(); low < rulesOf(t.answer).releaseHz-d.margin {
+	low := d.lowBeforeRelease()
+	early := low < rulesOf(t.answer).releaseHz-d.margin
+	if early && !d.mayHaveRested() {
 		d.breaks(&d.findings.Act, now.from, "released its response within a second of %.3f Hz", low)
 	} else if t.isTimed() && now.asked > 0 && now.from < t.responded+t.leastSustain-t.timedSlack() {
 		// One that the owner's limits have stopped has no time to run. checkManner judges any other stop.
@@ -74,9 +76,43 @@ func (d *device) released() {
 	if !now.leased {
 		version, next = 0, now.owedFallback()
 	}
+	switches := t.switches * count(early) // a rest does not reset the count
 	d.beginTurn(next)
+	d.turn().switches = switches
 	d.takeUp(version, next)
 	now.settled = now.from
+}
+
+// restDwell is how long frequency must be above a curve's threshold before a response that gives nothing is over.
+const restDwell = 5 * time.Second
+
+// rests reports whether a response by a curve can end in that way.
+func rests(c history.Curve) bool { f := formOf(c); return f.line && f.manner <= eases }
+
+// mayHaveRested reports whether a sound sensor can have seen the present response come to rest.
+func (d *device) mayHaveRested() bool {
+	c := d.turn().answer
+	low, _ := d.trace.extremes(d.now.from-restDwell+releaseDwell/10, d.now.from-releaseDwell/2)
+	return rests(c) && d.now.asked == 0 && low >= thresholdHz(c)-d.margin && d.now.from-d.turn().responded >= restDwell-releaseDwell/10
+}
+
+// checkRest checks, by the true frequency, that a response did not outlast its rest, and so meet the next crossing
+// with an old plan or a used sustain time (promise 1).
+func (d *device) checkRest(t turn) {
+	if t.responded == forever || !rests(t.answer) {
+		return
+	}
+	lows := d.trace.below(thresholdHz(t.answer) + d.margin)
+	for i := 1; i < len(lows); i++ {
+		again := lows[i].from
+		if again >= min(t.to, d.until) || again-max(lows[i-1].to, t.responded) < restDwell+actWithin {
+			continue
+		}
+		if !slices.ContainsFunc(d.during(span{again - actWithin, again}), func(m moment) bool { return m.asked > 0 || !m.on }) {
+			d.breaks(&d.findings.Lease, again, "kept its response of %s through a rest, until the next crossing", seconds(t.responded))
+			return
+		}
+	}
 }
 
 // lowBeforeRelease returns the lowest frequency in the dwell of a release that is read now.
