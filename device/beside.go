@@ -15,8 +15,13 @@ func (d *Device) Resumed(now unit.Instant) bool {
 // AnswersGrid reports whether a real activation, or its response, is running.
 func (d *Device) AnswersGrid() bool { return (d.activated || d.setpoint > 0) && !d.activation.test }
 
+// AnswersTest reports whether a test is playing, or the equipment may still be giving what its signal asked for.
+func (d *Device) AnswersTest(now unit.Instant) bool {
+	return d.Testing() || d.activation.test && !d.Resumed(now)
+}
+
 // AbandonTest ends a test that is playing, and hands back at once whatever its signal asked for. It is for a real
-// activation of the other side, whose response that would cancel (promise 1).
+// activation or an earlier test of the other side, whose response that would cancel (promise 1).
 func (d *Device) AbandonTest(now unit.Instant) {
 	if d.Testing() {
 		d.stopTest(now)

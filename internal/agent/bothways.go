@@ -24,6 +24,8 @@ type sharedBattery struct {
 	rest unit.Watts
 	// devices has what each side's device last said. It needs no turn, since a device never waits.
 	devices [plan.High + 1]struct{ resumed, answersGrid atomic.Bool }
+	// tested is the command of the side whose test has the battery, or nil.
+	tested atomic.Pointer[hold]
 }
 
 // A hold is one side's last command, in true watts.
@@ -62,10 +64,17 @@ func (b *sharedBattery) seenBy(side plan.Side) batterySide {
 	return batterySide{b, side, &b.holds[side], &b.holds[plan.High-side]}
 }
 
-// confer passes on what the other side must know of this one's device, and makes a test give way to a real activation there.
+// confer passes on what the other side must know of this one's device, and makes a test give way to a real activation there,
+// or to a test that began first. Opposite responses would cancel, and each side would report power that never flowed.
 func (b batterySide) confer(d *device.Device, now unit.Instant) {
-	if b.devices[plan.High-b.side].answersGrid.Load() {
+	if d.Testing() {
+		b.tested.CompareAndSwap(nil, b.own)
+	}
+	if b.devices[plan.High-b.side].answersGrid.Load() || b.tested.Load() == b.other {
 		d.AbandonTest(now)
+	}
+	if !d.AnswersTest(now) {
+		b.tested.CompareAndSwap(b.own, nil)
 	}
 	b.devices[b.side].resumed.Store(d.Resumed(now))
 	b.devices[b.side].answersGrid.Store(d.AnswersGrid())

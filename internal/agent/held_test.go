@@ -155,3 +155,33 @@ func TestARealEventEndsTheOtherSidesTest(t *testing.T) {
 		})
 	}
 }
+
+// O1032. The second test begins with the first, while that plays, or after it.
+func TestABatteryPlaysOneFleetsTestAtATime(t *testing.T) {
+	for later, want := range map[time.Duration]int{0: 1, 20 * time.Second: 1, 3 * time.Minute: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			h, b := newServingHome(t, 0, false)
+			sides, played := []*home{h.up, h.down}, map[*home]bool{}
+			for i, side := range sides {
+				test := warrant.Test{
+					Start: unit.FromTime(time.Now().Add(30*time.Second + time.Duration(i)*later)), Shards: []checkin.ShardID{enrolled.ID.Shard()}, MostWatts: share,
+					Signal: warrant.Signal{Points: []warrant.Point{{Frequency: dip}, {At: time.Minute, Frequency: dip}}},
+				}
+				side.set(func(f *facts) { f.test = string(test.Sign(cluster.Authority.Private())) })
+			}
+			for range 60 {
+				h.up.pass(5*time.Second + 25*ms)
+				for i, side := range sides {
+					if claimed := side.status().Delivering; claimed > 0 {
+						if played[side] = true; b.draw() == 0 && sides[1-i].status().Delivering > 0 {
+							t.Fatalf("%v apart, side %d claims %d W of a battery that is at rest", later, i, claimed)
+						}
+					}
+				}
+			}
+			if len(played) != want {
+				t.Errorf("%v apart, %d of the tests were played, want %d", later, len(played), want)
+			}
+		})
+	}
+}
