@@ -121,3 +121,74 @@ func TestADeepDipsLoadIsBackWithinTheWindowOfTheLastRelease(t *testing.T) {
 		t.Errorf("75 s after the last release it gives %d W", r.Setpoint())
 	}
 }
+
+// lines have a frequency at which each asks for nothing, though it is under its release.
+var lines = []struct {
+	product contract.Product
+	level   plan.Level
+	rest    unit.Millihertz
+}{
+	{contract.FCRDUp, 0, 49_930},
+	{contract.FCRDUp, 0, 49_902}, // within the deadband of the last frequency that asked for power
+	{contract.Droop, 0, 49_830},
+	{contract.Droop, 10, 49_750},
+	{contract.StaticFCRDUp, 0, 49_930},
+	{contract.StaticFCRDUp, 3, 49_930},
+}
+
+// C1021, C1030 and C1033.
+func TestACrossingAfterARestIsUnderThePlanThatIsValidThen(t *testing.T) {
+	for _, line := range lines {
+		for name, c := range map[string]struct {
+			rests   time.Duration
+			renewed bool
+			want    unit.Watts
+		}{
+			"its lease has ended":        {2 * time.Minute, false, 300},
+			"it is disarmed":             {time.Minute, true, 0},
+			"its share has grown":        {time.Minute, true, 2000},
+			"its sustain time has ended": {35 * time.Minute, true, 1000},
+		} {
+			r, curve := wideRig(line.product), plan.Curve{Watts: 1000, Shape: plan.Line, Rules: line.product.Rules}
+			if line.level > 0 {
+				curve.Shape, curve.Level = plan.Step, line.level
+			}
+			grant := func(w unit.Watts) {
+				p := planOf(r.plan.Version+1, curve.WithWatts(w))
+				r.answer(checkin.Reply{Plan: p, Watch: curve.Rules.Reach()})
+			}
+			r.run(25*time.Second, plan.Nominal)
+			grant(1000)
+			if r.run(2*time.Second, curve.Threshold()-2); r.Setpoint() == 0 {
+				t.Fatalf("%v gives nothing under its threshold", curve)
+			}
+			for range c.rests / time.Minute {
+				if r.run(time.Minute, line.rest); c.renewed {
+					grant(1000)
+				}
+			}
+			if r.run(25*time.Second, line.rest); !r.Activated() || r.request.Holding.Watts != 0 || c.renewed && (r.Setpoint() != 0 || r.request.Answered()) {
+				t.Errorf("%v, %s: at rest it gives %d W, and holds %v", curve, name, r.Setpoint(), r.request.Holding)
+			}
+			if c.renewed {
+				grant(c.want)
+			}
+			if r.run(time.Second, plan.Full); r.Setpoint() != c.want {
+				t.Errorf("%v, %s: it gives %d W, want %d W", curve, name, r.Setpoint(), c.want)
+			}
+		}
+	}
+}
+
+func TestALineOutlastsItsLeaseThroughABriefRecoveryOrAGapInTheReadings(t *testing.T) {
+	for name, pause := range map[string][]unit.Millihertz{"a recovery": {between}, "a gap": {between, 0, between}} {
+		r := wideRig(contract.FCRDUp)
+		r.run(130*time.Second, plan.Full)
+		for _, f := range pause {
+			r.run(4*time.Second, f)
+		}
+		if r.run(time.Second, plan.Full); r.Setpoint() != 1000 {
+			t.Errorf("after %s it gives %d W", name, r.Setpoint())
+		}
+	}
+}

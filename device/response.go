@@ -34,6 +34,9 @@ type response struct {
 	// lastLow is when frequency was last at or below that release, or was not being read.
 	dipOver bool
 	lastLow unit.Instant
+	// lastAsked is when frequency was last at or below the curve's threshold, or was not being read.
+	lastAsked unit.Instant
+	lastGave  unit.Instant // when the setpoint was last above zero
 	// slot is its place in plan.RestoreWindow.
 	slot time.Duration
 	// firstRamp is when the responses that began at the crossing reach their sustain time, and window how long they take to end.
@@ -45,9 +48,14 @@ type response struct {
 
 	followed  unit.Millihertz // the frequency that a battery's power was last set for
 	wanted    unit.Instant    // when frequency last called for all of watts
-	sheds     int
-	dwell     time.Duration
-	shedUntil unit.Instant // a load on the staircase stays off until then
+	shedUntil unit.Instant    // a load on the staircase stays off until then
+	wear
+}
+
+// wear is how often a load on the staircase has been shed since the last release, and its dwell.
+type wear struct {
+	sheds int
+	dwell time.Duration
 }
 
 // An ending says when a response hands the equipment back.
@@ -120,7 +128,7 @@ func (r *response) planned() plan.Curve {
 func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
 	switch {
 	case r.curve.Shape == plan.Line:
-		return r.onLine(f)
+		return r.onLine(now, f)
 	case r.curve.Level > 0:
 		return r.onStair(now, f)
 	default:
@@ -128,8 +136,8 @@ func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
 	}
 }
 
-func (r *response) onLine(f unit.Millihertz) unit.Watts {
-	if max(f-r.followed, r.followed-f) >= deadband || f <= r.curve.Rules.Full() {
+func (r *response) onLine(now unit.Instant, f unit.Millihertz) unit.Watts {
+	if max(f-r.followed, r.followed-f) >= deadband || f <= r.curve.Rules.Full() || now.Sub(r.lastAsked) >= plan.RestDwell {
 		r.followed = f
 	}
 	return r.curve.At(r.followed)

@@ -542,3 +542,21 @@ test('rule 12: a checkpoint never counts ahead past the rating', () => {
   const { energy, duration } = JSON.parse(bench.home.disk.synced).reports.checkpoint;
   assert.equal(energy, 5000 * duration);
 });
+
+test('a crossing after a rest is under the plan that is valid then, for a whole sustain time', () => {
+  for (const [form, rest] of [[{ line: true }, 49_830], [{ level: 10 }, 49_750]]) {
+    const bench = armed({ curve: { w: 2000, ...form } });
+    bench.run(2000, DIP);
+    bench.run(4000, rest);
+    bench.run(1000, DIP);
+    assert.equal(bench.watts, 2000);
+    bench.run(9000, rest);
+    for (let version = 2; version < 40; version++) {
+      bench.run(30_000, rest);
+      assert.deepEqual([bench.request.frozen, bench.request.unanswered, bench.request.holding.w], [true, true, 0]);
+      bench.reply(grant(version, { curve: { w: 2500, ...form } }));
+    }
+    bench.run(1000, DIP);
+    assert.equal(bench.watts, 2500);
+  }
+});

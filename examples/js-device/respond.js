@@ -6,6 +6,7 @@ const { NO_CURVE } = require('./wire');
 const ACTIVATE_BELOW = 49_800;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
+const REST_DELAY = 5000;
 const SENSOR_TIMEOUT = 1000;
 const BLIND_TIMEOUT = 10_000;
 const READING_INTERVAL = 50;
@@ -63,11 +64,13 @@ class Sensor {
 // A Response follows one curve, from its threshold until the equipment is handed back.
 class Response {
   watts = 0; // what is owed
-  #sheddings = 0;
+  sheddings = 0; // in this activation
+  #askedAt; // when the frequency was last at the threshold, or was not being read
   #lowAt; // when the frequency was last not clear of the threshold
 
   constructor(terms, sustainedAt, endsAt) {
     this.terms = terms;
+    this.#askedAt = sustainedAt - terms.sustain;
     this.sustainedAt = sustainedAt; // when the sustain time is over
     this.endsAt = endsAt;
   }
@@ -78,12 +81,19 @@ class Response {
     else this.#followStep(at, frequency, curve);
   }
 
+  // rests says whether the frequency has been above the threshold for long enough to end a response that gives nothing (rule 13).
+  rests(at, frequency) {
+    const { curve } = this.terms;
+    if (!(frequency > threshold(curve))) this.#askedAt = at;
+    return (curve.line || curve.level > 0) && at - this.#askedAt >= REST_DELAY;
+  }
+
   #followStep(at, frequency, curve) {
     if (frequency <= threshold(curve) + CLEAR_MARGIN) this.#lowAt = at;
     if (this.watts === 0 && frequency <= threshold(curve)) {
       this.watts = curve.w;
-      this.#sheddings++;
-    } else if (at - this.#lowAt >= CLEAR_DELAYS[this.#sheddings - 1]) {
+      this.sheddings++;
+    } else if (at - this.#lowAt >= CLEAR_DELAYS[Math.min(this.sheddings, CLEAR_DELAYS.length) - 1]) {
       this.watts = 0;
     }
   }
@@ -91,7 +101,8 @@ class Response {
 
 // An Activation keeps the account of one dip.
 class Activation {
-  response; // once it has begun
+  response; // from when it begins until it comes to rest
+  rested; // the last that did
   #terms;
   #lateStart;
   #lowest = ACTIVATE_BELOW;
@@ -103,6 +114,7 @@ class Activation {
 
   constructor(at, terms, lateStart) {
     this.crossedAt = at;
+    this.fellAt = at; // the latest crossing after a rest
     this.owedAtCrossing = terms.curve.w > 0 && !terms.curve.level;
     this.#terms = terms;
     this.#lateStart = lateStart;
@@ -110,11 +122,12 @@ class Activation {
 
   // answer begins the response. It will end at the device's first own moment after the sustain time (rule 13).
   answer(at, terms, id, window) {
-    this.#terms = terms;
+    if (!this.rested || !this.#terms.version) this.#terms = terms; // the report names the first plan
     this.#answeredAt = at;
     const ownMoment = this.crossedAt + Number(id % BigInt(window));
     const windows = Math.ceil((at + terms.sustain - ownMoment) / window);
     this.response = new Response(terms, at + terms.sustain, ownMoment + windows * window);
+    this.response.sheddings = this.rested?.sheddings ?? 0;
     this.window = window;
   }
 
@@ -231,8 +244,20 @@ class Responder {
     if (!this.activation) return;
 
     this.activation.measure(at, frequency, this.#battery.watts);
+    this.#followRest(at, frequency);
     this.respond();
     if (this.sensor.calmFor >= RELEASE_DELAY) this.#end({ earlyEnd: false });
+  }
+
+  // followRest ends a response that has come to rest, so that the next crossing begins another (rule 13).
+  #followRest(at, frequency) {
+    const { activation } = this;
+    if (activation.response?.rests(at, frequency) && !((this.#remainder ?? this.#response)?.watts > 0)) {
+      activation.rested = activation.response;
+      activation.response = undefined;
+      this.#response = undefined;
+    }
+    if (activation.rested && !activation.response && frequency >= ACTIVATE_BELOW) activation.fellAt = at;
   }
 
   // respond begins the response if its threshold has been reached, and sets what it owes (rule 12).
@@ -300,7 +325,7 @@ class Responder {
     }
     if (this.state === 'running' && this.#response.watts > 0 && releasedAt <= this.#response.sustainedAt) {
       const { terms } = this.#response;
-      const into = releasedAt - activation.crossedAt - terms.sustain;
+      const into = releasedAt - activation.fellAt - terms.sustain;
       const slot = this.#restoreDelay(terms);
       const deferred = slot + RESTORE_WINDOW < activation.window ? slot + RESTORE_WINDOW : slot;
       if (into > 0 && into < activation.window) this.#response.endsAt = releasedAt + deferred;

@@ -24,6 +24,8 @@ const (
 const (
 	// ReleaseDwell is how long frequency must stay above Release.
 	ReleaseDwell = time.Second
+	// RestDwell is how long frequency must stay above a curve's threshold before a response that gives nothing is over.
+	RestDwell = 5 * time.Second
 
 	// BlindTimeout is how long an activation goes on after the last reading. A brief sensor fault
 	// should not end a response, and a dead sensor must not keep one going.

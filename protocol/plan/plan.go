@@ -72,6 +72,9 @@ func (c Curve) Manner() Manner {
 	return c.Rules.Manner
 }
 
+// Rests reports whether a response by the curve falls to nothing above its threshold, so that it can end by [RestDwell].
+func (c Curve) Rests() bool { return c.Manner() <= Ease }
+
 // WithWatts returns a curve of the same form with another share.
 func (c Curve) WithWatts(w unit.Watts) Curve {
 	if w <= 0 {

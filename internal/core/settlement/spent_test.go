@@ -79,3 +79,20 @@ func TestAFleetIsPaidHoweverAHoverSpreadsItsResponses(t *testing.T) {
 		})
 	})
 }
+
+// C1021. Frequency is 10 mHz under the trigger from 11 s to 13 s, and later falls to 49.5 Hz for 20 s.
+func TestALineIsOwedAfreshAfterARest(t *testing.T) {
+	for _, p := range []contract.Product{contract.FCRDUp, contract.StaticFCRDUp, contract.Droop} {
+		trigger := p.Rules.Trigger().Hz()
+		trace := func(rest float64) Trace {
+			return corners(0, 50, 10, 50, 11, trigger-0.01, 13, trigger-0.01, 14, rest, 2000, rest, 2000.2, 49.5, 2020, 49.5, 2020.2, 50, 2200, 50)
+		}
+		checkPay(t, selling(p), p, trace(trigger+0.03), map[string]payCase{
+			"it answers the dip": {[]float64{11.3, 2, 13.5, 0, 2000.4, 100, 2020.4, 0}, 1},
+			"it does not":        {[]float64{11.3, 2, 13.5, 0}, 0},
+		})
+		checkPay(t, selling(p), p, trace(trigger-0.01), map[string]payCase{
+			"with no rest, its endurance is over": {[]float64{11.3, 2, 1900, 0}, 1},
+		})
+	}
+}
