@@ -75,7 +75,7 @@ func (t turnout) check(share unit.Watts) error {
 	case t.tooLarge:
 		return shareTooLarge(t.largest)
 	default:
-		return fmt.Errorf("%s have not reported it: see that they can be reached, and that their firmware plays tests", homes)
+		return fmt.Errorf("%s have not reported it: see that they can be reached, that their firmware plays tests, and that no other fleet is testing their batteries", homes)
 	}
 }
 
