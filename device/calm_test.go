@@ -185,7 +185,11 @@ func TestALineOutlastsItsLeaseThroughABriefRecoveryOrAGapInTheReadings(t *testin
 		r := wideRig(contract.FCRDUp)
 		r.run(130*time.Second, plan.Full)
 		for _, f := range pause {
-			r.run(4*time.Second, f)
+			if f == 0 {
+				r.run(2*time.Second, f)
+			} else {
+				r.run(r.config.ID.RestDelay()-time.Second, f)
+			}
 		}
 		if r.run(time.Second, plan.Full); r.Setpoint() != 1000 {
 			t.Errorf("after %s it gives %d W", name, r.Setpoint())

@@ -550,7 +550,7 @@ test('a crossing after a rest is under the plan that is valid then, for a whole 
     bench.run(4000, rest);
     bench.run(1000, DIP);
     assert.equal(bench.watts, 2000);
-    bench.run(9000, rest);
+    bench.run(16_000, rest);
     for (let version = 2; version < 40; version++) {
       bench.run(30_000, rest);
       assert.deepEqual([bench.request.frozen, bench.request.unanswered, bench.request.holding.w], [true, true, 0]);

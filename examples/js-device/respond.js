@@ -7,6 +7,7 @@ const ACTIVATE_BELOW = 49_800;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const REST_DELAY = 5000;
+const REST_SPREAD = 10_000;
 const SENSOR_TIMEOUT = 1000;
 const BLIND_TIMEOUT = 10_000;
 const READING_INTERVAL = 50;
@@ -82,10 +83,10 @@ class Response {
   }
 
   // rests says whether the frequency has been above the threshold for long enough to end a response that gives nothing (rule 13).
-  rests(at, frequency) {
+  rests(at, frequency, id) {
     const { curve } = this.terms;
     if (!(frequency > threshold(curve))) this.#askedAt = at;
-    return (curve.line || curve.level > 0) && at - this.#askedAt >= REST_DELAY;
+    return (curve.line || curve.level > 0) && at - this.#askedAt >= REST_DELAY + Number(id % BigInt(REST_SPREAD));
   }
 
   #followStep(at, frequency, curve) {
@@ -252,7 +253,7 @@ class Responder {
   // followRest ends a response that has come to rest, so that the next crossing begins another (rule 13).
   #followRest(at, frequency) {
     const { activation } = this;
-    if (activation.response?.rests(at, frequency) && !((this.#remainder ?? this.#response)?.watts > 0)) {
+    if (activation.response?.rests(at, frequency, this.#id) && !((this.#remainder ?? this.#response)?.watts > 0)) {
       activation.rested = activation.response;
       activation.response = undefined;
       this.#response = undefined;

@@ -191,8 +191,8 @@ func (w *world) releasedBetween(c curve, from, to int64) bool {
 	return high >= 2*second
 }
 
-// restFor is how long frequency must be above a curve's threshold before a response that gives nothing is over.
-const restFor = 5 * second
+// A response that gives nothing is over once frequency has been above its threshold for a time between these.
+const restFor, longestRest = 5 * second, 15 * second
 
 func (c curve) rests() bool { return c.form().manner < latches }
 
@@ -204,10 +204,10 @@ func (w *world) mayHaveRested(c curve, now int64) bool {
 // restedBetween reports whether any sound sensor must have seen a response come to rest by a time, which has given nothing since another.
 func (w *world) restedBetween(c curve, idleSince, to int64) bool {
 	var high int64
-	for i := w.ticks(max(idleSince-restFor, 0)); i < w.ticks(to) && high < restFor+second; i++ {
+	for i := w.ticks(max(idleSince-longestRest, 0)); i < w.ticks(to) && high < longestRest+second; i++ {
 		high = (high + tick) * count(w.hz[i] > c.threshold()+2*w.margin)
 	}
-	return c.rests() && high >= restFor+second
+	return c.rests() && high >= longestRest+second
 }
 
 // timedStays returns, for each fall through the trigger of a timed product while that is sold, the time for which it must be given.

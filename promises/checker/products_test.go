@@ -207,7 +207,7 @@ func TestForgedProductsAndMoves(t *testing.T) { tryForgeries(t, "testdata/produc
 
 func isLine(f form) bool { return f.span > 0 }
 
-// restAndAnswer has frequency rest at 49.94 Hz for 10 s after the dip, and fall again. One home's line answers that
+// restAndAnswer has frequency rest at 49.94 Hz for 20 s after the dip, and fall again. One home's line answers that
 // crossing, and it may first have marked its rest.
 func (f forger) restAndAnswer(marked bool) {
 	var rests int64
@@ -215,9 +215,9 @@ func (f forger) restAndAnswer(marked bool) {
 		low, again := r.Frequency[3], slices.Clone(r.Frequency[1:5])
 		rests = r.Zero + low.At
 		for i, hz := range []float64{49.94, 49.94, low.Hz, low.Hz} {
-			again[i].At, again[i].Hz = low.At+[]int64{100, 10_000, 10_100, 13_000}[i]*ms, hz
+			again[i].At, again[i].Hz = low.At+[]int64{100, 20_000, 20_100, 23_000}[i]*ms, hz
 		}
-		r.Frequency[4].At += 13 * second
+		r.Frequency[4].At += 23 * second
 		r.Frequency = slices.Insert(r.Frequency, 4, again...)
 	})
 	f.homes(func(devices [][]record) {
@@ -229,7 +229,7 @@ func (f forger) restAndAnswer(marked bool) {
 			start := own[i]
 			gives := own[slices.IndexFunc(own, func(r record) bool { return r.kind == power && r.f[0] > 0 })]
 			stops := record{kind: power, at: rests + 200*ms}
-			start.at, gives.at = rests+10_200*ms, rests+10_200*ms
+			start.at, gives.at = rests+20_200*ms, rests+20_200*ms
 			own = append(slices.DeleteFunc(own, func(r record) bool { return r.at > rests }), stops)
 			if marked {
 				own = append(own, record{kind: extra, at: rests + 5200*ms}, start)

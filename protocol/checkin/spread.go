@@ -49,3 +49,8 @@ func (id DeviceID) RestoreDelay(planned plan.Slot) time.Duration {
 	}
 	return slot.Start() + time.Duration(uint64(id)%uint64(plan.SlotLength.Milliseconds()))*time.Millisecond
 }
+
+// RestDelay returns for how long frequency must stay above the device's threshold before its response is at rest.
+func (id DeviceID) RestDelay() time.Duration {
+	return plan.RestDwell + time.Duration(uint64(id)%uint64(plan.RestSpread.Milliseconds()))*time.Millisecond
+}

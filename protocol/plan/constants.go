@@ -25,7 +25,9 @@ const (
 	// ReleaseDwell is how long frequency must stay above Release.
 	ReleaseDwell = time.Second
 	// RestDwell is how long frequency must stay above a curve's threshold before a response that gives nothing is over.
-	RestDwell = 5 * time.Second
+	// Each device adds its own part of RestSpread. Responses that stand in for plans must not all end before those can be granted.
+	RestDwell  = 5 * time.Second
+	RestSpread = 10 * time.Second
 
 	// BlindTimeout is how long an activation goes on after the last reading. A brief sensor fault
 	// should not end a response, and a dead sensor must not keep one going.

@@ -83,8 +83,8 @@ func (d *device) released() {
 	now.settled = now.from
 }
 
-// restDwell is how long frequency must be above a curve's threshold before a response that gives nothing is over.
-const restDwell = 5 * time.Second
+// A response that gives nothing is over once frequency has been above its threshold for a time between these.
+const restDwell, longestRest = 5 * time.Second, 15 * time.Second
 
 // rests reports whether a response by a curve can end in that way.
 func rests(c history.Curve) bool { f := formOf(c); return f.line && f.manner <= eases }
@@ -105,7 +105,7 @@ func (d *device) checkRest(t turn) {
 	lows := d.trace.below(thresholdHz(t.answer) + d.margin)
 	for i := 1; i < len(lows); i++ {
 		again := lows[i].from
-		if again >= min(t.to, d.until) || again-max(lows[i-1].to, t.responded) < restDwell+actWithin {
+		if again >= min(t.to, d.until) || again-max(lows[i-1].to, t.responded) < longestRest+actWithin {
 			continue
 		}
 		if !slices.ContainsFunc(d.during(span{again - actWithin, again}), func(m moment) bool { return m.asked > 0 || !m.on }) {
