@@ -13,5 +13,6 @@ Fixed.
 - **Tests.** `device.TestACrossingAfterARestIsUnderThePlanThatIsValidThen`, `settlement.TestALineIsOwedAfreshAfterARest`, and their twin in the JavaScript device. In the incident `lines-at-rest`, the planted bug "a line's response outlasts its rest" must break `lease`. The promise check has `TestALineMustEndAtRest`.
 - **Cost.** A response used to outlast its lease until the release. One that has rested no longer does: a home that is cut off answers the next crossing by its fallback, as the brief asks. A staircase's deep steps can rest while the dip goes on.
 - **Tried.** One time of 5 s for all. After a shrink, responses that stood in for plans then ended together, and a region was 16% short for a second: `TestAShareThatShrinksInADipIsWholeThoughTheReleaseIsSlow`.
+  Spreading them left 11%, since steps at rest gave their shares to responses that were about to end. A step now keeps a share that fits under the responses' recent peak.
 - **Not taken.** Counting only the time in which power is given. That would leave [C1030](C1030-an-expired-fcr-d-plan-answers-a-new-crossing.md), and no server could bound a silent home's response.
   A response that latches or is timed still lasts until its release, since it gives power all the while.
