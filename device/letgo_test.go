@@ -111,6 +111,32 @@ func TestAResponseEndsInItsSlotOrAtItsOwnMomentButNotAtTheEarlier(t *testing.T) 
 	})
 }
 
+// The fleet is by then letting go at its own moments, and a later release's ramp would add to that (rules 13 and 15).
+func TestAResponseThatOutlastedItsSustainTimeKeepsItsMomentThroughALaterDip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := armedRig(rapid.Uint64().Draw(t, "seed"), plan.Curve{})
+		grant := usualPlan(2)
+		grant.Curve, grant.Sustain = plan.Curve{Watts: 2000}, 10*time.Second
+		grant.Lease = 5 * time.Second // so the later dip finds only the fallback
+		r.run(21*time.Second, plan.Nominal)
+		r.answer(checkin.Reply{Plan: grant})
+		r.run(time.Second, 49_790)
+		ownMoment := r.HandBack()
+		r.run(11*time.Second, 49_790)
+		r.run(1600*time.Millisecond, plan.Nominal)
+		r.run(400*time.Millisecond, 49_790)
+		if r.now >= ownMoment {
+			return
+		}
+		for r.Setpoint() == grant.Curve.Watts {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		if late := r.now.Sub(ownMoment); late < 0 || late > SamplePeriod {
+			t.Fatalf("its load came back at %v, and its own moment was %v", r.now, ownMoment)
+		}
+	})
+}
+
 // The cluster has counted on the last dip's load only to come back (promise 5).
 func TestWhatIsLeftOfTheLastResponseNeverRisesAgain(t *testing.T) {
 	r := armedRig(1, plan.Curve{Watts: 2000})

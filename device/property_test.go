@@ -214,15 +214,20 @@ func (w *onlooker) checkResponse() {
 	b := &w.boot
 	if b.activated && !w.Activated() {
 		restored := w.now.Add(plan.RestoreWindow)
-		if b.answered && w.now > w.response.firstRamp { // the fleet is already returning, over the longer window
+		if w.now > w.response.firstRamp { // the fleet is already returning, over the longer window
 			restored = w.now.Add(plan.ReturnWindow)
 		}
-		b.answered, b.awaitsFresh = false, true
-		if w.now <= b.mustEnd {
+		// A response that is past its sustain time keeps its own moment through a later dip.
+		if w.now <= b.mustEnd && (b.answered || w.now <= w.response.sustained) {
 			b.mustEnd = min(b.longest, restored)
 		}
-		if w.now <= b.earlierEnds && w.now <= w.response.earlier.sustained { // past its sustain time, it keeps its own moment
-			b.earlierEnds = min(w.response.earlier.ends, restored)
+		b.answered, b.awaitsFresh = false, true
+		switch earlier := w.response.earlier; {
+		case w.now > b.earlierEnds:
+		case w.now <= earlier.sustained:
+			b.earlierEnds = min(earlier.ends, restored)
+		case earlier.watts > 0: // the last dip's load is past its sustain time, and keeps its own moment
+			b.mustEnd = max(b.mustEnd, b.earlierEnds)
 		}
 	}
 	b.activated = w.Activated()
