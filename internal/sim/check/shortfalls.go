@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -65,6 +66,35 @@ func (w *world) heldUnheard(expiry time.Duration) time.Duration {
 		}
 	}
 	return free
+}
+
+// addUnheard adds what the home lacks of its acknowledged share, from a request that says so until the reply.
+func (d *device) addUnheard() {
+	unheard, moments, told := d.totals.regions[d.life.Region].unheard, d.moments, d.told
+	for i, r := range d.requests {
+		end := forever
+		if i+1 < len(d.requests) {
+			end = d.requests[i+1].sent
+		}
+		for len(told) > 0 && told[0].asked < r.sent {
+			told = told[1:]
+		}
+		if len(told) > 0 {
+			end = min(end, told[0].at)
+		}
+		for len(moments) > 0 && moments[0].to <= r.sent {
+			moments = moments[1:]
+		}
+		lacks := int32(math.MaxInt32)
+		for j := 0; j < len(moments) && moments[j].from < end && moments[j].on; j++ {
+			m := &moments[j]
+			if lacks = min(lacks, m.acked-m.deliverable(deepest)); lacks <= 0 {
+				break
+			}
+			unheard.add(d.totals.tick(max(m.from, r.sent)-d.host.Offset), int64(lacks))
+			unheard.add(d.totals.tick(min(m.to, end)-d.host.Offset), -int64(lacks))
+		}
+	}
 }
 
 // addLost adds each fall in the home's reserve that no new plan caused.
@@ -151,7 +181,11 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tal
 			continue
 		}
 		lacking, armed := slices.Min(short[from:to+1]), float64(call.regions[i].Armed)
-		if lacking > 0 && armed > f.share(i, call.from)-lacking {
+		var unheard float64
+		if anyHas(outages, call.from) { // a new leader can be asked before the homes that were waiting for it are heard
+			unheard = float64(f.totals.regions[i].unheard[from])
+		}
+		if lacking > 0 && armed-unheard > f.share(i, call.from)-lacking {
 			tally.breaks(func() string {
 				return fmt.Sprintf("at %s %s was %.0f W short, but %.0f W were reported", seconds(call.from), name, lacking, armed)
 			})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -23,6 +24,16 @@ func inOutage(s *story, change func(*home), reported unit.Watts) {
 	}
 	for _, call := range s.calls[65:] {
 		call.Regions[0].Armed = reported
+	}
+}
+
+// withdraws has a home drop out at 70 s, and check in to say so.
+func withdraws(answered bool) func(*home) {
+	return func(h *home) {
+		h.facts["empty"], h.facts["asks"] = able(69.99, 0), sent(70, 5, 20)
+		if answered {
+			h.facts["heard"] = got(70.05, checkin.Reply{Number: 5, Recorded: 20})
+		}
 	}
 }
 
@@ -52,6 +63,9 @@ func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 		}},
 		"as homes drop out with no majority": {"", func(s *story) { inOutage(s, func(h *home) { h.facts["empty"] = able(70, 0) }, 0) }},
 		"which is hidden":                    {"but 99000 W were reported", func(s *story) { inOutage(s, func(h *home) { h.facts["empty"] = able(70, 0) }, 99_000) }},
+		"or withdrawn, and not yet heard":    {"", func(s *story) { inOutage(s, withdraws(false), 99_000) }},
+		"and hidden once it is heard":        {"but 99000 W were reported", func(s *story) { inOutage(s, withdraws(true), 99_000) }},
+		"or by more than is unheard":         {"but 110000 W were reported", func(s *story) { inOutage(s, withdraws(false), 110_000) }},
 		"as plans are taken away in it": {"at 70.100 s north was 5000 W short", func(s *story) {
 			inOutage(s, func(h *home) {
 				h.facts["asks"], h.facts["cut"], h.facts["takes"] = sent(70, 5, 20), got(70.05, granting(5, 30, plan.Curve{}, 120)), holds(70.1, 30, plan.Curve{})
