@@ -106,7 +106,7 @@ func TestASaleWaitsForAShardOnlyIfThatWouldTakeItsRoom(t *testing.T) {
 			t.Errorf("%s: the sale waits for the coast: %v", name, waits)
 		}
 		takes := g.Config.AssignmentAt(3, Now{Cluster: zero.Add(8 * time.Hour)}).Share
-		if held := slices.Max(c.next[2:8]); !c.waits && takes > 0 && held > 0 {
+		if held := max(slices.Max(c.old[2:8]), slices.Max(c.next[2:8])); !c.waits && takes > 0 && held > 0 {
 			t.Errorf("%s: the coast takes %d W beside the north's %d W", name, takes, held)
 		}
 	}
