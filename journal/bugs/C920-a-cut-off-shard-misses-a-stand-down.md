@@ -13,3 +13,5 @@ Fixed.
 - **Why something must go.** A shard hears the same from a fleet group that is dead as from one that is cut off, and has recorded a stand-down. So it takes that room in both cases or in neither.
 - **Not chosen.** `disarm` could wait for the shard, but it is promised not to, and would fail in the outages in which it is needed most. Or a shard could take no product at all by itself, which would also disarm a fleet that turns as one.
 - **Left.** A share that goes back up after a block: [C1080](C1080-a-share-goes-back-up-beside-a-stand-down.md).
+
+Attacked: a booked turn to another region's product, with no fault and with three of ten nodes paused for 9 s, kept 59 of 60 kW armed on real processes. The unheard stand-down itself was not reproduced there, even on the old code: it needs a cut between running nodes.

@@ -17,3 +17,5 @@ We had a load of over 2% of the share keep its plan, for at most half a lease, u
 To hold each load for only one more check-in left shortfalls in 7 runs of 12.
 
 With the usual recall of a second, the last loads came back together, and only one could go each time. One run of 15 then ran out of lease.
+
+Attacked: a region of heaters turned to `nordic-fcr-d-up` on real processes, with no fault and with three of five nodes paused for 8 s. No heater's listed plan ran past the change's lease. No dip was played.

@@ -7,3 +7,5 @@ Fixed. A second reader found it by tracing `TestSellingSchedules/7`, which is ke
 - **Fix.** It begins a swap in which a home keeps its plan only for the rest of that plan's lease. No plan then lasts longer than if its home had been cut off. The north's loads also needed the fix of [V800](V800-a-swap-in-calm-is-briefly-short.md).
 - **Tests.** `TestARegionThatShrinksAsItTurnsKeepsItsEarlierPlans`, and `shard.TestATurnSoonAfterAShrinkingKeepsPlansOnlyForTheirOwnLeases`, which also cuts the region off.
 - **Cost.** A snapshot has one more flag. Such a swap has less time than one that renews, by up to a check-in period, or by half a lease at a block's edge.
+
+Attacked: a region halved its share and turned 1.5 s later on real processes, with no fault and with three of five nodes paused for 8 s. No heater's listed plan ran past the lease of the turn. No dip was played.

@@ -503,7 +503,7 @@ The bounds in `openShortfalls` now cover the whole of each breach, with its peak
 
 ## Those excuses, taken away
 
-These changes have had no reader yet.
+Their reader's verdicts are [below](#the-checks-changed-with-the-fixes-to-turns-floors-and-shortfalls).
 
 | check | now |
 |---|---|
@@ -541,3 +541,16 @@ Only the last row is in the product: the rest are of [the variant](../endorsemen
 | `proofOf` expects the new flags | As strict, but for `trusting`, which it copies from the request. `TestAThiefWhoCameFirstCannotKeepAHomeFromItsFirstEndorsedReply` demands that flag |
 | the field rig, `TestANewCredentialTakesOver`, and the mark taken off `TestTheFleetKeepsToItsContractWhileANodeIsStolen` | Stricter |
 | 0ed447a1: a checkpoint with more energy no longer outranks a finished report | As strict, by reading. One energy is still demanded, and it is that of the report which was saved. It applies only if the home kept its power and its disk from the activation until it sent that report. No doctored history tests it |
+
+## The checks changed with the fixes to turns, floors and shortfalls
+
+By a reader who wrote none of the changes. Only the first was run again.
+
+| change | verdict |
+|---|---|
+| 2487d05e: which sales wait for a turning shard | **Was looser** in one row: "less from now on" no longer waited, and demanded nothing of what the shard takes. The old schedule's watts now count too, and it passes. The other rows are as strict |
+| a1d86ad3, 5ccf1043: late floors | As strict against counting twice, with exact totals. **Looser** for a late shard that misses the second question: it is left out, as the fix needs |
+| 0f8835dd, b631be73: K61's test asks `Holder.Outlast` | As strict: half of the share outlasts the lease, not a watt more, and what is taken fits beside it. The virtual test allows one home's rating |
+| 5f0d920f: `openShortfalls` is deleted | Stricter |
+| 528c3afe: `emptied`, and an unfinished move | Stricter. The window is the same, and the amount is now bounded |
+| d9d08a87: `owedAt` and `awaitPlans` | The judge is stricter. **The story is looser, and not yet restored:** once every home has a plan, a node may now report 0 W for the rest of the 30 s, where the last such answer before a dip used to fail the run. The cure is to wait for the plans, and then at most 2 s for the reports |
