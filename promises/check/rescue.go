@@ -152,14 +152,15 @@ func (r rescuer) home(name string) (found pilotDevice) {
 	return found
 }
 
-// awaitPlans waits until every home has a new plan, and every node reports some reserve.
+// awaitPlans waits until every home has a new plan, and then 2 s at most for every node to report some reserve.
 func (r rescuer) awaitPlans() {
 	since := time.Now()
 	r.await(rearmed, func() bool {
 		return !slices.ContainsFunc(r.devices(), func(d pilotDevice) bool {
 			return d.Name != homeName(revokedHome) && (d.Heard.Before(since) || d.LeaseLeft == 0)
-		}) && r.allReportReserve()
+		})
 	})
+	r.await(2*time.Second, r.allReportReserve)
 }
 
 func (r rescuer) allReportReserve() bool {
