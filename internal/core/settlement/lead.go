@@ -2,12 +2,17 @@ package settlement
 
 import (
 	"slices"
+	"time"
 
 	"prearm/protocol/plan"
 )
 
 // A hole that ends just before an event may hide an earlier dip of that event, which would be in its score (promise 10).
 // But every home reports every dip, in order. So the homes that have reported the event have also said whether there was one.
+
+// longestGap is the longest hole that is taken for a gap in one recording, and not for the time between two.
+// No testimony excuses such a gap (line 97 of the promise check).
+const longestGap = time.Minute
 
 // lead returns the time before the event in which an earlier stay would be part of it.
 func (e Event) lead() Span { return Span{e.Shown().From, e.Start} }
@@ -49,7 +54,7 @@ func (t testimony) clears() bool {
 // or if the trace has no sample in the hour before it. How the samples were divided among posts plays no part.
 func (r *Revision) unseenLead(t testimony) []Span {
 	holes := slices.DeleteFunc(r.Around.Holes.hidingLead(r.Event), func(hole Span) bool {
-		return r.Basis != Measured && (hole.length() > maxUnseen || t.clears())
+		return r.Basis != Measured && (hole.length() > maxUnseen || hole.length() > longestGap && t.clears())
 	})
 	for i := range holes {
 		holes[i] = holes[i].overlap(r.Event.lead())

@@ -64,3 +64,14 @@ func TestTheHomesSayWhetherARecordingBeganTooLate(t *testing.T) {
 		}
 	}
 }
+
+// Promise 97. The hole lasts 40 s, and ends 2 s before the dip.
+func TestNoTestimonyExcusesAGapInARecording(t *testing.T) {
+	m := metered()
+	m.Import(corners(0, 50, 100, 50, 100.5, 49.6, 120, 49.6, 121, 50, 200, 50).sampled(Tick).silenced(58, 98))
+	e := m.Events[0]
+	r := Revision{Event: e, Basis: Wall, Around: m.Surroundings(e.Shown())}
+	if len(r.unseenLead(testimony{homes: 20})) == 0 {
+		t.Error("the event is scored")
+	}
+}
