@@ -10,3 +10,5 @@ Fixed.
 - **In the other order.** A revision knows only the reports that were saved before it. So a liar that held an earlier event's reports back until a later event had closed was still paid in both.
   Now the earlier event's allowance loses the time of any later event's report that was saved first. An honest home's are saved in order. `TestNoTimeIsPaidTwiceInWhateverOrderLinkedEventsClose` failed at its first draw.
 - **Cost.** Settling a linked event reads the reports up to the end of its chain.
+
+Attacked: a second reader read the changed checks, and tried nothing more.

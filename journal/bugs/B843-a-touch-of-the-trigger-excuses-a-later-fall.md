@@ -12,3 +12,5 @@ Fixed.
 - **Tests.** In `settlement`: `TestEveryHomeOwesOneResponseAfterATouchOfTheTrigger`, `TestAStaticShareIsOwedAfterATouchAndASustainTime`, `TestAnEarlierEventsNearMissExcusesOnlyWhatItBegan` and `TestAFleetIsPaidHoweverAHoverSpreadsItsResponses`. Each has short fleets that were paid in full, and sound ones that still are.
   On real nodes, a fleet that gave 24% of its share had a factor of 1, and now has 0, as it does with no touch. A whole fleet still has 1.
 - **Cost.** The band's lower edge now depends on the response, and takes about three times the work for a step.
+
+Attacked: a second reader read the changed checks, and tried nothing more.

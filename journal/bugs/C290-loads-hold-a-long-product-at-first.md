@@ -12,3 +12,5 @@
 - **Batteries stop too,** as their owners opt out. In one seed of 800 homes, 5 s after they were armed, batteries with 9% of the share stopped, and the error was 3.4 to 3.8%. A battery's first share is now 46% of its offer, not 70%, so that the share is spread over a tenth more homes.
   In six seeds the worst error went from 3.7% to 1.6%, and `TestBatteriesLastThroughALongTimedResponse` passes. That makes the loss rarer, and no more: the simulator's owners opt out at about 4.6% a half hour, so by chance over 8% of a small region's share still can.
 - **Not taken.** Raising the batteries that are still responding. An activation has one response, which no later plan changes, and released firmware keeps to that. Nor did we find a published tolerance of this buyer's to use in place of the 3%.
+
+Attacked: a second reader read the changed checks, and tried nothing more.

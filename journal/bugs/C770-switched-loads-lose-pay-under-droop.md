@@ -36,3 +36,5 @@ No plan can mend that. A car takes 1 to 3 s to resume, and the buyer allows 0.55
 
 A small region that needs its heaters can still have a dent. With 300 homes and 200 kW, eleven heaters lay too deep, and three traces of six had errors of 3.3 to 3.5%. We did not trace why `fillDent` had not moved them.
 `virtual.TestDroopIsPaidInFullWithCarsOrInASmallRegionOfHeaters` plays both, and is expected to fail.
+
+Attacked: a second reader played tests again with weak batteries, in simulation only, and found [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md).

@@ -9,3 +9,5 @@ Fixed.
 - **Tests.** `settlement.TestOneHomeAddsNoMoreThanItsRatingToATestsLog` and `TestACarriedReportPutsNoMoreThanItsRatingInDoubt`.
 - **No suspect.** A report that was saved whole did not make its home an `over_rating` suspect. The shard now judges a copy by the recorded rating, as it already did the home's offer. `apiserver.TestAReportThatIsSavedWholeStillMakesItsHomeASuspect` failed before.
 - **Cost.** An honest home whose raise was forgotten is a suspect by its resent report too, until an hour later.
+
+Attacked: a second reader read the changed checks, and tried nothing more.

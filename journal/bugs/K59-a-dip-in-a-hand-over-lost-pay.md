@@ -12,3 +12,5 @@ Fixed, but for a small fleet whose loads have no sum within the tolerance.
   In `shard.TestASmallRegionOfLoadsKeepsWithinTheTolerance`, regions of 100 kW were over for 0.61% of the time, and now for 0.10%. The first rule alone gives 0.20%, and the second alone 0.56%. The time under 97% went from 0.80% to 0.89%.
 - **What is left.** A car still fills a larger gap, for the moment until a smaller load leaves. And some fleets have no right sum: thirteen cars of 7.36 kW are 95.7% of 100 kW, and fourteen are 103.04%. `shard.TestARegionOfLikeCarsKeepsWithinTheTolerance` is expected to fail.
 - **Attacked.** By reading only, which found nothing.
+
+Attacked: a second reader played tests again with weak batteries, in simulation only, and found [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md).

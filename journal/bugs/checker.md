@@ -554,3 +554,21 @@ By a reader who wrote none of the changes. Only the first was run again.
 | 5f0d920f: `openShortfalls` is deleted | Stricter |
 | 528c3afe: `emptied`, and an unfinished move | Stricter. The window is the same, and the amount is now bounded |
 | d9d08a87: `owedAt` and `awaitPlans` | The judge is stricter. **The story is looser, and not yet restored:** once every home has a plan, a node may now report 0 W for the rest of the 30 s, where the last such answer before a dip used to fail the run. The cure is to wait for the plans, and then at most 2 s for the reports |
+
+## Scores, and droop's batteries first
+
+By a reader who wrote none of the changes. The restored tests are that reader's own.
+
+| change | verdict |
+|---|---|
+| `TestTheReserveHoldsThroughDrift`: batteries' duty under droop is 0.6 to 1.0 | **Looser.** The upper bound is now the whole offer, as the new policy needs. The 97% was no longer demanded of a large staircase: `TestAStaircaseHoldsThroughDrift` does that, and passes |
+| Droop tests that were not edited, but whose loads now hold little or nothing | **Looser, and restored in part.** With weak batteries, the tests of a shrinking or turning share and of silent responses pass, as do two schedules in `TestFaultsStrikeAStaircase`. The tiny region fails ([C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md)). The other drawn schedules, and the scenarios of swaps and passing shares, are not restored |
+| `TestADroopShareThatNeedsHeatersIsPaidInFull` went from 300 homes to 800 after it failed | **Looser:** a workload was enlarged to pass. The small case is kept as an open part of C770 |
+| C770's marked test plays loads alone and the small region together | **Looser:** loads alone satisfy the mark, so nothing guards the small region. Not restored: a mark of its own would be unreliable, as it failed in none of four traces in one run, and one of six in another |
+| C171's marked test sells static | **Looser for droop,** where that case is no longer played. Not restored |
+| `TestSwitchedLoadsArePaidInFullUnderDroop` gave way to the mixed cases of every preset | Stricter, as the same scenarios must now pass. But batteries carry them, so they say nothing of loads |
+| `shrinkBesideAFalseStep`, `TestOneStuckResponseDoesNotHoldUpASmallerDroopShare` and `TestLargeSharesLeaveASmallRegionOneAtATime` halve the batteries' offers | The limits are as strict. But the second test's seeds were chosen to show its bug with whole offers, and nobody has shown that they still would |
+| `armedLiar` and `liarOnTheFirstStep` ask twice | As strict: the liar must still get a share |
+| `checkPay` and `scored` draw the band again; `paidForClaims` takes its depth from the event | As strict: the expected figures are the same |
+| The marks came off B843's and the batteries' tests; `TestSwitchedLoadsFollowTheDroopLine` has a second fleet | Stricter |
+| K23's first case was to be scored, by the homes' testimony | **Looser** than line 97. Restored: `TestNoTestimonyExcusesAGapInARecording` |

@@ -464,9 +464,9 @@ func TestARegionWhoseHomesAreComingBackLendsNoMore(t *testing.T) {
 
 // The share is halved in a dip, and the region is cut off at the release. Its plans fit, and its leases have long to run.
 func TestSilentResponsesEndBeforeTheLeasesOfTheirSmallerPlans(t *testing.T) {
-	for _, terms := range []contract.Terms{static, droop()} {
-		w := armed(t, 5, terms, 1000)
+	for _, w := range []*world{armed(t, 5, static, 1000), armed(t, 5, droop(), 1000), newWorld(t, 5, droop(), 1000).drain().steady()} {
 		r := w.regions[0]
+		terms := r.assignment.Terms
 		w.quiet, w.drift = false, 0
 		for _, h := range r.homes {
 			h.stuck = h.plan.Curve
