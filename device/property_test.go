@@ -77,10 +77,12 @@ func oneOf[T any](w *onlooker, name string, choices ...T) T {
 func (w *onlooker) read() {
 	f := oneOf[unit.Millihertz](w, "frequency", 50_000, 50_000, 49_820, 49_790, 49_650, 49_400, 0)
 	d := oneOf(w, "time", 50*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond, 12*time.Second)
-	if f != 0 && d > 200*time.Millisecond { // the median hides less
-		w.readUntil[f] = w.now.Add(d)
+	hidden := min(d, filterDelay) // by the median, so a rest may still end in it
+	w.run(hidden, f)
+	if f != 0 && d > 200*time.Millisecond {
+		w.readUntil[f] = w.now.Add(d - hidden)
 	}
-	w.run(d, f)
+	w.run(d-hidden, f)
 	if f != 0 && f < plan.Trigger && d > 200*time.Millisecond && !w.Activated() {
 		w.t.Fatalf("not activated after %v at %v", d, f)
 	}
