@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** That of C1021, and one more. With the first alone, one of two batteries kept its 3,160 W for three leases after the region was disarmed.
   The planner never cut a battery that was activated but had no response, unless another home had one. It now cuts it to what fits, once the plans pass 105% of the budget. That fault was older, and held for any product.
 - **Tests.** Those of C1021, and `planner.TestABatteryThatIsActivatedButIdleIsCutToASmallerContract`. On real processes the dip now gets 0 W.
+- **Attacked** on real processes. Within one activation the share was cut, raised, disarmed and armed, and the product was changed three times. Each dip got what was then sold.

@@ -11,3 +11,4 @@ Fixed.
 - **Run again.** The first and third records say `unplaced`, since the dips are alike and nothing shows which the card saw. The control is unchanged.
 - **Cost.** An undated report from a blank or old card gets no help from the boots before it, so it is `unplaced` among like dips. So is one from a device that keeps no time on disk.
 - **Not chosen.** To go by the numbers alone. A statement reads only the dated reports near its event, so it may not see the one whose number was used twice.
+- **Attacked** on real processes, with a card that could not be read for two starts, and was then put back and started offline. All five events were paid once, with the right energy.

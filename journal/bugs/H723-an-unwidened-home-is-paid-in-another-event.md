@@ -11,3 +11,4 @@ Fixed.
 - **Run again.** The home gave 659 J and nothing, and its records say 660 J and `missing`. The control is unchanged.
 - **Cost.** A byte in each report of a widened home, and in each poorly dated one. A revision holds up to twice as many dips.
   An earlier agent sets neither flag, so its undated report is `unplaced` if two dips of one length differ in depth by just the distance between the bands. So is one of a home that missed only the second of two widenings.
+- **Attacked** by reading, and with widened homes' reports on a cluster of `01cbffce`, which ignores the new flags. Nothing was found.

@@ -9,3 +9,4 @@ Fixed.
 - **Tests.** `device.TestAHomeThatStartsOnAFailedDiskStillReports` and `TestEveryStartOnAFailedDiskReportsOnceAndDrawsNoPlan`, with a real shard, fail without it.
 - **Run again.** A real agent started twice on a state file that it could not open. Both of its records said `missing` before, and now have its energy to 1%.
 - **Cost.** One more round trip in each start after the first. A report is lost if the home loses power before it is saved.
+- **Attacked** on real processes, with a read-only folder and with a state that cannot be read. Each start reported its dips. A restart in a dip loses the energy before it, even after `SIGTERM`: 5,423 J were saved of 7,346.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The first test to begin has the battery, until its power is gone. The other side drops a test that begins meanwhile, before it commands anything, and so reports no power for it.
 - **Test.** `agent.TestABatteryPlaysOneFleetsTestAtATime`.
 - **Cost.** A test that is dropped is short of that battery. Play it again once the other fleet's is over.
+- **Attacked** by reading only. Nothing was found.

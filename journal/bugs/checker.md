@@ -572,3 +572,17 @@ By a reader who wrote none of the changes. The restored tests are that reader's 
 | `checkPay` and `scored` draw the band again; `paidForClaims` takes its depth from the event | As strict: the expected figures are the same |
 | The marks came off B843's and the batteries' tests; `TestSwitchedLoadsFollowTheDroopLine` has a second fleet | Stricter |
 | K23's first case was to be scored, by the homes' testimony | **Looser** than line 97. Restored: `TestNoTestimonyExcusesAGapInARecording` |
+
+## Rests, and homes' records
+
+By a reader who wrote none of the changes but the last.
+
+| change | verdict |
+|---|---|
+| 1790d992: the device's onlooker allows a boot count that is not on disk | As strict, but for what H890 needs. Only a request for no plan may have one, with a backlog and a disk that has been dead for 10 s. Numbers must still rise within a boot, and above every count that was on disk |
+| the set-up of two tests of H70 and H724 moved to helpers; the marks came off H721, H723, H724 and H890 | As strict, or stricter |
+| f33ac3e4: `TestALoadIsShedAtMostThreeTimesInAnActivation` renews its plan; the onlooker accepts a rest | As strict under the new rule. A rest must be a line's, at no power, and after 4.8 s |
+| 8e9475ec, 97eaed0d: both checkers accept a rest after 5 s, and demand one by 16 s | Stricter for a plan's lease. **Looser for line 5,** on purpose: a silent home owes nothing more once it has rested, and neither checker sees [C1200](C1200-a-silent-share-is-lost-in-a-rest.md). A marked test now does |
+| 24468cb4: the onlooker lets a response keep its own moment through a later dip | As strict as the promise: the end is still within 75 s of the sustain time. A new test demands the exact moment. Two faults planted in `ending.release` still fail the onlooker |
+| 88870a62: a shortfall need not be reported while its homes' requests have no reply | **Looser,** but only in an outage, and by what those homes lack. Promise 2 allows that much, and two doctored histories fail beyond it. A reply that was lost excuses as well, and an outage includes its recovery, up to 30 s after the fault. Not restored |
+| the onlooker counts a low reading only once the median can follow it | It had failed a sound device after 829 runs, for a rest that ended in a fall's first 100 ms. The readings are the same, and a rest after 4 s still fails. It has had no second reader |

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,4 +39,23 @@ func TestASwapUnderAShortLeaseKeepsBothReserves(t *testing.T) {
 	playSeeds(t, 3, `name: hurried-swap, duration: 22s, contract: {lease: 12s}, fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}},
 		regions: [{name: north, devices: 400, mw: 0.06, product: droop}, {name: south, devices: 400, mw: 0.06, product: nordic-fcr-d-up}],
 		amendments: [{at: 5s, products: {north: nordic-fcr-d-up, south: droop}}]`)
+}
+
+// Lines 15 and 17. The silent homes' responses have come to rest, and their leases are over, so only others can give their shares.
+func TestSilentHomesAreReplacedWhileALineIsAtRest(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "C1200", "W are armed") {
+		return
+	}
+	play(t, parsed(t, `{name: cut-at-rest, duration: 150s, contract: {product: nordic-fcr-d-up, lease: 12s}, fleet: {mix: {battery: 1}},
+		regions: [{name: north, devices: 100, mw: 0.05}],
+		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.93], [95s, 49.93], [96s, 50]]},
+		faults: [{at: 25s, do: cut_region, region: north, share: 0.2, for: 70s}]}`),
+		crash, at(90*time.Second), func(o *operator) error {
+			c, err := o.client.Capacity(o.ctx)
+			if err == nil && c.Regions[0].Armed < 48_500 {
+				return fmt.Errorf("five leases after the cut, %d W are armed", c.Regions[0].Armed)
+			}
+			return err
+		})
 }
