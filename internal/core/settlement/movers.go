@@ -37,6 +37,8 @@ type visit struct {
 	// times dates the shard's timestamps, and gaps are those of its gaps that may meet the event.
 	times *timeline.Map
 	gaps  []shard.Gap
+	// again says that the device had been in its shard before.
+	again bool
 	// perhaps says that the event may have fallen in it, for all that is known of some forgotten moves.
 	perhaps bool
 }

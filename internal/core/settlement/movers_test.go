@@ -215,3 +215,44 @@ func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testin
 		}
 	}
 }
+
+// B1212. The home came to the second shard before the backup, and is moved back after the restore. Its report still has a date from its first stay.
+func TestADateFromAnEarlierStayDoesNotShowThatAHomeHadGoneBack(t *testing.T) {
+	restored := theDip.End.Add(time.Second)
+	for name, c := range map[string]struct {
+		heard       []shard.ID
+		uncertainty time.Duration // of the last; the others have a second
+		under       *contract.Product
+		owner       shard.ID
+		sure        bool
+	}{
+		"its last date is the more precise":      {[]shard.ID{1, 2}, 500 * time.Millisecond, nil, 2, false},
+		"its last date is the less precise":      {[]shard.ID{1, 2}, time.Minute, nil, 1, false},
+		"its plan is of the second's product":    {[]shard.ID{1, 2}, time.Minute, &contract.Droop, 2, true},
+		"it had gone back, and was sent to both": {[]shard.ID{2, 1, 2}, time.Minute, nil, 1, true},
+	} {
+		r, extracts := jointRevision(), moveOf(theDip.Start.Add(-2*time.Hour))
+		extracts[0].Stays = append(extracts[0].Stays, shard.Stay{Device: traveller, Index: 9, Moves: 2, Since: restored.Add(time.Second)})
+		for i := range extracts {
+			era := extracts[i].Timeline.Era()
+			extracts[i].Gaps = []shard.Gap{{After: 8, From: checkin.Moment{Era: era, Time: theDip.Start.Add(-time.Hour)}, To: checkin.Moment{Era: era, Time: restored}}}
+		}
+		var dates []checkin.Date
+		for _, id := range c.heard {
+			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}, Uncertainty: time.Second})
+		}
+		last := len(dates) - 1
+		report := checkin.Report{
+			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
+			Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]},
+		}
+		if c.under != nil {
+			report.Curve.Shape, r.JointProducts = c.under.Shape, map[shard.ID]contract.Product{1: contract.Static, 2: *c.under}
+		}
+		extracts[1].Reports = []shard.Filed{{Index: 9, Device: traveller, Report: report}}
+		visits := r.GatherMovers(c.owner, extracts).visits[traveller]
+		if len(visits) != 3 || slices.ContainsFunc(visits, func(v visit) bool { return v.perhaps }) == c.sure {
+			t.Errorf("%s: its shard has the visits %+v", name, visits)
+		}
+	}
+}

@@ -32,6 +32,9 @@ func reportsAfterGaps(extracts []shard.Extract) map[checkin.DeviceID][]checkin.R
 // recallMoves dates before the event any move that a device's reports show to have been made by then. If they
 // leave a doubt, it takes the likeliest visit, and marks each other in which the event may have fallen.
 func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
+	for i := range visits {
+		visits[i].again = slices.ContainsFunc(visits[:i], func(v visit) bool { return v.in.Shard == visits[i].in.Shard })
+	}
 	visits = visits[visitAt(visits, r.Event.Crossing):]
 	possible := 1 + slices.IndexFunc(visits[1:], func(v visit) bool { return !v.mayRepeat() })
 	if possible > 0 {
@@ -93,13 +96,21 @@ func byDates(visits []visit, dates []checkin.Date) (at int, sure bool) {
 		case !before.Has(date.Era): // it was dated again, when it was sent again
 		case i == 0 || i < len(dates)-1 || !v.mayHaveDatedLater(date, gap):
 			return at, !wentOn || at == len(visits)-1
-		case at > 0 && date.Uncertainty <= dates[i-1].Uncertainty: // so it was likely heard nearer to the crossing
-			return at, false
+		case (at > 0 || mayBeOfAnEarlierStay(visits, dates[:i])) && date.Uncertainty <= dates[i-1].Uncertainty:
+			return at, false // it was likely heard nearer to the crossing
+		case at == 0 && mayBeOfAnEarlierStay(visits, dates[:i]):
+			return visitOfEra(visits, dates[i-1].Era), false
 		default:
 			wentOn = at > 0
 		}
 	}
 	return 0, false
+}
+
+// mayBeOfAnEarlierStay reports whether the last of some dates is of a shard that the home has gone back to, and may be from before it left.
+func mayBeOfAnEarlierStay(visits []visit, dates []checkin.Date) bool {
+	at := visitOfEra(visits, dates[len(dates)-1].Era)
+	return at > 0 && visits[at].again && !slices.ContainsFunc(dates, func(d checkin.Date) bool { return visitOfEra(visits, d.Era) == 0 })
 }
 
 // byCurve returns the visit whose shard alone sold the product of a report's plan.
