@@ -249,10 +249,8 @@ func TestARestorePublishesALoanThatResponsesStillHold(t *testing.T) {
 	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
 
-// The first restore runs and is confirmed. A second takes over, and is then given up for the first.
-func TestHomesAreNotCalledBackToARestoreThatWasConfirmed(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
+// goBack has a first restore run, and get a chore done. A second takes over, and is then given up for the first.
+func goBack(t *testing.T, inFirst, then chore) {
 	var putBack []func()
 	setAside := func(m *machine) error {
 		m.Kill()
@@ -260,22 +258,30 @@ func TestHomesAreNotCalledBackToARestoreThatWasConfirmed(t *testing.T) {
 		putBack = append(putBack, func() { m.disk, m.identity = disk, identity })
 		return nil
 	}
-	confirm := func(o *operator) error {
-		return o.insist(20*time.Second, func() error { return o.client.Confirm(o.ctx, api.Confirmation{Roster: true}) })
-	}
-	goBack := func(*operator) error {
+	insisting := func(o *operator) error { return o.insist(20*time.Second, func() error { return inFirst(o) }) }
+	putAllBack := func(*operator) error {
 		for _, one := range putBack {
 			one()
 		}
 		return nil
 	}
 	s := parsed(t, `{name: called-back, duration: 140s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
-	play(t, s, powerLoss, at(3*time.Second), backUp, at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...), confirm,
+	play(t, s, powerLoss, at(3*time.Second), backUp, at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...), insisting,
 		at(20*time.Second), on(setAside, allFive...), restore, on(start, allFive...),
-		at(45*time.Second), on(destroy, allFive...), goBack, on(start, allFive...), func(o *operator) error {
-			if err := callHomes(o); err == nil || !strings.Contains(err.Error(), "restore a backup again") {
-				return errors.Join(errors.New("the call was not refused"), err)
-			}
-			return nil
-		})
+		at(45*time.Second), on(destroy, allFive...), putAllBack, on(start, allFive...), then)
+}
+
+func TestHomesAreNotCalledBackToARestoreThatWasConfirmed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	goBack(t, func(o *operator) error { return o.client.Confirm(o.ctx, api.Confirmation{Roster: true}) }, func(o *operator) error {
+		w, _, err := o.warning("directory_superseded", "newer directory")
+		if err != nil || !strings.Contains(w.Remedy, "restore a backup again") {
+			return errors.Join(fmt.Errorf("the remedy is %q", w.Remedy), err)
+		}
+		if _, err := o.authority.CallHomes(o.ctx, o.client, 0); err == nil || !strings.Contains(err.Error(), "restore a backup again") {
+			return errors.Join(errors.New("the call was not refused"), err)
+		}
+		return nil
+	})
 }
