@@ -60,8 +60,11 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 	}
 	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
 	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < max(planned, 1) {
-		w.Add("directory_superseded", api.Critical, "",
-			fmt.Sprintf("Stop the nodes of any other restore for good. Then run prearm cluster call-homes %d.", held),
+		remedy := fmt.Sprintf("Stop the nodes of any other restore for good. Then run prearm cluster call-homes %d, before you confirm the devices.", held)
+		if !c.RosterUnconfirmed { // the authority would refuse the call
+			remedy = "Stop the nodes of every restore for good, and restore a backup again. Look for this warning there before you confirm the devices."
+		}
+		w.Add("directory_superseded", api.Critical, "", remedy,
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
 	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
