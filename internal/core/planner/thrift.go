@@ -30,7 +30,7 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 		return 0
 	case !d.wasteful():
 		return want
-	case d.a.Frozen:
+	case d.a.Frozen && !d.keepsShardShort(): // an activation can last long, with nothing responding
 		return min(want, d.keep.Watts)
 	default:
 		return 0
