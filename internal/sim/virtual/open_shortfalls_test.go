@@ -59,3 +59,36 @@ func TestSilentHomesAreReplacedWhileALineIsAtRest(t *testing.T) {
 			return err
 		})
 }
+
+// The nodes that are cut off hold the south's and the west's shards, whose shares the others take over.
+func TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "V1190", "west was") {
+		return
+	}
+	play(t, parsed(t, `{name: dip-as-a-takeover-ends, seed: 33, duration: 150s, cluster: {nodes: 9, zones: 3}, contract: {lease: 12s, cover_percent: 100},
+		regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}, {name: east, devices: 90, mw: 0.05}, {name: west, devices: 90, mw: 0.05}],
+		frequency: {points: [[0s, 50], [74s, 50], [74.5s, 49.6], [81s, 49.6], [81.5s, 50]]},
+		faults: [{at: 44s, do: isolate, node: [1, 3, 4, 5], one_way: true, for: 30s}]}`), powerLoss).demandTimelyRecovery(t)
+}
+
+func TestAHomeThatRestartsJustBeforeALongDipHasAPlanSoon(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "V1191", "with no fault in force") {
+		return
+	}
+	play(t, parsed(t, `{name: restart-before-a-long-dip, seed: 26, duration: 130s, contract: {lease: 24s},
+		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-fcr-d-up-static}],
+		frequency: {points: [[0s, 50], [3s, 50], [4s, 49.6], [9s, 49.6], [9.5s, 50], [14s, 50], [15s, 49.6], [18s, 49.6], [18.5s, 49.875], [70s, 49.875], [71s, 50]]},
+		faults: [{at: 9s, do: cut_region, region: north, for: 11s}, {at: 12s, do: reboot_devices, region: north, share: 1, for: 1s}]}`), crash).demandTimelyRecovery(t)
+}
+
+func TestUnsteadyLoadsFillARegionUnderDroop(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "V1192", "north was") {
+		return
+	}
+	playSeeds(t, 24, `name: unsteady-under-droop, duration: 20s, contract: {product: droop, lease: 2m},
+		fleet: {mix: {battery: 0.2, water_heater: 0.3, ev_charger: 0.5}, drift: 0.15, unsteady: {share: 1}},
+		regions: [{name: north, devices: 300, mw: 0.21}]`)
+}
