@@ -26,3 +26,15 @@ These cost nothing that we could measure, by the same method. They touch the pla
 | a node's peak memory, MB | 840, 860, 907 | 932, 789, 849 |
 
 The machine's other tenants slowed the third pair.
+
+## The fixes to sales, moved homes and lines at rest
+
+These cost nothing that we could measure, by the same method. They touch the planner, the ledger, a request's options and each contact.
+
+| | 1b2866d4 | 106992ec |
+|---|---|---|
+| p99 of the wait, s | 0.84, 0.98, 0.93 | 0.87, 0.85, 0.88 |
+| CPU for each home in the first 5 s, µs | 61, 69, 64 | 62, 62, 62 |
+| a node's peak memory, MB | 813, 838, 878 | 826, 826, 775 |
+
+A whole run took 2 to 4 s longer, probably since [enrolling](bugs/O53-one-key-spelt-twice.md) does.
