@@ -1,6 +1,6 @@
 # V805: refilling an emptied region is late, or leaves another short
 
-Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They pass, and are kept.
+Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They are kept. Under order 2, seed 9 of both families still leaves the north 593 W short for 0.2 s, so those two runs are expected to fail.
 
 ## The late refill: fixed
 
