@@ -11,3 +11,4 @@ Fixed.
 - **Tests.** `shard.TestArmedTimeCountsOnlyForAProductThatItMeets` tries every pair of presets, and `fleet.TestEachShardIsAskedAboutItsOwnRegionsProduct` the regions. The tester's script gives 0 Wh, and so does its run with two Nordic products.
 - **Cost.** At every change of product a shard loses the time until it turns, as it did only for static. A product with other rules counts for nothing, even if it asks for more.
   Time from before the upgrade is only known to be static or not, so the rest of it still counts for any other product.
+- **Attacked.** A sound fleet went through five changes of product, with one product and with two. Its mean was within 1% of that under 01cbffce. An upgrade after those changes gave no half hour a new revision.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** While a shard learns its plans, a leaver keeps its share unless the floor covers the target without it. Its wait for a gap to be filled begins only after that.
 - **Test.** `shard.TestLeaversKeepTheirSharesWhilePlansAreRelearnt`. The region fell to 74% without the fix, whether the move began before the backup or after the restore.
 - **Cost.** After a restore or an accepted loss, the move of a home whose share is needed waits until shares can rise. That takes up to the envelope's lease.
+- **Attacked.** Nothing stops a statement of the forgotten time from being closed while a repeated move waits. But in four runs with an envelope's lease of ten minutes, the move ended before the event was settled. With the usual envelope, new moves out of a region that needed the homes took over a minute.

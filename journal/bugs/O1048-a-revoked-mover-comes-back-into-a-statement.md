@@ -10,3 +10,4 @@ Fixed.
 - **Test.** `settlement.TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade`.
 - **Cost.** It compares two shards' clocks.
 - **Not chosen.** A restore could pass over a home that the shard has released. But a backup may have it in neither shard, and it would then be adopted, and not revoked.
+- **Attacked,** on five real nodes. 01cbffce moved homes out, back and on, and revoked one. It was upgraded plainly, with a move under way, and after a restore, and each was then restored again. Every statement kept its energy and its counts by region and status, with no copy and no stray.

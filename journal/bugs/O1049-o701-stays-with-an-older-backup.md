@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** `shard.Inherit` doubts its movers' stubs ([O1001](O1001-a-repeated-move-brings-back-stubs-of-lost-reports.md)) if the shard has had a new epoch, and draws a new mark, so that its homes send their receipts again. A parcel of format 2 names no epoch, and is always doubted.
 - **Test.** `shard.TestAnUpgradeHasMoversResendWhatAnEarlierRestoreMayHaveLost`, on a snapshot that 01cbffce wrote.
 - **Cost.** All the homes of such a shard send their receipts once after the upgrade.
+- **Attacked,** on five real nodes. 01cbffce moved homes out, back and on, and revoked one. It was upgraded plainly, with a move under way, and after a restore, and each was then restored again. Every statement kept its energy and its counts by region and status, with no copy and no stray.

@@ -553,7 +553,7 @@ By a reader who wrote none of the changes. Only the first was run again.
 | 0f8835dd, b631be73: K61's test asks `Holder.Outlast` | As strict: half of the share outlasts the lease, not a watt more, and what is taken fits beside it. The virtual test allows one home's rating |
 | 5f0d920f: `openShortfalls` is deleted | Stricter |
 | 528c3afe: `emptied`, and an unfinished move | Stricter. The window is the same, and the amount is now bounded |
-| d9d08a87: `owedAt` and `awaitPlans` | The judge is stricter. **The story is looser, and not yet restored:** once every home has a plan, a node may now report 0 W for the rest of the 30 s, where the last such answer before a dip used to fail the run. The cure is to wait for the plans, and then at most 2 s for the reports |
+| d9d08a87: `owedAt` and `awaitPlans` | The judge is stricter. **The story was looser, until 2ddac658:** once every home has a plan, a node may now report 0 W for the rest of the 30 s, where the last such answer before a dip used to fail the run. The cure is to wait for the plans, and then at most 2 s for the reports |
 
 ## Scores, and droop's batteries first
 
@@ -586,3 +586,17 @@ By a reader who wrote none of the changes but the last.
 | 24468cb4: the onlooker lets a response keep its own moment through a later dip | As strict as the promise: the end is still within 75 s of the sustain time. A new test demands the exact moment. Two faults planted in `ending.release` still fail the onlooker |
 | 88870a62: a shortfall need not be reported while its homes' requests have no reply | **Looser,** but only in an outage, and by what those homes lack. Promise 2 allows that much, and two doctored histories fail beyond it. A reply that was lost excuses as well, and an outage includes its recovery, up to 30 s after the fault. Not restored |
 | the onlooker counts a low reading only once the median can follow it | It had failed a sound device after 829 runs, for a rest that ended in a fall's first 100 ms. The readings are the same, and a rest after 4 s still fails. It has had no second reader |
+
+## Movers, armed time and the call of homes
+
+By a reader who wrote none of the changes.
+
+| change | verdict |
+|---|---|
+| ebe57c45: `TestSoldTimesFollowContractsBlocksAndDeclarations`, and new types in four files | Stricter: the same static times, and the droop times between them |
+| ebe57c45: `TestALaterStaticTimeTakesInNoTimeThatIsPast` | As strict for past time, and its 60 changes reach the stored bound of 32. **Looser for the query,** on purpose: only the books' own bounds limit it now. A month of many blocks in many regions was not timed |
+| f4a207b4: a date that may have been heard late now leaves the home in its old shard | As strict: one owner and the doubt are still demanded. No case had the more precise date that the commit is about, so one was added |
+| 509f4a35, 3272807a, 3ab91495: a count of activations, and new arguments | Stricter, or the same |
+| ff7f0a87: B1150's marked test became one of the refusal | **Looser:** the bug stayed open with no marked test. It has one again. The refusal's test now also demands the status's remedy, and passes its serial by hand |
+| 2ddac658: `awaitPlans` waits 2 s at most for every node's report | Stricter, by reading. It is the cure that d9d08a87's row gives |
+| 2a3452b3: a planted bug follows its line to `crossingByShape` | As strict: the same edit, and it is still caught |

@@ -160,13 +160,14 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 	const near, far = 20 * time.Millisecond, time.Minute
 	for name, c := range map[string]struct {
 		heard       []shard.ID
-		uncertainty time.Duration // of the last
+		uncertainty time.Duration // of the last; the others have far
 		owner       shard.ID
 		sure        bool
 	}{
 		"it had moved, and was sent again to its old shard": {[]shard.ID{1, 2, 1}, far, 2, true},
 		"it had moved, and was sent again to its new shard": {[]shard.ID{1, 2}, near, 2, true},
-		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, far, 1, false},
+		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, 2 * far, 1, false},
+		"it may have, but that date is the more precise":    {[]shard.ID{1, 2}, far / 2, 2, false},
 	} {
 		extracts := moveOf(restored.Add(time.Minute))
 		for i := range extracts {
@@ -175,7 +176,7 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 		}
 		var dates []checkin.Date
 		for _, id := range c.heard {
-			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}})
+			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}, Uncertainty: far})
 		}
 		last := len(dates) - 1
 		dating := checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]}
