@@ -7,3 +7,5 @@ Open, after an attempt.
 - **Cause.** The shard goes back to an earlier state, whose plans are for other homes than now hold them. Until every home is heard, both sets count as planned, so the planner takes the region for overfull and cuts. It may raise no share until it has relearnt. We inferred this from the history, and from what the cure changes.
 - **Tried.** While relearning, a home kept its share unless the floor of the homes heard so far would pass 105%. That schedule then passed, and so did 58 other runs of losses and restores. But the test below still fell under 97% in four seeds of eight, to 88% at worst, where it had in five, to 82%. We did not trace the rest.
 - **Test.** `shard.TestAnAcceptedLossCutsNoShareForPlansThatAreOutOfDate` is marked.
+
+`TestGivenUpSchedules/20` is expected to fail under order 1. The variant [`stale-plans`](../../experiments/variants/stale-plans.patch) passes it, but not the marked test of the shard.
