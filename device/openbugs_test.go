@@ -8,6 +8,7 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
 )
 
 // Promise 10. Its meter measures once a second, and has no noise.
@@ -101,4 +102,39 @@ func TestABatteryWithASlowMeterSaysThatItIsUnderpaid(t *testing.T) {
 		return
 	}
 	wantNoneUnderpaidInSilence(t, softBattery{perSecond: unit.Megawatt, measureEvery: time.Second})
+}
+
+// Line 18. The home was told that the links are so slow that it should wait 4 s, and then longer.
+func TestAHomeKeepsItsPacingAcrossAReboot(t *testing.T) {
+	if known.Bug(t, "N350", "after a reboot it sends") {
+		return
+	}
+	paced, _ := sendsAfterARelease(1, 4*time.Second)
+	r := newRig(1)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 4 * time.Second})
+	r.run(time.Second, plan.Nominal)
+	sends := 0
+	r.sent = func(Send, int) { sends++ }
+	r.boot()
+	if r.run(time.Minute, plan.Nominal); sends > len(paced)+2 {
+		t.Errorf("after a reboot it sends %d times in a minute, and after a dip %d times", sends, len(paced))
+	}
+}
+
+// Line 384. The authority signed the test, but any node's word stops it.
+func TestAStolenNodeCannotStopATest(t *testing.T) {
+	if known.Bug(t, "K94", "the test has stopped") {
+		return
+	}
+	r, _ := testedRig(authority, func(*warrant.Test) {})
+	r.run(10*time.Second, plan.Nominal)
+	if !r.Testing() {
+		t.Fatal("the test never began")
+	}
+	r.tell(0, checkin.Reply{StopTest: true, Next: time.Minute})
+	if r.run(time.Second, plan.Nominal); !r.Testing() {
+		t.Error("the test has stopped, with no signature")
+	}
 }

@@ -66,7 +66,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
-| K92 | Solar panels move a battery's baseline | No time, and no test |
+| K92 | Solar panels move a battery's baseline | No time. Marked: `sunspec.TestSolarPanelsAreNoPartOfABatterysPower`, on made-up registers |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Tried, and not shown: a device was planted in a leader's state alone, and capacity did not count it 2 s later. We did not check that the leader had taken it, so this stays open |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
@@ -77,61 +77,61 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
-| K29 | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, no time, and no test |
+| K29 | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, no time. Marked: `alarm.TestAnAlarmThatWasShownIsInTheHistory`, for a short alarm |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
-| K30 | A node lies inside Raft | No time, and no test |
+| K30 | A node lies inside Raft | No time. Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
 | K31 | A home that loses packets keeps a thief's plan | No time. Marked: `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` |
 | K32 | Two stolen nodes forge reports | No time. Marked: `shardserver.TestTwoStolenNodesCannotForgeAReport` |
 | K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
-| K34 | A stolen node uses a token that it has seen | No time, and no test |
+| K34 | A stolen node uses a token that it has seen | No time. Marked: `node.TestAStolenNodeCannotUseATokenThatItHasSeen` |
 | K35 | Three retired identities mislead an empty node | No time. Marked: `node.TestThreeRetiredIdentitiesGiveNoFleetConfigToAnEmptyNode` |
 | [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | No time. Marked |
 | K37 | A thief on a home's line keeps it | No time. The plan that a cut-off home keeps is marked under K31. A thief on its line has no test |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
-| [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time, and no test |
-| K39 | Some acts of a stolen token stay | No time, and no test |
-| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | The route is fixed. The seats had no time, and have no test |
-| [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time, and no test |
+| [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time. Marked: `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip |
+| K39 | Some acts of a stolen token stay | No time. Marked: `apiserver.TestTagsThatAStolenTokenReplacedCanBeFoundAgain`, for the tags. Line 39 promises that names stay taken |
+| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | The route is fixed. The seats had no time. Marked: `door.TestOneTokenLeavesASeatForAnother` |
+| [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time. Marked: `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken` |
 | K40 | A flood stops check-ins | Exempt: line 68 |
 | K41 | A revoked home follows its fallback while cut off | Exempt: promise 1 demands the fallback, whatever the connectivity |
 | [S56](bugs/S56-home-withdraws-its-own-report.md) rest | A home is believed up to its rating | Exempt: promise 8 |
 | [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | Fixed |
 | K42 | Some ports, pages and disks are unprotected | Exempt: lines 76 and 83, and nothing promises the rest |
-| K43 | `forget` leaves names in copies, and releases are unsigned | No time, and no test |
+| K43 | `forget` leaves names in copies, and releases are unsigned | No time. Marked: `apiserver.TestAForgottenHomesNameIsNotServedFromTheAuditLog`, for the audit log |
 | [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss lets a stolen node back in | Fixed, by `device confirm --audit` |
-| K94 | A stolen node stops a test, or uses a widening | No time, and no test |
+| K94 | A stolen node stops a test, or uses a widening | No time. Marked: `device.TestAStolenNodeCannotStopATest`, for the stop |
 | **Crashes, hangs and stuck groups** | | |
 | K44 | A fleet that is enrolling never re-arms | Fixed, as [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) |
-| [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) rest | Homes that reboot together forget their pacing | No time, and no test |
-| K45 | A hang in a snapshot is not announced | No time, and no test |
+| [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) rest | Homes that reboot together forget their pacing | No time. Marked: `device.TestAHomeKeepsItsPacingAcrossAReboot`. It shows the resends, and not full links |
+| K45 | A hang in a snapshot is not announced | No time. Marked: `multiraft.TestAHangInASnapshotIsAnnounced` |
 | K46 | A skip is refused after its leader's death | No time. Marked: `multiraft.TestABadEntryIsSkippedThoughItsLeaderDiedOnMeetingIt` |
 | [N352](bugs/N352-a-second-campaign-on-full-links.md) rest | A vote that takes over 1 s does not count | No time. Marked: `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` |
 | [N14](bugs/N14-two-failures-while-a-seat-moves.md) | With two nodes down, a restart stops a group | Exempt: promise 6 |
 | K47 | Two nodes return just as two fail | No time. Marked: `multiraft.TestAGroupGoesOnThoughTwoNodesReturnJustAsTwoFail` |
 | [N302](bugs/N302-a-broken-move-and-two-wiped-disks.md) | Two wiped disks stop a group whose seat moved | Fixed |
 | K48 | After a blackout, one absent node stops every group | Exempt: promise 6 |
-| [C173](bugs/C173-given-up-disk-held-up-an-election.md) rest | The kept disks are lost just after a loss | No time, and no test |
+| [C173](bugs/C173-given-up-disk-held-up-an-election.md) rest | The kept disks are lost just after a loss | No time. Marked: `multiraft.TestALossIsAcceptedAgainWhenOnlyAGivenUpDiskIsLeft` |
 | [K49](bugs/K49-a-dead-shard-holds-a-relearning-fleet.md) | One dead shard holds a relearning fleet | Fixed after a shard's loss. For the rest, no fix is possible. Marked |
 | K50, K51 | Starved nodes confirm no change for long | No time, and no test |
 | K52 | The books fill in five or six years | No time. Marked: `fleet.TestTheMeterCanPostHoweverOldTheBooksAre` |
-| [B6](bugs/B6-undated-past-exhausts-nodes.md) rest, [B7](bugs/B7-long-event-exhausts-a-node.md) rest | Settling is refused, or times out | No time, and no test |
-| [N50](bugs/N50-meters-backlog-kept-commits-slow.md) rest | Copies of a meter's backlog slow commits | No time, and no test |
+| [B6](bugs/B6-undated-past-exhausts-nodes.md) rest, [B7](bugs/B7-long-event-exhausts-a-node.md) rest | Settling is refused, or times out | No time. Marked: `settler.TestAnEventIsSettledThoughThePastIsUndated`. The time-out has no test |
+| [N50](bugs/N50-meters-backlog-kept-commits-slow.md) rest | Copies of a meter's backlog slow commits | No time. Marked: `virtual.TestAResentBacklogIsCommittedWholeOnlyOnce`. It shows the copies, and not the delay |
 | K53 | The mesh is slow beyond 200 ms | No time. Marked: `mesh.TestALargeCallTakesFewRoundTripsBeyond200Milliseconds` |
 | K54 | `pay --out` is slow after a restore | No time, and no test |
 | [K95](bugs/K95-a-guides-loop-never-ends.md) | A guide's loop never ends on a wrong name | Fixed |
 | **Other promises** | | |
 | K55 | A region was planned at 80% | Fixed, as [B441](bugs/B441-leftovers-charged-to-every-product.md) |
 | [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
-| K56, K57 | Regions are short in a change of product round a dip | No time. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse` |
+| K56, K57 | Regions are short in a change of product round a dip | No time. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse`. K57 did not show in four changes between static and droop, each just before a second dip |
 | [C22](bugs/C22-growth-waits-for-responses.md) | A share that moves in a dip grows late | Attempt failed. Marked |
 | [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | No fix is possible while a stand-down waits for no shard. Marked |
 | [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed. Marked: `virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` |
 | [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time. Marked: `virtual.TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses` |
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
 | [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
-| [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time, and no test |
+| [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time. Marked: `planner.TestALenderWaitsForNoLargeLoadOfItsBorrower`, in the planner alone |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet whose loads have no sum within the tolerance |
@@ -143,15 +143,15 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H30](bugs/H30-release-undoes-the-owner.md) rest, [H112](bugs/H112-first-command-wiped-anothers.md) rest | Another's command is written over | No time. Only H112 is marked: `sunspec.TestACommandBetweenTheLookAndTheWriteIsLeftAlone` |
 | [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time. Marked: `agent.TestALateMeterDoesNotTakeSoundEquipmentOffOffer` |
 | [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | Fixed, with one command by the operator |
-| K64 | A home knows no node's address | No time, and no test |
+| K64 | A home knows no node's address | No time. Marked: `virtual.TestHomesGetBackInThoughEveryNodeThatTheyKnewIsGone` |
 | K65 | No share rises for a lease after a restore | No time. Marked: `shard.TestHomesAreReplacedTwoLeasesAfterARestore` |
 | K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |
 | [N354](bugs/N354-a-run-ended-while-a-home-resent.md) | Resends are slow after an outage in a storm | Fixed |
 | K67 | A new home waits 15 s between sends | No time. Marked: `device.TestANewHomeIsArmedInTimeThoughItLosesAPacket` |
 | [K68](bugs/K68-late-requests-hold-room.md) | Late requests hold room | No time. Marked |
 | K69 | A moving home's lease ends as a majority is lost | Exempt: [the guide](../docs/guides/grow.md) promises no more |
-| K70 | An outage in a swap ends leases | No time, and no test |
-| [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time, and no test |
+| K70 | An outage in a swap ends leases | No time. Marked: `shard.TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds`. It shows the short leases |
+| [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time. Marked: `shardserver.TestAStarvedLeaderLeavesNoSignedReportForALaterCheckIn`, for the late reports |
 | K71 | An import or an enrolment is partly done | Fixed for imports. An enrolment that fails part way says so, and has no marked test |
 | [K72](bugs/K72-a-drivers-bad-setting-has-no-line.md) | A driver's bad setting is refused with no line | Fixed |
 | [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | Fixed |

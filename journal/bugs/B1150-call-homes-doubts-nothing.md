@@ -10,5 +10,5 @@ Open, for a restore whose contract was set and whose roster was not confirmed.
 - **Also.** The audit log says that a node was stolen.
 - **A lead.** The command could begin an epoch, as a loss in the fleet group does. But the cluster has been running again by then, so its last entry no longer says when the gap began.
 - **Fix, in part.** The command is refused unless the roster is still in doubt, so no revoked device comes back unasked. It costs a second restore in that case.
-- **Test.** `virtual.TestHomesAreNotCalledBackToARestoreThatWasConfirmed`. For the rest, `TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed` is expected to fail.
+- **Test.** `virtual.TestHomesAreNotCalledBackToARestoreThatWasConfirmed`. For the rest, `TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed` is expected to fail. So is `TestARestoreThatHomesAreCalledBackToAssumesTheContractThatItMissed`, which shows the statement.
 - **Attacked.** The status still gave the refused command: [O1211](O1211-status-names-a-call-that-is-refused.md).

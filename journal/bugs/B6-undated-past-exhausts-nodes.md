@@ -12,3 +12,4 @@
 - **Attacked.** The review's script was run again on five processes: both requests were refused, in 12 and 15 s, and no node passed 1,556 MB. By test, ten homes of 1,000 that name an unknown era made settling and `strays` answer 409,
   if the others had no report of that time. "Most homes" is now counted on the roster (`settler.TestAFewHomesCannotPassForAnUndatedPast`).
 - **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.
+- **The rest is marked** by `settler.TestAnEventIsSettledThoughThePastIsUndated`. The time-out has no test.

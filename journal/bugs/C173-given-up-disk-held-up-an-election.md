@@ -13,3 +13,4 @@
 - **Attacked.** On five real nodes, 108 runs: the given-up node started again or was resumed, up to 4 s after the decision; two came back together; all restarted; and two more disks were emptied.
   Each cluster became whole, and every node gave the same roster. In 42 the loss had taken effect, and nothing that was given up came back. One of three runs with two more disks emptied needed the decision again, as `status` said.
   No run was shown to hit the moment before the first election. By reading: if the kept disks are lost too in that moment, and only a given-up one is left, the group says that every disk is empty, and takes no further decision.
+- **The rest is marked** by `multiraft.TestALossIsAcceptedAgainWhenOnlyAGivenUpDiskIsLeft`.

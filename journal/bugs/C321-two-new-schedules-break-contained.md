@@ -35,3 +35,4 @@ So the borrower pays with its slack. We guessed that it fell under 97% because b
 
 - **Tests.** `planner.TestARestedBatteryGivesWayToALoadThatHoldsALoan`, and the schedule is kept. The tests of loans and the kept harsh, hand-over and forgetful schedules pass, 71 in all. So do 50 new harsh schedules, and 30 new hand-overs.
 - **What is left,** by reading. Nothing gives way to loads whose mean is over the room between 97% and the ceiling, which is 6 to 8% of the borrower's share.
+- **The rest is marked** by `planner.TestALenderWaitsForNoLargeLoadOfItsBorrower`, in the planner alone.

@@ -19,3 +19,4 @@
 - **What it costs.** A new home that could reach no node for a while may join up to 15 s after it can, and not 4, or 30 s if it then loses a packet. So may one whose disk is blank.
 - **What is left.** Homes that reboot together also forget their pacing, and still resend every 4 s, since the reserve waits for them. We have not played that on links so slow. Agents of 7561ec7a join as they did.
 - **Tests.** `device.TestADeviceThatHasNeverHeldAPlanBacksOffFurther` and `storm.TestALinkThatIsNotMeasuredIsTakenToBeSlow`.
+- **The rest is marked** by `device.TestAHomeKeepsItsPacingAcrossAReboot`. It shows the resends, and not full links.

@@ -13,3 +13,4 @@
 - **Attacked.** A tester of this fix ran the case of 11,000 agents and real nodes again, and `prearm status` answered all four times. Two earlier tries on the overloaded machine never reached the outage, since too few agents had a plan after 30 s.
   While a stranger opened up to 9,000 silent connections a second to a real node, an operator with a round trip of 100 ms got in 24 times of 24.
   By reading: a stranger who opens 4,096 within an operator's two round trips still pushes that connection out, and one who sends homes' hellos can use up the homes' ration.
+- **The rest is marked** by `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken`.

@@ -14,3 +14,4 @@
 - **Attacked,** by reading only. No harm was seen. A replacement of the trace does not take turns, so each copy of one that is sent again is still committed.
 - **Attacked,** on five real nodes with fast disks. Five clients kept sending a post of 300 samples, and gave up after 50 ms. The fleet group's leader was paused twice and killed once, and three other nodes were paused.
   After each fault, every node took a new long post at once. Slow disks were not tried.
+- **The rest is marked** by `virtual.TestAResentBacklogIsCommittedWholeOnlyOnce`. It shows the copies, and not the delay.

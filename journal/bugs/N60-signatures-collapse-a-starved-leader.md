@@ -14,3 +14,4 @@
 - **The rest of the fix.** A report with tags needs no public-key arithmetic, so no limit of time applies to its check. `shardserver.TestAStarvedLeaderLeavesNoReportForALaterCheckIn` was expected to fail, and passes with homes that send them.
   At 0be64fe5, 48,000 homes stormed five real nodes that were paused for nine tenths of 100 s, which may not be how the first runs starved them. In that one run no lease lapsed, the reserve stayed at 101.3%, and the median report was saved in 1.3 s.
 - **What is left.** A report with no tags has its signature checked by two nodes, for 2.5 s an entry at most. A home whose report is left over is asked back in 2 to 4 s, and not at its next usual check-in.
+- **The rest is marked** by `shardserver.TestAStarvedLeaderLeavesNoSignedReportForALaterCheckIn`, for the late reports.

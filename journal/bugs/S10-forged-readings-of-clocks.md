@@ -12,3 +12,4 @@
 - **Attacked.** By test. Such a flood also pushed out the ties of open events, for good. Those now have half of the room, in the order that they were posted (`settlement.TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent`).
   The review's own test still fails, since it does not give `--forged`.
 - **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.
+- **The rest is marked** by `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip.

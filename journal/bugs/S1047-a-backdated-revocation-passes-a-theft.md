@@ -6,3 +6,4 @@ Open.
 - **Symptom.** The forged entry was dated one second before the theft, and after the log's last true entry. `prearm restore --stolen-since` carried it out, and the home was revoked for good. Dated one second after the theft, it was only named.
 - **Cause.** `firstSince` believes each entry's own time, which its forger chooses.
 - **Not tried.** `checkAudited` dates a backup in the same way.
+- **Test.** `cli.TestARestoreRepeatsNoRevocationThatAThiefBackdated` is marked.

@@ -11,3 +11,4 @@
 - **Cost.** While all seats are taken, each request that has none looks through them. Until a token is revoked it can still take them all.
 - **What failed.** Nothing.
 - **Attacked.** A tester ran the first case again on five real nodes, and all 3 requests succeeded. The rest was only read. While all seats are taken, a token that revokes itself may have its connection closed before the answer. That was not tried.
+- **The rest is marked** by `door.TestOneTokenLeavesASeatForAnother`.

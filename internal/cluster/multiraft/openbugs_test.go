@@ -1,9 +1,14 @@
 package multiraft
 
 import (
+	"bytes"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"prearm/api/topology"
+	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/known"
 )
 
@@ -51,5 +56,103 @@ func TestABadEntryIsSkippedThoughItsLeaderDiedOnMeetingIt(t *testing.T) {
 		c.kill(leader)
 		halt := c.awaitHalt(except(leader)...)
 		c.must(c.skip(halt.Index))
+	})
+}
+
+// Line 221. The snapshot has 12 MB, and the heir's link carries 4 Mbit/s.
+func TestTwoNodesMayDieAsASeatPassesOverAThinLink(t *testing.T) {
+	if known.Bug(t, "N1002", "the group saves nothing") {
+		return
+	}
+	l := roomy
+	l.logEntries, l.trailing = 40, tiny.trailing
+	inCluster(t, l, func(c *cluster) {
+		c.ballast.Store(12 << 20)
+		c.mustSave(1, 80)
+		c.await("the leaver's snapshot", time.Minute, func() bool { return c.status(5).Snapshot > 0 })
+		c.net.hold(func(m message) bool {
+			if m.to == 6 {
+				time.Sleep(time.Duration(len(m.body)) * 2 * time.Microsecond)
+			}
+			return false
+		})
+		c.stage(topology.Begin)
+		c.start(6)
+		c.await("the heir to be ready", 2*time.Minute, func() bool { return c.status(6).ReadyFor != 0 })
+		c.stage(topology.Pass)
+		if c.kill(1, 2); !c.save(3, 12*time.Second) {
+			t.Errorf("the group saves nothing for a lease:%s", c)
+		}
+	})
+}
+
+// Promise 4. The leader confirms one report, and sends the other seats another.
+func TestALeaderThatLiesCannotChangeASavedReport(t *testing.T) {
+	if known.Bug(t, "K30", `is "forged report"`) {
+		return
+	}
+	inCluster(t, roomy, func(c *cluster) {
+		leader, followers := c.settle()
+		c.misled.Store(true)
+		c.net.hold(func(m message) bool {
+			if m.from == leader && m.method == methodAppend && !m.reply {
+				copy(m.body, bytes.ReplaceAll(m.body, []byte("honest"), []byte("forged")))
+			}
+			return false
+		})
+		c.saveEntry(leader, "honest report", 5*time.Second)
+		c.kill(leader)
+		c.mustSave(followers[0], 1)
+		time.Sleep(5 * time.Second)
+		c.holds(followers[0], c.promised())
+	})
+}
+
+// Line 61.
+func TestAHangInASnapshotIsAnnounced(t *testing.T) {
+	if known.Bug(t, "K45", "and no seat says why") {
+		return
+	}
+	inCluster(t, tiny, func(c *cluster) {
+		c.settle()
+		c.snapshotsHang.Store(true)
+		defer c.load(1)()
+		defer c.snapshotsHang.Store(false)
+		time.Sleep(30 * time.Second)
+		saved := len(c.promised())
+		time.Sleep(90 * time.Second)
+		saysWhy := func(id NodeID) bool {
+			return c.status(id).Halt != nil || strings.Contains(c.status(id).Waiting, "snapshot")
+		}
+		if len(c.promised()) == saved && !slices.ContainsFunc(everyone, saysWhy) {
+			t.Errorf("the group saves nothing, and no seat says why:%s", c)
+		}
+	})
+}
+
+// A loss keeps the logs of nodes 4 and 5, which are wiped before anyone is elected. Only node 1's is left, which was given up.
+func TestALossIsAcceptedAgainWhenOnlyAGivenUpDiskIsLeft(t *testing.T) {
+	if known.Bug(t, "C173", "every disk is empty") {
+		return
+	}
+	inCluster(t, tiny, func(c *cluster) {
+		c.misled.Store(true)
+		c.mustSave(1, 5)
+		c.settle()
+		loss := raftstore.Loss{Number: 1 << 30, Decided: 1000, Kept: c.node(4).Replica(group).store.Last()}
+		c.kill(4, 5)
+		c.mustSave(1, 10)
+		c.kill(1)
+		c.wipe(2, 3, 4, 5)
+		c.start(2, 3, 4, 5)
+		time.Sleep(3 * time.Second)
+		for _, id := range []NodeID{2, 3} {
+			c.must(c.node(id).Replica(group).store.SaveLoss(loss, 0))
+		}
+		c.start(1)
+		time.Sleep(3 * time.Second)
+		if c.decide(Decision{AcceptLoss: true, Time: 2000}); !c.save(2, time.Minute) {
+			t.Errorf("the group does not go on: %s", c.status(2).Waiting)
+		}
 	})
 }

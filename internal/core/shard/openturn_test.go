@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 )
 
@@ -19,5 +20,31 @@ func TestAChangeOfProductAfterARestoreKeepsTheReserve(t *testing.T) {
 	w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
 	if w.run(time.Minute); r.Summary().Planned < r.assignment.Share.Percent(97) {
 		t.Errorf("%d W are planned, of %d", r.Summary().Planned, r.assignment.Share)
+	}
+}
+
+// Line 15. The region waits for room in its new product, so its homes renew their earlier plans.
+func TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds(t *testing.T) {
+	if known.Bug(t, "K70", "is renewed for only") {
+		return
+	}
+	terms := static
+	terms.Lease, terms.CheckIn = time.Minute, 3*time.Second
+	w := armed(t, 1, terms, 200)
+	r := w.regions[0]
+	_, first, _ := w.ask(checkin.Request{Number: 1 << 40, Offer: 2000})
+	w.reorder(r, func(o *shard.Assignment) {
+		o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, first.Time
+	})
+	shortest := terms.Lease
+	w.run(terms.Lease, func() {
+		for _, h := range r.homes {
+			if h.plan.Curve.Watts > 0 {
+				shortest = min(shortest, h.plan.Lease)
+			}
+		}
+	})
+	if shortest < 10*time.Second {
+		t.Errorf("under a lease of %v, a plan is renewed for only %v", terms.Lease, shortest)
 	}
 }

@@ -16,3 +16,13 @@ func TestAnOldCardsCopyLeavesAMissedEventMissing(t *testing.T) {
 		t.Error("the home is not missing in the event that it missed")
 	}
 }
+
+// Line 25: where a report's event cannot be known, its record says so. Months went by with no meter, and the wall clocks are not trusted.
+func TestAnEventIsSettledThoughThePastIsUndated(t *testing.T) {
+	if known.Bug(t, "B6", "there is no statement") {
+		return
+	}
+	if err := draftAfterAnUndatedPast(t); err != nil {
+		t.Errorf("there is no statement: %v", err)
+	}
+}

@@ -23,3 +23,15 @@ func TestTwoStolenNodesCannotForgeAReport(t *testing.T) {
 		}
 	})
 }
+
+// Line 18. The first release's agents sign their reports, and send no tags.
+func TestAStarvedLeaderLeavesNoSignedReportForALaterCheckIn(t *testing.T) {
+	if known.Bug(t, "N60", "must be sent again") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if _, checked := startCluster(t).starve(home.untagged); checked < starvedHomes {
+			t.Errorf("%d reports of %d must be sent again", starvedHomes-checked, starvedHomes)
+		}
+	})
+}

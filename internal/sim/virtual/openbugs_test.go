@@ -3,9 +3,12 @@ package virtual
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
@@ -135,4 +138,35 @@ func TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed(t *testing.T)
 			return err
 		})
 	})
+}
+
+// Line 52. Each copy adds nothing to the trace, and on slow disks the copies make every commit wait.
+func TestAResentBacklogIsCommittedWholeOnlyOnce(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "N50", "whole copies of the backlog") {
+		return
+	}
+	const posts, samples = 10, 200
+	var logged atomic.Int64
+	count := func(g topology.GroupID, entry []byte) []byte {
+		if g == topology.Fleet && contains(`"Actor":"admin`)(entry) && contains(`"Measure"`)(entry) && len(entry) > 2*samples {
+			logged.Add(1)
+		}
+		return entry
+	}
+	repeat := func(o *operator) (err error) {
+		var backlog []api.Sample
+		for i := range samples {
+			backlog = append(backlog, api.Sample{Time: o.zero.Add(time.Duration(i)*time.Second - time.Hour), Hz: 50})
+		}
+		for i := 0; i < posts && err == nil; i++ {
+			err = o.client.PostMeter(o.ctx, backlog)
+		}
+		return err
+	}
+	s := parsed(t, `{name: resent-backlog, duration: 15s, regions: [{name: north, devices: 20, mw: 0.01}]}`)
+	if play(t, s, crash, at(5*time.Second), plantBug(count, 0), repeat); logged.Load() > 1 {
+		t.Errorf("%d whole copies of the backlog went in the log", logged.Load())
+	}
 }
