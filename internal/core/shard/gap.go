@@ -19,8 +19,9 @@ type Gap struct {
 
 func (g Gap) open() bool { return g.To == checkin.Moment{} }
 
-// holds reports whether a time lies inside the gap, where no entry that the log still has was stamped.
-func (g Gap) holds(t unit.UTC) bool { return g.From.Time < t && t < g.To.Time }
+// holds reports whether a time lies inside the gap, where no entry that the log still has was stamped. Its first
+// millisecond is left out: a restore of format 1 gives that to the revocations whose dates it does not know.
+func (g Gap) holds(t unit.UTC) bool { return g.From.Time+1 < t && t < g.To.Time }
 
 // dateOf returns when an order takes effect: now, unless it first did so in a gap.
 func (s *Shard) dateOf(o *Order) unit.UTC {
@@ -31,7 +32,7 @@ func (s *Shard) dateOf(o *Order) unit.UTC {
 		return o.Obeyed
 	}
 	last := s.gaps[len(s.gaps)-1] // the receipt was late, or the two groups' clocks differed
-	return min(max(o.Obeyed, last.From.Time+1), last.To.Time-1)
+	return min(max(o.Obeyed, last.From.Time+2), last.To.Time-1)
 }
 
 // revokedInGap reports whether a revocation, in the given entry, has the date of a forgotten one that it repeats.
