@@ -54,3 +54,6 @@ func SkipUnlessAudit(t *testing.T) {
 		t.Skip("set PREARM_AUDIT=1 to run this")
 	}
 }
+
+// Race reports whether the run has the race detector, under which goroutines take other turns.
+func Race() bool { return race }
