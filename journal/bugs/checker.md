@@ -600,3 +600,12 @@ By a reader who wrote none of the changes.
 | ff7f0a87: B1150's marked test became one of the refusal | **Looser:** the bug stayed open with no marked test. It has one again. The refusal's test now also demands the status's remedy, and passes its serial by hand |
 | 2ddac658: `awaitPlans` waits 2 s at most for every node's report | Stricter, by reading. It is the cure that d9d08a87's row gives |
 | 2a3452b3: a planted bug follows its line to `crossingByShape` | As strict: the same edit, and it is still caught |
+
+## Two marks on drawn schedules
+
+By a reader who wrote neither. Each marked run was played at 03685603 with its mark and without it, and its seed under the other two of orders 1 to 3.
+
+| change | verdict |
+|---|---|
+| dd9cd751: `TestGivenUpSchedules/20` is marked as V1195 under order 1 | **Looser for that one run,** whose failure is the system's and is still open. No limit, seed or workload changed. The mark demands the whole list of shortfalls, to the watt, so a pass or another shortfall fails it. It would hide a failure of another kind. Without the mark there is none: only 41 W for 0.75 s. Orders 2 and 3 pass |
+| 2a030ebc: seed 9 of `TestGrowthSchedules` and of `TestEmptyingSchedules` is marked as V805 under order 2 | **Looser in the same way, for two runs,** though its subject names one family. Without the mark each fails only by 593 W for 0.19 s. Both pass under orders 1 and 3. That V805 is the cause was not traced again |
