@@ -1,9 +1,18 @@
 # B1233: a blank card's report is unplaced
 
-Open. No fix has been tried.
+Open for like dips that are over about 80 s apart. Fixed for nearer ones, as in the trial.
+`settler.TestABlankCardsReportIsPaidLongAfterALikeDip` is expected to fail.
 
 - **Found by** a tester of promises, once, in [the trial `rescue`](../promise-check/README.md#the-run-at-03685603) with seed 211319565. It broke line 23.
 - **Symptom.** A home lost its state, answered a dip while cut off, and restarted before it reported. Its record said `unplaced`, with no energy.
-- **Cause,** by reading only. It is probably the cost of [H721](H721-a-card-put-back-is-paid-in-another-event.md)'s fix, 42d48bbd: an undated report from a blank card gets no help from the boots before it. That trial held before the fix.
-- **A lead.** The fix treats a blank card like an old copy. But a blank card cannot hold a report from before it was blank.
-- **Test.** None but that trial.
+- **Cause.** The report had no date, and its only lower bound was the enrolment. It lasted 6.2 s, and fitted the dip before too, of which the home had a dated report of 7.2 s.
+  Only their order had kept it out of that dip. Since [H721](H721-a-card-put-back-is-paid-in-another-event.md)'s fix, 42d48bbd, reports of two cards have no order, and so said nothing of each other.
+- **Fix.** A device has one activation at a time, whichever card came first. So a report that fits several events loses each option in which it must overlap one that is placed (`Placer.keepApart`).
+  A report that may be a false trip rules out nothing, and one that would lose every option keeps them all.
+- **Tests.** `settlement.TestABlankCardsReportIsNotOfADipThatTheHomeHasReported` and `settler.TestABlankCardsReportIsPaidSoonAfterALikeDip` fail without it. `settlement.TestAReportRulesOutOnlyTheTimeThatItSurelyTook` is a guard.
+- **Run again.** The trial held with that seed. The undated report was paid in its own event.
+- **Cost.** One more pass over the reports of a device whose boots have no known order. It was not timed.
+- **Not chosen.** To take a blank card's report for the later one. A home's first card is blank too: it can answer a dip before it ever hears the time, be changed for a spare, and be put back. That is H721 again.
+- **What is left.** A statement reads dated reports only as far as the events next to it, within about 80 s. It cannot see that the home answered a like dip an hour before, so the record says `unplaced`.
+  By reading, that was so before 42d48bbd too, unless some dated report of the home was that near. It is also [H724](H724-an-old-cards-report-is-paid-again.md)'s rest, and no fix was built.
+  One would read such a home's reports over the whole of the report's span. Retention may delete those first, so the revision would have to store what it found (line 27).

@@ -9,6 +9,6 @@ Fixed.
   Two undated reports that one boot found on its disk are in order too. Any others are placed apart (`Placer.cameAfter`).
 - **Tests.** `settlement.TestAReportOnACardThatIsPutBackStaysOutOfALaterEvent` and `TestBootsAreInOrderOnlyIfOneDiskCanHaveHeldBoth` fail without it.
 - **Run again.** The first and third records say `unplaced`, since the dips are alike and nothing shows which the card saw. The control is unchanged.
-- **Cost.** An undated report from a blank or old card gets no help from the boots before it, so it is `unplaced` among like dips. So is one from a device that keeps no time on disk.
+- **Cost.** An undated report from a blank or old card gets no order from the boots before it, so it is `unplaced` among like dips that the home has not otherwise reported. So is one from a device that keeps no time on disk. See [B1233](B1233-a-blank-cards-report-is-unplaced.md).
 - **Not chosen.** To go by the numbers alone. A statement reads only the dated reports near its event, so it may not see the one whose number was used twice.
 - **Attacked** on real processes, with a card that could not be read for two starts, and was then put back and started offline. All five events were paid once, with the right energy.

@@ -12,4 +12,5 @@ Open, for one word: the report is paid once, but the missed event's record says 
 - **Run again.** The missed event's record says `unplaced`, and has no energy. The tester's script wants `missing`, and so still fails. The control says `missing`.
 - **Cost.** Closing an event that may hold such a report lists all closed statements, and replays those within the report's dates. That was not timed.
 - **Not chosen.** To seek the first copy whenever an event is settled. One home with a very old lower bound would then make every draft read the whole archive, and keep retention from deleting it (promise 8).
+- **Tried.** [B1233](B1233-a-blank-cards-report-is-unplaced.md)'s fix does not end it, since it too goes by the reports that were read.
 - **Attacked** on real processes, with a read-only card that held an undated report through three starts. It was paid once, and a like dip that the home missed says `missing`.

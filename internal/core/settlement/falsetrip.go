@@ -7,6 +7,11 @@ import "slices"
 // shapeless reports whether a report saw neither end of a dip. A stuck sensor can send the very same.
 func (p *Placement) shapeless() bool { return p.Report.LateStart && p.Report.EarlyEnd }
 
+// doubtful reports whether report i may be of no event that it fits.
+func (p *Placer) doubtful(placements []Placement, i int) bool {
+	return p.mayBeFalse(placements, i) || p.tooShallow(&placements[i]) || p.mayReadHigh(&placements[i])
+}
+
 // mayBeFalse reports whether report i is shapeless, and no clue puts it within the event that it fits. On each side that clue is
 // its date, or else a report of that event with a shape. It is asked last, so that it can make a report unplaced but never place one.
 func (p *Placer) mayBeFalse(placements []Placement, i int) bool {

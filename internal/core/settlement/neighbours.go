@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"slices"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -156,6 +157,46 @@ func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
 		p.options = kept
 	}
 	return len(kept) > 0
+}
+
+// keepApart drops the options in which a report that fits several events would overlap one that is placed, and reports whether
+// it dropped any. A device has one activation at a time, so this holds between lines too, whichever came first.
+func (p *Placer) keepApart(placements []Placement) (dropped bool) {
+	if len(placements) == 0 || placements[len(placements)-1].line == 0 {
+		return false // their order has said as much
+	}
+	var busy []Span
+	for i := range placements {
+		if this := &placements[i]; this.onlyEvent() != 0 && !p.doubtful(placements, i) {
+			busy = append(busy, this.surelyActive())
+		}
+	}
+	busy = outermost(busy)
+	for i := range placements {
+		this := &placements[i]
+		overlaps := func(o option) bool { return anyMeets(busy, activeThrough(o.crossing, &this.Report)) }
+		if this.date.loose && this.onlyEvent() == 0 && slices.ContainsFunc(this.options, overlaps) {
+			if kept := slices.DeleteFunc(slices.Clone(this.options), overlaps); len(kept) > 0 {
+				this.options, dropped = kept, true
+			}
+		}
+	}
+	return dropped
+}
+
+// activeThrough returns the latest start and the earliest end of an activation that began in a span. Two activations
+// must overlap if these meet, even if one of them ends before it begins.
+func activeThrough(crossing Span, r *checkin.Report) Span {
+	return Span{crossing.To, crossing.From.Add(r.Duration - timeMargin)}
+}
+
+// surelyActive is activeThrough, for all of a report's options.
+func (p *Placement) surelyActive() Span {
+	crossing := p.options[0].crossing
+	for _, o := range p.options {
+		crossing = crossing.Hull(o.crossing)
+	}
+	return activeThrough(crossing, &p.Report)
 }
 
 // keepAfter moves a report back to its own date, if fitting it to a dip has made it

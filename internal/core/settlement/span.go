@@ -46,6 +46,18 @@ func union(spans []Span, gap time.Duration) []Span {
 	return joined
 }
 
+// outermost sorts spans, and drops each that lies within an earlier one. [anyMeets] can search the rest.
+func outermost(spans []Span) []Span {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	kept := spans[:0]
+	for _, s := range spans {
+		if len(kept) == 0 || s.To > kept[len(kept)-1].To {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
 // outside returns what is left of one union outside another.
 func outside(spans, gaps []Span) (left []Span) {
 	for _, s := range spans {

@@ -2,6 +2,7 @@ package settler
 
 import (
 	"testing"
+	"time"
 
 	"prearm/internal/core/settlement"
 	"prearm/internal/sys/known"
@@ -14,6 +15,16 @@ func TestAnOldCardsCopyLeavesAMissedEventMissing(t *testing.T) {
 	}
 	if _, missed := missedBeforeAnOldCard(t); missed.Cuts[0].Totals.Devices[settlement.Missing] != 1 {
 		t.Error("the home is not missing in the event that it missed")
+	}
+}
+
+// Line 25. The archive has the home's dated report of the first dip, so the blank card's can only be of the second.
+func TestABlankCardsReportIsPaidLongAfterALikeDip(t *testing.T) {
+	if known.Bug(t, "B1233", "is not paid") {
+		return
+	}
+	if delivered(answeredOnABlankCard(t, time.Hour)) != 1 {
+		t.Error("the blank card's report is not paid")
 	}
 }
 

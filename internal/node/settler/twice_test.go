@@ -73,3 +73,38 @@ func TestAnOldCardsCopyThatFitsOnlyAnotherEventCannotBeClosed(t *testing.T) {
 		}
 	}
 }
+
+// Lines 23 and 25.
+func TestABlankCardsReportIsPaidSoonAfterALikeDip(t *testing.T) {
+	if delivered(answeredOnABlankCard(t, 80*time.Second)) != 1 {
+		t.Error("the blank card's report is not paid")
+	}
+}
+
+// answeredOnABlankCard drafts the second of two like dips. The home lost its state between them, and has no date for the second.
+func answeredOnABlankCard(t *testing.T, apart time.Duration) *settlement.Revision {
+	second := crossing.Add(apart)
+	dated := checkin.Report{Nonce: 1, Number: 2, Version: 1, Curve: plan.Curve{Watts: 1000}, Depth: 200, Duration: 21 * time.Second}
+	blank := dated
+	dated.Crossing, blank.Nonce, blank.Number = crossing, 2, 1
+	blank.Dating.NotBefore.Time, blank.Dating.NotAfter.Time = crossing.Add(-10*time.Second), second.Add(10*time.Second)
+
+	f := &madeUpFleet{homes: 1, deposits: 2}
+	f.deposit = func(n int, add func(int, *checkin.Report)) { add(0, []*checkin.Report{&dated, &blank}[n]) }
+	var trace settlement.Trace
+	for at := -time.Minute; at < apart+time.Minute; at += time.Second {
+		hz := plan.Nominal
+		if at >= 0 && at%apart < 20*time.Second {
+			hz = 49_600
+		}
+		trace = append(trace, settlement.Sample{At: crossing.Add(at), Frequency: hz})
+	}
+	f.meter.TrustWall = true
+	f.meter.Add(trace)
+	e := f.meter.Events[1]
+	d, err := f.settler(1).Draft(t.Context(), f.caseOf(e, settlement.Wall), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &d.Revision
+}
