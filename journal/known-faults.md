@@ -50,7 +50,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
 | [K14](bugs/K14-a-second-dip-paid-nothing.md) | A second dip pays nothing | Fixed |
 | [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | Fixed |
-| K16 | Up to 1 s too much is paid as a load leaves | No time. Marked, for 0.2 s: `agent.TestALoadIsPaidOnlyUntilItLeaves` |
+| [K16](bugs/K16-a-load-is-paid-after-it-leaves.md) | Up to 1 s too much is paid as a load leaves | Tried. No reading shows when it left. Faster reads narrow that, and were not kept. Marked, for 0.2 s: `agent.TestALoadIsPaidOnlyUntilItLeaves` |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Attempt failed. Marked |
@@ -60,13 +60,13 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | Fixed |
 | K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | Tried, and not shown: power that came 1.6 to 2.4 s late, in a dip of 10 s, was paid within 2%. Held equipment is read every 0.2 s |
-| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | No time. Marked: `agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` |
-| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | No time. B72 is marked: `device.TestAnOlderReceiptKeepsItsShape`. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
+| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | Cannot be known: equipment that was taken back reads the same. Marked: `agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` |
+| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | Tried: every shape takes eleven pages of flash at each write. A second file was not built. B72 is marked: `device.TestAnOlderReceiptKeepsItsShape`. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
-| K92 | Solar panels move a battery's baseline | No time. Marked: `sunspec.TestSolarPanelsAreNoPartOfABatterysPower`, on made-up registers |
+| [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Marked: `sunspec.TestSolarPanelsAreNoPartOfABatterysPower`, on made-up registers |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Tried, and not shown: a device was planted in a leader's state alone, and capacity did not count it 2 s later. We did not check that the leader had taken it, so this stays open |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |

@@ -10,7 +10,7 @@ Open for like dips that are over about 80 s apart. Fixed for nearer ones, as in 
 - **Fix.** A device has one activation at a time, whichever card came first. So a report that fits several events loses each option in which it must overlap one that is placed (`Placer.keepApart`).
   A report that may be a false trip rules out nothing, and one that would lose every option keeps them all.
 - **Tests.** `settlement.TestABlankCardsReportIsNotOfADipThatTheHomeHasReported` and `settler.TestABlankCardsReportIsPaidSoonAfterALikeDip` fail without it. `settlement.TestAReportRulesOutOnlyTheTimeThatItSurelyTook` is a guard.
-- **Run again.** The trial held with that seed. The undated report was paid in its own event.
+- **Run again.** With that seed the trial broke line 23 again on the commit before the fix, and held with the fix. It also held on a draft of the fix.
 - **Cost.** One more pass over the reports of a device whose boots have no known order. It was not timed.
 - **Not chosen.** To take a blank card's report for the later one. A home's first card is blank too: it can answer a dip before it ever hears the time, be changed for a spare, and be put back. That is H721 again.
 - **What is left.** A statement reads dated reports only as far as the events next to it, within about 80 s. It cannot see that the home answered a like dip an hour before, so the record says `unplaced`.

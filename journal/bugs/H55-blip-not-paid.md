@@ -49,4 +49,7 @@
 
 The newest change here, made after 5a52152, has not been attacked.
 
-`agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` is marked, and shows what is left.
+`agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` is marked, and shows what is left. The readings cannot decide it.
+In that test's gap of 15 s, a battery that stayed held gave 10.9 s, and one whose owner cancelled gave 5.8 s. Both are found at rest afterwards, and each is paid 4 s, with 6.8 to 6.9 s stated as unmeasured.
+A rule that paid the first in full would pay the second 88% too much, and fail `TestALongGapIsPaidOnlyIfTheEquipmentIsFoundStillHeld`.
+The equipment's energy counter was not tried. It would also hold the time after the revert timer, when the draw was not commanded and is not known.
