@@ -2,11 +2,11 @@
 // and with homes, all of which turn to it in an outage. That is just when an operator must get in (promise 6).
 //
 // So a new connection is always taken, and waits in the hall. When the hall is full, the connection that has gone
-// longest without a request is closed. One that shows a token gets a seat instead, and is not closed for room while that token lasts.
+// longest without a request is closed, or in a flood one of the flood's own. One that shows a token gets a seat instead,
+// and is not closed for room while that token lasts. When the seats run out, the tokens share them equally.
 package door
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,8 +42,7 @@ type Door struct {
 	hallSize, seats int
 
 	mu     sync.Mutex
-	hall   list.List // of *tls.Conn, the longest unused first
-	inHall map[net.Conn]*list.Element
+	hall   hall
 	seated map[net.Conn]ticket
 }
 
@@ -61,7 +60,7 @@ func (d *Door) Guard(server *http.Server, openFiles uint64) error {
 		return fmt.Errorf("the limit on open files is %d, and a node needs %d or more: raise it, with ulimit -n or LimitNOFILE", openFiles, MinOpenFiles)
 	}
 	d.hallSize, d.seats = int(min(Hall, openFiles/4)), int(min(Seats, openFiles/4))
-	d.inHall, d.seated = make(map[net.Conn]*list.Element), make(map[net.Conn]ticket)
+	d.seated = make(map[net.Conn]ticket)
 	// With HTTP/2 a connection could hold hundreds of requests, and their number would bound nothing.
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
@@ -81,18 +80,39 @@ func (d *Door) Guard(server *http.Server, openFiles uint64) error {
 	return nil
 }
 
-// Seat moves the connection of an authorized request out of the hall, if there is a seat free, or one whose token has ended.
+// Seat moves the connection of an authorized request out of the hall, if there is a seat free, or one whose token has ended
+// or has more than its share.
 func (d *Door) Seat(r *http.Request, token string, ended func() bool) {
 	conn, _ := r.Context().Value(connKey{}).(net.Conn)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, seated := d.seated[conn]
-	if !seated && len(d.seated) == d.seats {
-		d.closeEnded()
-	}
-	if seated || len(d.seated) < d.seats && d.leaveHall(conn) {
+	if _, seated := d.seated[conn]; seated || d.hall.guests[conn] != nil && d.freeSeat(token) {
+		d.hall.leave(conn)
 		d.seated[conn] = ticket{token, ended}
 	}
+}
+
+// freeSeat reports whether there is a seat for a token. To make one, it may send another token's connection back to the hall.
+func (d *Door) freeSeat(token string) bool {
+	if len(d.seated) == d.seats {
+		d.closeEnded()
+	}
+	if len(d.seated) < d.seats {
+		return true
+	}
+	held, most := make(map[string]int), 0
+	var surplus net.Conn
+	for conn, t := range d.seated {
+		if held[t.token]++; held[t.token] > most {
+			surplus, most = conn, held[t.token]
+		}
+	}
+	if most <= held[token]+1 {
+		return false
+	}
+	delete(d.seated, surplus)
+	d.hall.enter(surplus)
+	return true
 }
 
 // closeEnded closes the seated connections whose tokens have ended. A thief could otherwise keep every seat for good.
@@ -117,40 +137,31 @@ func (d *Door) Closed() uint64 { return d.closed.Load() }
 func (d *Door) Refused() uint64 { return d.refused.Load() }
 
 func (d *Door) track(conn net.Conn, state http.ConnState) {
-	if oldest := d.move(conn, state); oldest != nil {
+	if ousted := d.move(conn, state); ousted != nil {
 		d.closed.Add(1)
-		_ = oldest.NetConn().Close() // closing TLS itself could wait for the peer
+		_ = ousted.NetConn().Close() // closing TLS itself could wait for the peer
 	}
 }
 
 // move notes a connection's new state, and returns the one that must make room for it, if any.
-func (d *Door) move(conn net.Conn, state http.ConnState) (oldest *tls.Conn) {
+func (d *Door) move(conn net.Conn, state http.ConnState) (ousted *tls.Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch state {
 	case http.StateNew:
-		if d.hall.Len() == d.hallSize {
-			oldest = d.hall.Front().Value.(*tls.Conn)
-			d.leaveHall(oldest)
+		if len(d.hall.guests) == d.hallSize {
+			ousted = d.hall.next().(*tls.Conn)
+			d.hall.leave(ousted)
 		}
-		d.inHall[conn] = d.hall.PushBack(conn)
+		d.hall.enter(conn)
 	case http.StateActive:
-		if place := d.inHall[conn]; place != nil {
-			d.hall.MoveToBack(place)
+		if d.hall.leave(conn) {
+			d.hall.enter(conn)
 		}
 	case http.StateClosed, http.StateHijacked:
-		d.leaveHall(conn)
+		d.hall.leave(conn)
 		delete(d.seated, conn)
 	case http.StateIdle:
 	}
-	return oldest
-}
-
-func (d *Door) leaveHall(conn net.Conn) bool {
-	place, ok := d.inHall[conn]
-	if ok {
-		d.hall.Remove(place)
-		delete(d.inHall, conn)
-	}
-	return ok
+	return ousted
 }
