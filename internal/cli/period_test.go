@@ -23,6 +23,10 @@ func TestAnOffsetsNameLeavesHoursNumberedFromTheMarketsMidnight(t *testing.T) {
 		{"Europe/London", "2027-10-31", "GMT", "11:00"},
 		{"Europe/London", "2027-10-31", "UTC", "12:00"},
 		{"Europe/London", "2027-10-31", "Africa/Accra", "12:00"},
+		{"Europe/London", "2027-10-31", "Etc/GMT", "11:00"},
+		{"Europe/London", "2027-10-31", "Etc/UTC", "12:00"},
+		{"Europe/Stockholm", "2027-10-31", "Etc/GMT-1", "10:00"},
+		{"America/New_York", "2027-11-07", "Etc/GMT+5", "16:00"},
 		{"America/New_York", "2027-11-07", "EST", "16:00"},
 		{"Europe/Stockholm", "2027-10-31", "CET", "10:00"},
 	} {

@@ -44,8 +44,7 @@ func (w rowTimes) periodIn(zone string) (from, to time.Time, err error) {
 		return from, to, err
 	}
 	date, err := w.day()
-	hasOwnDay := strings.Contains(zone, "/") || strings.EqualFold(zone, "UTC") || strings.EqualFold(zone, "Z") // GMT and EST only name offsets
-	if err != nil || w.zone == nil || !w.numbered() || hasOwnDay {
+	if err != nil || w.zone == nil || !w.numbered() || hasOwnDay(zone) {
 		return own.period()
 	}
 	agrees := func(t time.Time) bool { return t.In(w.zone).Format("-0700") == t.In(own.zone).Format("-0700") }
@@ -56,6 +55,12 @@ func (w rowTimes) periodIn(zone string) (from, to time.Time, err error) {
 		err = fmt.Errorf("the clocks change that day, and %v is not at %s in period %s: leave out the offset, or give the times", w.zone, zone, w.hour+w.position)
 	}
 	return from, to, err
+}
+
+// hasOwnDay reports whether a zone is UTC or a place's. GMT, EST and Etc/GMT-1 only name offsets.
+func hasOwnDay(zone string) bool {
+	zone = strings.TrimPrefix(strings.ToUpper(zone), "ETC/")
+	return strings.Contains(zone, "/") || zone == "UTC" || zone == "Z"
 }
 
 func (w rowTimes) numbered() bool { return w.from == "" && !hourRange.MatchString(w.hour) }
