@@ -75,6 +75,13 @@ func (q FloorsQuery) For(t *topology.Topology, id shard.ID) shard.Query {
 	return q.Query
 }
 
+// SameSales reports whether two queries have the same products as sold. Each reading of a clock moves their dates a little.
+func (q FloorsQuery) SameSales(other FloorsQuery) bool {
+	return slices.EqualFunc(q.Marks, other.Marks, func(a, b armed.Sold) bool {
+		return a.Mark == b.Mark && a.From.Sub(b.From).Abs() <= unit.StepTolerance
+	})
+}
+
 // FloorsQuery returns that for the half hours that meet a span.
 func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 	whole := settlement.Span{From: shard.PeriodOf(span.From), To: shard.PeriodOf(span.To).Add(shard.Period) - 1}

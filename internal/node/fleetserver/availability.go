@@ -85,19 +85,33 @@ func (s *Server) gatherFloors(ctx context.Context, span settlement.Span) (_ []ar
 	if err != nil || config == nil {
 		return nil, 0, cmp.Or(err, multiraft.ErrNotLeader) // until the cluster has been founded
 	}
-	ids := config.Topology.Shards()
+	for {
+		floors, err := s.askFloors(ctx, &config.Topology, q)
+		// A shard that misses a change of product goes on counting for the old one, up to the moment of its answer.
+		asked := q
+		if err == nil {
+			err = s.read(ctx, func(state *fleet.State) { q = state.FloorsQuery(span) })
+		}
+		if err != nil {
+			return nil, 0, err
+		} else if q.SameSales(asked) {
+			return shard.SumFloors(asked.Query, asked.Marks, floors), additions, nil
+		}
+	}
+}
+
+func (s *Server) askFloors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) ([]shard.PeriodFloor, error) {
+	ids := t.Shards()
 	floors := make([][]shard.PeriodFloor, len(ids))
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, id := range ids {
 		asking.Go(func() (err error) {
-			floors[i], err = s.cfg.Shards.Availability(ctx, id, q.For(&config.Topology, id))
+			floors[i], err = s.cfg.Shards.Availability(ctx, id, q.For(t, id))
 			return err
 		})
 	}
-	if err := asking.Wait(); err != nil {
-		return nil, 0, err
-	}
-	return shard.SumFloors(q.Query, q.Marks, slices.Concat(floors...)), additions, nil
+	err := asking.Wait()
+	return slices.Concat(floors...), err
 }
 
 // commitNews commits those of the figures that would change the record.
