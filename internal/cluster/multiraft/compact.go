@@ -113,6 +113,7 @@ func (rep *Replica) writeState(draft *raftstore.Draft) (at position, err error) 
 		waited += time.Since(began)
 	}
 	err = Read(rep.ctx, rep, func(m Machine) {
+		defer rep.timeSnapshot()()
 		if streamed, ok := m.(Streamed); ok {
 			streamed.Stream(take)
 		} else {

@@ -119,6 +119,7 @@ func (rep *Replica) beginComparison(history span) {
 	take := func(piece []byte) { _, _ = state.Write(piece) } // it never fails
 	began := time.Now()
 	err := rep.protect(func() error {
+		defer rep.timeSnapshot()()
 		switch machine := rep.machine.(type) {
 		case Streamed:
 			machine.Stream(take)

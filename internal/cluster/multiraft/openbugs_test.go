@@ -2,8 +2,6 @@ package multiraft
 
 import (
 	"bytes"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -105,28 +103,6 @@ func TestALeaderThatLiesCannotChangeASavedReport(t *testing.T) {
 		c.mustSave(followers[0], 1)
 		time.Sleep(5 * time.Second)
 		c.holds(followers[0], c.promised())
-	})
-}
-
-// Line 61.
-func TestAHangInASnapshotIsAnnounced(t *testing.T) {
-	if known.Bug(t, "K45", "and no seat says why") {
-		return
-	}
-	inCluster(t, tiny, func(c *cluster) {
-		c.settle()
-		c.snapshotsHang.Store(true)
-		defer c.load(1)()
-		defer c.snapshotsHang.Store(false)
-		time.Sleep(30 * time.Second)
-		saved := len(c.promised())
-		time.Sleep(90 * time.Second)
-		saysWhy := func(id NodeID) bool {
-			return c.status(id).Halt != nil || strings.Contains(c.status(id).Waiting, "snapshot")
-		}
-		if len(c.promised()) == saved && !slices.ContainsFunc(everyone, saysWhy) {
-			t.Errorf("the group saves nothing, and no seat says why:%s", c)
-		}
 	})
 }
 

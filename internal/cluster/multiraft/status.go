@@ -22,7 +22,7 @@ func (rep *Replica) Status() Status {
 	if rep.seats()[rep.seat] != rep.host.self {
 		s.ReadyFor = int(rep.preparedFor.Load())
 	}
-	s.Halt = rep.halted.Load()
+	s.Halt, s.Hung = rep.halted.Load(), rep.hung()
 	s.Divergence = rep.host.divergence(rep.id)
 	s.Agreed = rep.comparison.agreed.Load()
 	if disputed := rep.comparison.disputed.Load(); disputed > s.Agreed {
@@ -41,6 +41,8 @@ func (rep *Replica) Status() Status {
 		w = &waitReason{reason: context.Cause(rep.ctx).Error()}
 	case s.Halt != nil:
 		w = &waitReason{reason: fmt.Sprintf("it cannot apply entry %d: %s", s.Halt.Index, s.Halt.Cause)}
+	case s.Hung:
+		w = &waitReason{reason: "it has hung while taking a snapshot, and applies nothing"}
 	case s.Phase == Census:
 		w = cmp.Or(rep.elector.waiting.Load(), &waitReason{reason: "it is starting"})
 	case nobody(s.Leader):

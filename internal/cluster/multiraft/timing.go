@@ -54,6 +54,8 @@ const (
 	slowRatio      = 4
 	// stuckWriteTicks in one sync, or 20 s, and the node stops.
 	stuckWriteTicks = 200
+	// hungSnapshotTicks over one snapshot of a machine, or 30 s, and its replica says that it has hung.
+	hungSnapshotTicks = 300
 	// applyTimeout is how long the machine may take over one entry before its replica halts.
 	applyTimeout = 15 * probeInterval
 	// holdTimeout is how long a skip waits for three seats to say that they are held.

@@ -64,7 +64,7 @@ func OfGroups(c *api.Cluster) []api.Warning {
 	return w.WorstFirst()
 }
 
-// states warns of the seats of one group that have halted, or whose states differ.
+// states warns of the seats of one group that have halted or hung, or whose states differ.
 func (w *Warnings) states(c *api.Cluster, g api.Group) {
 	id := topology.GroupID(g.ID)
 	name := func(seat api.Seat) string {
@@ -81,6 +81,15 @@ func (w *Warnings) states(c *api.Cluster, g api.Group) {
 			if halt == nil || seat.Halt.Index > halt.Index {
 				halt = seat.Halt
 			}
+		}
+		if seat.Hung {
+			severity := api.Degraded
+			if seat.State == api.SeatLeading {
+				severity = api.Critical
+			}
+			w.Add("seat_hung", severity, g.Region, "Restart that node. If it happens again, report a bug.",
+				"On node %s, %v has hung while taking a snapshot, and applies nothing.", name(seat), id)
+			w.About(id.String() + " on " + name(seat))
 		}
 		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningTimeout {
 			w.Add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Unless it was given up with --accept-loss, test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",

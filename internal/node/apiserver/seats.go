@@ -38,6 +38,7 @@ func (s *Server) skip(ctx context.Context, in *body[api.Skip]) (*struct{}, error
 
 // describeState adds whether a seat has halted, and how its state has compared with its peers'.
 func describeState(seat *api.Seat, status multiraft.Status) {
+	seat.Hung = status.Hung
 	seat.Agreed = status.Agreed
 	seat.Disputed = status.Disputed
 	if status.Halt != nil {
