@@ -71,7 +71,7 @@ from,to,region,product,mw
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), before.Contract.Sustain, oversell); err != nil {
+		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), before.Contract.Sustain, 0, oversell); err != nil {
 			return err
 		}
 		status, err := s.Book(s.ctx, rows.results)
@@ -96,7 +96,8 @@ func (s session) marketZone() (*time.Location, error) {
 }
 
 // refuseOverselling names each region's first sale that is over what it offers now. Each result must name its product.
-func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, confirmed bool) error {
+// margin is the [reserve.LeaseMargin].
+func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, margin time.Duration, confirmed bool) error {
 	if confirmed || len(results) == 0 {
 		return nil
 	}
@@ -105,6 +106,7 @@ func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, co
 	for _, region := range c.Regions {
 		for _, r := range results {
 			product, terms := *r.Product, contract.Terms{Sustain: sustain.Duration()}.Under(*r.Product)
+			terms.Sustain += margin
 			if offered := region.OfferUnder(terms); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
 				if region.Unsellable > 0 && !product.BatteriesOnly {
@@ -142,14 +144,7 @@ func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
 	if err != nil {
 		return nil
 	}
-	changes := reserve.Resales(old, next, now)
-	if next.Standing.Sustain > old.Standing.Sustain { // which any sale may have to last for
-		changes = append(changes, reserve.Resale{Before: old.Standing, After: next.Standing})
-		for _, b := range next.Blocks {
-			changes = append(changes, reserve.Resale{From: b.From, To: b.To, Before: old.At(b.From), After: next.At(b.From)})
-		}
-	}
-	for _, change := range changes {
+	for _, change := range append(reserve.Resales(old, next, now), reserve.Prolonged(old, next)...) {
 		block, _ := next.BlockAt(change.From)
 		for _, region := range regions {
 			sale := change.After.SaleOf(region)
@@ -164,11 +159,11 @@ func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
 	return raised
 }
 
-// harder reports whether a sale is larger than another, or lasts longer, or fewer homes can serve its product.
+// harder reports whether a sale is larger than another, or lasts or is leased for longer, or fewer homes can serve its product.
 func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
 	p, q := sale.Product, than.Product
 	return sale.Share > than.Share ||
-		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
+		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Lease > oldTerms.Lease || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
 }
 
 // withProducts returns results that all name their product. One that names none is repeated for each that its region has in its time.

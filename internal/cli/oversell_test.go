@@ -101,3 +101,15 @@ func TestALongerSustainTimeIsCheckedLikeALargerSale(t *testing.T) {
 		t.Errorf("%+v is checked", got)
 	}
 }
+
+// A battery that feeds its house offers only what will be left when its lease ends.
+func TestALongerLeaseIsCheckedLikeALargerSale(t *testing.T) {
+	before := api.Contract{Lease: 60, Sustain: 900, Shares: map[string]unit.Watts{"north": 100}}
+	for lease, checked := range map[api.Seconds]int{30: 0, 60: 0, 3600: 1} {
+		next := before
+		next.Lease = lease
+		if got := raises(before, next, 0); len(got) != checked {
+			t.Errorf("with a lease of %v s, %+v is checked", lease, got)
+		}
+	}
+}

@@ -14,16 +14,42 @@ import (
 
 // Preview says what would change if one schedule replaced another, and warns where the fleet does not now offer what it would owe.
 func Preview(old, next contract.Schedule, now unit.UTC, c *api.Capacity, zone *time.Location) api.Preview {
-	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: []api.PeriodChange{}}
-	for _, change := range Resales(old, next, now) {
-		period := api.PeriodChange{Regions: changedShares(change.Before, change.After, c)}
+	margin := LeaseMargin(old.Standing.Lease, next.Standing.Lease)
+	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: periodsOf(Resales(old, next, now), margin, c)}
+	judged := p.Periods
+	if all := Prolonged(old, next); all != nil {
+		judged = periodsOf(all, margin, c)
+	}
+	p.Warnings = fillWarnings(judged, zone)
+	return p
+}
+
+func periodsOf(changes []Resale, margin time.Duration, c *api.Capacity) []api.PeriodChange {
+	periods := []api.PeriodChange{}
+	for _, change := range changes {
+		period := api.PeriodChange{Regions: changedShares(change.Before, change.After, margin, c)}
 		if change.To != 0 {
 			period.From, period.To = change.From.Time(), change.To.Time()
 		}
-		p.Periods = append(p.Periods, period)
+		periods = append(periods, period)
 	}
-	p.Warnings = fillWarnings(p.Periods, zone)
-	return p
+	return periods
+}
+
+// LeaseMargin returns how much longer than the sustain time the present offers must last, to be sure under a new lease.
+// A home offers what it could still sustain as its lease ends, and may use up its energy until then.
+func LeaseMargin(old, next time.Duration) time.Duration { return max(next-old, 0) }
+
+// Prolonged returns every sale, if the lease or the sustain time grows. Any of them may then need more energy.
+func Prolonged(old, next contract.Schedule) []Resale {
+	if next.Standing.Sustain <= old.Standing.Sustain && next.Standing.Lease <= old.Standing.Lease {
+		return nil
+	}
+	all := []Resale{{Before: old.Standing, After: next.Standing}}
+	for _, b := range next.Blocks {
+		all = append(all, Resale{b.From, b.To, old.At(b.From), next.At(b.From)})
+	}
+	return all
 }
 
 // A Resale is a change of what is sold: in a period or, if it has no times, outside all blocks.
@@ -50,14 +76,16 @@ func Resales(old, next contract.Schedule, now unit.UTC) (changes []Resale) {
 	return changes
 }
 
-func changedShares(before, after contract.Contract, c *api.Capacity) (changes []api.ShareChange) {
+func changedShares(before, after contract.Contract, margin time.Duration, c *api.Capacity) (changes []api.ShareChange) {
 	for _, r := range c.Regions {
 		change := api.ShareChange{
 			Region: r.Name, ProductBefore: nameBeside(before.ProductOf(r.Name), after.ProductOf(r.Name)), Product: after.ProductOf(r.Name).String(),
 			Before: before.Shares[r.Name], After: after.Shares[r.Name],
 		}
 		if r.Unknown == 0 {
-			change.Offered = new(r.OfferUnder(after.TermsOf(r.Name)))
+			terms := after.TermsOf(r.Name)
+			terms.Sustain += margin
+			change.Offered = new(r.OfferUnder(terms))
 		}
 		changes = append(changes, change)
 	}
