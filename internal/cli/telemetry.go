@@ -73,7 +73,7 @@ That protocol has no authentication, so listen only on the grid operator's priva
 			}
 			work.Go(func() error { return station.Serve(ctx, listener) })
 		}
-		relay := telemetry.Relay{Read: s.Telemetry, Serve: station.Update, Regions: regions, Log: station.Log}
+		relay := telemetry.Relay{Read: s.TelemetryReader(ctx).Read, Serve: station.Update, Regions: regions, Log: station.Log}
 		if dir != "" {
 			relay.Record = telemetry.Log(dir).Add
 		}
