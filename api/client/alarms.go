@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"prearm/api"
 )
@@ -18,7 +19,15 @@ func (c *Client) AlarmHistory(ctx context.Context, limit int) ([]api.Alarm, erro
 	return fetch[[]api.Alarm](ctx, c, get(fmt.Sprint("/v1/alarms/history?limit=", limit)))
 }
 
-// Acknowledge records that the caller has seen an alarm.
+// Acknowledge records that the caller has seen an alarm, as it stands now. It fails if the alarm gets worse meanwhile.
 func (c *Client) Acknowledge(ctx context.Context, id uint64) error {
-	return c.Call(ctx, http.MethodPut, fmt.Sprintf("/v1/alarms/%d/acknowledgement", id), nil, nil)
+	standing, err := c.Alarms(ctx)
+	if err != nil {
+		return err
+	}
+	seen := api.Notice // if it does not stand, it must not come back as more
+	if i := slices.IndexFunc(standing, func(a api.Alarm) bool { return a.ID == id }); i >= 0 {
+		seen = standing[i].Severity
+	}
+	return c.Call(ctx, http.MethodPut, fmt.Sprintf("/v1/alarms/%d/acknowledgement?severity=%s", id, seen), nil, nil)
 }

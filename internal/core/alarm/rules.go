@@ -62,6 +62,11 @@ func severityOf(w api.Warning) Severity {
 	return Severity(max(slices.Index(severities, w.Severity), 0))
 }
 
+// Worse compares two severities by the API's names.
+func Worse(severity, than string) bool {
+	return slices.Index(severities, severity) > slices.Index(severities, than)
+}
+
 // Shown returns the alarm as the API gives it.
 func (a Alarm) Shown() api.Alarm {
 	shown := api.Alarm{

@@ -10,8 +10,9 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-type alarmPath struct {
-	ID uint64 `path:"id" minimum:"1"`
+type acknowledgement struct {
+	ID       uint64 `path:"id" minimum:"1"`
+	Severity string `query:"severity" enum:"notice,warning,critical" doc:"How bad the alarm was when the caller saw it. If it is now worse, the answer is 409."`
 }
 
 type alarmHistoryQuery struct {
@@ -29,10 +30,23 @@ func (s *Server) alarmRoutes() {
 			history, err := s.cfg.Fleet.AlarmHistory(ctx, in.Limit)
 			return reply(each(history, alarm.Alarm.Shown), err)
 		})
-	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/alarms/{id}/acknowledgement", id: "acknowledge-alarm", summary: "Record that the caller has seen an alarm"},
-		func(ctx context.Context, in *alarmPath) (*struct{}, error) {
-			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Acknowledge{Alarm: in.ID}})
-		})
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/alarms/{id}/acknowledgement", id: "acknowledge-alarm", summary: "Record that the caller has seen an alarm"}, s.acknowledge)
+}
+
+// acknowledge refuses an alarm that is worse than the caller saw. One that gets worse after this look is refused by its turn.
+func (s *Server) acknowledge(ctx context.Context, in *acknowledgement) (*struct{}, error) {
+	if in.Severity != "" {
+		v, err := s.look(ctx, freshness{})
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range s.alarms(&v) {
+			if a.ID == in.ID && alarm.Worse(a.Severity, in.Severity) {
+				return nil, conflict("alarm %d has got worse, so read it again before you acknowledge it: %s", a.ID, a.Message)
+			}
+		}
+	}
+	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Acknowledge{Alarm: in.ID}})
 }
 
 // alarms returns a view's warnings, each with what is recorded of it. The console, prearm status and

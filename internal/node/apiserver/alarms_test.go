@@ -2,8 +2,10 @@ package apiserver_test
 
 import (
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -98,5 +100,35 @@ func TestANoticeThatLastsBecomesAWarningAndMustBeAcknowledgedAgain(t *testing.T)
 		if a := w.alarm(w.At(2), "barred_devices"); notice.Severity != api.Notice || a.Severity != api.Degraded || a.ID != notice.ID || a.AcknowledgedBy != "" {
 			w.Errorf("it was %+v, and is now %+v", notice, a)
 		}
+	})
+}
+
+// The first try is held up until the alarm has got worse, so it gets a 412, and the client sends it again.
+func TestAnAcknowledgementThatIsSentAgainIsNotOfAWorseAlarm(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		disk := &smallDisk{FS: w.bench.Disk}
+		disk.free.Store(2e9)
+		w.stop(1, 2, 3, 4, 5)
+		w.bench.View = disk
+		for id := range topology.NodeID(5) {
+			w.start(id + 1)
+		}
+		w.awaitHealth()
+		time.Sleep(15 * time.Second)
+		notice := w.alarm(w.Client, "disk_low")
+		var once sync.Once
+		ctx := httptrace.WithClientTrace(w.ctx, &httptrace.ClientTrace{WroteHeaderField: func(name string, _ []string) {
+			if name == api.TurnHeader {
+				once.Do(func() {
+					disk.free.Store(1e9)
+					time.Sleep(9 * time.Second)
+				})
+			}
+		}})
+		w.refused(w.At(0).Acknowledge(ctx, notice.ID), 409, "has got worse")
+		if a := w.alarm(w.Client, "disk_low"); notice.Severity != api.Notice || a.Severity == api.Notice || a.ID != notice.ID || a.AcknowledgedBy != "" {
+			w.Errorf("it was %+v, and is now %+v", notice, a)
+		}
+		w.ok(w.Acknowledge(w.ctx, notice.ID))
 	})
 }

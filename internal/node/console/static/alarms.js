@@ -20,9 +20,9 @@ function acknowledgement(alarm, { watch, user }, outcome) {
   if (!alarm.id) return el("span", "not yet recorded");
   if (user.role === "read") return el("span", "not acknowledged");
   return action("Acknowledge", outcome, async () => {
-    await put(`v1/alarms/${alarm.id}/acknowledgement`);
+    await put(`v1/alarms/${alarm.id}/acknowledgement?severity=${alarm.severity}`);
     watch.alarms.refresh();
-  }, { "data-alarm": alarm.id, "data-code": alarm.code });
+  }, { "data-alarm": alarm.id, "data-code": alarm.code, "data-severity": alarm.severity });
 }
 
 // alarmBar shows the worst alarm that nobody has acknowledged, in full colour; or else the worst, muted.
