@@ -227,3 +227,35 @@ func (s shift) suspendByADoubleClick() {
 	})
 	s.want("resuming", s.Eval(`document.getElementById("resume").ariaBusy`), "null")
 }
+
+func TestTheConsoleSaysWhatItsOperatorSawAndShowsWhatItWasTold(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := newShift(t, 1000)
+	s.Visit(s.demo.URL + "/#token=" + s.demo.Token)
+	s.Await("#verdict", "")
+	s.Eval(`(() => {
+		const plain = fetch;
+		const told = {
+			"v1/cluster": (cluster) => (delete cluster.nodes[0].newest_format, cluster),
+			"v1/alarms": () => [{ id: 9999, code: "trouble", severity: "warning", message: "Trouble.", began: new Date().toISOString() }],
+		};
+		window.sent = [];
+		window.fetch = async (url, options) => {
+			if (options.method === "PUT") sent.push(url + " " + options.headers["Prearm-Partial"]);
+			const [answer, edit] = [await plain(url, options), told[url.split("?")[0]]];
+			return edit ? Response.json(edit(await answer.json())) : answer;
+		};
+	})()`)
+	s.Click(`#alarms [data-code="trouble"]`)
+	s.Await("#alarms p", "alarm 9999")
+	s.Click(`nav a[href="#/contract"]`)
+	s.Click("#edit")
+	s.Type("#lease", "180")
+	s.Click(".onward")
+	s.Click(".confirm")
+	s.Await(".standing dd", "^3 min$")
+	s.want("the changes", s.Eval("sent.join()"), "v1/alarms/9999/acknowledgement?severity=warning undefined,v1/contract true")
+	s.Click(`nav a[href="#/"]`)
+	s.Await("#node-1.warning", "congested")
+}

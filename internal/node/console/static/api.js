@@ -110,7 +110,7 @@ let begun = 0;
 let latestSent = 0;
 
 // A change is sent with a deadline and a turn, so that if it is held up on its way it undoes no later one.
-const change = (method) => async (path, body = undefined) => {
+const change = (method) => async (path, body = undefined, extra = {}) => {
   const SECONDS = 120, TRIES = 3, number = ++begun;
   for (let tried = 1; ; tried++) {
     const { headers } = await health();
@@ -119,7 +119,7 @@ const change = (method) => async (path, body = undefined) => {
     const [clock, now] = headers.get("Prearm-Now").split(" ");
     const deadline = BigInt(now) + BigInt(0.95e9 * SECONDS);
     try {
-      await send(method, path, SECONDS, { body, headers: { "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") } });
+      await send(method, path, SECONDS, { body, headers: { ...extra, "Prearm-Deadline": `${clock} ${deadline}`, "Prearm-Turn": headers.get("Prearm-Turn") } });
       return;
     } catch (problem) {
       if (problem.status !== 412 || tried === TRIES) throw problem;

@@ -13,6 +13,8 @@ function nodeState(node, groups) {
   const seats = groups.flatMap((group) => group.seats).filter((seat) => seat.node === node.id);
   const any = (state) => seats.some((seat) => seat.state === state);
   if (!node.reachable) return ["down", "alarm"];
+  if (!node.newest_format) return ["congested", "warning"]; // it is heard, but has not told of itself in time
+  if (seats.some((seat) => seat.hung)) return ["hung", "warning"];
   if (any("halted")) return ["halted", "warning"];
   if (any("census")) return ["in census", "warning"];
   if (any("catching_up")) return [groups.some((group) => group.leader) ? "catching up" : "no leader", "warning"];

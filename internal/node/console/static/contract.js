@@ -185,7 +185,8 @@ async function preview(status, closeForm, contract) {
   ), changes && {
     label: warnings.length ? "Sell it anyway" : "Sell it",
     async run() {
-      await put("v1/contract", contract);
+      // The forms are filled in from the cluster's contract, so they cannot vouch for it after a restore.
+      await put("v1/contract", contract, { "Prearm-Partial": "true" });
       closeForm();
       status.refresh();
     },
