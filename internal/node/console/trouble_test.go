@@ -110,3 +110,30 @@ func (s shift) standARegionDown() {
 	choose("#arm")
 	s.Await(".standing tbody th", "^coast$")
 }
+
+// U408. All tabs share the browser's six connections to a node, and with no quorum a read of an event holds one for 10 s.
+func TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := newShift(t, 1000)
+	s.Visit(s.demo.URL + "/#token=" + s.demo.Token)
+	s.Await("#verdict", "^Covered$")
+	s.Eval(`window.tabs = Array.from({ length: 4 }, () => open("#/"))`)
+	s.Eval(`(async () => {
+		while (!tabs.every((tab) => tab.document.getElementById("margin"))) await new Promise((wake) => setTimeout(wake, 100));
+		document.body.classList.add("opened");
+	})()`)
+	s.Await("body.opened", "")
+	for _, margin := range []string{"^Can lose 1 node$", "^Can lose no node$", "^No quorum$"} {
+		s.Click("#kill")
+		s.Await("#margin", margin)
+	}
+	s.Eval(`tabs.forEach((tab, i) => (tab.location.hash = "#/events/" + (i + 1)))`)
+	s.Eval(`(async () => {
+		const { poll } = await import("./api.js");
+		let failures = 0;
+		for (let i = 0; i < 3; i++) await new Promise((wake) => setTimeout(wake, 1000)).then(() => poll("v1/cluster?shared=true")).catch(() => failures++);
+		document.body.append(Object.assign(document.createElement("output"), { innerText: failures }));
+	})()`)
+	s.want("unanswered reads of the cluster", s.Await("body > output", "."), "0")
+}

@@ -54,7 +54,21 @@ export function leavePage() {
   return (page = new AbortController()).signal;
 }
 
-async function send(method, path, seconds, { body = undefined, headers = {}, unwanted = undefined } = {}) {
+// All tabs share those six connections. Reads that may wait for a quorum take turns in these lanes, which leaves two for the rest.
+const LANES = ["a", "b", "c", "d"];
+
+async function fetchInLane(url, options) {
+  if (!navigator.locks) return fetch(url, options); // as on a page that came over plain HTTP
+  const entered = new AbortController();
+  const signal = AbortSignal.any([options.signal, entered.signal]);
+  return Promise.any(LANES.map((lane) => navigator.locks.request(`prearm.lane.${lane}`, { signal }, () => {
+    signal.throwIfAborted(); // two lanes may open at once
+    entered.abort();
+    return fetch(url, options);
+  })));
+}
+
+async function send(method, path, seconds, { body = undefined, headers = {}, unwanted = undefined, mayWait = false } = {}) {
   const ofAnyNode = path.startsWith("v1/") || path === "healthz";
   const token = sessionStorage.getItem(TOKEN);
   if (/[^ -~]/.test(token)) {
@@ -63,7 +77,7 @@ async function send(method, path, seconds, { body = undefined, headers = {}, unw
   }
   let response;
   try {
-    response = await fetch((ofAnyNode ? base : "") + path, {
+    response = await (mayWait ? fetchInLane : fetch)((ofAnyNode ? base : "") + path, {
       method,
       headers: { ...headers, Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
@@ -81,6 +95,11 @@ async function send(method, path, seconds, { body = undefined, headers = {}, unw
 
 // get reads for the page that is shown.
 export async function get(path, seconds = 30) {
+  return (await send("GET", path, seconds, { unwanted: page.signal, mayWait: true })).json();
+}
+
+// glance is get for what needs no quorum.
+export async function glance(path, seconds = 5) {
   return (await send("GET", path, seconds, { unwanted: page.signal })).json();
 }
 

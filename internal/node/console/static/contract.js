@@ -1,5 +1,5 @@
 // What has been sold, and changing it. Every change is previewed first.
-import { ask, get, put, remove } from "./api.js";
+import { ask, glance, put, remove } from "./api.js";
 import { calendar, envelope } from "./axes.js";
 import { dialog, field, select } from "./dialog.js";
 import { el, figures, fill, panel, table } from "./dom.js";
@@ -29,7 +29,7 @@ function midnight(now, days) {
 }
 
 export function contractPage({ watch, user, follow }) {
-  const status = follow(() => get("v1/contract", 5), 3);
+  const status = follow(() => glance("v1/contract"), 3);
   const may = user.role !== "read";
   const [edit, book, disarm, arm] = [["edit", "Change…", editStanding], ["book", "Book a block…", editBlock], ["disarm", "Stand down…", standDown], ["arm", "Arm again…", armAgain]]
     .map((/** @type {any[]} */ [id, label, open]) => el("button", { id, onclick: () => open(status, watch.now) }, label));

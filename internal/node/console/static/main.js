@@ -5,7 +5,7 @@
 // figure turns old even when nothing arrives to say so.
 import { leftBehind } from "./action.js";
 import { alarmBar, alarmsPage } from "./alarms.js";
-import { get, leavePage, Problem, session } from "./api.js";
+import { glance, leavePage, Problem, session } from "./api.js";
 import { rises } from "./axes.js";
 import { booksPage } from "./books.js";
 import { contractPage } from "./contract.js";
@@ -50,7 +50,7 @@ async function showLogin(error) {
 // A new session takes a moment to reach every node, so its first refusals are not believed.
 async function signIn(patience = 0) {
   try {
-    const user = await get("v1/whoami", 5);
+    const user = await glance("v1/whoami");
     if (user.role === "meter") throw new Problem("That is a meter's token, which may read nothing here.", 401);
     open(user);
   } catch (error) {

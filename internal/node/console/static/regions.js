@@ -1,5 +1,5 @@
 // Each region as the grid operator sees it, and the shards that it is divided into.
-import { get } from "./api.js";
+import { glance } from "./api.js";
 import { el, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, duration, powerScale, UNKNOWN } from "./format.js";
@@ -10,7 +10,7 @@ const link = (name) => el("a", { href: `#/devices?${new URLSearchParams({ region
 const known = (whole, cells) => cells.map((cell) => (whole ? cell : el("span.stale", UNKNOWN)));
 
 export function regionsPage({ watch, follow }) {
-  const telemetry = follow(() => get("v1/telemetry", 5), 2);
+  const telemetry = follow(() => glance("v1/telemetry"), 2);
   const [regions, shards] = [el("div.scroll", { id: "telemetry" }), el("div.scroll", { id: "shards" })];
   const panels = [
     panel("", "Telemetry", "", regions),

@@ -1,5 +1,5 @@
 // Signing in through the operator's OpenID Connect provider, by a code and PKCE.
-import { ask, get } from "./api.js";
+import { ask, glance } from "./api.js";
 
 const PENDING = "prearm.sign-in";
 
@@ -7,11 +7,11 @@ const base64url = (bytes) => btoa(String.fromCharCode(...new Uint8Array(bytes)))
 const random = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
 
 // offersSignIn says whether there is a provider, even one that is away.
-export const offersSignIn = () => get("sign-in", 10).then(() => true, (error) => error.status === 503);
+export const offersSignIn = () => glance("sign-in", 10).then(() => true, (error) => error.status === 503);
 
 // beginSignIn leaves this page for the provider's.
 export async function beginSignIn() {
-  const { address, client_id, scope } = await get("sign-in", 10);
+  const { address, client_id, scope } = await glance("sign-in", 10);
   const pending = { verifier: random(), nonce: random(), state: random(), redirect_uri: `${location.origin}/`, hash: location.hash };
   const challenge = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(pending.verifier));
   const url = new URL(address);
