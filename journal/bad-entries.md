@@ -36,4 +36,4 @@ from applying the entry, and writes the skip only once three say that they are h
 
 **What is left.** If the leader dies between the commit and its resignation, there is no proof and the skip is refused. Then the ways out
 are a mended program, or `prearm recover --drop-from`, which calls it a loss. A hung goroutine spins until its node restarts. A home whose
-check-in is the bad entry will send it again. A hang in taking a snapshot stops that group unannounced, and the node's other snapshots.
+check-in is the bad entry will send it again. A hang in taking a snapshot stops that seat, and the node's other snapshots, until the node restarts. [An alarm](bugs/K45-a-hang-in-a-snapshot-was-not-announced.md) says so.

@@ -68,16 +68,16 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Marked: `sunspec.TestSolarPanelsAreNoPartOfABatterysPower`, on made-up registers |
 | **Wrong figure or answer** | | |
-| K25 | A leader whose state differs answers for a minute | Tried, and not shown: a device was planted in a leader's state alone, and capacity did not count it 2 s later. We did not check that the leader had taken it, so this stays open |
+| K25 | A leader whose state differs answers for a minute | Exempt: line 57 allows that minute. One try, with a device planted in a leader's state alone, did not show it |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
-| [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | No time, and no test |
-| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No time. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |
+| [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |
+| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | Attempt failed: the node cannot know whether the borrower has heard. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
-| K29 | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, no time. Marked: `alarm.TestAnAlarmThatWasShownIsInTheHistory`, for a short alarm |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Fixed for a critical alarm that one look finds. The history is still sampled, and the rest has no test. Droop time is exempt: line 36 promises a lower bound |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | No time. Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
@@ -86,14 +86,14 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
 | K34 | A stolen node uses a token that it has seen | No time. Marked: `node.TestAStolenNodeCannotUseATokenThatItHasSeen` |
 | K35 | Three retired identities mislead an empty node | No time. Marked: `node.TestThreeRetiredIdentitiesGiveNoFleetConfigToAnEmptyNode` |
-| [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | No time. Marked |
+| [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | The client alone cannot fix it, and no more was tried. Marked |
 | K37 | A thief on a home's line keeps it | No time. The plan that a cut-off home keeps is marked under K31. A thief on its line has no test |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
 | [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time. Marked: `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip |
 | K39 | Some acts of a stolen token stay | No time. Marked: `apiserver.TestTagsThatAStolenTokenReplacedCanBeFoundAgain`, for the tags. Line 39 promises that names stay taken |
-| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | The route is fixed. The seats had no time. Marked: `door.TestOneTokenLeavesASeatForAnother` |
-| [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | No time. Marked: `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken` |
+| [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | Fixed |
+| [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | Fixed for a flood from one other address. The rest is marked: `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken` |
 | K40 | A flood stops check-ins | Exempt: line 68 |
 | K41 | A revoked home follows its fallback while cut off | Exempt: promise 1 demands the fallback, whatever the connectivity |
 | [S56](bugs/S56-home-withdraws-its-own-report.md) rest | A home is believed up to its rating | Exempt: promise 8 |
@@ -105,7 +105,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | **Crashes, hangs and stuck groups** | | |
 | K44 | A fleet that is enrolling never re-arms | Fixed, as [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) |
 | [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) rest | Homes that reboot together forget their pacing | No time. Marked: `device.TestAHomeKeepsItsPacingAcrossAReboot`. It shows the resends, and not full links |
-| K45 | A hang in a snapshot is not announced | No time. Marked: `multiraft.TestAHangInASnapshotIsAnnounced` |
+| [K45](bugs/K45-a-hang-in-a-snapshot-was-not-announced.md) | A hang in a snapshot is not announced | Fixed |
 | K46 | A skip is refused after its leader's death | No time. Marked: `multiraft.TestABadEntryIsSkippedThoughItsLeaderDiedOnMeetingIt` |
 | [N352](bugs/N352-a-second-campaign-on-full-links.md) rest | A vote that takes over 1 s does not count | No time. Marked: `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` |
 | [N14](bugs/N14-two-failures-while-a-seat-moves.md) | With two nodes down, a restart stops a group | Exempt: promise 6 |

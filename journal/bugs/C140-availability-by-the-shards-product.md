@@ -11,6 +11,8 @@
 - **Run again.** The tester's script, once, before this was merged with O123: 8.7 MW s, against a bound of 11.1. Six kept schedules with droop and a change pass under order 1.
 - **Cost.** The snapshot changed, and a read makes one more call to the fleet group. What is taken off a span is its highest floor, for the whole time that the shard had not heard. If the floor was lower then, the half hour is understated, and can be under an earlier answer by that difference.
   After eight spans in one half hour, the rest of its static time may count as zero. That bounds the record.
-- **What is left,** by reading. The books are read just before the shards. If the product changes between the two, that one answer can count a cut-off shard for the length of the call. The next is right.
+- **The rest.** The books were read just before the shards. If the product changed in between, that one answer counted a cut-off shard for the length of the call.
+  The books are now read again once the shards have answered, and if what was sold has changed the shards are asked again. That costs one more local read.
+  `apiserver.TestAnAnswerGoesByTheProductThatIsSoldOnceTheShardsHaveAnswered` fails without it, with 738 W under both products. By reading, a month's pay has no such gap, since it ends before the books are read.
 - **What failed.** Nothing else was tried.
 - **Attacked,** by test and on seven real processes. The fall that is given as a cost breaks a promise, and is now a known issue: [C160](C160-availability-falls-after-a-late-static-contract.md). No overstatement was found by reading.

@@ -1,6 +1,6 @@
 # N5: in an outage the homes locked the operator out
 
-- **Status.** Mended.
+- **Status.** Partly fixed.
 - **Found by** the review of 4872d94.
 - **Symptom.** Some 30 s into an outage, `prearm status` could reach no node, and neither could the commands that mend a cluster.
 - **Cause.** A home that gets no answer tries HTTPS too. The port kept its first 10,000 connections, whoever made them, and left the rest waiting.
@@ -13,4 +13,6 @@
 - **Attacked.** A tester of this fix ran the case of 11,000 agents and real nodes again, and `prearm status` answered all four times. Two earlier tries on the overloaded machine never reached the outage, since too few agents had a plan after 30 s.
   While a stranger opened up to 9,000 silent connections a second to a real node, an operator with a round trip of 100 ms got in 24 times of 24.
   By reading: a stranger who opens 4,096 within an operator's two round trips still pushes that connection out, and one who sends homes' hellos can use up the homes' ration.
-- **The rest is marked** by `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken`.
+- **A flood from one address.** If even the longest unused connection has not had 2 s, the hall closes one of the address, or IPv6 network, that has the most, if that is over 32. `door.TestAFloodPushesOutNoOperatorAtAnotherAddress` fails without it.
+  Going by the address alone would have put a browser's six connections, or a proxy's, behind 4,000 homes with one each. Hence the two thresholds, which `TestHomesThatFillTheHallGoBeforeAnOperatorWithManyConnections` holds.
+- **What is left.** A flood from the operator's own address, as through a proxy, or from 128 addresses or more. Until it has shown a token, nothing tells the operator's connection from those. It is marked by `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken`.

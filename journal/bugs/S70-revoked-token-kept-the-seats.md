@@ -8,7 +8,8 @@
 - **Fix.** A seat knows the token that it last showed. When all are taken and another is needed, those whose tokens have ended are closed.
 - **Test.** `apiserver.TestARevokedTokensConnectionsGiveUpTheirSeats`, in the long run, fails without it.
 - **Run again.** On five real nodes, all 3 requests succeeded.
-- **Cost.** While all seats are taken, each request that has none looks through them. Until a token is revoked it can still take them all.
+- **Cost.** While all seats are taken, each request that has none looks through them.
 - **What failed.** Nothing.
 - **Attacked.** A tester ran the first case again on five real nodes, and all 3 requests succeeded. The rest was only read. While all seats are taken, a token that revokes itself may have its connection closed before the answer. That was not tried.
-- **The rest is marked** by `door.TestOneTokenLeavesASeatForAnother`.
+- **The rest.** A live token could still take every seat. Now, when none is free, a token takes one from the token that has the most, unless it would then have more. That connection goes back to the hall.
+  `door.TestOneTokenLeavesASeatForAnother` fails without it, and `TestATokenLosesNoSeatToOneThatWouldThenHaveMore` holds the other side. A token with more than its share can so lose a connection for room, as those beyond the last seat always could.
