@@ -1,11 +1,14 @@
 # B1213: a change of leader hides a forgotten move, and nothing says so
 
-Open. It is the part of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md) that its page gives as a cost.
+Fixed, as far as can be known: the statement says whose region is in doubt. It was the part of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md) that its page gave as a cost.
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** Three regions sold `static`. After a backup each node was restarted in turn, homes were moved, and there was a dip. The backup was restored, and the moves were repeated.
   All 48 homes that had been moved before the dip were booked in the regions that they had left. One region had 38 records of delivery, where it had had 61. The pay factor and the fleet's energy were right, and the statement showed no doubt.
   With no restarts, all were right. With two products, only 12 `no_share` records were wrong.
 - **Cause.** The reports are dated by eras that the restore forgot, so `byDates` cannot name their shard. `Revision.Merge` counts the doubt only between regions of different products, though pay is by region.
-- **A lead.** A statement could say how much of each region's energy is in doubt. No fix has been tried.
-- **Test.** `settlement.TestAMoversEnergyIsNotBookedUnsaidInARegionThatItMayHaveLeft` is expected to fail.
+- **Fix.** A record that a forgotten move may have put in the wrong region has the caveat `region_unknown`. Each region's totals count those records and sum their energy, and `prearm settle` and the console say so.
+  The pay factor stands where both regions sold one product, since it is the same either way. A move between two shards of one region raises no doubt.
+- **Why the region is not found.** An era's id is a hash, and only the lost entries said which shard had it. An id that named its shard would tell, but would leave fewer bits to keep a forgotten era apart from a later one. That was not built.
+- **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`.
+- **Cost.** A move that is new after a restore looks like a repeat, so it too can put a record of the forgotten time in doubt.

@@ -27,11 +27,7 @@ func (r *Revision) LacksEarnings() bool {
 // With appends those of some records.
 func (e Earnings) With(records []Record) Earnings {
 	for i := range records {
-		own := Earning{Device: records[i].ID}
-		for _, report := range records[i].Reports {
-			own.Energy += report.Energy
-		}
-		if own.Energy != 0 {
+		if own := (Earning{records[i].ID, records[i].energy()}); own.Energy != 0 {
 			e = append(e, own)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 // Movers are the devices that have been both in one shard and in another. Each has its reports in all of its
 // shards, and one record (promise 4), in the one that it was in when the event began.
 type Movers struct {
+	own shard.ID
 	// Extracts are those for the shard to fold, beside its own.
 	Extracts []*shard.Extract
 	// devices has the extract of each, or nil if its record is another shard's.
@@ -74,7 +75,7 @@ func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool
 // shard and of its partners. Each partner comes to the same owner for a device, so no record is in two.
 func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
 	visits, reports := r.visitsIn(extracts), reportsAfterGaps(extracts)
-	m := &Movers{devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
+	m := &Movers{own: own, devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
 		visits[id] = genuine(id, visits[id])
 		r.recallMoves(visits[id], reports[id])
@@ -215,7 +216,7 @@ func (m *Movers) Post(f *Folded, regionOf func(shard.ID) string) *Folded {
 				p.From = last.To
 			}
 			record.postings = append(record.postings, p)
-			if v.perhaps {
+			if v.perhaps && p.region != regionOf(m.own) && !slices.Contains(record.perhapsIn, p.region) {
 				record.perhapsIn = append(record.perhapsIn, p.region)
 			}
 		}

@@ -1,6 +1,8 @@
 package settlement
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -150,6 +152,59 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 		r.Merge(fleet, sent)
 		if given := slices.Max(fleet.part(int(c.owner - 1)).Response()); given != 1000 || (fleet.Estimated == 1000) != c.inDoubt {
 			t.Errorf("%s: its region gave %d W, and %d W are estimated", name, given, fleet.Estimated)
+		}
+	}
+}
+
+// B1213 and O1041. The home was moved after a restore, which may repeat a move from before the dip. Both regions sold one product.
+func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
+	const forgotten = 99
+	restored := theDip.End.Add(time.Hour)
+	first := moveOf(restored)[0].Timeline.Era()
+	for name, c := range map[string]struct {
+		heard   checkin.Era // before its report was sent again, unless it has none
+		regions []string    // of the two shards
+		records int
+		energy  unit.Millijoules
+	}{
+		"its report's era is forgotten": {forgotten, []string{"north", "coast"}, 1, 5000},
+		"it has no report":              {0, []string{"north", "coast"}, 1, 0},
+		"its report names its shard":    {first, []string{"north", "coast"}, 0, 0},
+		"both shards are one region's":  {forgotten, []string{"north", "north"}, 0, 0},
+	} {
+		r, extracts := jointRevision(), moveOf(restored.Add(time.Minute))
+		r.Sale = Sale{Shares: map[string]unit.Watts{"north": 1000, "coast": 1000}}
+		for i := range extracts {
+			x := &extracts[i]
+			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
+			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
+			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+		}
+		if heard := (checkin.Date{Moment: checkin.Moment{Era: c.heard, Time: theDip.Crossing}}); c.heard != 0 {
+			extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
+				Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing), Energy: 5000,
+				Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: extracts[0].Timeline.Era(), Uncertainty: time.Second, Others: []checkin.Date{heard}},
+			}}}
+		}
+		movers := r.GatherMovers(1, extracts)
+		records := movers.Post(r.Fold(movers.Extracts[0]), func(id shard.ID) string { return c.regions[id-1] }).Records
+		text, err := json.Marshal(Cuts{{Totals: Total(records)}})
+		var kept Cuts
+		if err := errors.Join(err, json.Unmarshal(text, &kept)); err != nil {
+			t.Fatal(err)
+		}
+		var sum Totals
+		if sum.Add(kept[0].Totals); sum.Records() != 1 || sum.RegionUnknown != c.records || sum.RegionUnknownEnergy != c.energy {
+			t.Errorf("%s: the totals are %+v", name, sum)
+		}
+		if row := new(Sheet).Rows(r, "north", records, 0)[0]; (row.Caveats == "region_unknown") != (c.records > 0) {
+			t.Errorf("%s: its caveats are %q", name, row.Caveats)
+		}
+		own, fleet := NewSeries(theDip), NewSeries(theDip)
+		own.Region = "north"
+		own.Add(records)
+		if r.Merge(fleet, own); fleet.Estimated != 0 {
+			t.Errorf("%s: the score is put in doubt, though it is the same in either region", name)
 		}
 	}
 }

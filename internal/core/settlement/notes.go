@@ -41,6 +41,12 @@ func (r Record) notes() (n Notes) {
 
 // caveats returns a word for each thing about the record that could not be known, or fell short.
 func (r Record) caveats(revision *Revision) (words []string) {
+	if r.regionUnknown() {
+		words = append(words, "region_unknown")
+	}
+	if len(r.Reports) == 0 {
+		return words
+	}
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.EarlyEnd }) {
 		words = append(words, "cut_short")
 	}

@@ -46,7 +46,8 @@ func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
 	at, sure := r.witness(visits, reports)
 	for i := range visits {
 		v := &visits[i]
-		if v.perhaps = !sure && i != at; 0 < i && i <= at {
+		v.perhaps = !sure && i != at && r.Stored == nil // a revision from before the upgrade keeps its bytes
+		if 0 < i && i <= at {
 			v.began = min(v.began, r.Event.Shown().From)
 		}
 	}
