@@ -216,6 +216,7 @@ the serial. Stop the other restore's nodes first: homes never believe them again
 		}
 		return s.show(change, func(t table) {
 			t.line("Signed directory %d. Homes take it as they next try the nodes.", change.Serial)
+			t.line("The time since this cluster was restored now counts as forgotten: confirm the older tokens and the roster, set the contract, and declare what was sold.")
 		})
 	})
 }

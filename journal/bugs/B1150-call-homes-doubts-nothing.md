@@ -1,6 +1,6 @@
 # B1150: a cluster that calls homes back doubts nothing of the time that it missed
 
-Open, for a restore whose contract was set and whose roster was not confirmed.
+Fixed.
 
 - **Found by** a tester of [O5](O5-superseded-restore.md)'s fix, on five real nodes with 40 simulated homes, in two runs of two.
 - **Symptom.** Restore A ran, and its roster and contract were confirmed. Restore B took over, doubled the share, revoked a device and had a dip. The operator went back to A, and ran the `call-homes` that `prearm status` gave.
@@ -8,7 +8,9 @@ Open, for a restore whose contract was set and whose roster was not confirmed.
   When the backup was restored again instead, the share was `assumed`, and the statement could not be closed.
 - **Cause.** `Authority.CallHomes` only publishes a directory. That begins no epoch, so `forgetSince` and `doubtRevocations` never run. By reading, tokens that B revoked work too. A restore that first starts after the other has stopped is not affected, since its own forgotten time covers the other's.
 - **Also.** The audit log says that a node was stolen.
-- **A lead.** The command could begin an epoch, as a loss in the fleet group does. But the cluster has been running again by then, so its last entry no longer says when the gap began.
-- **Fix, in part.** The command is refused unless the roster is still in doubt, so no revoked device comes back unasked. It costs a second restore in that case.
-- **Test.** `virtual.TestHomesAreNotCalledBackToARestoreThatWasConfirmed`. For the rest, `TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed` is expected to fail. So is `TestARestoreThatHomesAreCalledBackToAssumesTheContractThatItMissed`, which shows the statement.
 - **Attacked.** The status still gave the refused command: [O1211](O1211-status-names-a-call-that-is-refused.md).
+- **Fix.** The publication says that it calls homes back. The fleet group then counts all time since its restore as forgotten (`State.missOtherRestore`): the contract is `assumed`, older tokens and sign-in need confirming, and event ids skip on.
+  Each shard gets that time as a gap, so enrolments, revocations and moves that follow may be repeats. The audit log says that homes were called back.
+  The call is still refused once the roster is confirmed, so no revoked device comes back unasked.
+- **Tests.** `virtual.TestARestoreThatHomesAreCalledBackToAssumesTheContractThatItMissed` and `TestHomesAreNotCalledBackToARestoreThatWasConfirmed`, `fleet.TestCallingHomesBackForgetsAllTimeSinceTheRestore`, and `shard.TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup`.
+- **Cost.** The cluster cannot know when the other ran, so the time in which it truly had the homes must be declared too. A change that is repeated before the call keeps the date of its repeat. A backup in an earlier format needs `commit-upgrade` before the call.

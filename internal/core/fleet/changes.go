@@ -113,6 +113,8 @@ type Publish struct {
 	Directory []byte `json:"Publish"`
 	// Follows, unless zero, is the serial of the only directory that it may replace.
 	Follows uint64 `json:",omitempty"`
+	// Recalls says that it wins the homes back from another restore.
+	Recalls bool `json:",omitempty"`
 }
 
 // TimeZone sets the market's.

@@ -26,14 +26,19 @@ type PlansEnd struct {
 }
 
 // doubtRevocations edits a config that is not yet shared.
-func (c *Config) doubtRevocations() {
+func (c *Config) doubtRevocations(of func(Token) bool) {
 	c.RosterUnconfirmed = true
 	c.Provider, c.Sessions = nil, nil // the provider may have been given up too
 	c.Tokens = slices.Clone(c.Tokens)
-	for i := range c.Tokens {
-		c.Tokens[i].Unconfirmed = true
+	for i, t := range c.Tokens {
+		c.Tokens[i].Unconfirmed = t.Unconfirmed || of(t)
 	}
 }
+
+func everyToken(Token) bool { return true }
+
+// RestoreToken names the token that the last restore made for the operator.
+func (c *Config) RestoreToken() string { return fmt.Sprint("restore-", c.LastRestore) }
 
 func (s *State) confirm(c *Confirmation) (string, *Refusal) {
 	next := s.Config.next()

@@ -147,7 +147,8 @@ func onlyAdds(held, next *directory.Directory) bool {
 // publish takes a newer directory. Unless that only adds nodes, it also asks for a new secret, which
 // brings every home to a handshake, and so to the directory. If the directory tells of a
 // theft, the same step destroys the old secrets and tells the shards.
-func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
+func (s *State) publish(x *Publish) (string, *Refusal) {
+	signed, follows := x.Directory, x.Follows
 	next, err := directory.Open(s.Config.Keys.Authority, signed)
 	if err != nil {
 		return "", refuse(Invalid, "%v: sign it with this cluster's authority.json", err)
@@ -181,6 +182,10 @@ func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 		keys.Secrets = nil
 		s.Config.Rollout.Revision++
 		action += "; a node was stolen, so every secret is destroyed"
+	}
+	if x.Recalls {
+		s.missOtherRestore()
+		action += "; homes were called back from another restore, whose nodes count as the stolen ones"
 	}
 	return action, nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/settlement"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/directory"
@@ -118,5 +119,33 @@ func TestWordOfATheftDestroysTheSecretsAndReachesTheShards(t *testing.T) {
 	g.must(Command{Change: &Publish{Directory: directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}})
 	if after := g.Config.Assignment(1); len(g.Config.Keys.Secrets) > 0 || !after.Supersedes(before) || after.LastTheft != 2 {
 		t.Errorf("the keys are %+v, and a shard is told %+v", g.Config.Keys, after)
+	}
+}
+
+// B1150. The contract was set again, and the tokens were confirmed, before the other restore ran.
+func TestCallingHomesBackForgetsAllTimeSinceTheRestore(t *testing.T) {
+	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+	g.doAt(2*time.Minute, selling(1000))
+	g.doAt(3*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+	g.doAt(4*time.Minute, selling(1000))
+	g.Config.Tokens = []Token{{Name: "older", Created: zero}, {Name: g.Config.RestoreToken(), Created: zero}, {Name: "newer", Created: g.Time}}
+
+	signed := directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed
+	g.doAt(2*time.Hour, Command{Change: &Publish{Directory: signed, Recalls: true}})
+	g.doAt(2*time.Hour+time.Minute, selling(1000))
+	if missed := g.Periods(settlement.Span{From: zero.Add(time.Hour), To: zero.Add(90 * time.Minute)}); missed[0].Source != settlement.Assumed {
+		t.Errorf("the missed half hour is %+v", missed[0])
+	}
+	for _, token := range g.Config.Tokens {
+		if token.Unconfirmed != (token.Name == "older") {
+			t.Errorf("token %q is unconfirmed: %v", token.Name, token.Unconfirmed)
+		}
+	}
+	for _, id := range g.Config.Topology.Shards() {
+		if orders := g.NextOrders(id); len(orders) != 1 || orders[0].Past[len(orders[0].Past)-1].To != zero.Add(2*time.Hour) {
+			t.Errorf("shard %d is told %+v", id, orders)
+		}
 	}
 }

@@ -66,7 +66,7 @@ var kinds = []anyKind{
 	kind[Rotate]{under: "Rotate", config: true, do: plainly(func(s *State, x *Rotate) (string, *Refusal) { return s.rotate(*x) })},
 	kind[Publish]{
 		begins: "Publish", config: true, anyOrder: true,
-		do: plainly(func(s *State, x *Publish) (string, *Refusal) { return s.publish(x.Directory, x.Follows) }),
+		do: plainly((*State).publish),
 	},
 
 	// What operators are shown

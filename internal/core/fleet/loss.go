@@ -69,7 +69,7 @@ func (s *State) answerLoss(l *Loss) string {
 	if l.Group == topology.Fleet {
 		s.NamesInDoubt = true
 		s.Sales.doubtSchedule()
-		next.doubtRevocations()
+		next.doubtRevocations(everyToken)
 		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
 		next.Keys.Wanted = true // each home then makes a handshake, in which it names its directory
 		next.Keys.Revision++

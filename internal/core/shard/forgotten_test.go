@@ -361,7 +361,11 @@ func settledAround(t *testing.T, holds *plan.Curve, after time.Duration) (totals
 func restoreNow(w *world, r *region) { w.restore(r, r.Snapshot()) }
 
 func TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup(t *testing.T) {
-	for name, forget := range map[string]func(*world, *region){"a restore": restoreNow, "a loss": func(_ *world, r *region) { r.NoteLoss(1) }} {
+	calledBack := func(w *world, r *region) { // B1150
+		since := r.Summary().Time
+		w.commit(r, shard.Entry{Order: &shard.Order{Past: shard.Past{{From: since, To: since.Add(2 * time.Hour)}}}})
+	}
+	for name, forget := range map[string]func(*world, *region){"a restore": restoreNow, "a loss": func(_ *world, r *region) { r.NoteLoss(1) }, "a call": calledBack} {
 		if !memberAnHourAfterTheBackup(t, forget, &plan.Curve{}) {
 			t.Errorf("after %s, a home that holds a credential was no member in the forgotten time", name)
 		}

@@ -61,6 +61,7 @@ type Past []timeline.Range
 // of them, whose homes come back with their plans and reports (promises 3, 4 and 5).
 func (s *Shard) takePast(past Past) {
 	if len(s.roster.members) > 0 || s.forgottenSince().Time == past[0].From {
+		s.missGap(past[len(past)-1])
 		return
 	}
 	era, now := s.timeline.Era(), s.timeline.Now
@@ -74,6 +75,13 @@ func (s *Shard) takePast(past Past) {
 	// A wrong wall clock can shorten this, but the older shards hold every share down by their own clocks.
 	if left := s.assignment.LongestLease - max(now.Sub(past[len(past)-1].To), 0); s.assignment.Hold && left > 0 {
 		s.forget(left)
+	}
+}
+
+// missGap notes a time in which another cluster had the shard's homes, unless a gap already holds it.
+func (s *Shard) missGap(r timeline.Range) {
+	if era := s.timeline.Era(); !slices.ContainsFunc(s.gaps, func(g Gap) bool { return g.From.Time <= r.From && r.To <= g.To.Time }) {
+		s.gaps = append(s.gaps, Gap{After: s.index, From: checkin.Moment{Era: era, Time: r.From}, To: checkin.Moment{Era: era, Time: r.To}})
 	}
 }
 

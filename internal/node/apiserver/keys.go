@@ -23,7 +23,7 @@ func (s *Server) keyRoutes() {
 			if len(in.Body.Directory) == 0 {
 				return nil, invalid("the directory is empty: prearm cluster add signs one")
 			}
-			return nil, s.do(ctx, fleet.Command{Change: &fleet.Publish{Directory: in.Body.Directory, Follows: in.Body.Follows}})
+			return nil, s.do(ctx, fleet.Command{Change: &fleet.Publish{Directory: in.Body.Directory, Follows: in.Body.Follows, Recalls: in.Body.Recalls}})
 		})
 }
 

@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -117,27 +116,6 @@ regions: [{name: north, devices: 200, mw: 0.1, product: nordic-ffr}, {name: sout
 frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.5], [13s, 49.5], [13.5s, 50]]}
 fleet: {mix: {battery: 1}}
 amendments: [{at: 12s, products: {north: static, south: nordic-ffr}}]`), crash).demandWholeRegions(t)
-}
-
-// The first restore's contract is set, and its roster is not confirmed. Only a new epoch marks any time as forgotten.
-func TestARestoreThatHomesAreCalledBackToDoubtsTheTimeThatItMissed(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "B1150", "still in the epoch of its restore") {
-		return
-	}
-	goBack(t, setShare("north", 30_000), func(o *operator) error {
-		if err := callHomes(o); err != nil {
-			return err
-		}
-		return o.insist(20*time.Second, func() error {
-			cluster, err := o.client.Cluster(o.ctx)
-			if err == nil && cluster.Epoch <= 2 {
-				return errors.New("the cluster is still in the epoch of its restore")
-			}
-			return err
-		})
-	})
 }
 
 // Line 52. Each copy adds nothing to the trace, and on slow disks the copies make every commit wait.
