@@ -50,6 +50,7 @@ type Facts struct {
 	Cluster *api.Cluster
 	Config  *fleet.Config
 	Nodes   Nodes
+	Shards  Shards
 	// LowDisk is how few free bytes are worth a warning at once.
 	LowDisk uint64
 }
@@ -59,7 +60,7 @@ func (f Facts) Warnings() []api.Warning {
 	now := unit.FromTime(f.Cluster.Time)
 	return slices.Concat[Warnings](
 		OfGroups(f.Cluster),
-		homeWarnings(f.Config, f.Nodes, now),
+		homeWarnings(f.Config, f.Nodes, f.Shards, now),
 		directoryWarnings(f.Config),
 		emptyDiskWarnings(f.Config, f.Nodes),
 		roomWarnings(f),

@@ -3,15 +3,21 @@ package health
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
 
 const (
+	// FallbackPercent is how many of a region's devices may be without a plan before there is a
+	// warning. Fewer is normal churn.
+	FallbackPercent = 5
+
 	// A hostile home can make itself look impersonated, so the alarm needs this part of the
 	// homes, and this many at least.
 	impersonatedPercent = 2
@@ -36,8 +42,23 @@ type Homes struct {
 	SupersededBy uint64
 }
 
+// Shards has what each shard last said of itself.
+type Shards map[shard.ID]shard.Summary
+
+// lackHomes reports whether some region has homes that are cut off, or too many with no plan.
+func (shards Shards) lackHomes(t topology.Topology) bool {
+	return slices.ContainsFunc(t.Regions, func(r topology.Region) bool {
+		enrolled, unleased, cutOff := 0, 0, false
+		for _, id := range r.Shards {
+			s := shards[id]
+			enrolled, unleased, cutOff = enrolled+s.Enrolled, unleased+max(s.Enrolled-s.Leased, 0), cutOff || s.CutOff()
+		}
+		return cutOff || unleased*100 > enrolled*FallbackPercent
+	})
+}
+
 // homeWarnings warns of what the nodes' gateways have noticed about the homes.
-func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
+func homeWarnings(c *fleet.Config, nodes Nodes, shards Shards, now unit.UTC) []api.Warning {
 	var w Warnings
 	var active, oldKeys, impersonated, superseded, planned int
 	var source string
@@ -58,12 +79,13 @@ func homeWarnings(c *fleet.Config, nodes Nodes, now unit.UTC) []api.Warning {
 	for _, region := range c.Topology.Regions {
 		planned += region.Devices
 	}
-	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
-	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < max(planned, 1) {
+	// A stranger can forge the hellos, so they count only while homes are lacking. Just after a restore the shards may not know that yet.
+	if superseded > len(c.Topology.Members())/2 && (shards.lackHomes(c.Topology) || c.Epoch > 1 && active*2 < max(planned, 1)) {
 		remedy := fmt.Sprintf("Stop the nodes of any other restore for good. Then run prearm cluster call-homes %d, before you confirm the devices.", held)
 		if !c.RosterUnconfirmed { // the authority would refuse the call
 			remedy = "Stop the nodes of every restore for good, and restore a backup again. Look for this warning there before you confirm the devices."
 		}
+		remedy += " If no other restore has ever run, the homes' word is forged: check their network."
 		w.Add("directory_superseded", api.Critical, "", remedy,
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}

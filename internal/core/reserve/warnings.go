@@ -17,9 +17,6 @@ import (
 const (
 	// coveredPercent is how much of a share must be armed for the contract to count as met.
 	coveredPercent = 97
-	// fallbackPercent is how many of a region's devices may be without a plan before there is a
-	// warning. Fewer is normal churn.
-	fallbackPercent = 5
 	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
 	overduePercent = 20
 	// turnPatience is how long homes may take to turn to another product, before the contract is short. PrearmContractShort waits as long.
@@ -99,7 +96,7 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 		w.Add("region_silent", api.Critical, r.Name,
 			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
 			"Homes in %s are cut off: %d of its shards cannot hear them, or cannot be heard.", r.Name, r.Silent)
-	case d.Fallback*100 > d.Enrolled*fallbackPercent:
+	case d.Fallback*100 > d.Enrolled*health.FallbackPercent:
 		w.Add("devices_on_fallback", api.Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",
 			"%d of the %d devices in %s may have no plan, and would use their fallback.", d.Fallback, d.Enrolled, r.Name)

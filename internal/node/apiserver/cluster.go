@@ -89,7 +89,10 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.Groups = append(c.Groups, describeGroup(config.Topology, id, statuses))
 	}
 	health.Assess(&c, config.Topology.Zones())
-	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, LowDisk: lowDisk}
+	facts := health.Facts{Cluster: &c, Config: config, Nodes: health.Nodes{}, Shards: health.Shards{}, LowDisk: lowDisk}
+	for _, id := range config.Topology.Shards() {
+		facts.Shards[id], _ = s.cfg.Shards.LastKnown(id)
+	}
 	for id, status := range statuses {
 		facts.Nodes[id] = health.Node{Homes: status.Homes, DiskFree: status.DiskFree, Empty: status.Empty}
 	}
