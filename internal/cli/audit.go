@@ -86,16 +86,24 @@ type auditCopy struct {
 	session
 	file *os.File
 	last api.AuditEntry
+	// checked, unless zero, is when the log last had nothing after that.
+	checked time.Time
 }
 
 func (c *auditCopy) catchUp() error {
 	lines := json.NewEncoder(c.file)
 	for {
+		asked := time.Now().UTC()
 		page, err := c.ContinueAudit(c.ctx, c.last)
-		if err != nil || len(page) == 0 {
+		if err != nil {
 			return err
 		}
+		if len(page) == 0 {
+			c.checked = asked
+			return nil
+		}
 		for _, entry := range page {
+			entry.AbsentAt = c.checked
 			if err := lines.Encode(entry); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Line 384. The forged entry follows the last true one, and is dated just before the theft.
+// Line 384. The forged entry follows the last true one, and is dated just before the theft. Nothing was following the log then.
 func TestARestoreRepeatsNoRevocationThatAThiefBackdated(t *testing.T) {
 	t.Setenv("PREARM_TEST_BE_PROGRAM", "") // the process that plays this test must not be the program
 	if known.Bug(t, "S1047", "the forged revocation was carried out") {
@@ -42,11 +42,7 @@ func TestARestoreRepeatsNoRevocationThatAThiefBackdated(t *testing.T) {
 	o.ok(err)
 	o.writes("audit.jsonl", o.reads("audit.jsonl")+string(line)+"\n")
 
-	nodes := "nodes:\n"
-	for i := range 5 {
-		nodes += fmt.Sprintf("  - {name: n%d, mesh: 'n%[1]d:1', gateway: 'n%[1]d:2', api: 'n%[1]d:3'}\n", i)
-	}
-	o.writes("nodes.yaml", nodes)
+	o.writesNodes("nodes.yaml")
 	said := o.types("restore before.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+
 		theft.UTC().Format(time.RFC3339Nano)+" --authority "+bootstrap.AuthorityPath("."), command.ExitOK)
 	if strings.Contains(said, "stays out") {

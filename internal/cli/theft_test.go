@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/api"
+	"prearm/api/auditlog"
 	"prearm/api/client"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/bootstrap"
@@ -135,11 +138,7 @@ func TestARestoreAfterATheftDoesNotBringBackTheStolenTokens(t *testing.T) {
 
 	o.types("token reset", command.ExitOK)
 	o.types("audit copy audit.jsonl", command.ExitOK)
-	nodes := "nodes:\n"
-	for i := range 5 {
-		nodes += fmt.Sprintf("  - {name: n%d, mesh: 'n%[1]d:1', gateway: 'n%[1]d:2', api: 'n%[1]d:3'}\n", i)
-	}
-	o.writes("nodes.yaml", nodes)
+	o.writesNodes("nodes.yaml")
 	o.types("restore before.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+since+" --authority "+bootstrap.AuthorityPath("."), command.ExitOK)
 
 	config, err := nodedir.At(vfs.Default, nodedir.DataPath("restored", "n0")).LoadFleetConfig()
@@ -165,4 +164,52 @@ func TestAnAuthorityFromAPipeServesACommandThatAlsoSignsWithIt(t *testing.T) {
 		o.types(fmt.Sprintf("%s --authority /dev/fd/%d", line, r.Fd()), command.ExitOK)
 		o.ok(r.Close())
 	}
+}
+
+// S1047. The copy ends as it would if a stolen node had served the revocation, with a date just before the theft.
+func TestARestoreRepeatsNoBackdatedRevocationFromACopyThatFollowedTheLog(t *testing.T) {
+	o := newOperator(t)
+	o.revokesAfterABackup()
+	ctx, stop := context.WithCancel(o.Context())
+	defer stop()
+	followed := make(chan int, 1)
+	o.writes("followed.jsonl", "")
+	go func() {
+		followed <- command.Execute(ctx, rootCommand(), strings.Fields("audit copy followed.jsonl --follow"), io.Discard, io.Discard)
+	}()
+	o.awaits("the copy has the true revocation", func() bool { return strings.Contains(o.reads("followed.jsonl"), `revoked device \"left\"`) })
+	theft := time.Now().UTC()
+
+	time.Sleep(5 * auditPollInterval)
+	o.types("device revoke stays", command.ExitOK)
+	o.awaits("the copy has the other", func() bool { return strings.Contains(o.reads("followed.jsonl"), `revoked device \"stays\"`) })
+	stop()
+	<-followed
+	var audit []api.AuditEntry
+	o.ok(readAuditCopy("followed.jsonl", func(e api.AuditEntry) { audit = append(audit, e) }))
+	var lines strings.Builder
+	for i := range audit {
+		if e := &audit[i]; e.Time.After(theft) {
+			e.Time = theft.Add(-time.Millisecond)
+			e.Hash = auditlog.Hash(audit[i-1].Hash, e.Number, unit.FromTime(e.Time), e.Actor, e.Action)
+		}
+		o.ok(json.NewEncoder(&lines).Encode(audit[i]))
+	}
+	o.writes("audit.jsonl", lines.String())
+
+	o.writesNodes("nodes.yaml")
+	said := o.types("restore before.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+
+		theft.Format(time.RFC3339Nano)+" --authority "+bootstrap.AuthorityPath("."), command.ExitOK, "left was revoked after the backup", "revoked stays: revoke it again")
+	if strings.Contains(said, "stays was revoked") {
+		t.Errorf("the forged revocation was carried out: %s", said)
+	}
+}
+
+// writesNodes writes a cluster file of five new nodes.
+func (o operator) writesNodes(path string) {
+	nodes := "nodes:\n"
+	for i := range 5 {
+		nodes += fmt.Sprintf("  - {name: n%d, mesh: 'n%[1]d:1', gateway: 'n%[1]d:2', api: 'n%[1]d:3'}\n", i)
+	}
+	o.writes(path, nodes)
 }
