@@ -198,7 +198,7 @@ func TestARestoreRepeatsNoBackdatedRevocationFromACopyThatFollowedTheLog(t *test
 	o.writes("audit.jsonl", lines.String())
 
 	o.writesNodes("nodes.yaml")
-	said := o.types("restore before.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+
+	said := o.types("restore prearm.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+
 		theft.Format(time.RFC3339Nano)+" --authority "+bootstrap.AuthorityPath("."), command.ExitOK, "left was revoked after the backup", "revoked stays: revoke it again")
 	if strings.Contains(said, "stays was revoked") {
 		t.Errorf("the forged revocation was carried out: %s", said)

@@ -1,7 +1,6 @@
 # A node that had missed a move listed the home in its old region
 
-Open. A home that moves between two pages of a filtered list is on both, or on neither, since the cursor is a shard and a position. A tester of suspected faults showed that on real processes. No time yet.
-`apiserver.TestAHomeThatMovesBetweenTwoPagesIsListedOnce` is expected to fail.
+Fixed.
 
 - **The first case.** Fixed, if the node can reach the fleet group within a second.
 - **Found by** the promise check's `grow` trial, with seed 794853930. A node had just resumed from a pause of 3 s. It listed nine homes as on their way, though they held plans from their new region.
@@ -9,3 +8,6 @@ Open. A home that moves between two pages of a filtered list is on both, or on n
 - **Fix.** The whole list asks the new shard about any home that the old one has let go. A filtered list first catches up. (`apiserver.TestANodeThatMissedAMoveListsTheHomeInItsNewRegion`)
 - **Cost.** One call to the fleet group's leader. While that group has none, a filtered list takes a second longer, and is then given by what the node knows. Refusing it would hide the roster in an outage.
 - **Wrong guess.** Our first fix mended only filtered lists. Its reader saw that the call which had failed had no filter.
+- **A second case.** A home that moved between two pages of a filtered list was on both, or on neither, since the cursor is a shard and a position. A tester of suspected faults showed that on real processes.
+  A filtered list now has each home at the place of its enrolment, as the whole list does. The shard that serves it is first asked whether it matches (`apiserver.TestAHomeThatMovesBetweenTwoPagesIsListedOnce`).
+  That costs one more call to each shard that has had a move. In the list of one region, a home from another is still placed by its present shard, so it can be listed twice if that region splits just then.

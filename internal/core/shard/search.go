@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"prearm/protocol/checkin"
@@ -121,6 +123,10 @@ type Search struct {
 	// Moved says, of the devices whose routes have this shard, whether it is the one to count them. Any other counts where it was enrolled.
 	// The shard cannot go by whom it serves: between two shards neither does, and shards that are read a moment apart may both.
 	Moved map[checkin.DeviceID]bool `json:",omitempty"`
+	// Among are the shards of the whole search. A device that one of them enrolled is listed there, so that no move changes its place.
+	// The shard that counts it only names it among [Found.Guests], if it matches. Away has those that others have named so.
+	Among []ID                      `json:",omitempty"`
+	Away  map[checkin.DeviceID]bool `json:",omitempty"`
 }
 
 // A Tally counts the members that match a search's text and time, whatever their state.
@@ -154,6 +160,8 @@ type Found struct {
 	// Before and Onward count the matches before the search's From, and from there on.
 	Before, Onward int
 	Tally          Tally
+	// Guests are the matches that it leaves to the shards which enrolled them.
+	Guests []checkin.DeviceID `json:",omitempty"`
 }
 
 // leastIDDigits keeps a short number, meant for a name, from matching many ids by chance.
@@ -163,37 +171,52 @@ const leastIDDigits = 6
 func (s *Shard) Search(q Search) (found Found) {
 	mayBeID := len(q.Text) >= leastIDDigits && strings.Trim(q.Text, "0123456789abcdef") == ""
 	for i := range s.contacts {
+		c := &s.contacts[i]
+		own := s.enrolledHere(c)
+		if own && q.Away[c.id] {
+			found.list(&q, i, func() Device { return s.device(i) })
+			continue
+		}
 		if q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
 			continue
 		}
 		state, cause := s.standing(i)
-		own := s.enrolledHere(&s.contacts[i])
-		counted, moved := q.Moved[s.contacts[i].id]
+		counted, moved := q.Moved[c.id]
 		if counted = counted || own && !moved; counted {
-			if s.contacts[i].travel.presence == Gone && s.roster.members[i].Revoked == 0 {
+			if c.travel.presence == Gone && s.roster.members[i].Revoked == 0 {
 				state, cause = s.standingOnItsWay(i)
 			}
 			found.Tally.States[state]++
 			found.Tally.Causes[cause].Devices++
-			found.Tally.Causes[cause].Rating += s.contacts[i].rating
+			found.Tally.Causes[cause].Rating += c.rating
 		}
 		switch {
 		case q.Enrolled && !own, !q.Enrolled && !counted:
-		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause, q.Unproved && !s.contacts[i].about.unproved:
-		case i < q.From:
-			found.Before++
+		case q.State != 0 && q.State != state, q.Cause != 0 && q.Cause != cause, q.Unproved && !c.about.unproved:
+		case !own && slices.Contains(q.Among, cmp.Or(c.travel.origin, c.id.Shard())):
+			found.Guests = append(found.Guests, c.id)
 		default:
-			found.Onward++
-			if len(found.Devices) < q.Limit {
+			found.list(&q, i, func() Device {
 				d := s.device(i)
 				if !q.Enrolled { // the whole list follows a [Device.Released] to its new shard
 					d.State, d.Cause = state, cause
 				}
-				found.Devices, found.Next = append(found.Devices, d), i+1
-			}
+				return d
+			})
 		}
 	}
 	return found
+}
+
+// list counts a match, and adds it to the page if it belongs there.
+func (f *Found) list(q *Search, position int, device func() Device) {
+	if position < q.From {
+		f.Before++
+		return
+	}
+	if f.Onward++; len(f.Devices) < q.Limit {
+		f.Devices, f.Next = append(f.Devices, device()), position+1
+	}
 }
 
 func (s *Shard) matches(position int, text string, mayBeID bool) bool {

@@ -87,10 +87,11 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	}
 	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
 	counts := countersOf(s.cfg.FleetConfig().Topology.Routes)
+	away := s.matchingGuests(ctx, search, ids, counts)
 	var asking sync.WaitGroup
 	ask := func(ctx context.Context, i, from, limit int) {
-		own := search
-		own.From, own.Limit, own.Moved = from, limit, counts[ids[i]]
+		own := searchIn(search, ids, counts[ids[i]], away)
+		own.From, own.Limit = from, limit
 		asking.Go(func() { found[i], errs[i] = s.cfg.Shards.Search(ctx, ids[i], own) })
 	}
 	brief, cancel := context.WithTimeout(ctx, longSummaryTimeout)
@@ -120,13 +121,60 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	var released []checkin.DeviceID
 	for i := range found {
 		for j := range found[i].Devices {
-			if d := &found[i].Devices[j]; d.Released() || search.Enrolled && s.shardOf(d.ID) != ids[i] { // a restore revokes it wherever it has been
+			if d := &found[i].Devices[j]; d.Released() || (search.Enrolled || away[d.ID]) && s.shardOf(d.ID) != ids[i] { // a restore revokes it wherever it has been
 				released = append(released, d.ID)
 			}
 		}
 	}
 	moved, err := s.served(ctx, released...)
 	return reply(s.pageOf(ids, found, errs, first, moved), err)
+}
+
+// searchIn returns one shard's part of a search of several.
+func searchIn(search shard.Search, ids []shard.ID, moved, away map[checkin.DeviceID]bool) shard.Search {
+	if search.Moved = moved; moved == nil || search.Enrolled {
+		return search
+	}
+	search.Among, search.Away = ids, make(map[checkin.DeviceID]bool)
+	for id, counted := range moved {
+		if !counted && away[id] {
+			search.Away[id] = true
+		}
+	}
+	return search
+}
+
+// matchingGuests returns the moved devices that match a filter where they are, and are to be listed where they were enrolled.
+// Those of a shard that is away are all taken to match, so a page that reaches one fails, and does not pass it over.
+func (s *Server) matchingGuests(ctx context.Context, search shard.Search, ids []shard.ID, counts map[shard.ID]map[checkin.DeviceID]bool) map[checkin.DeviceID]bool {
+	if search.Enrolled {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longSummaryTimeout)
+	defer cancel()
+	guests := make(map[checkin.DeviceID]bool)
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, id := range ids {
+		if counts[id] == nil {
+			continue
+		}
+		asking.Go(func() {
+			found, err := s.cfg.Shards.Search(ctx, id, searchIn(search, ids, counts[id], nil))
+			mu.Lock()
+			defer mu.Unlock()
+			for _, guest := range found.Guests {
+				guests[guest] = true
+			}
+			for device, counted := range counts[id] {
+				if err != nil && counted {
+					guests[device] = true
+				}
+			}
+		})
+	}
+	asking.Wait()
+	return guests
 }
 
 // countersOf returns each shard's [shard.Search.Moved]. A device counts in its old region until its move has ended.

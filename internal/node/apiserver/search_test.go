@@ -9,6 +9,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake"
@@ -213,6 +214,36 @@ func TestAHomeIsListedUntilItsReportIsProved(t *testing.T) {
 		h.client = own
 		if saved, got := w.exchange(h, report).Saved, w.names(unproved); saved != 1 || len(got) > 0 {
 			t.Errorf("under its own key, report %d is saved and %v are listed", saved, got)
+		}
+	})
+}
+
+// O311.
+func TestAHomeThatMovesBetweenTwoPagesIsListedOnce(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := slices.Concat(w.homes("north", 1), w.homes("coast", 2))
+		filter := client.DeviceFilter{Search: "-", Limit: 1}
+		var names []string
+		for more := true; more; more = filter.After != "" {
+			page := must(w.Devices(w.ctx, filter))
+			for _, d := range page.Devices {
+				names = append(names, d.Name)
+			}
+			if filter.After == "" {
+				w.move(homes[0], "coast")
+			}
+			filter.After = page.Next
+		}
+		if slices.Sort(names); !slices.Equal(names, []string{"coast-0", "coast-1", "north-0"}) {
+			w.Errorf("the pages list %v", names)
+		}
+		page := must(w.Devices(w.ctx, client.DeviceFilter{Search: "north-0"}))
+		if page.Matches != 1 || page.Devices[0].Region != "coast" || page.Devices[0].State != "new" {
+			w.Errorf("the home that has moved is listed as %+v", page)
+		}
+		if there := w.names(client.DeviceFilter{Region: "coast", Limit: 1}); len(there) != 3 {
+			w.Errorf("its new region lists %v", there)
 		}
 	})
 }
