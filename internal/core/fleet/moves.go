@@ -71,6 +71,17 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil
 }
 
+// changesRegions reports whether some device is on its way to another region.
+func (c *Config) changesRegions() bool {
+	return slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool {
+		if r.To == 0 || r.To == r.At {
+			return false
+		}
+		from, _ := c.Topology.RegionOf(r.At)
+		return !slices.Contains(from.Shards, r.To)
+	})
+}
+
 func (c *Config) setRoutes(routes topology.Routes) {
 	c.Topology.Routes, c.Rerouted = routes, c.Version
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
@@ -94,5 +95,28 @@ func TestNoMoreHomesAreBetweenShardsThanTheLinksCarryInTwoSteps(t *testing.T) {
 		if most < want[0] || most > want[1] {
 			t.Errorf("with %d parcels a step, up to %d homes are released at once", link, most)
 		}
+	}
+}
+
+// B1371. The dip is at 30 minutes.
+func TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved(t *testing.T) {
+	for lastKept, forgotten := range map[time.Duration]bool{20 * time.Minute: true, 35 * time.Minute: false} {
+		g := founded(t)
+		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+		g.doAt(lastKept, selling(1000))
+		g.doAt(40*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+		g.now = zero.Add(time.Hour)
+		g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
+		g.must(Command{Change: &Declare{Declaration: Declaration{From: zero.Add(lastKept), To: zero.Add(40 * time.Minute), Share: 1100, Sustain: time.Minute}}})
+		g.must(Command{Change: &Move{Devices: []checkin.DeviceID{1<<48 | 1}, Region: "coast"}})
+		event := g.Meter.LastID
+		g.must(Command{Change: &Revise{Revision: *g.cut(event, 1)}})
+
+		closing := g.closing(event, 1)
+		if forgotten {
+			g.refuses(Command{Change: closing}, "homes are being moved")
+			closing.AcceptGap = "the move is a new one"
+		}
+		g.must(Command{Change: closing})
 	}
 }

@@ -1,0 +1,10 @@
+# B1371: a statement closes while a repeated move waits
+
+Fixed.
+
+- **Found by** a tester of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md)'s fix, by reading. It did not show in four runs on real nodes, where the moves finished first.
+- **Symptom.** After a restore, a forgotten move was made again, and had yet to finish. The statement of an event in the forgotten time had those homes under their old region, with no doubt, and closed with no question.
+- **Cause.** A statement learns of a move from the new shard, and so only once the home has arrived.
+- **Fix.** While any home is on its way to another region, closing a statement of a forgotten time needs a reason.
+- **Test.** `fleet.TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved`.
+- **Cost.** A new move holds such a statement up too. One that is closed before the move is made again, or at a revision from before it finished, must still be reopened.
