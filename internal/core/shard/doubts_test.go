@@ -178,3 +178,15 @@ func TestAnUpgradeHasMoversResendWhatAnEarlierRestoreMayHaveLost(t *testing.T) {
 		t.Error("the epoch's mark is the same, so no home would send them")
 	}
 }
+
+// B1370. It was revoked in its new shard. The old one has lost the move, and cannot yet release it again.
+func TestANameIsErasedInAShardThatHasForgottenItsHomesLeaving(t *testing.T) {
+	w := armed(t, 1, static, 10)
+	r := w.regions[0]
+	ids := []checkin.DeviceID{r.homes[0].ID, r.homes[1].ID}
+	w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Leave: ids[:1]}}})
+	w.commit(r, shard.Entry{Order: &shard.Order{Edit: &shard.Edit{Devices: ids, Forget: true}}})
+	if seen, _ := r.Lookup(ids); seen[0].Name != "" || seen[1].Name == "" {
+		t.Errorf("the leaver is named %q, and the home that stays %q", seen[0].Name, seen[1].Name)
+	}
+}

@@ -83,7 +83,7 @@ func (s *Shard) edit(e *Edit) {
 		if e.Rating > 0 && e.Rating <= checkin.MaxWatts && c.rating != 0 && (e.MayRaise || e.Rating <= m.Rating) {
 			s.rerate(i, e.Rating)
 		}
-		if e.Forget && c.rating == 0 {
+		if e.Forget && (c.rating == 0 || c.travel.presence == Leaving) { // after a loss, the shard may have yet to release it again
 			*l, c.about = label{}, about{}
 		}
 	}
