@@ -12,5 +12,5 @@ Fixed.
 - **Run again.** The first case and its control pass on real nodes, once each.
 - **A second cause.** After an accepted loss in the old shard alone, the mover was still `missing`. That shard had forgotten the release, and noted no stay until it could release the home again.
   So `Settler.readMovers` dropped the new shard's reports. A shard now notes the stay as soon as it is told to release the home. `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/lost` fails without that.
-  By reading, if the fleet group no longer has the order to repeat, the home is `missing` until the move has been made again.
+  If the fleet group no longer had the order to repeat, the home stayed `missing` until the shard could release it again. The check of routes in each new epoch now gives that order at once (`fleet.TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome`).
 - **Cost.** Up to 42 copies are stored for each mover in each epoch.

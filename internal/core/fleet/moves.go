@@ -249,6 +249,9 @@ func (p *transferPlan) step(r topology.Route) topology.Route {
 			continue
 		case presence == shard.Here:
 			p.of(id).Leave = append(p.of(id).Leave, r.Device)
+			if r.At == r.To && in(r.To).Served() { // the shard has forgotten the move, and statements need it noted before the home is ready
+				p.of(id).Release = append(p.of(id).Release, r.Device)
+			}
 		case presence == shard.Ready && p.packed < p.window.size() && p.hasRoom():
 			p.of(id).Release, r.Packed = append(p.of(id).Release, r.Device), true
 		}

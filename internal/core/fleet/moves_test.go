@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
 )
 
 // moving begins to move so many of the first shard's devices.
@@ -118,5 +120,28 @@ func TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved(t *te
 			closing.AcceptGap = "the move is a new one"
 		}
 		g.must(Command{Change: closing})
+	}
+}
+
+// O701. The move had ended, and the old shard has lost it. Only an order to release the home lets statements read its new shard.
+func TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome(t *testing.T) {
+	const device = 1<<48 | 1
+	for at, releases := range map[shard.ID]int{2: 1, 1: 0} {
+		route := topology.Route{Device: device, At: at, To: 2, Shards: []shard.ID{1, 2}}
+		seen := Sightings{1: {device: {Presence: shard.Here}}, 2: {device: {Presence: shard.Here, Moves: 1}}}
+		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen, 0)
+		if told := step.Change.(*Rerouting).Orders[0].Transfer; len(told.Leave) != 1 || len(told.Release) != releases {
+			t.Errorf("with the home in shard %d, the old shard is told %+v", at, told)
+		}
+	}
+}
+
+// O1372. The home's id names another region's shard, and the fleet group has lost its enrolment.
+func TestTheKeyOfAHomeWhoseFirstRouteIsForgottenIsClaimedAgain(t *testing.T) {
+	g := founded(t)
+	key := checkin.PublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey))
+	g.must(Command{Change: ReclaimOf("north", 1, []shard.Member{{Applicant: shard.Applicant{ID: 9<<48 | 1, Name: "mill", PublicKey: key}}})})
+	if len(g.KeysTaken(NewKeyOwners([]KeyOwner{OwnerOf(handshake.Identity(key), "twin")}))) == 0 {
+		t.Error("its key can be enrolled under another name")
 	}
 }

@@ -2,14 +2,12 @@ package fleetserver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
-	"prearm/protocol/handshake"
 )
 
 const (
@@ -54,14 +52,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 		if err != nil || len(devices) == 0 {
 			return err
 		}
-		devices = slices.DeleteFunc(devices, func(d shard.Member) bool { return d.Name == "" || d.ID.Shard() != id }) // forgotten, or claimed by its first region
-		keys, owners := make(fleet.NameKeys, len(devices)), make([]fleet.KeyOwner, len(devices))
-		for i := range devices {
-			keys[i] = fleet.KeyOf(devices[i].Name)
-			owners[i] = fleet.OwnerOf(handshake.Identity(devices[i].PublicKey), devices[i].Name)
-		}
-		names := fleet.NewNames(map[string]fleet.NameKeys{region: keys})
-		if _, err := s.commit(fleet.Command{Change: &fleet.Reclaim{Names: names, KeyOwners: fleet.NewKeyOwners(owners)}}); err != nil {
+		if _, err := s.commit(fleet.Command{Change: fleet.ReclaimOf(region, id, devices)}); err != nil {
 			return err
 		}
 	}
