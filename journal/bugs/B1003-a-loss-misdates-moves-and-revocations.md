@@ -9,5 +9,7 @@ Fixed in the books. Open in the seconds before the repeats come: the shard still
 - **Fix.** The fleet group keeps with each order the time of its first receipt. A shard dates a repeated move or revocation by that, within the gap. A device so revoked has no record in a later event, even if its report was saved before the repeat.
 - **Tests.** `fleet.TestARepeatedOrderSaysWhenItWasFirstObeyed`, `shard.TestARepeatedMoveKeepsItsDate` and `TestARepeatedRevocationKeepsItsDate`. The tester's script passes.
 - **Cost.** Eight bytes for each kept order. The date is read by the shard's present era, so it is out by any step of cluster time since the order. Orders from before the upgrade have no date.
-- **What is left.** The shard cannot know whose revocations it has lost. It would have to answer no home until the fleet group has repeated all, and so let every lease lapse if that group is away. That was not built.
+- **What is left.** The shard cannot know whose revocations it has lost. It would have to answer no home until the fleet group has repeated all, and so let every lease lapse if that group is away.
+  That was tried: a shard granted nothing until the epoch for its loss had begun. The marked test passed. But with the fleet group away for two leases, a region of 100 homes fell to 0% of its share, where it otherwise kept 77%.
+  The revoked home would still have followed its fallback, and still been answered between the epoch and the repeat. So the change was dropped.
   No share is raised meanwhile. `shard.TestAHomeWhoseRevocationWasLostGetsNoPlan` is marked.

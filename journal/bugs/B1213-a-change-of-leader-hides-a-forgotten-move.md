@@ -10,5 +10,5 @@ Fixed, as far as can be known: the statement says whose region is in doubt. It w
 - **Fix.** A record that a forgotten move may have put in the wrong region has the caveat `region_unknown`. Each region's totals count those records and sum their energy, and `prearm settle` and the console say so.
   The pay factor stands where both regions sold one product, since it is the same either way. A move between two shards of one region raises no doubt.
 - **Why the region is not found.** An era's id is a hash, and only the lost entries said which shard had it. An id that named its shard would tell, but would leave fewer bits to keep a forgotten era apart from a later one. That was not built.
-- **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`.
+- **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`. In the tester's case on real nodes, 84 records now say so, and the 48 that are wrong are among them.
 - **Cost.** A move that is new after a restore looks like a repeat, so it too can put a record of the forgotten time in doubt.

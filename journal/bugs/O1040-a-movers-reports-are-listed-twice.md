@@ -12,3 +12,5 @@ Fixed, but for reports that were exported and deleted. It came with the fix of [
 - **Cost.** Such a reader holds a stub of each report that other shards have of its movers, in the time that it asks about.
 - **Left.** A report that the old shard has exported and deleted still comes back, if it is among the home's last 42. The new shard cannot tell that from a loss.
   `apiserver.TestAMoversDeletedReportDoesNotComeBackAfterARestore` is marked. No fix was built: to hide such reports by their dates would also hide those that truly came late.
+  Nor can the new shard go by its stubs alone. A report that came late, after the export, and that the old shard then lost, has the same stub and as old a date: to skip it would lose a saved report.
+  A sound fix needs each shard to be told how far the exports had got when its epoch began, and to know which stubs it held by then.
