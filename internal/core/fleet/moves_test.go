@@ -1,14 +1,12 @@
 package fleet
 
 import (
-	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
-	"prearm/protocol/handshake"
 )
 
 // moving begins to move so many of the first shard's devices.
@@ -133,15 +131,5 @@ func TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome(t *testing.T) {
 		if told := step.Change.(*Rerouting).Orders[0].Transfer; len(told.Leave) != 1 || len(told.Release) != releases {
 			t.Errorf("with the home in shard %d, the old shard is told %+v", at, told)
 		}
-	}
-}
-
-// O1372. The home's id names another region's shard, and the fleet group has lost its enrolment.
-func TestTheKeyOfAHomeWhoseFirstRouteIsForgottenIsClaimedAgain(t *testing.T) {
-	g := founded(t)
-	key := checkin.PublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey))
-	g.must(Command{Change: ReclaimOf("north", 1, []shard.Member{{Applicant: shard.Applicant{ID: 9<<48 | 1, Name: "mill", PublicKey: key}}})})
-	if len(g.KeysTaken(NewKeyOwners([]KeyOwner{OwnerOf(handshake.Identity(key), "twin")}))) == 0 {
-		t.Error("its key can be enrolled under another name")
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"prearm/internal/core/shard"
-	"prearm/protocol/handshake"
 	"prearm/protocol/wire"
 )
 
@@ -92,22 +90,6 @@ func (s *State) claim(claim Names, owners KeyOwners) *Refusal {
 	}
 	s.register.add(claim, owners)
 	return nil
-}
-
-// ReclaimOf claims again what some of a shard's members have. A name is claimed by the region whose shard its id names.
-// A key is claimed wherever it is found: a home that was enrolled by a forgotten route is in no other roster.
-func ReclaimOf(region string, id shard.ID, members []shard.Member) *Reclaim {
-	var names NameKeys
-	var owners []KeyOwner
-	for _, m := range members {
-		if m.Name == "" { // it has been erased
-			continue
-		}
-		if owners = append(owners, OwnerOf(handshake.Identity(m.PublicKey), m.Name)); m.ID.Shard() == id {
-			names = append(names, KeyOf(m.Name))
-		}
-	}
-	return &Reclaim{Names: NewNames(map[string]NameKeys{region: names}), KeyOwners: NewKeyOwners(owners)}
 }
 
 // MarshalText writes differences, which take about seven bytes a name.

@@ -8,6 +8,7 @@ import (
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/handshake"
 )
 
 const (
@@ -52,8 +53,24 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 		if err != nil || len(devices) == 0 {
 			return err
 		}
-		if _, err := s.commit(fleet.Command{Change: fleet.ReclaimOf(region, id, devices)}); err != nil {
+		if _, err := s.commit(fleet.Command{Change: reclaimOf(region, id, devices)}); err != nil {
 			return err
 		}
 	}
+}
+
+// reclaimOf claims again what some of a shard's members have. A name is claimed by the region whose shard its id names.
+// A key is claimed wherever it is found: a home that was enrolled by a forgotten route is in no other roster.
+func reclaimOf(region string, id shard.ID, members []shard.Member) *fleet.Reclaim {
+	var names fleet.NameKeys
+	var owners []fleet.KeyOwner
+	for _, m := range members {
+		if m.Name == "" { // it has been erased
+			continue
+		}
+		if owners = append(owners, fleet.OwnerOf(handshake.Identity(m.PublicKey), m.Name)); m.ID.Shard() == id {
+			names = append(names, fleet.KeyOf(m.Name))
+		}
+	}
+	return &fleet.Reclaim{Names: fleet.NewNames(map[string]fleet.NameKeys{region: names}), KeyOwners: fleet.NewKeyOwners(owners)}
 }
