@@ -12,7 +12,7 @@ type watch struct {
 	band           plan.Band
 	inDip, notCalm bool
 	// lastLow is when frequency was last at or below the band's release, or was not being read.
-	lastLow, calmSince unit.Instant
+	lastLow, calmSince, restSince unit.Instant
 }
 
 // read takes each reading that is not calm in the fleet's band. All others are calm in this one too.
@@ -22,6 +22,9 @@ func (w *watch) read(now unit.Instant, f unit.Millihertz, resumed bool) {
 	}
 	high := now.Sub(w.lastLow)
 	w.inDip = f < w.band.Trigger() || w.inDip && high < plan.ReleaseDwell
+	if f < w.band.Near() || resumed {
+		w.restSince = now
+	}
 	if w.notCalm || f < w.band.Near() || resumed {
 		w.calmSince, w.notCalm = w.lastLow, high < plan.ReleasedAfter
 	}
@@ -45,7 +48,7 @@ func (d *Device) takeWatch(trigger unit.Millihertz) {
 // since other homes may be calm in that band, and would belie it.
 func (d *Device) restartWatch(band plan.Band) {
 	inDip := d.activated && (band == d.band || d.watch.inDip)
-	d.watch = watch{band: band, inDip: inDip, notCalm: d.notCalm, lastLow: d.meter.lastLowOrUnknown, calmSince: d.calmSince}
+	d.watch = watch{band: band, inDip: inDip, notCalm: d.notCalm, lastLow: d.meter.lastLowOrUnknown, calmSince: d.calmSince, restSince: d.restSince}
 }
 
 // shallow reports whether an activation is running that may be no dip in the band of the device's shard. Its first plan comes with that band.
@@ -70,5 +73,21 @@ func (d *Device) reportCalm(q *checkin.Request) {
 		return
 	}
 	q.Calm, q.CalmBand = min(seen.Sub(since), plan.QuietAfter), band
+	q.HeldFor = seen.Sub(d.taken)
+}
+
+// reportRest adds to q how long frequency has kept clear of the trigger, unless its calm says so. It chooses the band, and
+// dates the reading, as [Device.reportCalm] does. Reports may need all of the room.
+func (d *Device) reportRest(q *checkin.Request) {
+	delay := d.meter.extraDelay()
+	seen := d.meter.lastReading().Add(-delay)
+	band, since := d.band, d.restSince
+	if w := &d.watch; w.band < band && since > max(w.restSince, seen.Add(-plan.QuietAfter)) {
+		band, since = w.band, w.restSince
+	}
+	if q.Calm > 0 && q.CalmBand >= band || q.HasReports() || seen.Sub(since) < plan.ReleasedAfter || delay > 0 && seen < d.taken {
+		return
+	}
+	q.Rest, q.RestBand = min(seen.Sub(since), plan.QuietAfter), band
 	q.HeldFor = seen.Sub(d.taken)
 }

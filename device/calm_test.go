@@ -196,3 +196,19 @@ func TestALineOutlastsItsLeaseThroughABriefRecoveryOrAGapInTheReadings(t *testin
 		}
 	}
 }
+
+// Rule 17. The cluster gives a silent home's share away by this.
+func TestARestIsStatedWhileFrequencyKeepsClearOfTheTrigger(t *testing.T) {
+	for _, p := range []contract.Product{contract.FCRDUp, contract.Droop} {
+		r, fleet := wideRig(p), contract.FCRDUp.Rules.Band()
+		for i, c := range []struct {
+			f    unit.Millihertz
+			band plan.Band
+			rest bool
+		}{{plan.Full, 0, false}, {49_830, 0, p == contract.Droop}, {49_919, 0, false}, {49_920, fleet, true}, {plan.Nominal, 0, false}} {
+			if r.run(70*time.Second, c.f); (r.request.Rest == plan.QuietAfter) != c.rest || r.request.RestBand != c.band {
+				t.Errorf("%v, stage %d: it states %v of rest over %v", p, i+1, r.request.Rest, r.request.RestBand.Trigger())
+			}
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (d *Device) stopTest(now unit.Instant) {
 		}
 		d.meter = d.test.real
 		// Other homes are still restoring their load, so the calm begins only now.
-		d.meter.lastLowOrUnknown = now
+		d.meter.lastLowOrUnknown, d.restSince = now, now
 		d.notCalm = true
 		d.restartWatch(d.watch.band)
 	}

@@ -17,6 +17,7 @@ func (d *Device) takeWidening(now unit.Instant, signed warrant.Signed) {
 	if band := d.config.Envelope.Band(); band != d.band {
 		// What was calm in the old band may not have been in this one.
 		d.band, d.meter.lastLowOrUnknown, d.meter.sawCalm, d.notCalm = band, now, false, true
+		d.restSince = now
 	}
 }
 

@@ -127,7 +127,7 @@ class Controller {
       unanswered,
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
-      calm: ackOnly ? undefined : this.#calm(),
+      ...(ackOnly ? {} : this.#calmOrRest(reports.length > 0 || part)),
       horizon: this.#disk.state.horizon,
     };
     while (!fits(request)) reports.pop();
@@ -139,13 +139,19 @@ class Controller {
   }
 
   // calm ends at 49.85 Hz, which is sooner than rule 17 asks, so that one timer serves the release as well.
-  #calm() {
+  #calmOrRest(reporting) {
+    const { calmFor, restFor } = this.#responder.sensor;
+    const calm = this.#spell(calmFor);
+    return { calm, rest: calm || reporting ? undefined : this.#spell(restFor) };
+  }
+
+  #spell(length) {
     const { sensor } = this.#responder;
-    if (!sensor.working(this.#now()) || sensor.calmFor < 5000) return undefined;
+    if (!sensor.working(this.#now()) || length < 5000) return undefined;
     const sincePlan = sensor.readAt - sensor.extraLag - this.#plans.takenAt;
     if (sensor.extraLag > 0 && sincePlan < 0) return undefined;
     return {
-      seconds: Math.min(Math.floor((sensor.calmFor - sensor.extraLag) / 1000), 50),
+      seconds: Math.min(Math.floor((length - sensor.extraLag) / 1000), 50),
       sincePlan: Math.min(Math.max(sincePlan, 0), 3_600_000),
     };
   }

@@ -411,6 +411,14 @@ test('rule 17: calm is told after 5 s', () => {
   assert.deepEqual(bench.request.calm, { seconds: 20, sincePlan: 20_000 });
 });
 
+test('rule 17: a rest is told from 49.82 Hz, until there is calm', () => {
+  for (const [frequency, rest] of [[49_819, undefined], [49_820, { seconds: 20, sincePlan: 20_000 }], [CALM, undefined]]) {
+    const bench = armed();
+    bench.run(18_000, frequency);
+    assert.deepEqual(bench.request.rest, rest);
+  }
+});
+
 test('rule 17: readings 200 ms apart take 300 ms off both times', () => {
   const bench = armed();
   for (let i = 0; i < 90; i++) {

@@ -28,16 +28,18 @@ const padded = (bytes, size) => join(bytes, Buffer.alloc(Math.max(size - bytes.l
 // Bodies.
 
 function encodeRequest(request) {
-  const { nonce, calm, part, horizon } = request;
+  const { nonce, calm, rest, part, horizon } = request;
+  const spell = (tag, s) => (s ? option(tag, uint(s.seconds), uint(Math.floor(s.sincePlan / 10))) : []);
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
     flags(request.ackOnly, request.frozen, request.unanswered, request.canDateAgain),
     uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],
-    calm ? option(4, uint(calm.seconds), uint(Math.floor(calm.sincePlan / 10))) : [],
+    spell(4, calm),
     part ? option(6, encodeReport(part)) : [],
     horizon ? option(7, uint(horizon)) : [],
+    spell(10, rest),
     0,
   );
 }

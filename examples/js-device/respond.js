@@ -4,6 +4,7 @@ const { RESTORE_WINDOW, RETURN_WINDOW, threshold } = require('./plans');
 const { NO_CURVE } = require('./wire');
 
 const ACTIVATE_BELOW = 49_800;
+const NEAR = 49_820;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const REST_DELAY = 5000;
@@ -37,11 +38,13 @@ class Sensor {
 
   #window = []; // the last five of { at, reading }
   #calmSince;
+  #restSince;
 
   add(at, reading) {
     if (this.silent(at)) {
       this.#window = [];
       this.#calmSince = undefined;
+      this.#restSince = undefined;
       this.sawCalm = false;
     }
     this.readAt = at;
@@ -50,6 +53,7 @@ class Sensor {
     this.frequency = sorted.length === 5 ? sorted[2] : undefined;
     if (this.frequency <= RELEASE_ABOVE) this.lowAt = at;
     this.#calmSince = this.frequency > RELEASE_ABOVE ? this.#calmSince ?? at : undefined;
+    this.#restSince = this.frequency >= NEAR ? this.#restSince ?? at : undefined;
     if (this.calmFor >= RELEASE_DELAY) this.sawCalm = true;
   }
 
@@ -57,6 +61,7 @@ class Sensor {
   working(at) { return this.frequency !== undefined && !this.silent(at); }
   blind(at) { return at - this.readAt >= BLIND_TIMEOUT || at - this.lowAt >= RELEASE_DELAY + BLIND_TIMEOUT; }
   get calmFor() { return this.readAt - (this.#calmSince ?? this.readAt); }
+  get restFor() { return this.readAt - (this.#restSince ?? this.readAt); }
 
   // extraLag is how much later the median is than it would be at 20 Hz. It lags by two readings (rule 17).
   get extraLag() { return Math.max(this.readAt - this.#window.at(-3).at - 2 * READING_INTERVAL, 0); }

@@ -17,4 +17,4 @@ Fixed.
 - **Not taken.** Counting only the time in which power is given. That would leave [C1030](C1030-an-expired-fcr-d-plan-answers-a-new-crossing.md), and no server could bound a silent home's response.
   A response that latches or is timed still lasts until its release, since it gives power all the while.
 - **Attacked** on real processes. Four dips with rests between them, under an endurance of 60 s and a changing demand, were paid in full, with the right energy. So they were with one released agent, and on a cluster of `01cbffce`.
-  Released agents that were spent by a rest got a pay factor of 0, as they should. In virtual time, droop kept its promises when its share or product changed in a dip that then rested and deepened. A home that is cut off in a rest is not replaced: [C1200](C1200-a-silent-share-is-lost-in-a-rest.md).
+  Released agents that were spent by a rest got a pay factor of 0, as they should. In virtual time, droop kept its promises when its share or product changed in a dip that then rested and deepened. A home that is cut off in a rest was not replaced: [C1200](C1200-a-silent-share-is-lost-in-a-rest.md).

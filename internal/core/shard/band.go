@@ -79,13 +79,13 @@ func (s *Shard) turnWatches(next *Assignment) {
 	}
 }
 
-// calmBand returns the highest band in which a device that says that the grid is calm has surely looked.
-func (s *Shard) calmBand(q *checkin.Request) (band plan.Band, ok bool) {
+// calmBand returns the highest band in which a device that says that the grid is calm, or at rest, has surely looked.
+func (s *Shard) calmBand(q *checkin.Request, stated plan.Band) (band plan.Band, ok bool) {
 	switch {
 	case q.Telemetry.Side != s.assignment.Terms.Product.Side:
 		return 0, false
 	case q.OwnRelease:
-		return q.CalmBand, true
+		return stated, true
 	case !q.Telemetry.Given:
 		return plan.UsualBand, true
 	case s.lacksWidening(q):

@@ -50,21 +50,28 @@ type poll struct {
 	bands   []plan.Band
 }
 
-// A calm is what a shard's own devices have said of the grid.
-type calm struct {
-	poll    poll
-	watches []watch // one for each band, at most
-	// earlierTestsEnd is the latest end of the tests that the assignment no longer names.
-	earlierTestsEnd unit.UTC
-	// The last poll that found calm: the grid had been calm in band for length at the moment until, on the fast clock.
+// A question is put to the devices in one poll after another.
+type question struct {
+	poll poll
+	// The last poll that said yes: it had been so in band for length at the moment until, on the fast clock.
 	until  unit.Instant
 	length time.Duration
 	band   plan.Band
 
-	// alarms counts the votes against calm since alarmsSince. disturbed is when that count last
+	// alarms counts the votes against since alarmsSince. disturbed is when that count last
 	// reached a quarter of the devices. Both times are on the slow clock.
 	alarms                 int
 	alarmsSince, disturbed unit.Instant
+}
+
+// A calm is what a shard's own devices have said of the grid.
+type calm struct {
+	question // whether the grid is calm
+	// rest asks less: whether frequency has kept clear of the trigger. Lines end then, though it may stay under the release for minutes.
+	rest    question
+	watches []watch // one for each band, at most
+	// earlierTestsEnd is the latest end of the tests that the assignment no longer names.
+	earlierTestsEnd unit.UTC
 
 	// votes counts all votes since votesSince. heard is when that count last passed an eighth of the
 	// devices. Both times are on the slow clock.
@@ -100,17 +107,29 @@ func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
 		c.votesSince = s.ledger.Now.Slow
 		c.heard = c.votesSince
 	}
-	band, looked := s.calmBand(q)
-	switch length := s.sharedCalm(q); {
-	case from.suspended:
-	case !votesCalm:
+	if from.suspended {
+		return
+	}
+	s.cast(&c.question, q, a, q.Calm, q.CalmBand)
+	if q.Rest > 0 {
+		s.cast(&c.rest, q, a, q.Rest, q.RestBand)
+	} else { // a calm is a rest too
+		s.cast(&c.rest, q, a, q.Calm, q.CalmBand)
+	}
+}
+
+// cast counts what a request states in answer to a question.
+func (s *Shard) cast(c *question, q *checkin.Request, a *ledger.Account, stated time.Duration, in plan.Band) {
+	band, looked := s.calmBand(q, in)
+	switch length := s.sharedCalm(q, stated); {
+	case stated < plan.ReleasedAfter:
 		c.poll.against++
 		c.alarms++
 	case a.HeldSince() != 0 && looked && band >= s.band() && length >= plan.ReleasedAfter:
 		// Date the vote from when the device's plan was sent, so that a delayed request cannot seem
 		// fresher than it is.
 		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))
-		c.poll.moments = append(c.poll.moments, min(moment, now))
+		c.poll.moments = append(c.poll.moments, min(moment, s.ledger.Now.Fast))
 		c.poll.lengths = append(c.poll.lengths, length)
 		c.poll.bands = append(c.poll.bands, band)
 	}
@@ -124,14 +143,29 @@ func (s *Shard) noteSilence() {
 }
 
 // countVotes runs at the end of every entry. It restarts the counts that are too old,
-// and tries to close the poll.
+// and tries to close the polls.
 func (s *Shard) countVotes() {
-	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
+	c, now := &s.calm, s.ledger.Now.Slow
 	if now.Sub(c.votesSince) > s.assignment.Terms.CheckIn {
 		c.votes = 0
 		c.votesSince = now
 	}
-	alarmed := c.alarms >= max(2, present/4)
+	s.countAlarms(&c.question)
+	s.countAlarms(&c.rest)
+	calm := s.closePoll(&c.question)
+	if calm {
+		s.noteCalm(c.result(&s.ledger.Now))
+	}
+	if calm && c.band >= s.assignment.Band { // that says all that a rest could, to any shard
+		c.rest.poll.reopen(s.ledger.Now.Fast, 0)
+	} else if s.closePoll(&c.rest) {
+		s.noteRest(c.rest.result(&s.ledger.Now))
+	}
+}
+
+func (s *Shard) countAlarms(c *question) {
+	now := s.ledger.Now.Slow
+	alarmed := c.alarms >= max(2, s.ledger.Present/4)
 	if alarmed {
 		c.disturbed = now
 	}
@@ -139,14 +173,13 @@ func (s *Shard) countVotes() {
 		c.alarms = 0
 		c.alarmsSince = now
 	}
-	s.closePoll()
 }
 
 // closePoll ends the poll once it has twice its quorum of votes, and has been open long enough that in
 // a dip honest homes would have voted against calm. Unless a quorum did, it records the calm that all
-// but the least calm votes confirm.
-func (s *Shard) closePoll() {
-	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
+// but the least calm votes confirm, and reports that it has.
+func (s *Shard) closePoll(c *question) (found bool) {
+	p, now := &c.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
 	open := min(max(now.Fast.Sub(p.opened), handover.CommitInterval), 2*CommitInterval)
 	expected := int(time.Duration(present) * open / max(period, open))
@@ -154,10 +187,10 @@ func (s *Shard) closePoll() {
 	if quorum > 0 {
 		interval := max(minPollInterval, min(period, period*3*minQuorum/time.Duration(present)))
 		if now.Fast.Sub(p.opened) < interval || p.against+len(p.moments) < 2*quorum {
-			return
+			return false
 		}
 	}
-	if p.against < quorum && s.enoughVoters() {
+	if found = p.against < quorum && s.enoughVoters(); found {
 		slices.Sort(p.moments)
 		slices.Sort(p.lengths)
 		slices.Sort(p.bands)
@@ -170,10 +203,13 @@ func (s *Shard) closePoll() {
 			// all voted, and liars could have a poll to themselves.
 			c.length = min(c.length, sinceAlarm+plan.ReleaseDwell)
 		}
-		s.noteCalm(s.ownCalm())
 	}
-	surplus := min(max(p.against-quorum, 0), maxSurplus)
-	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0], bands: p.bands[:0]}
+	p.reopen(now.Fast, min(max(p.against-quorum, 0), maxSurplus))
+	return found
+}
+
+func (p *poll) reopen(now unit.Instant, against int) {
+	*p = poll{opened: now, against: against, moments: p.moments[:0], lengths: p.lengths[:0], bands: p.bands[:0]}
 }
 
 // enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
@@ -183,13 +219,13 @@ func (s *Shard) enoughVoters() bool {
 	return s.ledger.Present >= min(s.enrolled()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
 }
 
-// ownCalm returns the result of the last poll that found calm.
-func (s *Shard) ownCalm() ledger.Calm {
-	age, known := s.ledger.Now.Age(s.calm.until)
-	if !known || s.calm.length < plan.ReleasedAfter {
+// result returns the evidence of the last poll that said yes.
+func (c *question) result(now *ledger.Clock) ledger.Calm {
+	age, known := now.Age(c.until)
+	if !known || c.length < plan.ReleasedAfter {
 		return ledger.Calm{}
 	}
-	return ledger.Calm{Age: age, For: s.calm.length, Band: s.calm.band}
+	return ledger.Calm{Age: age, For: c.length, Band: c.band}
 }
 
 // noteCalm passes evidence of calm to the ledger. In a hand-over it sweeps at once, so that expired
@@ -200,6 +236,13 @@ func (s *Shard) noteCalm(word ledger.Calm) {
 	}
 	news := s.ledger.NoteCalm(word, s.assignment.SlowRestore)
 	if news && s.handingOver() {
+		s.ledger.Sweep()
+	}
+}
+
+// noteRest is noteCalm for evidence of a rest.
+func (s *Shard) noteRest(word ledger.Calm) {
+	if word.Band >= s.band() && s.ledger.NoteRest(word) && s.handingOver() {
 		s.ledger.Sweep()
 	}
 }
@@ -238,13 +281,35 @@ func (c *calm) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.poll.against), c.alarms), c.votes)
 	b = wire.List(wire.List(b, c.poll.moments, wire.Int), c.poll.lengths, wire.Int)
 	b = appendBand(wire.Uint(wire.Int(b, c.length), c.earlierTestsEnd), c.band)
-	return wire.List(wire.List(b, c.poll.bands, appendBand), c.watches, appendWatch)
+	return c.rest.append(wire.List(wire.List(b, c.poll.bands, appendBand), c.watches, appendWatch))
+}
+
+func (c *question) append(b []byte) []byte {
+	b = wire.Int(wire.Int(wire.Int(wire.Int(b, c.poll.opened), c.until), c.alarmsSince), c.disturbed)
+	b = appendBand(wire.Int(wire.Uint(wire.Uint(b, c.poll.against), c.alarms), c.length), c.band)
+	b = wire.Uint(b, len(c.poll.moments))
+	for i, moment := range c.poll.moments {
+		b = appendBand(wire.Int(wire.Int(b, moment), c.poll.lengths[i]), c.poll.bands[i])
+	}
+	return b
+}
+
+func readQuestion(r *wire.Reader) (c question) {
+	p := &c.poll
+	p.opened, c.until, c.alarmsSince, c.disturbed = unit.Instant(r.Int()), unit.Instant(r.Int()), unit.Instant(r.Int()), unit.Instant(r.Int())
+	p.against, c.alarms = int(r.UpTo(math.MaxInt32)), int(r.UpTo(math.MaxInt32))
+	c.length, c.band = time.Duration(r.Int()), readBand(r)
+	for n := r.Count(); n > 0 && !r.Failed(); n-- {
+		p.moments, p.lengths, p.bands = append(p.moments, unit.Instant(r.Int())), append(p.lengths, time.Duration(r.Int())), append(p.bands, readBand(r))
+	}
+	return c
 }
 
 // readBands follows read.
 func (c *calm) readBands(r *wire.Reader) {
 	c.earlierTestsEnd = unit.UTC(r.Uint())
 	c.band, c.poll.bands, c.watches = readBand(r), wire.ReadList(r, readBand), wire.ReadList(r, readWatch)
+	c.rest = readQuestion(r)
 	if len(c.poll.bands) != len(c.poll.moments) {
 		r.Fail()
 	}

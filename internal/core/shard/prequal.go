@@ -28,18 +28,18 @@ func (s *Shard) underTest() bool {
 	return test.Start != 0 && s.timeline.Now <= test.End.Add(TestMargin)
 }
 
-// sharedCalm returns how much of the calm that a request states was also calm for a silent home. That home may be playing
+// sharedCalm returns how much of a calm or a rest that a request states was also one for a silent home. That home may be playing
 // a test, even one that was stopped, and only a device that plays the same test reads what it does (promise 5).
-func (s *Shard) sharedCalm(q *checkin.Request) time.Duration {
+func (s *Shard) sharedCalm(q *checkin.Request, stated time.Duration) time.Duration {
 	const clockError = TestMargin - plan.QuietAfter
 	test, now, unheardUntil := &s.assignment.Test, s.timeline.Now, s.calm.earlierTestsEnd
 	if q.Telemetry.Test != test.Start && now.Add(clockError) >= test.Start {
 		unheardUntil = max(unheardUntil, test.End)
 	}
 	if unheardUntil == 0 {
-		return q.Calm
+		return stated
 	}
-	return min(q.Calm, now.Sub(unheardUntil)-clockError)
+	return min(stated, now.Sub(unheardUntil)-clockError)
 }
 
 // tellOfTest adds the shard's test to a reply, if the device lacks it and it has yet to start, and

@@ -196,7 +196,7 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	p.server.news.dropRemoved(p.server.cfg.Topology())
 	fleet := p.server.news.overview(now)
 	own, _ := p.server.news.of(p.id)
-	e.Calm = fleet.calmAt(now, own.Band)
+	e.Calm, e.Rest = fleet.aged(fleet.calm[own.Band], now), fleet.aged(fleet.rest[own.Band], now)
 	interval := newsInterval * 3 / 4 // which is every second beat
 	if p.server.handingOver() {
 		interval = handOverInterval / 2

@@ -18,8 +18,8 @@ const overviewLife = 10 * time.Millisecond
 // it lends or borrows. So neither an entry's cost nor its size grows with the number of shards.
 type overview struct {
 	made unit.Instant
-	// calm has the evidence for each band that some shard needs.
-	calm map[plan.Band]ledger.Calm
+	// calm and rest have the evidence for each band that some shard needs.
+	calm, rest map[plan.Band]ledger.Calm
 	// totals has the shares, and what is overdue, of all the shards in each epoch.
 	totals []shard.Neighbour
 	// parties are the shards that some summary has in a loan.
@@ -31,12 +31,12 @@ func (n *news) overview(now unit.Instant) *overview {
 	if o := n.latest.Load(); o != nil && now.Sub(o.made).Abs() < overviewLife {
 		return o
 	}
-	o := &overview{made: now, calm: make(map[plan.Band]ledger.Calm), parties: make(map[shard.ID]bool)}
+	o := &overview{made: now, calm: make(map[plan.Band]ledger.Calm), rest: make(map[plan.Band]ledger.Calm), parties: make(map[shard.ID]bool)}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, b := range n.heard {
 		if _, known := o.calm[b.Band]; !known {
-			o.calm[b.Band] = n.calm(now, b.Band)
+			o.calm[b.Band], o.rest[b.Band] = n.calm(now, b.Band), n.rest(now, b.Band)
 		}
 		epoch := b.Assignment.Epoch
 		i, found := slices.BinarySearchFunc(o.totals, epoch, func(t shard.Neighbour, epoch uint64) int { return cmp.Compare(t.Epoch, epoch) })
@@ -67,9 +67,8 @@ func (b *bulletin) overdue(now unit.Instant) unit.Watts {
 	return b.Overdue
 }
 
-// calmAt returns the evidence of calm in a band, with its age at another moment.
-func (o *overview) calmAt(now unit.Instant, band plan.Band) ledger.Calm {
-	calm := o.calm[band]
+// aged returns some of the overview's evidence, with its age at another moment.
+func (o *overview) aged(calm ledger.Calm, now unit.Instant) ledger.Calm {
 	if since := now.Sub(o.made); calm.For > 0 && since > 0 {
 		calm.Age += since + plan.Drift(since)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/shard"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -16,6 +17,20 @@ import (
 // quarter of the devices being heard, and a tenth of all that are enrolled. Suspended devices have no vote, and so no weight.
 // The caller holds n.mu.
 func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
+	return n.confirmed(now, band, func(b *shard.Summary) ledger.Calm { return b.Calm })
+}
+
+// rest is calm for evidence of a rest. A shard that finds calm in the band says no more of a rest.
+func (n *news) rest(now unit.Instant, band plan.Band) ledger.Calm {
+	return n.confirmed(now, band, func(b *shard.Summary) ledger.Calm {
+		if b.Calm.For > 0 && b.Calm.Band >= band && (b.Rest.For == 0 || b.Calm.Age <= b.Rest.Age) {
+			return b.Calm
+		}
+		return b.Rest
+	})
+}
+
+func (n *news) confirmed(now unit.Instant, band plan.Band, evidence func(*shard.Summary) ledger.Calm) ledger.Calm {
 	type word struct {
 		ledger.Calm
 		devices int
@@ -30,8 +45,8 @@ func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 		}
 		voters := min(b.Present, b.Enrolled-b.Suspended)
 		heard += voters
-		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter && b.Calm.Band >= band {
-			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, voters})
+		if c := evidence(&b.Summary); c.For > 0 && c.Age < plan.QuietAfter && c.Band >= band {
+			words = append(words, word{ledger.Calm{Age: c.Age + age + plan.Drift(age), For: c.For}, voters})
 		}
 	}
 	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Age, b.Age) })

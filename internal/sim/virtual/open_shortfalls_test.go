@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -41,23 +40,13 @@ func TestASwapUnderAShortLeaseKeepsBothReserves(t *testing.T) {
 		amendments: [{at: 5s, products: {north: nordic-fcr-d-up, south: droop}}]`)
 }
 
-// Lines 15 and 17. The silent homes' responses have come to rest, and their leases are over, so only others can give their shares.
-func TestSilentHomesAreReplacedWhileALineIsAtRest(t *testing.T) {
+// Lines 15 and 17. The other homes read too near the trigger to say that the silent ones have come to rest.
+func TestSilentHomesAreReplacedThoughALineRestsNearItsTrigger(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "C1200", "W are armed") {
+	if known.Bug(t, "C1390", "W are armed") {
 		return
 	}
-	play(t, parsed(t, `{name: cut-at-rest, duration: 150s, contract: {product: nordic-fcr-d-up, lease: 12s}, fleet: {mix: {battery: 1}},
-		regions: [{name: north, devices: 100, mw: 0.05}],
-		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.93], [95s, 49.93], [96s, 50]]},
-		faults: [{at: 25s, do: cut_region, region: north, share: 0.2, for: 70s}]}`),
-		crash, at(90*time.Second), func(o *operator) error {
-			c, err := o.client.Capacity(o.ctx)
-			if err == nil && c.Regions[0].Armed < 48_500 {
-				return fmt.Errorf("five leases after the cut, %d W are armed", c.Regions[0].Armed)
-			}
-			return err
-		})
+	play(t, cutAtRest(t, 49.915, 25*time.Second), crash, at(90*time.Second), armedInAll(48_500))
 }
 
 // The nodes that are cut off hold the south's and the west's shards, whose shares the others take over.
