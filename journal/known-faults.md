@@ -148,7 +148,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |
 | [N354](bugs/N354-a-run-ended-while-a-home-resent.md) | Resends are slow after an outage in a storm | Fixed |
 | K67 | A new home waits 15 s between sends | No time. Marked: `device.TestANewHomeIsArmedInTimeThoughItLosesAPacket` |
-| [K68](bugs/K68-late-requests-hold-room.md) | Late requests hold room | No time. Marked |
+| [K68](bugs/K68-late-requests-hold-room.md) | Late requests hold room | Fixed |
 | K69 | A moving home's lease ends as a majority is lost | Exempt: [the guide](../docs/guides/grow.md) promises no more |
 | K70 | An outage in a swap ends leases | No time. Marked: `shard.TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds`. It shows the short leases |
 | [N60](bugs/N60-signatures-collapse-a-starved-leader.md) | The first release's agents slow a storm | No time. Marked: `shardserver.TestAStarvedLeaderLeavesNoSignedReportForALaterCheckIn`, for the late reports |

@@ -143,6 +143,13 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 			v.credit = v.credit.Add(-forwardInterval)
 		}
 		return Replayed
+	case shard.Outdated:
+		if c.number > v.newest {
+			v.newest, v.reply.size = c.number, 0
+		} else { // a replay must not use up the device's allowance
+			v.credit = v.credit.Add(-forwardInterval)
+		}
+		return Replayed
 	case shard.Stranger:
 		return Refused
 	case shard.Dismissed:

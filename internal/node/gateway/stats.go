@@ -20,7 +20,7 @@ const (
 	Forged                   // not sealed with the device's key
 	Merged                   // a copy of a request in flight, or of one just answered
 	Deferred                 // a resend that is left to the gateway that was asked first
-	Replayed                 // older than the device's newest request
+	Replayed                 // older than the device's newest request, or than the end of the response that it states
 	Limited                  // from a device that has asked too often, or a replay beyond its limits
 	Refused                  // from a stranger or a revoked device
 	Malformed                // not a check-in
