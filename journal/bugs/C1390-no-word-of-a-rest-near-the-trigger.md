@@ -4,7 +4,7 @@ Open. It is what the fix for [C1200](C1200-a-silent-share-is-lost-in-a-rest.md) 
 
 - **Found by** that fix's author, in virtual time.
 - **Symptom.** After a touch of 49.88 Hz, frequency rests at 49.915 Hz. Homes that are cut off fall back as their leases end, and nobody gets their shares of FCR-D. The shortfall is reported.
-  It ends once frequency has been over 49.92 Hz for 20 s, or with calm, or after the sustain time and 75 s.
+  It ends once most homes have read nothing under 49.92 Hz for 20 s, which with 5 mHz of noise takes about 49.93 Hz. It also ends with calm, or after the sustain time and 75 s.
 - **Cause.** The silent home's sensor may read 20 mHz under the others'. Within that margin of the trigger, its response may have ended or may be running, and the cluster sees the same either way.
   Giving its room away could pass 105% (promise 5), so the ledger waits.
 - **The same wait** holds for a home that fell silent while it responded by a step, which stays off after its third shedding, or by a line that eases.
