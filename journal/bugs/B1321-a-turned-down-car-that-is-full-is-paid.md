@@ -1,0 +1,8 @@
+# B1321: a car that is turned down and then becomes full is paid for its whole baseline
+
+Open.
+
+- **Found by** a tester of the clients and connectors, on real processes with mock equipment, at 1a9a2174. It breaks lines 26 and 242.
+- **Symptom.** A car with a plan for 3,680 W came to draw 7,360 W while its home's line was down, so a dip turned it down. After 5 s it stopped, and the charger said `SuspendedEV`.
+  Its record had 247,031 J for a true 18,018 J, and no caveat. Unplugged instead, it had 18,399 J. With no fault it showed if the draw rose just as the dip began.
+- **Cause.** `ocpp.Charger.interpret` sets `declined` only after `suspended`, which needs a limit of 0 W, and `noteQuit` ignores a stop under a profile. So the car is never `Idle`.

@@ -1,0 +1,7 @@
+# H1329: a box with a wrong clock pauses a car that has no time to spare
+
+Open.
+
+- **Found by** a tester of the clients and connectors, on real processes with mock equipment, at 1a9a2174. It breaks promise 7, though the agent's page says that the departure goes by the box's local time.
+- **Symptom.** The box's clock was 6 hours slow, under qemu-user and libfaketime. A car that needed 20 kWh in 2 h at 7.4 kW was armed, with no note, and paused in a dip. With a right clock it was not offered.
+- **Cause.** `Limits.untilDeparture` takes the wall clock. Nothing compares that with the cluster's time, which each reply gives.
