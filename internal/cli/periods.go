@@ -85,6 +85,9 @@ func (w rowTimes) period() (from, to time.Time, err error) {
 	if from, to, err = w.byClock(step); err != nil {
 		return from, to, err
 	}
+	if err := w.checkDate(from); err != nil {
+		return from, to, err
+	}
 	if n := number(w.position); n > 0 && w.resolution != "" && w.to != "" {
 		if end := from.Add(time.Duration(n) * step); n <= int(to.Sub(from)/step) {
 			return end.Add(-step), end, nil
@@ -109,6 +112,22 @@ func (w rowTimes) asRange() rowTimes {
 	ends := hourRange.FindStringSubmatch(w.hour)
 	w.hour, w.from, w.to = "", ends[1]+":"+cmp.Or(ends[2], "00"), ends[3]+":"+cmp.Or(ends[4], "00")
 	return w
+}
+
+// checkDate refuses a start that has a date of its own, unless that is the row's as it is written, or in the market.
+func (w rowTimes) checkDate(from time.Time) error {
+	if w.date == "" || clockOnly(w.from) {
+		return nil
+	}
+	date, err := w.day()
+	if err != nil {
+		return err
+	}
+	written, _, _ := w.written(w.from) // it has been read once
+	if slices.Contains([]string{written.Format(time.DateOnly), from.In(cmp.Or(w.zone, from.Location())).Format(time.DateOnly)}, date.Format(time.DateOnly)) {
+		return nil
+	}
+	return fmt.Errorf("date %q does not fit from %q: correct one of them, or remove the column of dates", w.date, w.from)
 }
 
 // checkAgainst refuses a row whose other cells do not name the period that its times do.

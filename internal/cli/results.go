@@ -36,27 +36,35 @@ var readColumns = []column{
 var (
 	// asideHeading is that of a column which has no say in what was sold: money, the bid and remarks.
 	asideHeading = regexp.MustCompile(`price|pris|hinta|\p{Sc}|^per[kmg]?w|(^|amount|total|value)(eur|sek|nok|dkk|gbp|usd|kr)|currency|revenue|income|mwh|` +
-		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|created|updated|published|submitted|(auction|trade)(date|time)`)
+		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|country|divisible|created|updated|published|submitted|(auction|trade)(date|time)`)
 	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
+		`clear|sold|fill|match|execut|success|select|outcome|` +
 		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
-	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|rejected|cancell?ed|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
+	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
 	// A reference has no say either, unless it is to a product or a period, or is no reference: a Swedish time is a "tid".
 	referenceHeading = regexp.MustCompile(`(^|[^bl])id$|reference`)
 	tellingReference = regexp.MustCompile(`product|service|direction|period|position|mtu|^(start|slut|slutt|stopp|leverans)?tid$`)
 	// assumedCell says only what is taken for granted.
 	assumedCell = regexp.MustCompile(`^(ma?w|accepted|awarded|sold|won)$`)
-	lostCell    = regexp.MustCompile(`^(rejected|lost|not accepted)$`)
+	lostCell    = regexp.MustCompile(`^(rejected|lost|cancell?ed|declined|withdrawn|(not |un)(accepted|awarded|cleared|filled|matched|selected|sold|successful))$`)
+	noCell      = regexp.MustCompile(`^(no|nej|nei|ei|false|falskt)$`)
 )
 
 // checkUnread refuses a cell that is not read, if it or its heading looks as if it bears on what was sold, or when.
 func checkUnread(heading, text string, cells []string) error {
 	plain, cell := plainHeading(heading), strings.ToLower(text)
-	if mw, _ := decimal(resultCell(cells, "mw")); asideHeading.MatchString(plain) || assumedCell.MatchString(cell) || mw == 0 && lostCell.MatchString(cell) {
-		return nil
-	}
-	telling := tellingHeading.MatchString(plain) || tellingCell.MatchString(cell)
-	if referenceHeading.MatchString(plain) {
+	mw, _ := decimal(resultCell(cells, "mw"))
+	var telling bool
+	switch {
+	case lostCell.MatchString(cell):
+		telling = mw != 0
+	case asideHeading.MatchString(plain), assumedCell.MatchString(cell):
+	case noCell.MatchString(cell):
+		telling = mw != 0
+	case referenceHeading.MatchString(plain):
 		telling = tellingReference.MatchString(plain)
+	default:
+		telling = tellingHeading.MatchString(plain) || tellingCell.MatchString(cell)
 	}
 	if telling {
 		return fmt.Errorf("%q in the column %q could change what was sold, and is not understood: if the other columns say it all, remove that one", text, heading)

@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/reserve"
 	"prearm/internal/core/trend"
+	"prearm/internal/sys/timetext"
 )
 
 type historyQuery struct {
@@ -22,8 +23,8 @@ func (s *Server) historyRoutes() {
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/time-zone", id: "set-time-zone", summary: "Set the market's time zone"},
 		func(ctx context.Context, in *body[api.TimeZone]) (*struct{}, error) {
 			name := in.Body.Name
-			zone, err := time.LoadLocation(name)
-			if err != nil || name == "" || name == "Local" {
+			zone := timetext.Named(name)
+			if zone == nil {
 				return nil, invalid("unknown time zone %q: give a name such as Europe/Stockholm, or UTC", name)
 			}
 			return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.TimeZone{Name: name, Months: monthOffsets(zone, s.now().Time())}})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -104,11 +105,19 @@ func Zone(text string) (*time.Location, error) {
 	if zone := fixedZone(strings.ToUpper(text)); zone != nil {
 		return zone, nil
 	}
-	zone, err := time.LoadLocation(text)
-	if err != nil {
-		return nil, fmt.Errorf("unknown zone %q: write it as UTC, +01:00 or Europe/Stockholm", text)
+	if zone := Named(text); zone != nil {
+		return zone, nil
 	}
-	return zone, nil
+	return nil, fmt.Errorf("unknown zone %q: write it as UTC, +01:00 or Europe/Stockholm", text)
+}
+
+// Named returns the zone with a name from the IANA database, or nil. A name for this machine's own zone is not one.
+func Named(name string) *time.Location {
+	zone, err := time.LoadLocation(name)
+	if err != nil || slices.Contains([]string{"", "local", "localtime"}, strings.ToLower(name)) {
+		return nil
+	}
+	return zone
 }
 
 // Moments returns, in order, when a zone's clocks showed a time from [ParseLocal]. Where they change, that is twice or never.
