@@ -63,8 +63,8 @@ func (b *Battery) readLimits(v *view) limits {
 
 func (l *limits) readSunSpec(v *view) {
 	const (
-		off, shuttingDown, fault = 1, 6, 7 // St
-		empty, full              = 2, 5    // ChaSt
+		off, shuttingDown, fault         = 1, 6, 7    // St
+		batteryOff, empty, full, testing = 1, 2, 5, 7 // ChaSt
 	)
 	l.discharge = min(v.least(point(modelStorage, 2, 18)), v.rating(25))          // WChaMax, MaxDisChaRte
 	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18)), v.rating(23))   // WChaMax, MaxChaRte
@@ -78,7 +78,8 @@ func (l *limits) readSunSpec(v *view) {
 		}
 		l.output *= percent / 100
 	}
-	switch v.readOr(point(modelStorage, 11), 0) {
+	battery := v.readOr(point(modelStorage, 11), 0)
+	switch battery {
 	case empty:
 		l.discharge = 0
 	case full:
@@ -87,7 +88,7 @@ func (l *limits) readSunSpec(v *view) {
 	state := v.least(Register{Model: []uint16{101, 102, 103}, At: 38}, Register{Model: []uint16{111, 112, 113}, At: 48})
 	connected := v.readOr(point(modelControls, 4), 1) != 0                                      // Conn
 	l.showsControls = l.showsControls || connected || v.readOr(point(modelControls, 5), 0) != 0 // WMaxLimPct
-	l.unfit = state == off || state == shuttingDown || state == fault || l.showsControls && !connected
+	l.unfit = state == off || state == shuttingDown || state == fault || battery == batteryOff || battery == testing || l.showsControls && !connected
 }
 
 // rating reads a figure of the nameplate. No battery is built for 0 W, so that is one which was left blank.

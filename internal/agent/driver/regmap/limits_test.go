@@ -83,6 +83,8 @@ func TestEveryLimitThatAnInverterPublishesIsRead(t *testing.T) {
 		"no charging from the grid": {points{{124, 17}: 0, {160, 21}: 700}, "5000 700 0"},
 		"empty":                     {points{{124, 11}: 2}, "0 5000 0"},
 		"full":                      {points{{124, 11}: 5}, "5000 0 0"},
+		"a battery that is off":     {points{{124, 11}: 1}, unfit},
+		"one that tests itself":     {points{{124, 11}: 7}, unfit},
 		"a fault":                   {points{{103, 38}: 7}, unfit},
 		"off the grid":              {points{{123, 4}: 0}, unfit},
 		"not implemented":           {points{{120, 3}: 0xffff, {120, 26}: 0x8000, {123, 4}: 0xffff, {124, 7}: 0xffff, {124, 17}: 0xffff, {160, 41}: 0xffff}, "5000 5000 0"},
