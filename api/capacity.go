@@ -128,7 +128,7 @@ type Headcount struct {
 	Armed      int `json:"armed" doc:"Leased, with a share."`
 	Fallback   int `json:"fallback" doc:"May be on their fallback: enrolled and not leased."`
 	Pending    int `json:"pending" doc:"Were sent new terms, and have not yet acknowledged them."`
-	Responding int `json:"responding" doc:"Last said that an activation is running."`
+	Responding int `json:"responding" doc:"Last said that they see a dip, for a product that their shard sells, or that they are responding."`
 	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
 	Suspended  int `json:"suspended"`
 	Basic      int `json:"basic,omitempty" doc:"Leased, and have sent no telemetry. They follow only the basic protocol, and so serve only static and droop."`

@@ -102,7 +102,7 @@ func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
 	}
 	*last = now
 	c.votes++
-	if c.votes > s.ledger.Present/8 {
+	if c.votes > s.present()/8 {
 		c.votes = 0
 		c.votesSince = s.ledger.Now.Slow
 		c.heard = c.votesSince
@@ -165,7 +165,7 @@ func (s *Shard) countVotes() {
 
 func (s *Shard) countAlarms(c *question) {
 	now := s.ledger.Now.Slow
-	alarmed := c.alarms >= max(2, s.ledger.Present/4)
+	alarmed := c.alarms >= max(2, s.present()/4)
 	if alarmed {
 		c.disturbed = now
 	}
@@ -180,7 +180,7 @@ func (s *Shard) countAlarms(c *question) {
 // but the least calm votes confirm, and reports that it has.
 func (s *Shard) closePoll(c *question) (found bool) {
 	p, now := &c.poll, s.ledger.Now
-	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
+	present, period := s.present(), s.assignment.Terms.CheckIn
 	open := min(max(now.Fast.Sub(p.opened), handover.CommitInterval), 2*CommitInterval)
 	expected := int(time.Duration(present) * open / max(period, open))
 	quorum := max(min(minQuorum, present/2), expected/3)
@@ -212,11 +212,14 @@ func (p *poll) reopen(now unit.Instant, against int) {
 	*p = poll{opened: now, against: against, moments: p.moments[:0], lengths: p.lengths[:0], bands: p.bands[:0]}
 }
 
+// present counts the devices that can vote. The ledger's count includes those that have gone, until their leases end.
+func (s *Shard) present() int { return min(s.ledger.Present, s.enrolled()) }
+
 // enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
 // cannot, and the rest of the fleet then decides (promise 8). They still count as many until the others' leases end,
 // but the shard is silent meanwhile.
 func (s *Shard) enoughVoters() bool {
-	return s.ledger.Present >= min(s.enrolled()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
+	return s.present() >= min(s.enrolled()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
 }
 
 // result returns the evidence of the last poll that said yes.

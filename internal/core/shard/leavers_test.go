@@ -141,3 +141,33 @@ func TestLeaversKeepTheirSharesWhilePlansAreRelearnt(t *testing.T) {
 		})
 	}
 }
+
+// Promise 8. Its sensor reads just under 49.9 Hz, which is a dip for no product that its shard sells.
+func TestAHomeWhoseSensorReadsALittleLowHoldsUpNoMoveOrDivision(t *testing.T) {
+	w, r := firstHomeLeaves(t, contract.Static, watching(0), watching(0))
+	r.homes = slices.Concat(r.homes[1:], r.homes[:1])
+	r.homes[0].speaks = func(q *checkin.Request) {
+		watching(0)(q)
+		q.Frozen, q.Shallow, q.Unanswered, q.Calm = true, true, true, 0
+	}
+	if w.run(time.Minute); r.Summary().Responding > 0 {
+		t.Error("it counts as responding")
+	}
+	w.until("it holds nothing", static.Lease, w.leave(r, 1))
+}
+
+func TestAShardIsNotSilentWhenMostOfItsHomesHaveGone(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	r := w.regions[0]
+	w.run(time.Minute)
+	var gone []shard.Revoked
+	for _, h := range r.homes[20:] {
+		gone, h.dark = append(gone, shard.Revoked{Device: h.ID}), true
+	}
+	w.commit(r, shard.Entry{Order: &shard.Order{Revoke: gone}})
+	w.run(static.Lease, func() {
+		if r.Summary().Silent {
+			t.Fatal("it is silent, though every home that it has left checks in")
+		}
+	})
+}

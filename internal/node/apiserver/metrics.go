@@ -188,7 +188,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		gauge("leased_devices", "Devices that surely hold a valid plan.", float64(r.Devices.Leased))
 		gauge("armed_devices", "Leased devices with a share.", float64(r.Devices.Armed))
 		gauge("pending_devices", "Devices that have yet to acknowledge new terms.", float64(r.Devices.Pending))
-		gauge("responding_devices", "Devices that last said an activation is running.", float64(r.Devices.Responding))
+		gauge("responding_devices", "Devices that last said that they see a dip for their products, or are responding.", float64(r.Devices.Responding))
 		gauge("suspect_devices", "Devices that have broken a bound in the last hour, and are not suspended.", float64(r.Devices.Suspect))
 		gauge("suspended_devices", "Devices that an operator has suspended.", float64(r.Devices.Suspended))
 		m.counter("region_reports_total", "Activation reports saved.", r.Reports, "region", r.Name)
