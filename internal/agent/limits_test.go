@@ -141,3 +141,18 @@ func TestABatteryOffersNoMoreThanItsInverterIsSetToGive(t *testing.T) {
 		}
 	}
 }
+
+// Promises 7 and 9. The car needs 20 kWh by 07:30, which takes nearly three hours.
+func TestADepartureGoesByWhicheverClockBringsItSooner(t *testing.T) {
+	zone := time.FixedZone("", 2*3600)
+	early, late := time.Date(2030, 1, 9, 0, 30, 0, 0, zone), time.Date(2030, 1, 9, 5, 30, 0, 0, zone)
+	for _, c := range []struct {
+		box, cluster time.Time
+		offers       bool
+	}{{early, early, true}, {early, late, false}, {late, early, false}} {
+		in := limitInputs{kind: checkin.EVCharger, rating: 7400, baseline: 7400, wall: c.box, cluster: unit.FromTime(c.cluster)}
+		if e, _ := (Limits{Departure: "07:30", NeedKWh: 20}).apply(driver.State{Draw: 7400}, in); (e.Least == 0) != c.offers {
+			t.Errorf("at %v by the box, and %v by the cluster: %+v", c.box, c.cluster, e)
+		}
+	}
+}
