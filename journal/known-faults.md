@@ -77,7 +77,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
-| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Fixed for a critical alarm that one look finds. The history is still sampled, and the rest has no test. Droop time is exempt: line 36 promises a lower bound |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, an attempt failed. Marked: `alarm.TestAnAlarmThatWasShownIsInTheHistory` |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | No time. Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |

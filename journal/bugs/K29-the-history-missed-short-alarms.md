@@ -1,11 +1,11 @@
 # K29: the history of alarms missed short ones
 
-Partly fixed.
+Open. A fix was built, and undone.
 
 - **Found by** reading the documents.
-- **Symptom.** The contract was short at one of the leader's looks, and the history had no alarm.
-- **Cause.** A warning had to be seen at two looks, which are 4 s apart. So one of nearly 8 s could be left out.
-- **Fix.** One look is enough for a critical alarm.
-- **Test.** `alarm.TestACriticalAlarmThatOneLookFoundIsInTheHistory`.
-- **Cost.** An election that a look happens to meet is now in the history.
-- **What is left.** The history is sampled, as its guide says: an alarm can fall between two looks, and a lesser one needs two. Nothing was tried for that.
+- **Symptom.** The contract was short at one of the leader's looks, and the history had no alarm. The guide allows that for one of under 8 s.
+- **Cause.** A warning must be seen at two looks, which are 4 s apart.
+- **What was tried.** One look was made enough for a critical alarm, and the test passed. That adds entries to the fleet group's log, and so changes the timing of drawn schedules.
+  `TestSellingSchedules/9` then failed in 2 runs of 13, where it had passed 28 of 28: the north was 2 to 4 kW short for 6 s, just after its second dip. `scripts/replay TestSellingSchedules/9 3` shows that at a4bc42b7.
+  Nothing in the reserve reads the log of alarms, so the shortfall is probably an older bug, such as [V802](V802-a-region-stays-short-after-a-cut-and-a-rest.md). **It was not traced,** and undoing the fix does not cure it.
+- **Test.** `alarm.TestAnAlarmThatWasShownIsInTheHistory` is expected to fail.
