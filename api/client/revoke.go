@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"time"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
@@ -20,6 +22,11 @@ func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
 // Disown revokes a device that was never the fleet's, and frees its share at once.
 func (c *Client) Disown(ctx context.Context, id checkin.DeviceID) error {
 	return c.revoke(ctx, id, url.Values{"disown": {"true"}})
+}
+
+// RevokeAgain is Revoke, or Disown, for a device whose revocation at a time has been forgotten.
+func (c *Client) RevokeAgain(ctx context.Context, id checkin.DeviceID, disown bool, since time.Time) error {
+	return c.revoke(ctx, id, url.Values{"disown": {strconv.FormatBool(disown)}, "since": {since.UTC().Format(time.RFC3339Nano)}})
 }
 
 func (c *Client) revoke(ctx context.Context, id checkin.DeviceID, query url.Values) error {

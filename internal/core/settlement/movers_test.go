@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -308,6 +309,69 @@ func TestADateFromAnEarlierStayDoesNotShowThatAHomeHadGoneBack(t *testing.T) {
 		extracts[1].Reports = []shard.Filed{{Index: 9, Device: traveller, Report: report}}
 		visits := r.GatherMovers(c.owner, extracts).visits[traveller]
 		if len(visits) != 3 || slices.ContainsFunc(visits, func(v visit) bool { return v.perhaps }) == c.sure {
+			t.Errorf("%s: its shard has the visits %+v", name, visits)
+		}
+	}
+}
+
+// afterARestore returns a move that was made after a restore, which has forgotten the dip. The home's report has dates by some eras, of which 1 and 2 stand for its shards' last before that.
+func afterARestore(heard ...checkin.Era) []shard.Extract {
+	restored := theDip.End.Add(time.Hour)
+	extracts, eras := moveOf(restored.Add(time.Minute)), map[checkin.Era]checkin.Era{}
+	for i := range extracts {
+		x := &extracts[i]
+		from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
+		x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
+		x.Gaps, eras[checkin.Era(x.Shard)] = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}, from.Era
+	}
+	report := checkin.Report{Number: 1, Crossing: theDip.Crossing, Dating: checkin.Dating{Era: extracts[0].Timeline.Era()}}
+	for _, era := range heard {
+		report.Dating.Others = append(report.Dating.Others, checkin.Date{Moment: checkin.Moment{Era: cmp.Or(eras[era], era), Time: theDip.Crossing}})
+	}
+	extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: report}}
+	return extracts
+}
+
+// B1340. The raise was repeated after the move, so only the second shard has it.
+func TestAMoverHasTheRatingOfTheShardThatARepeatedMoveMayHaveTakenItTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard  []checkin.Era
+		owner  shard.ID
+		rating unit.Watts
+	}{
+		"it had moved":      {[]checkin.Era{1, 2}, 2, 6000},
+		"it may have moved": {[]checkin.Era{1, 99}, 1, 6000},
+		"it had not moved":  {[]checkin.Era{1}, 1, 3000},
+	} {
+		r, extracts := jointRevision(), afterARestore(c.heard...)
+		extracts[1].Members[0].Rating = 6000
+		if found := r.GatherMovers(c.owner, extracts).Extracts; len(found) != 1 || found[0].Members[0].Rating != c.rating {
+			t.Errorf("%s: it is in %+v", name, found)
+		}
+	}
+}
+
+// B1343 and B1213. The home's report has era 99, which is forgotten.
+func TestHomesThatNeverMovedShowWhoseAForgottenEraWas(t *testing.T) {
+	for name, c := range map[string]struct {
+		stayers map[shard.ID][]checkin.Era // the era in the report of each
+		owner   shard.ID
+	}{
+		"its new shard had no other homes": {map[shard.ID][]checkin.Era{1: {77, 77, 77}}, 2},
+		"its new shard had a new leader":   {map[shard.ID][]checkin.Era{1: {77, 77, 77}, 2: {99, 99, 99}}, 2},
+		"its old shard had a new leader":   {map[shard.ID][]checkin.Era{1: {99, 99, 99}}, 1},
+		"a few of its old shard's lie":     {map[shard.ID][]checkin.Era{1: {99, 99, 77}}, 1},
+		"its old shard has no other homes": {nil, 1},
+	} {
+		r, extracts := jointRevision(), afterARestore(1, 99)
+		for id, eras := range c.stayers {
+			var reports []shard.Filed
+			for i, era := range eras {
+				reports = append(reports, shard.Filed{Device: checkin.DeviceID(i + 1), Report: checkin.Report{Crossing: theDip.Crossing, Dating: checkin.Dating{Era: era}}})
+			}
+			r.NoteJointEras(id, reports)
+		}
+		if visits := r.GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || !visits[2-c.owner].perhaps {
 			t.Errorf("%s: its shard has the visits %+v", name, visits)
 		}
 	}

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"prearm/internal/core/shard"
@@ -47,7 +48,7 @@ func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
 	for i := range visits {
 		v := &visits[i]
 		v.perhaps = !sure && i != at && r.Stored == nil // a revision from before the upgrade keeps its bytes
-		if 0 < i && i <= at {
+		if v.later = v.later && i > at && !v.perhaps; 0 < i && i <= at {
 			v.began = min(v.began, r.Event.Shown().From)
 		}
 	}
@@ -75,6 +76,7 @@ func (r *Revision) witness(visits []visit, reports []checkin.Report) (at int, su
 		if only, found := r.byCurve(visits, report); found {
 			return only, true
 		}
+		at = max(at, r.byStayers(visits, dates))
 	}
 	return at, false
 }
@@ -122,6 +124,52 @@ func (r *Revision) byCurve(visits []visit, report *checkin.Report) (at int, foun
 	}
 	at = slices.IndexFunc(visits, fits)
 	return at, statusOf(report) == Delivered && at >= 0 && !slices.ContainsFunc(visits[at+1:], fits)
+}
+
+// byStayers returns the visit whose shard likeliest had the last forgotten era among some dates: that whose other homes heard it too.
+// If the first shard's did not, it is one that had no others. That is no proof, since the era may have come after the event.
+func (r *Revision) byStayers(visits []visit, dates []checkin.Date) int {
+	for _, date := range slices.Backward(dates) {
+		if visitOfEra(visits, date.Era) >= 0 {
+			continue
+		}
+		if at := slices.IndexFunc(visits, func(v visit) bool { return slices.Contains(r.JointEras[v.in.Shard], date.Era) }); at >= 0 {
+			return at
+		}
+		return max(0, slices.IndexFunc(visits, func(v visit) bool { return r.JointEras[v.in.Shard] == nil }))
+	}
+	return 0
+}
+
+// IsForgottenIn reports whether the event may be in a time that an extract's shard has forgotten.
+func (r *Revision) IsForgottenIn(x *shard.Extract) bool {
+	return len(x.Gaps) > 0 && len(gapsAround(r.Event, x.Gaps, x.Timeline.Map(r.Around.Clocks)).meeting) > 0
+}
+
+// NoteJointEras sets a shard's [Revision.JointEras], from some reports by homes that never moved. Most of the homes must agree (promise 8).
+func (r *Revision) NoteJointEras(id shard.ID, reports []shard.Filed) {
+	homes, heard := make(map[checkin.DeviceID]bool), make(map[checkin.Era]int)
+	for i := range reports {
+		f := &reports[i]
+		if f.Report.Crossing == 0 || homes[f.Device] {
+			continue
+		}
+		homes[f.Device] = true
+		own := map[checkin.Era]bool{f.Report.Dating.Era: true}
+		for _, date := range f.Report.Dating.Others {
+			own[date.Era] = true
+		}
+		for era := range own {
+			heard[era]++
+		}
+	}
+	if maps.DeleteFunc(heard, func(_ checkin.Era, n int) bool { return 2*n <= len(homes) }); len(heard) == 0 {
+		return
+	}
+	if r.JointEras == nil {
+		r.JointEras = make(map[shard.ID][]checkin.Era)
+	}
+	r.JointEras[id] = slices.Sorted(maps.Keys(heard))
 }
 
 // NoteJointProducts sets [Revision.JointProducts], once the joint cuts have been made.

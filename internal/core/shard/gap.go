@@ -31,6 +31,9 @@ func (s *Shard) dateOf(o *Order) unit.UTC {
 	if slices.ContainsFunc(s.gaps, func(g Gap) bool { return g.holds(o.Obeyed) }) {
 		return o.Obeyed
 	}
+	if o.Repeats == (Place{}) { // the date is from a copy of the audit log, and the shard may never have had the order
+		return s.timeline.Now
+	}
 	last := s.gaps[len(s.gaps)-1] // the receipt was late, or the two groups' clocks differed
 	return min(max(o.Obeyed, last.From.Time+2), last.To.Time-1)
 }

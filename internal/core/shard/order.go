@@ -24,7 +24,7 @@ type Order struct {
 	Place Place `json:",omitzero"`
 	// Repeats, unless zero, is the place at which the shard once obeyed it. The shard may have lost that entry.
 	Repeats Place `json:",omitzero"`
-	// Obeyed, unless zero, is the cluster time at which the fleet group first heard that it had been.
+	// Obeyed, unless zero, is the cluster time at which the fleet group first heard that it had been. Without Repeats, it is that of a forgotten order, by the authority's word.
 	Obeyed unit.UTC `json:",omitempty"`
 
 	Enroll Applicants `json:",omitempty"`

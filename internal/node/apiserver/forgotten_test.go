@@ -155,3 +155,26 @@ func TestAShardsAcceptedLossRevivesNoMoverWhoseNameWasErased(t *testing.T) {
 		}
 	})
 }
+
+// B1341. The second was revoked, says the authority, at a time that the cluster has not forgotten.
+func TestARevocationThatIsMadeAgainKeepsItsDateIfThatWasForgotten(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 5, func(w *world) {
+		homes, known := w.homes("north", 2), time.Now()
+		time.Sleep(10 * time.Second)
+		var file bytes.Buffer
+		w.ok(w.Backup(w.ctx, &file))
+		time.Sleep(10 * time.Second)
+		forgotten := time.Now()
+		time.Sleep(10 * time.Second)
+		w.restore(file.Bytes())
+		now := time.Now()
+		w.ok(w.authority.RevokeAgain(w.ctx, homes[0].ID, false, forgotten))
+		w.ok(w.authority.RevokeAgain(w.ctx, homes[1].ID, false, known))
+		for i, want := range []time.Time{forgotten, now} {
+			if got := must(w.Device(w.ctx, homes[i].ID)).Revoked; got.Sub(want).Abs() > 5*time.Second {
+				w.Errorf("%s was revoked at %v, want %v", homes[i].Name, got, want)
+			}
+		}
+	})
+}

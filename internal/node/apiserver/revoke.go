@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
+	"prearm/protocol/unit"
 )
 
 // vetsAtOnce is how many of a request's revocations are checked at once.
@@ -24,14 +26,16 @@ type revocation struct {
 	DevicePath
 	Disown    bool   `query:"disown" doc:"It was never this fleet's, so give its share to others without waiting for its lease."`
 	Signature string `query:"signature" pattern:"^[0-9a-fA-F]{128}$" doc:"The authority's revocation, as in the protocol. Without it the device is not told, and goes on following its fallback."`
+
+	Since time.Time `query:"since" doc:"When it was first revoked, if a restore or an accepted loss has forgotten that. It then has no record in a later event. A time that was not forgotten is not heeded."`
 }
 
 func (s *Server) revokeDevice(ctx context.Context, in *revocation) (*struct{}, error) {
-	return nil, s.revoke(ctx, api.Revocations{Devices: []api.Revocation{{Device: in.id(), Signature: in.Signature}}, Disown: in.Disown})
+	return nil, s.revoke(ctx, api.Revocations{Devices: []api.Revocation{{Device: in.id(), Signature: in.Signature}}, Disown: in.Disown}, in.Since)
 }
 
-// revoke orders all of the revocations in one entry, or none. It leaves out those that would change nothing.
-func (s *Server) revoke(ctx context.Context, in api.Revocations) error {
+// revoke orders all of the revocations in one entry, or none. It leaves out those that would change nothing. since is zero unless they repeat forgotten ones.
+func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time) error {
 	if len(in.Devices) == 0 || len(in.Devices) > api.MaxRevocations {
 		return invalid("%d devices: revoke 1 to %d at a time", len(in.Devices), api.MaxRevocations)
 	}
@@ -65,6 +69,9 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations) error {
 		route := config.Topology.Routes.Of(r.Device)
 		present := byShard[route.At]
 		present.Revoke, present.Disown = append(present.Revoke, r), in.Disown
+		if !since.IsZero() {
+			present.Obeyed = max(unit.FromTime(since), 0)
+		}
 		byShard[route.At] = present
 		for _, id := range route.Shards {
 			if _, exists := config.Topology.RegionOf(id); exists && in.Disown && id != route.At {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -17,6 +18,7 @@ type Revocation struct {
 	Device   checkin.DeviceID
 	Name     string
 	Disowned bool
+	Time     time.Time
 }
 
 // An audit entry is text, and copies of old ones must stay readable, so this wording is fixed.
@@ -30,7 +32,7 @@ func RevocationsIn(e api.AuditEntry) (all []Revocation) {
 		if parts == nil || e.Actor != fleet.AuthorityActor || r.Device.UnmarshalText([]byte(parts[3])) != nil {
 			return nil
 		}
-		r.Name, r.Disowned = parts[2], parts[1] != ""
+		r.Name, r.Disowned, r.Time = parts[2], parts[1] != "", e.Time
 		all = append(all, r)
 	}
 	return all

@@ -20,11 +20,17 @@ import (
 func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut) (left []settlement.Cut) {
 	routed := s.FleetConfig().Topology.Routes.Shards()
 	var asking sync.WaitGroup
+	var mu sync.Mutex
 	for i := range cuts {
 		if cut := &cuts[i]; slices.Contains(routed, cut.Shard) {
 			asking.Go(func() {
 				x, _ := s.ExtractPage(ctx, cut.Shard, timelineQuery) // Through stays zero if it fails
-				cut.Through = x.Through
+				if cut.Through = x.Through; r.IsForgottenIn(&x) {
+					reports := s.stayersReports(ctx, r, *cut)
+					mu.Lock()
+					defer mu.Unlock()
+					r.NoteJointEras(cut.Shard, reports)
+				}
 			})
 		}
 	}
@@ -45,6 +51,14 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 		}
 	}
 	return left
+}
+
+// stayersReports returns a page of a shard's reports of an event, less those of movers. They only sharpen a guess, so a failure gives none.
+func (s *Settler) stayersReports(ctx context.Context, r *settlement.Revision, cut settlement.Cut) []shard.Filed {
+	q, routes := queryFor(r, cut), s.FleetConfig().Topology.Routes
+	q.NoMembers, q.NoParts = true, true
+	x, _ := s.ExtractPage(ctx, cut.Shard, q)
+	return slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return len(routes.Of(f.Device).Shards) > 1 })
 }
 
 // timelineQuery asks for only the end of a shard's log, and its timeline.
