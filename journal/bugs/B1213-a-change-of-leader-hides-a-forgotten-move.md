@@ -9,6 +9,7 @@ Fixed, as far as can be known: the statement says whose region is in doubt. It w
 - **Cause.** The reports are dated by eras that the restore forgot, so `byDates` cannot name their shard. `Revision.Merge` counts the doubt only between regions of different products, though pay is by region.
 - **Fix.** A record that a forgotten move may have put in the wrong region has the caveat `region_unknown`. Each region's totals count those records and sum their energy, and `prearm settle` and the console say so.
   The pay factor stands where both regions sold one product, since it is the same either way. A move between two shards of one region raises no doubt.
-- **Why the region is not found.** An era's id is a hash, and only the lost entries said which shard had it. An id that named its shard would tell, but would leave fewer bits to keep a forgotten era apart from a later one. That was not built.
-- **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`. In the tester's case on real nodes, 84 records now say so, and the 48 that are wrong are among them.
+  The likeliest region is that whose other homes heard the same era: see [B1343](B1343-a-move-to-a-new-region-is-booked-in-the-old.md).
+- **Why the region is not sure.** An era's id is a hash, and only the lost entries said which shard had it. An id that named its shard would tell, but would leave fewer bits to keep a forgotten era apart from a later one. That was not built.
+- **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`. In the tester's case on real nodes, 84 records now say so, and all 160 are in the right region.
 - **Cost.** A move that is new after a restore looks like a repeat, so it too can put a record of the forgotten time in doubt.

@@ -1,9 +1,11 @@
-# B1343: a forgotten move to a forgotten region is booked in the old one
+# B1343: homes that moved to a forgotten region are booked under their old one
 
-Open. No fix has been tried. It has the cause of [B1213](B1213-a-change-of-leader-hides-a-forgotten-move.md), but needs no change of leader.
+Fixed.
 
-- **Found by** a tester of the operator's tools, on five real nodes at 1a9a2174, in three runs of three.
-- **Symptom.** After a backup a region was added, 30 homes were moved to it, and they gave 211 kJ in a dip. After the restore the region was added again, and the move was repeated.
-  All 30 records were under the old region, and the new one had no energy. The statement showed no doubt, and closed. With the region added before the backup, all were right. With two products, only `no_share` records were wrong.
-- **Cause.** The reports are dated by the eras of a shard that the restore forgot whole. `byDates` finds no visit with such an era, and gives the first. `Revision.Merge` counts the doubt only between products.
-- **Test.** None in this tree.
+- **Found by** a tester of the operator's tools, on five real nodes.
+- **Symptom.** After a backup a region was added, and 30 homes were moved to it. They gave 211 kJ of 350 in a dip. After a restore, with both steps repeated, all 30 were under their old region, and the statement showed no doubt.
+- **Cause.** Every era of the new shard was forgotten, so `byDates` could name no shard, and took the first.
+- **Fix.** For an event in a forgotten time, a revision notes the eras by which each shard's homes that never moved have dated it (`Revision.JointEras`). A mover's forgotten era goes to the shard whose homes heard it too, or else to one that had no other homes.
+  That is only the likeliest, since a report is dated again when it is resent. So the record still says `region_unknown` ([B1213](B1213-a-change-of-leader-hides-a-forgotten-move.md)).
+- **Test.** `settlement.TestHomesThatNeverMovedShowWhoseAForgottenEraWas`. The tester's script passes.
+- **Cost.** Settling such an event reads one more page of reports from each shard that has had a move.
