@@ -9,4 +9,4 @@
 - **Run again.** None of the 16 orders falls under 76%. In the five, the time under 98% before the car left fell from 129 s to 60 s. The other eleven have the same figures as before.
 - **Test.** `planner.TestAFullBatteryMakesRoomForALoadThatIsLargerThanTheGap`.
 - **Cost.** In those five the region was under 95% for 2 to 5 s while the room was made.
-- **What is left.** If only a car has power to spare, the gap stays: four of the 16 runs ended at 94.5%. By reasoning, a planned car that left just then would give this symptom again.
+- **What is left.** Under droop, batteries now give way for a car too ([C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md)). Otherwise, if only a car has power to spare, the gap stays: four of the 16 runs ended at 94.5%. By reasoning, a planned car that left just then would give this symptom again.

@@ -1,9 +1,13 @@
-# V1231: a dip holds up the change of contract that follows a theft
+# V1231: a load that a thief had left off held up the next change of contract
 
-Open. No fix has been tried.
+Fixed, for a load that offers its power again.
 
-- **Found by** `virtual.TestTheDrillForAStolenNode`, with the race detector, under order 1. Without the detector it passes under orders 1 to 4.
+- **Found by** `virtual.TestTheDrillForAStolenNode`, with the race detector, under order 1.
 - **Symptom.** The operator put the contract back after a theft. Two leases later all of it was armed, but the change was still shown as waiting for one shard.
-- **Cause,** in part by reading. A dip came 6 s into the change, when that shard still had 7 kW too much of earlier plans. That fell only slowly, as loads came back, and 4.5 kW was left 24 s later. So it is probably of [C22](C22-growth-waits-for-responses.md)'s kind.
-  But the shard did not count it as `Outlasting`, and we have not found why.
-- **Test.** That run is expected to fail. The drill is still judged in full without the detector.
+- **Cause.** A car of 7,360 W was still off, from a dip under one of the thief's plans. The ledger never granted that plan, so it counts the response as hidden power. That is why it was not in `Outlasting`, which would not have ended the change anyway.
+  The car offered its power again only once the shard of 70 kW was nearly full, and missed the room by 238 W. Other homes took the share, so the shard had both in force until the car was back.
+- **Fix.** Batteries give way until such a load fits, and it then takes a share (`besideHidden` in the planner). That adds nothing to what may be in force.
+- **Tests.** `shard.TestAfterATheftALoadThatIsStillOffTakesAShare` fails without the fix. The drill has no mark, and passes with the detector.
+- **What failed.** At first the load was let in only while the shard was over its ceiling. The batteries' cuts had ended that, so the shard stayed at 96%.
+- **Cost.** One flag in each account. The region falls to 105% less that load until its next check-in.
+- **What is left.** A hidden response whose home offers nothing can take no share. Unless hidden power is within 7% of the share, the change waits for its end, since the reserve is never cut short for it.

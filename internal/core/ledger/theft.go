@@ -35,7 +35,7 @@ func (l *Ledger) NoteTheft(returnTimeout time.Duration, rating func(position int
 	for i := range l.accounts {
 		a := l.takeOut(i)
 		a.sureUntil = 0
-		a.hidden = int32(rating(i))
+		a.hidden, a.hiddenOff = int32(rating(i)), false
 		l.putBack(a)
 		l.schedule(a)
 	}
@@ -52,7 +52,17 @@ func (a *Account) lowerHidden(q *checkin.Request) {
 		unbelieved = max(unbelieved, q.Holding.Watts)
 	}
 	a.hidden = min(a.hidden, int32(unbelieved))
+	a.hiddenOff = q.Holding != a.Holding && q.Holding.Watts > 0
 }
+
+// HiddenAndLeftOut reports whether a switched load is still off under a stolen node's plan, and could take a share but has none.
+// That share would add nothing to what may be in force.
+func (a *Account) HiddenAndLeftOut() bool {
+	return a.hiddenOff && a.Switched && a.Offer > 0 && unit.Watts(a.hidden) >= a.Offer && a.asked().Watts == 0 && !a.Frozen && !a.overdue
+}
+
+// Hides reports whether the device may have more in force than the ledger counts.
+func (a *Account) Hides() bool { return a.hidden > 0 }
 
 // hiddenExpired reports whether the home's time to return is over, and so is any response
 // that began by then. Neither a silent home nor a liar keeps hidden power for longer.

@@ -94,6 +94,23 @@ func TestAfterATheftAResponseUnderTheThiefsPlanIsCounted(t *testing.T) {
 	w.until("the room that the thief's plans took", 30*time.Second, func() bool { return r.floor() >= 97 })
 }
 
+// The car is a tenth of the share. It offers its power only once others have filled that, and its load stays off.
+func TestAfterATheftALoadThatIsStillOffTakesAShare(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, static, 100)
+		r := w.regions[0]
+		car := r.homes[4]
+		car.offer = 0
+		w.run(time.Minute)
+		car.lying = true // by naming the thief's plan
+		car.speaks = func(q *checkin.Request) { q.Holding = plan.Curve{Watts: car.Rating} }
+		w.reorder(r, func(o *shard.Assignment) { o.LastTheft, o.ReturnTimeout = 1, returnTimeout })
+		w.run(time.Minute)
+		car.offer = car.Rating
+		w.until("the end of the excess", 30*time.Second, func() bool { return r.Summary().Shrunk && r.floor() >= 97 })
+	}
+}
+
 func TestAfterATheftALiarDoesNotHoldUpAChangeOfContract(t *testing.T) {
 	w, r, captives := robbedWorld(t)
 	liar := captives[0]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 )
 
 // TestGivenUpSchedules has two machines fall behind. Of the other three, two lose their disks and one
@@ -21,10 +19,6 @@ import (
 func TestGivenUpSchedules(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
-		const shortfall = `["at 100.040 s north was 41 W short, where running responses hold 0 W and faults force 0 W, and up to 41 W until 100.790 s"]`
-		if seed == 20 && os.Getenv("PREARM_ORDER") == "1" && known.Bug(t, "V1195", shortfall) {
-			return
-		}
 		random := rand.New(rand.NewPCG(seed, 22))
 		between := func(from, to int) time.Duration {
 			return time.Duration(1000*from+random.IntN(1000*(to-from))) * time.Millisecond

@@ -85,19 +85,20 @@ func (d scoredDip) settledDroop(region string) string {
 	return strings.Replace(d.scenario([]contract.Product{contract.Droop}), "devices: 800, mw: 0.2", region, 1)
 }
 
-// The batteries offer about 500 kW.
+// The batteries offer about 500 kW in the large region. The small one needs eleven heaters, and has dents where some have left.
 func TestADroopShareThatNeedsHeatersIsPaidInFull(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, dip := range scoredDips[:6] {
-		t.Run(dip.name, func(t *testing.T) {
-			t.Parallel()
-			demandFullPay(t, dip.settledDroop("devices: 800, mw: 0.6"))
-		})
+		for size, region := range map[string]string{"small": "devices: 300, mw: 0.2", "large": "devices: 800, mw: 0.6"} {
+			t.Run(size+","+dip.name, func(t *testing.T) {
+				t.Parallel()
+				demandFullPay(t, dip.settledDroop(region))
+			})
+		}
 	}
 }
 
-// The small region needs eleven heaters, and has a dent where some have left.
-func TestDroopIsPaidInFullWithCarsOrInASmallRegionOfHeaters(t *testing.T) {
+func TestDroopIsPaidInFullWithCars(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	if known.Bug(t, "C770", "droop is not paid in full") {
@@ -105,7 +106,6 @@ func TestDroopIsPaidInFullWithCarsOrInASmallRegionOfHeaters(t *testing.T) {
 	}
 	for _, dip := range scoredDips[:4] {
 		demandFullPay(t, dip.scenario([]contract.Product{contract.Droop})+"fleet: {mix: {battery: 0, water_heater: 0.3, ev_charger: 0.7}}")
-		demandFullPay(t, dip.settledDroop("devices: 300, mw: 0.2"))
 	}
 }
 
