@@ -7,9 +7,9 @@ import (
 	"prearm/internal/sys/known"
 )
 
-// The loads have taken turns since the state that is kept, so it has plans for other homes than now hold them.
-func TestAnAcceptedLossCutsNoShareForPlansThatAreOutOfDate(t *testing.T) {
-	if known.Bug(t, "V1195", "the region fell to") {
+// Some homes' offers fall while the shard is relearning, and it may raise no other share.
+func TestARegionStaysWholeWhileItRelearnsAfterAnAcceptedLoss(t *testing.T) {
+	if known.Bug(t, "K65", "the region fell to") {
 		return
 	}
 	for seed := range uint64(8) {
