@@ -56,23 +56,43 @@ faults: [%s]
 `, seed, end+90, []string{"static", "droop"}[seed%2], pick(0, 0.05), strings.Join(points, ", "), strings.Join(faults, ", "))
 }
 
-// These are the homes of schedule 4100075, with no dip and no other fault. Two in the north respond falsely, with 7,360 W each.
-// A home does so only if it holds a share as its sensor fails, so the product is one that uses cars, and there are up to three plays.
 func TestASmallRegionRecoversBesideTwoFalseResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	if known.Bug(t, "C171", "not recovered: north is reported at") {
 		return
 	}
+	playFalseResponses(t, "static", "")
+}
+
+func TestASmallStaircaseRecoversBesideTwoFalseResponses(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C171", "not recovered: north is reported at") {
+		return
+	}
+	playFalseResponses(t, "droop", ", mix: {battery: 0, water_heater: 0.75, ev_charger: 0.25}")
+}
+
+// A line goes to cars last.
+func TestASmallDroopRegionRecoversBesideTwoCarsWithFaultySensors(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	playFalseResponses(t, "droop", "")
+}
+
+// playFalseResponses has the homes of schedule 4100075, with no dip and no other fault. Two in the north respond falsely,
+// with 7,360 W each. A home does so only if it holds a share as its sensor fails, so there are up to three plays.
+func playFalseResponses(t *testing.T, product, fleet string) {
 	for try := 0; try < 3 && !t.Failed(); try++ {
 		play(t, parsed(t, `
 name: two-false-responses
 seed: 4100075
 duration: 90s
 cluster: {nodes: 5}
-contract: {product: static, lease: 12s, sustain: 15m, cover_percent: 25}
+contract: {product: `+product+`, lease: 12s, sustain: 15m, cover_percent: 25}
 regions: [{name: north, devices: 80, mw: 0.05}, {name: south, devices: 160, mw: 0.09}]
-fleet: {stuck: {share: 0.05}}`), powerLoss).demandRecovery(t)
+fleet: {stuck: {share: 0.05}`+fleet+`}`), powerLoss).demandRecovery(t)
 	}
 }
 

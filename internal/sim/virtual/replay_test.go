@@ -36,6 +36,8 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
 			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
 		}
+	} else if family, again := strings.CutPrefix(t.Name(), staircaseTests); again {
+		seeds, last = slices.Clone(droopSeeds[family]), 0
 	} else if depth.Long() {
 		seeds = failedSeeds(t)
 	}

@@ -1,28 +1,66 @@
 package virtual
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
+	"prearm/protocol/contract"
 )
 
-// A line goes to batteries first, and in the usual mix they carry nearly all of it. So these schedules are played
-// again with half as many. Each is its family's first that sells droop.
-func TestFaultsStrikeAStaircase(t *testing.T) {
+const staircaseTests = "TestStaircaseSchedules/"
+
+// droopSeeds are those of each family's first twenty that sell droop to the usual mix.
+var droopSeeds = map[string][]uint64{
+	"block":     {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 15, 17, 18, 19, 20},
+	"crowded":   {1, 4},
+	"emptying":  {1, 4, 5, 11, 16},
+	"fault":     {1, 2, 4, 5, 9, 11, 14, 16},
+	"forgetful": {1, 3, 5, 7, 9, 11, 13, 15, 17, 19},
+	"growth":    {1, 4, 5, 11, 16},
+	"hand-over": {2, 6, 8, 9, 11, 14, 15, 17, 20},
+	"harsh":     {6, 8, 11, 12, 14, 15, 17, 18},
+	"product":   {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 17, 19},
+	"selling":   {1, 3, 5, 7, 8, 10, 11},
+	"site":      {2, 3, 5, 8, 9, 11, 12, 14, 15, 18, 19},
+	"slow":      {5, 10, 11, 18},
+}
+
+// A line goes to batteries first, and in the usual mix they carry nearly all of it. So these tests are played
+// again with half as many.
+func TestStaircaseSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	const mix = "mix: {battery: 0.2, water_heater: 0.5, ev_charger: 0.3}"
-	for name, family := range map[string]func(uint64) string{"forgetful": forgetful, "block": blockSchedule} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			text := family(1)
-			for seed := uint64(2); !strings.Contains(text, "contract: {product: droop"); seed++ {
-				text = family(seed)
-			}
-			if !strings.Contains(text, "fleet: {") {
-				text += "fleet: {}"
-			}
-			play(t, parsed(t, strings.Replace(text, "fleet: {", "fleet: {"+mix+", ", 1)), powerLoss).demandRecovery(t)
-		})
+	for name, test := range map[string]func(*testing.T){
+		"block":           TestBlockSchedules,
+		"crowded":         TestCrowdedSchedules,
+		"emptying":        TestEmptyingSchedules,
+		"fault":           TestFaultSchedules,
+		"forgetful":       TestForgetfulSchedules,
+		"growth":          TestGrowthSchedules,
+		"hand-over":       TestHandOverSchedules,
+		"harsh":           TestHarshSchedules,
+		"product":         TestProductSchedules,
+		"selling":         TestSellingSchedules,
+		"site":            TestSiteSchedules,
+		"slow":            TestSlowSchedules,
+		"swap":            TestTwoRegionsSwapTheirProducts,
+		"swap-on-loan":    TestASwapWaitsForWhatWasLentUnderTheEarlierProduct,
+		"turned-twice":    TestARegionKeepsItsReserveThroughASecondChangeOfProduct,
+		"shrink-and-turn": TestARegionThatShrinksAsItTurnsKeepsItsEarlierPlans,
+	} {
+		t.Run(name, test)
 	}
+}
+
+// needStaircase gives loads the place of half the batteries, in a case of that test.
+func needStaircase(t *testing.T, s *scenario.Scenario) {
+	if !strings.HasPrefix(t.Name(), staircaseTests) {
+		return
+	}
+	if !slices.Contains(s.Products(), contract.Droop) || s.Fleet.Mix != scenario.Default().Fleet.Mix {
+		t.Fatal("it sells no droop, or has a mix of its own")
+	}
+	s.Fleet.Mix = scenario.Mix{Battery: 0.2, WaterHeater: 0.5, EVCharger: 0.3}
 }
