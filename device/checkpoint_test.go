@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -55,6 +56,16 @@ func TestAPowerCutLosesUnderAFiftiethOnceADipHasLastedThreeSeconds(t *testing.T)
 		if age >= 3*time.Second && share < 0.98 {
 			t.Fatalf("a cut after %v leaves %.1f%% of the energy", age, 100*share)
 		}
+	}
+}
+
+// Promise 10, for one home.
+func TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds(t *testing.T) {
+	if known.Bug(t, "H40", "of the energy") {
+		return
+	}
+	if share := cutAt(time.Second)[time.Second]; share < 0.98 {
+		t.Errorf("a cut after a second leaves %.1f%% of the energy", 100*share)
 	}
 }
 

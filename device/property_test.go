@@ -48,6 +48,7 @@ type boot struct {
 	earlier          plan.Curve
 	earlierEnds      unit.Instant
 	mustEnd, longest unit.Instant
+	sustained        unit.Instant
 	delivering       unit.Watts
 	awaitsFresh      bool
 	slowestTrip      time.Duration
@@ -245,10 +246,16 @@ func (w *onlooker) checkResponse() {
 		}
 		if w.response.earlier.watts > 0 && w.response.earlier.ends != b.earlierEnds {
 			b.earlier, b.earlierEnds = b.following, min(w.response.earlier.ends, b.mustEnd)
+			if w.response.earlier.sustained != b.sustained {
+				w.t.Fatalf("the last dip's sustain time is over at %v, not %v", w.response.earlier.sustained, b.sustained)
+			}
 		}
 		p, _ := w.Plan()
 		b.answered, b.version, b.following, b.mustEnd = true, version, curve, w.now.Add(p.Sustain+plan.ReturnWindow)
 		b.longest = b.mustEnd
+		if b.sustained = w.now.Add(p.Sustain); w.response.sustained != b.sustained {
+			w.t.Fatalf("its sustain time is over at %v, not %v", w.response.sustained, b.sustained)
+		}
 	}
 	switch setpoint := w.Setpoint(); {
 	case setpoint > b.following.Watts && (setpoint > b.delivering || w.now > b.earlierEnds), setpoint > b.delivering && !b.activated:

@@ -66,4 +66,4 @@ The agent, the simulator's homes and the example device now all count ahead. Thi
 - **What failed.** A first draft let the shard overlook all of a checkpoint's assumed energy. That is all of a load's, so a thief's empty report could have covered it.
   The simulator was still 3 to 6% short: a late lane skipped every other checkpoint. They now go by the reading's time, and it is 1.3 to 1.6% short, in steps of 20 ms.
 - **What is left.** Until a write has shown any power, a home that gave some has the same disk as one that gave none. With few homes, the errors do not cancel. With writes of 100 ms, the test demands 2% only from 2.5 s.
-  `agent.TestAnEventIsSettledTrulyThoughPowerFailsBeforeTheFirstWrite` is expected to fail. It replaces the test of one home, which took the true energy from a checkpoint.
+  `agent.TestAnEventIsSettledTrulyThoughPowerFailsBeforeTheFirstWrite` is expected to fail. So is `device.TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds`, for one home, though it takes the true energy from a checkpoint.
