@@ -609,3 +609,21 @@ By a reader who wrote neither. Each marked run was played at 03685603 with its m
 |---|---|
 | dd9cd751: `TestGivenUpSchedules/20` is marked as V1195 under order 1 | **Looser for that one run,** whose failure is the system's and is still open. No limit, seed or workload changed. The mark demands the whole list of shortfalls, to the watt, so a pass or another shortfall fails it. It would hide a failure of another kind. Without the mark there is none: only 41 W for 0.75 s. Orders 2 and 3 pass |
 | 2a030ebc: seed 9 of `TestGrowthSchedules` and of `TestEmptyingSchedules` is marked as V805 under order 2 | **Looser in the same way, for two runs,** though its subject names one family. Without the mark each fails only by 593 W for 0.19 s. Both pass under orders 1 and 3. That V805 is the cause was not traced again |
+
+## Looser checks, put back
+
+By the author of the fixes to C1180, V1195 and V1231. These changes have had no second reader.
+
+| check | now |
+|---|---|
+| the heaters' test of 300 homes | Restored beside the one of 800, with all six traces and no mark. The planner was wrong |
+| C770's mark | It covers only cars |
+| C171 under droop | Its first scenario is played again, and passes, since cars seldom hold shares. With loads alone it fails, and is marked |
+| droop schedules without a staircase | `TestStaircaseSchedules` plays the droop seeds among twelve families' first twenty again with half the batteries, and the scenarios of swaps and passing shares. The other fixed droop scenarios are not played so |
+| V1195's marked test | It also demanded that homes which withdraw are replaced while a shard relearns. It is kept unchanged, marked as K65. The new one allows only for what homes withdraw |
+| 8f7c30d8: one home's loss at 1 s | Restored, and still marked as H40 |
+| fa417bc2: a remainder's end | The onlooker now works out each sustain time's end itself, and demands the same of the device |
+| 982560db | Left. The old check failed a sound device, which cannot see a fall before its median does |
+| c3941dd1 | Left. An honest home can truly deliver for that long |
+| 8e9475ec, 97eaed0d | Left. The product rests on purpose, and the loss that this can cause is [C1200](C1200-a-silent-share-is-lost-in-a-rest.md) |
+| 88870a62 | Left. No leader can report what no request has told it. Its excuse for a lost reply is still wider than that |
