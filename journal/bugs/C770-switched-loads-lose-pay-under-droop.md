@@ -1,6 +1,6 @@
 # C770: switched loads lose pay under droop
 
-Fixed where batteries and heaters can carry the share. Open where cars must hold it.
+Fixed where batteries can carry the share, or heaters too in a larger region. Open where cars must hold it, and now and then in a small region that needs its heaters.
 
 - **Found by** a tester of the books, as a lead: 800 mixed homes got pay factors of 0 to 0.58 in five dips.
 - **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase had dents, in which it lay up to 6% under the line. And on a recovery of 12 mHz a second it lay 4 to 6% over: a load waits for 7 mHz and 0.3 s, or 3.6 s after its second shedding, and a car then takes seconds to resume.
@@ -41,6 +41,7 @@ No plan can mend that. A car takes 1 to 3 s to resume, and the buyer allows 0.55
 - It waits while a shard has a gap to lend. Only news of a neighbour ended that state, so a fleet of one shard stayed in it from its start. The planner now looks at the gap itself.
 - A crowded deep end kept a step from moving up, though the move changes nothing there. Only the levels that it passes are judged now.
 
-All six traces are now paid in full, in `TestADroopShareThatNeedsHeatersIsPaidInFull`. Mending the second alone changed nothing.
+Mending the second alone changed nothing. With both, `TestADroopShareThatNeedsHeatersIsPaidInFull` was paid in full in 17 plays of 18: its six traces, at three commits.
+The other had an error of 3.6%, which we have not traced. It is `small,slow-fall` under order 1, and is marked.
 
 Attacked: a second reader played tests again with weak batteries, in simulation only, and found [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md).

@@ -616,10 +616,10 @@ By the author of the fixes to C1180, V1195 and V1231. These changes have had no 
 
 | check | now |
 |---|---|
-| the heaters' test of 300 homes | Restored beside the one of 800, with all six traces and no mark. The planner was wrong |
+| the heaters' test of 300 homes | Restored beside the one of 800, with all six traces. The planner was wrong. One trace still fails under order 1, and is marked |
 | C770's mark | It covers only cars |
 | C171 under droop | Its first scenario is played again, and passes, since cars seldom hold shares. With loads alone it fails, and is marked |
-| droop schedules without a staircase | `TestStaircaseSchedules` plays the droop seeds among twelve families' first twenty again with half the batteries, and the scenarios of swaps and passing shares. The other fixed droop scenarios are not played so |
+| droop schedules without a staircase | `TestStaircaseSchedules` plays the droop seeds among twelve families' first twenty again with half the batteries, and the scenarios of swaps and passing shares. One run failed for a time, as V1381. The other fixed droop scenarios are not played so |
 | V1195's marked test | It also demanded that homes which withdraw are replaced while a shard relearns. It is kept unchanged, marked as K65. The new one allows only for what homes withdraw |
 | 8f7c30d8: one home's loss at 1 s | Restored, and still marked as H40 |
 | fa417bc2: a remainder's end | The onlooker now works out each sustain time's end itself, and demands the same of the device |
