@@ -27,10 +27,11 @@ type Applicant struct {
 
 // Applications is a request to enrol devices.
 type Applications struct {
-	Devices []Applicant                 `json:"devices"`
-	Held    map[string]Curve            `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
-	HeldIDs map[string]checkin.DeviceID `json:"held_ids,omitempty" doc:"By name, the ids in those credentials. Without them, a device in a region that has split may be given another."`
-	AllNew  map[string]int              `json:"all_new,omitempty" doc:"In a dry run of part of a list: the sum of new, over all of its parts. The run fails unless there is room for them all."`
+	Devices     []Applicant                 `json:"devices"`
+	Held        map[string]Curve            `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
+	HeldIDs     map[string]checkin.DeviceID `json:"held_ids,omitempty" doc:"By name, the ids in those credentials. Without them, a device in a region that has split may be given another."`
+	HeldRatings map[string]unit.Watts       `json:"held_ratings_w,omitempty" doc:"By name, the ratings in those credentials, where they are higher than the rows'. Records are capped by the higher."`
+	AllNew      map[string]int              `json:"all_new,omitempty" doc:"In a dry run of part of a list: the sum of new, over all of its parts. The run fails unless there is room for them all."`
 }
 
 // An Enrolment answers Applications, in their order.

@@ -14,6 +14,7 @@ import (
 
 	"prearm/api"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // These bound the requests in flight, so that the nodes have work while the client encodes and decodes. A region
@@ -116,8 +117,11 @@ func (c *Client) enroll(ctx context.Context, all api.Applications, progress func
 
 // partOf returns the applications of some of a list's devices.
 func partOf(all api.Applications, devices []api.Applicant) api.Applications {
-	part := api.Applications{Devices: devices, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
+	part := api.Applications{Devices: devices, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}, HeldRatings: map[string]unit.Watts{}}
 	for _, a := range devices {
+		if rating := all.HeldRatings[a.Name]; rating > a.Rating {
+			part.HeldRatings[a.Name] = rating
+		}
 		if fallback, ok := all.Held[a.Name]; ok {
 			part.Held[a.Name] = fallback
 		}

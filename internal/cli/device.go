@@ -73,9 +73,9 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 	return command.MustGive(cmd, "out")
 }
 
-// readHeld returns the fallbacks and the ids in a file of credentials. With no path there are none.
+// readHeld returns the fallbacks, the ids and the ratings in a file of credentials. With no path there are none.
 func readHeld(path string) (api.Applications, error) {
-	held := api.Applications{Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}}
+	held := api.Applications{Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}, HeldRatings: map[string]unit.Watts{}}
 	if path == "" {
 		return held, nil
 	}
@@ -92,7 +92,7 @@ func readHeld(path string) (api.Applications, error) {
 		case err != nil || c.Name == "" || c.Fallback.Shape == "":
 			return held, fmt.Errorf("%s: credential %d cannot be read: give a file that prearm device enroll wrote", path, len(held.Held)+1)
 		}
-		held.Held[c.Name], held.HeldIDs[c.Name] = c.Fallback, c.ID
+		held.Held[c.Name], held.HeldIDs[c.Name], held.HeldRatings[c.Name] = c.Fallback, c.ID, c.Rating
 	}
 }
 

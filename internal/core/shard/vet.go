@@ -48,7 +48,10 @@ func (s *Shard) vet(applicants []Applicant) error {
 	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
 	for _, a := range applicants {
 		held := a.Holds != nil // so its id cannot be changed
-		a.Holds = nil
+		if a.HeldRating > checkin.MaxWatts {
+			return fmt.Errorf("%q is said to have been rated %d W; check its credential", a.Name, a.HeldRating)
+		}
+		a.Holds, a.HeldRating = nil, 0
 		old, known := fresh[a.ID]
 		if i, ok := s.roster.positions.Find(a.ID); ok {
 			if s.roster.members[i].Revoked != 0 {

@@ -272,7 +272,7 @@ func sortIntoShards(in api.Applications, ids []checkin.DeviceID, t topology.Topo
 		}
 		applicant := shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey}
 		if held, ok := in.Held[a.Name]; ok {
-			applicant.Holds = new(held.Plan())
+			applicant.Holds, applicant.HeldRating = new(held.Plan()), in.HeldRatings[a.Name]
 		}
 		own.applicants = append(own.applicants, applicant)
 		own.rows = append(own.rows, row)

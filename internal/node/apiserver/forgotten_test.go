@@ -15,6 +15,8 @@ import (
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // Two of the shard's seats are down during the changes, and its other three disks are then lost. The fleet group loses nothing.
@@ -176,5 +178,21 @@ func TestARevocationThatIsMadeAgainKeepsItsDateIfThatWasForgotten(t *testing.T) 
 				w.Errorf("%s was revoked at %v, want %v", homes[i].Name, got, want)
 			}
 		}
+	})
+}
+
+// B1345. It has been rated lower since it was given its credential.
+func TestAHomeThatIsEnrolledAgainKeepsItsCredentialsRatingAsItsHighest(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		in := api.Applications{Devices: applicants("north", 1)}
+		a := in.Devices[0]
+		in.Held = map[string]api.Curve{a.Name: api.CurveOf(plan.Curve{Watts: 10, Shape: plan.Line})}
+		in.HeldRatings = map[string]unit.Watts{a.Name: 2 * a.Rating}
+		must(w.EnrollAgain(w.ctx, in, nil))
+		id := must(w.EnrollAgain(w.ctx, in, nil))[0].ID
+		if d := must(w.Device(w.ctx, id)); d.Rating != a.Rating {
+			w.Errorf("it is rated %d W, want %d", d.Rating, a.Rating)
+		}
+		w.ok(w.Rerate(w.ctx, id, 2*a.Rating)) // no token may pass the highest
 	})
 }
