@@ -38,8 +38,9 @@ type terms struct {
 	first  duty // at the crossing
 	former []formerDuties
 	later  []laterDuty
-	// sustain is the contract's. Zero is not known, and ends nothing.
-	sustain time.Duration
+	// sustain is the contract's, and sustains are [Revision.Sustains]. Zero is not known, and ends nothing.
+	sustain  time.Duration
+	sustains []Sustained
 	// earliest, unless zero, is since when an activation may have run, if a gap began before the chart.
 	earliest unit.UTC
 	// before are the dips of the event's prelude.
@@ -138,8 +139,8 @@ func (c *Chart) owedInEvent(d duty, depths []unit.Millihertz, from int) []unit.W
 	if c.unseen < c.From {
 		before = max(c.From.Sub(cmp.Or(c.terms.earliest, c.unseen)), 0)
 	}
-	sustain := cmp.Or(d.Endurance, c.terms.sustain)
 	for i, age := range d.ages(d.depths(c.frequency).most, before) {
+		sustain, _ := c.terms.endurance(d, Span{c.Time(i).Add(-age), c.Time(i)})
 		if age == 0 && d.Held || sustain > 0 && age > sustain {
 			owed[i] = 0
 		}

@@ -161,6 +161,31 @@ func TestPlansOfAFormerSaleCountUntilTheirLeaseEnds(t *testing.T) {
 	})
 }
 
+// Frequency crosses at 100.25 s, and again at 300.25 s if a timed product keeps the event open.
+func TestAnActivationIsOwedForTheSustainTimeOfItsPlans(t *testing.T) {
+	changed := func(from, to time.Duration, due, until float64) Revision {
+		return Revision{Sustains: []Sustained{{Span{0, at(until)}, from}, {Span{at(due), endOfTime}, to}}}
+	}
+	const short, long = 30 * time.Second, 15 * time.Minute
+	once := corners(0, 50, 100, 50, 100.5, 49.6, 250, 49.6, 251, 50, 400, 50)
+	checkPay(t, changed(short, long, 90, 150), contract.Static, once, map[string]payCase{
+		"the shorter":  {[]float64{100.6, 100, 131, 0}, 1},
+		"some of each": {[]float64{100.6, 100, 131, 40}, 1},
+		"the longer":   {[]float64{100.6, 100}, 1},
+		"neither":      {[]float64{100.6, 100, 125, 0}, 0},
+	})
+	checkPay(t, changed(short, long, 30, 90), contract.Static, once, map[string]payCase{"after the lease": {[]float64{100.6, 100, 131, 0}, 0}})
+	twice := corners(0, 50, 100, 50, 100.5, 49.6, 150, 49.6, 151, 50, 300, 50, 300.5, 49.6, 400, 49.6, 401, 50, 2400, 50)
+	checkPay(t, changed(long, short, 200, 260), contract.GBStaticFFR, twice, map[string]payCase{
+		"shorter for the second dip": {[]float64{100.6, 100, 152, 0, 300.6, 100, 331, 0}, 1},
+		"for the first too":          {[]float64{100.6, 100, 131, 0, 300.6, 100, 331, 0}, 0},
+	})
+	checkPay(t, changed(short, long, 120, 180), contract.GBStaticFFR, twice, map[string]payCase{
+		"longer for the second dip": {[]float64{100.6, 100, 131, 0, 300.6, 100, 402, 0}, 1},
+		"for neither":               {[]float64{100.6, 100, 131, 0, 300.6, 100, 331, 0}, 0},
+	})
+}
+
 func TestAProductThatBeginsInAnEventHasItsOwnTerms(t *testing.T) {
 	r := Revision{Changes: []Change{{Sale{From: at(200), Product: contract.NordicFFR, Share: unit.Megawatt}, time.Minute}}}
 	trace := corners(0, 50, 10, 50, 10.5, 49.6, 20, 49.6, 21, 50, 400, 50, 400.5, 49.6, 500, 49.6, 501, 50, 2400, 50)

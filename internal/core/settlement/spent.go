@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"cmp"
 	"time"
 
 	"prearm/protocol/unit"
@@ -25,8 +24,8 @@ func (c *Chart) unspent(d duty, from int) []unit.Watts {
 // spent returns, for each tick, the most of a duty's share that can have served its endurance, and not be owed again.
 // Power that ends at a tick ran at each tick of its time, and was not among what had ended by then.
 func (c *Chart) spent(d duty) []unit.Watts {
-	endurance := int(cmp.Or(d.Endurance, c.terms.sustain) / Tick)
-	atFull := max(endurance-d.lagTicks()-100/slowRampPercent, 1)
+	shortest, longest := c.terms.endurance(d, Span{c.From, endOfTime})
+	atFull := max(int(shortest/Tick)-d.lagTicks()-100/slowRampPercent, 1)
 	may, must := d.readBy(levelMargin).depths(c.frequency).most, d.readBy(sensors[0]).depths(c.frequency).least
 	given, spent := runningMost(c.Response, errorTicks, +1), make([]unit.Watts, len(c.Response))
 
@@ -38,7 +37,7 @@ func (c *Chart) spent(d duty) []unit.Watts {
 		if start := i - atFull; start >= 0 && may[start] >= 0 {
 			crossed = start
 		}
-		if i-crossed <= endurance+int(time.Second/Tick) {
+		if i-crossed <= int((longest+time.Second)/Tick) {
 			ended = min(most, d.share)
 		}
 		wasCalm := calm > d.Dwell+timeMargin
