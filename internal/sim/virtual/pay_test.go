@@ -45,3 +45,15 @@ frequency: {points: [[0s, 50], %s, %s]}`, seed, second+30, dip(first), dip(secon
 		})
 	}
 }
+
+// The static responses run on, and a home that takes one of the block's plans responds at once.
+func TestADipThatOutlastsItsProductIsPaidInFull(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, block := range []string{"product: nordic-fcr-d-up, mw: {north: 0.1}", "product: droop, mw: {north: 0.1}", "product: droop", "product: droop, mw: {north: 0.19}"} {
+		t.Run(block, func(t *testing.T) {
+			t.Parallel()
+			demandFullPay(t, `{name: dip-across-products, duration: 110s, fleet: {mix: {battery: 1}}, regions: [{name: north, devices: 400, mw: 0.2}],
+		frequency: {points: [[0s, 50], [20s, 50], [21s, 49.45], [55s, 49.45], [56s, 50]]}, amendments: [{at: 30s, for: 1h, `+block+`}]}`)
+		})
+	}
+}
