@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -13,6 +15,9 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 )
+
+// ErrUntold says that a device has been revoked, but by a cluster in the first format, which cannot tell it so.
+var ErrUntold = errors.New("it is shut out, but follows its fallback until you run prearm cluster commit-upgrade, and revoke it again")
 
 // Revoke shuts a device out for good. It needs the authority. With the profile's SigningKey, the device is told too, and stops.
 func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
@@ -38,8 +43,15 @@ func (c *Client) revoke(ctx context.Context, id checkin.DeviceID, query url.Valu
 		signed := handshake.SignRevocation(c.signingKey, id, d.PublicKey) // not d.ID, which is only a node's word
 		query.Set("signature", hex.EncodeToString(signed[:]))
 	}
-	path := url.URL{Path: "/v1/devices/" + id.String(), RawQuery: query.Encode()}
-	return c.Call(ctx, http.MethodDelete, path.String(), nil, nil)
+	send := func() error {
+		path := url.URL{Path: "/v1/devices/" + id.String(), RawQuery: query.Encode()}
+		return c.Call(ctx, http.MethodDelete, path.String(), nil, nil)
+	}
+	if err := send(); !lacksParameter(err, "signature") {
+		return err
+	}
+	query.Del("signature")
+	return cmp.Or(send(), ErrUntold)
 }
 
 // revocationsAtOnce is how many requests of RevokeAll are in flight.

@@ -20,6 +20,9 @@ func (c *Client) Strays(ctx context.Context, from, to time.Time) (all api.Strays
 	for {
 		path := fmt.Sprintf("/v1/strays?limit=%d&after=%s&%s", straysAtOnce, url.QueryEscape(all.Next), period(from, to))
 		page, err := fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: path, timeout: longTimeout})
+		if lacksParameter(err, "limit", "after") { // the first format has no pages
+			return fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: "/v1/strays?" + period(from, to), timeout: longTimeout})
+		}
 		if err != nil {
 			return api.Strays{}, err
 		}

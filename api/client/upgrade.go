@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 
 	"prearm/api"
 )
@@ -16,4 +18,10 @@ func (c *Client) CommitUpgrade(ctx context.Context, format int) error {
 // GiveUpRevision lets a committed upgrade go on without the files of the revision that holds it up, given as EVENT/REVISION.
 func (c *Client) GiveUpRevision(ctx context.Context, format int, revision string) error {
 	return c.Call(ctx, http.MethodPut, "/v1/format", api.Upgrade{Format: format, GiveUp: revision}, nil)
+}
+
+// lacksParameter reports whether a request was refused because the cluster's format is older than one of its parameters.
+func lacksParameter(err error, names ...string) bool {
+	problem, answered := errors.AsType[*api.Problem](err)
+	return answered && slices.Contains(names, problem.UnknownParameter())
 }

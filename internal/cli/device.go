@@ -287,11 +287,12 @@ func deviceRevokeCommand() *cobra.Command {
 	return onDevice(&cobra.Command{
 		Use: "revoke NAME|ID", Short: "Shut a device out for good", Annotations: authorityOnly(),
 	}, func(s session, d api.Device) error {
-		if err := s.Revoke(s.ctx, d.ID); err != nil {
+		next := "at its next check-in it is told, and hands its equipment back for good"
+		if err := s.Revoke(s.ctx, d.ID); errors.Is(err, client.ErrUntold) {
+			next = err.Error()
+		} else if err != nil {
 			return err
 		}
-		return s.show(map[string]any{"revoked": d.ID}, func(t table) {
-			t.line("revoked %s (%v); at its next check-in it is told, and hands its equipment back for good", d.Name, d.ID)
-		})
+		return s.show(map[string]any{"revoked": d.ID}, func(t table) { t.line("revoked %s (%v); %s", d.Name, d.ID, next) })
 	})
 }

@@ -62,7 +62,7 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 		if err == nil {
 			err = run(s, args)
 		}
-		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusNotFound && problem.Detail == "" {
+		if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Status == http.StatusNotFound && problem.Detail == "" || problem.UnknownParameter() != "") {
 			return fmt.Errorf("%w: the cluster does not know this command. If it is being upgraded, that takes prearm cluster commit-upgrade", err)
 		}
 		return err
