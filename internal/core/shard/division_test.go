@@ -15,6 +15,12 @@ import (
 
 // dividing makes a world's two shards one region. It returns what the fleet group's leader does in a tick, if it hears of the second shard so late.
 func dividing(t *testing.T, w *world, lag time.Duration) func() {
+	_, divide := dividingConfig(t, w, lag)
+	return divide
+}
+
+// dividingConfig is [dividing], and also returns the fleet config.
+func dividingConfig(t *testing.T, w *world, lag time.Duration) (*fleet.Config, func()) {
 	var sites []topology.Site
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
@@ -30,7 +36,7 @@ func dividing(t *testing.T, w *world, lag time.Duration) func() {
 	}
 	config.Epoch = w.regions[0].assignment.Epoch
 	late := make([]shard.Summary, lag/tick+1)
-	return func() {
+	return config, func() {
 		for _, r := range w.regions {
 			if next := config.Assignment(r.id); next.Supersedes(r.assignment) {
 				r.assignment, r.shrinking = next, true

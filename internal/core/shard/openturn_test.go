@@ -8,6 +8,8 @@ import (
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func TestAChangeOfProductAfterARestoreKeepsTheReserve(t *testing.T) {
@@ -46,5 +48,35 @@ func TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds(t *testing.T) {
 	})
 	if shortest < 10*time.Second {
 		t.Errorf("under a lease of %v, a plan is renewed for only %v", terms.Lease, shortest)
+	}
+}
+
+// The first shard has only loads, and the second has batteries enough for the whole region.
+func TestASplitRegionTurnsToAProductForBatteriesWithNoGap(t *testing.T) {
+	if known.Bug(t, "C1303", "the region fell to") {
+		return
+	}
+	w := newWorld(t, 1, static, 400, 400)
+	for i, r := range w.regions {
+		offering(r, 5000*unit.Watts(i), 100*(1-i))
+		for _, h := range r.homes {
+			h.speaks = func(q *checkin.Request) { q.Telemetry.Given = true }
+		}
+	}
+	config, divide := dividingConfig(t, w, tick)
+	w.run(5*time.Minute, divide)
+	product := contract.Droop
+	product.BatteriesOnly = true
+	config.Schedule.Standing.Product, config.Rollout.Due.Product, config.Rollout.Ordered.Product = product, product, product
+	config.Rollout.Revision++
+	least, share := w.floor(), config.Rollout.Due.Total()
+	w.run(static.Lease, divide, func() {
+		least = min(least, w.inForce(w.regions[0], plan.Full)+w.inForce(w.regions[1], plan.Full))
+	})
+	if w.floor() < share.Percent(97) {
+		t.Fatalf("a lease after the turn, %d W of %d W are armed", w.floor(), share)
+	}
+	if least < share.Percent(93) {
+		t.Errorf("the region fell to %d W of %d W", least, share)
 	}
 }
