@@ -84,6 +84,33 @@ func (r Region) OfferUnder(t contract.Terms) unit.Watts {
 	return min(offered, lasts)
 }
 
+// OfferUnderLongerLease is OfferUnder, if the lease grows by a margin. A battery may feed its house until its lease ends,
+// which costs its offer no more than a sustain time that is longer by as much. Only homes that say how long they last are charged for it.
+func (r Region) OfferUnderLongerLease(t contract.Terms, margin time.Duration) unit.Watts {
+	longer := t
+	longer.Sustain += margin
+	lost := max(r.stated(t.Sustain)-r.stated(longer.Sustain), 0)
+	return max(r.OfferUnder(t)-lost, r.OfferUnder(longer))
+}
+
+// stated estimates what the homes that say how long they last would offer for a time. Between
+// the times that they speak of, and after the last, an offer falls as a store of energy would.
+func (r Region) stated(sustain time.Duration) unit.Watts {
+	from, offered := r.sizedFor(), r.Offered-r.Unstated
+	if from == 0 || sustain <= from {
+		return offered
+	}
+	for _, l := range r.Lasting {
+		if to := l.Sustain.Duration(); to >= sustain {
+			part := (1 - from.Seconds()/sustain.Seconds()) / (1 - from.Seconds()/to.Seconds())
+			return offered - unit.Watts(part*float64(offered-l.Offered))
+		} else if to > from {
+			from, offered = to, l.Offered
+		}
+	}
+	return unit.Watts(float64(offered) * from.Seconds() / sustain.Seconds())
+}
+
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover
 // all of them. Its other figures cover only the shards that answered.
 type Reserve struct {

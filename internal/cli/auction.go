@@ -95,9 +95,16 @@ func (s session) marketZone() (*time.Location, error) {
 	return time.LoadLocation(cluster.TimeZone)
 }
 
-// refuseOverselling names each region's first sale that is over what it offers now. Each result must name its product.
+// An askedSale is a result that names its product, and is to be checked against the offers.
+type askedSale struct {
+	api.Result
+	// unchanged says that it was sold before, and only its lease grows.
+	unchanged bool
+}
+
+// refuseOverselling names each region's first sale that is over what it offers now.
 // margin is the [reserve.LeaseMargin].
-func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, margin time.Duration, confirmed bool) error {
+func (s session) refuseOverselling(results []askedSale, sustain api.Seconds, margin time.Duration, confirmed bool) error {
 	if confirmed || len(results) == 0 {
 		return nil
 	}
@@ -106,9 +113,13 @@ func (s session) refuseOverselling(results []api.Result, sustain api.Seconds, ma
 	for _, region := range c.Regions {
 		for _, r := range results {
 			product, terms := *r.Product, contract.Terms{Sustain: sustain.Duration()}.Under(*r.Product)
-			terms.Sustain += margin
-			if offered := region.OfferUnder(terms); r.Region == region.Name && r.Share > offered && r.To.After(c.Time) {
+			offered := region.OfferUnderLongerLease(terms, margin)
+			lost := region.OfferUnder(terms) - offered
+			if r.Region == region.Name && r.Share > offered && r.To.After(c.Time) && (lost > 0 || !r.unchanged) {
 				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
+				if lost > 0 {
+					over = append(over, fmt.Sprintf("that allows %s MW for the longer lease, in which batteries may feed their houses", megawatts(lost)))
+				}
 				if region.Unsellable > 0 && !product.BatteriesOnly {
 					over = append(over, fmt.Sprintf("%s MW more is from loads that draw too far under their ratings to fill a share", megawatts(region.Unsellable)))
 				}
@@ -138,7 +149,7 @@ func scheduleOf(shown api.Contract, now unit.UTC) contract.Schedule {
 
 // raises returns the sales that setting a contract would make harder to fill than what their region
 // has sold for the same time. If the cluster is going to refuse the contract, there are none.
-func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
+func raises(before, given api.Contract, now unit.UTC) (raised []askedSale) {
 	old, regions := scheduleOf(before, now), slices.Sorted(maps.Keys(before.Shares))
 	next, err := reserve.Merge(old, given, regions)
 	if err != nil {
@@ -151,28 +162,30 @@ func raises(before, given api.Contract, now unit.UTC) (raised []api.Result) {
 			if _, own := block.Shares[region]; change.To != 0 && !own && sale == next.Standing.SaleOf(region) {
 				continue // it is judged with the standing contract
 			}
-			if harder(sale, change.Before.SaleOf(region), next.Standing.Terms, old.Standing.Terms) {
-				raised = append(raised, api.Result{To: cmp.Or(change.To, unit.LastUTC).Time(), Region: region, Product: &sale.Product, Share: sale.Share})
+			changed := harder(sale, change.Before.SaleOf(region), next.Standing.Terms, old.Standing.Terms)
+			if changed || sale.Share > 0 && next.Standing.Lease > old.Standing.Lease {
+				result := api.Result{To: cmp.Or(change.To, unit.LastUTC).Time(), Region: region, Product: &sale.Product, Share: sale.Share}
+				raised = append(raised, askedSale{Result: result, unchanged: !changed})
 			}
 		}
 	}
 	return raised
 }
 
-// harder reports whether a sale is larger than another, or lasts or is leased for longer, or fewer homes can serve its product.
+// harder reports whether a sale is larger than another, or lasts longer, or fewer homes can serve its product.
 func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
 	p, q := sale.Product, than.Product
 	return sale.Share > than.Share ||
-		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Lease > oldTerms.Lease || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
+		sale.Share > 0 && (p.BatteriesOnly && !q.BatteriesOnly || !p.Basic() && q.Basic() || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
 }
 
 // withProducts returns results that all name their product. One that names none is repeated for each that its region has in its time.
-func withProducts(results []api.Result, sold contract.Schedule) (named []api.Result) {
+func withProducts(results []api.Result, sold contract.Schedule) (named []askedSale) {
 	for _, r := range results {
 		from, to := unit.FromTime(r.From), unit.FromTime(r.To)
 		for _, t := range append(sold.Edges(from, to-1), from) {
 			block, _ := sold.BlockAt(t)
-			part := r
+			part := askedSale{Result: r}
 			part.Product = cmp.Or(r.Product, new(block.SaleOf(r.Region, sold.Standing).Product))
 			named = append(named, part)
 		}

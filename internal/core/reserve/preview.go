@@ -37,8 +37,7 @@ func periodsOf(changes []Resale, margin time.Duration, c *api.Capacity) []api.Pe
 	return periods
 }
 
-// LeaseMargin returns how much longer than the sustain time the present offers must last, to be sure under a new lease.
-// A home offers what it could still sustain as its lease ends, and may use up its energy until then.
+// LeaseMargin returns what a lease gains, for [api.Region.OfferUnderLongerLease].
 func LeaseMargin(old, next time.Duration) time.Duration { return max(next-old, 0) }
 
 // Prolonged returns every sale, if the lease or the sustain time grows. Any of them may then need more energy.
@@ -84,9 +83,7 @@ func changedShares(before, after contract.Contract, margin time.Duration, c *api
 			Before: before.Shares[r.Name], After: after.Shares[r.Name],
 		}
 		if r.Unknown == 0 {
-			terms := after.TermsOf(r.Name)
-			terms.Sustain += margin
-			change.Offered = new(r.OfferUnder(terms))
+			change.Offered = new(r.OfferUnderLongerLease(after.TermsOf(r.Name), margin))
 		}
 		changes = append(changes, change)
 	}
