@@ -29,5 +29,9 @@ func (c *Client) Acknowledge(ctx context.Context, id uint64) error {
 	if i := slices.IndexFunc(standing, func(a api.Alarm) bool { return a.ID == id }); i >= 0 {
 		seen = standing[i].Severity
 	}
-	return c.Call(ctx, http.MethodPut, fmt.Sprintf("/v1/alarms/%d/acknowledgement?severity=%s", id, seen), nil, nil)
+	path := fmt.Sprintf("/v1/alarms/%d/acknowledgement", id)
+	if err := c.Call(ctx, http.MethodPut, path+"?severity="+seen, nil, nil); !lacksParameter(err, "severity") {
+		return err
+	}
+	return c.Call(ctx, http.MethodPut, path, nil, nil) // until an upgrade is committed
 }

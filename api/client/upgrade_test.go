@@ -47,3 +47,12 @@ func TestAReleasesCallsWorkBeforeAnUpgradeIsCommitted(t *testing.T) {
 		t.Errorf("the cluster took %q, want %q", cluster.changes, want)
 	}
 }
+
+// U1432. No release knows the severity of an acknowledgement.
+func TestAnAlarmCanBeAcknowledgedBeforeAnUpgradeIsCommitted(t *testing.T) {
+	cluster := &firstFormat{}
+	c := &Client{nodes: []string{"node:1"}, http: &http.Client{Transport: cluster}}
+	if err := c.Acknowledge(t.Context(), 1); err != nil || !slices.Equal(cluster.changes, []string{"PUT "}) {
+		t.Errorf("the cluster took %q: %v", cluster.changes, err)
+	}
+}
