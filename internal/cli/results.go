@@ -46,7 +46,7 @@ var (
 	tellingReference = regexp.MustCompile(`product|service|direction|period|position|mtu|^(start|slut|slutt|stopp|leverans)?tid$`)
 	// assumedCell says only what is taken for granted.
 	assumedCell = regexp.MustCompile(`^(ma?w|accepted|awarded|sold|won)$`)
-	lostCell    = regexp.MustCompile(`^(rejected|lost|cancell?ed|declined|withdrawn|(not |un)(accepted|awarded|cleared|filled|matched|selected|sold|successful))$`)
+	lostCell    = regexp.MustCompile(`^(rejected|lost|failed|not won|cancell?ed|declined|withdrawn|(not |un)(accepted|awarded|cleared|filled|matched|selected|sold|successful))$`)
 	noCell      = regexp.MustCompile(`^(no|nej|nei|ei|false|falskt)$`)
 )
 

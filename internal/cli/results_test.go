@@ -116,6 +116,8 @@ func TestEachCellOfAResultIsUsedOrRefused(t *testing.T) {
 		{"date,hour,sold", "2030-01-09,13,FALSE", `column "sold"`},
 		{"date,hour,Tilldelad", "2030-01-09,13,Nej", `column "Tilldelad"`},
 		{"date,hour,Bid", "2030-01-09,13,Not cleared", `column "Bid"`},
+		{"date,hour,Bid", "2030-01-09,13,Not won", `column "Bid"`},
+		{"date,hour,Bid", "2030-01-09,13,Failed", `column "Bid"`},
 		{"date,hour,Country,Divisible,Clearing price", "2030-01-09,13,NO,no,2.75", noon},
 		{"date,hour,market", "2030-01-09,13,FCR-N", `column "market"`},
 		{"date,hour,unit,status,€/MW,EUR/MW,Offered MW,Bid ID,Created,Vendor", "2030-01-09,13,MW,Accepted,2.75,2.75,3,b7,2030-01-08 17:00,Acme", noon},
