@@ -16,3 +16,4 @@ Open for like dips that are over about 80 s apart. Fixed for nearer ones, as in 
 - **What is left.** A statement reads dated reports only as far as the events next to it, within about 80 s. It cannot see that the home answered a like dip an hour before, so the record says `unplaced`.
   By reading, that was so before 42d48bbd too, unless some dated report of the home was that near. It is also [H724](H724-an-old-cards-report-is-paid-again.md)'s rest, and no fix was built.
   One would read such a home's reports over the whole of the report's span. Retention may delete those first, so the revision would have to store what it found (line 27).
+- **Attacked.** Its latest fix was only read, by a tester. That found nothing.

@@ -10,3 +10,4 @@ Fixed.
 - **Fix.** The driver notes whether the car has charged since it was last paused. If so, `SuspendedEV` under a profile means that it wants no power. A car that is still waking from a pause has the same status, and is not taken for idle.
 - **Test.** `ocpp.TestACarThatStopsByItselfWhileTurnedDownIsIdle`, which failed before.
 - **Cost.** A car that stops for a moment as its limit changes is unpaid for that moment. One that only tapers under its limit is still paid against its baseline, as [any change of demand](../../docs/baseline.md#what-no-reading-can-show) is.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

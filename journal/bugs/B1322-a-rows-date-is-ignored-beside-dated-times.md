@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** A start with a date of its own must fall on the row's date, either as it is written or in the market's zone.
 - **Test.** Rows of `cli.TestEachCellOfAResultIsUsedOrRefused`, which failed before. The first case is now refused, and its control books as before.
 - **Cost.** A file whose `date` is the auction's, beside dated times, is refused until that column is removed.
+- **Attacked.** Its script passes, and the guides' files book as before. One sound form is now refused, with a remedy: the market's date beside a start on the day before, if the start's zone is given in a column `time_zone`.

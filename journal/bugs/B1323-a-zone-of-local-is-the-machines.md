@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** One function, `timetext.Named`, reads a zone's name for the API and for files. It refuses `Local` and `localtime`.
 - **Test.** Rows of `cli.TestEachCellOfAResultIsUsedOrRefused`, which failed before. The first case is now refused, and its control books as before.
 - **Cost.** `--zone Local` is refused too. No page showed it.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

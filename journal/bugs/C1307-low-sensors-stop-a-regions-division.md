@@ -10,3 +10,4 @@ Fixed.
 - **Fix.** A home counts as responding only if it claims a dip in its shard's band, which evidence of calm can belie.
 - **Test.** `shard.TestAHomeWhoseSensorReadsALittleLowHoldsUpNoMoveOrDivision`, which failed before.
 - **Cost.** In a dip that is too shallow for a region's product, its homes are no longer shown as responding. They were not.
+- **Attacked.** Its script and control pass on the fixed programs. The new shard had its part, and the region was 101% armed, 10 s after the sale.

@@ -16,3 +16,4 @@
   `apiserver.TestAnAnswerGoesByTheProductThatIsSoldOnceTheShardsHaveAnswered` fails without it, with 738 W under both products. By reading, a month's pay has no such gap, since it ends before the books are read.
 - **What failed.** Nothing else was tried.
 - **Attacked,** by test and on seven real processes. The fall that is given as a cost breaks a promise, and is now a known issue: [C160](C160-availability-falls-after-a-late-static-contract.md). No overstatement was found by reading.
+- **Attacked again.** Its latest fix was only read, by a tester. That found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** A sample whose date is out makes the driver ask for a `Heartbeat`, at most every 10 s.
 - **Test.** `ocpp.TestAChargerWhoseClockIsOutIsAskedForAHeartbeat`, which failed before. In the first case the car is armed again, and paused in the dip.
 - **Cost.** One more request, while the charger offers nothing anyway.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The driver keeps an earlier sample's bound on the clock only while samples are dated to the whole second, and none contradicts it.
 - **Test.** `ocpp.TestAProfileEndsOnTimeAfterTheChargersClockIsSetBack`, which failed before. In the first case the car is now held for 9.98 s.
 - **Cost.** After a sample that came late, a profile can end up to 1 s sooner than it did. It is renewed long before that.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A check of the relay's settings stands for 5 s.
 - **Test.** `shelly.TestARelayIsRefusedOnceItsSettingWouldLeaveItOff`, which failed before. In the first case the heater now offers nothing, and is on after the cut.
 - **Cost.** One more request every 5 s. A change, a dip and a power cut within those 5 s would still leave the heater off.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** A battery whose `ChaSt` says that it is off, or testing itself, is unfit.
 - **Test.** Two rows of `regmap.TestEveryLimitThatAnInverterPublishesIsRead`, which failed before. In the first case nothing is armed, and the offer comes back with the battery.
 - **Cost.** None that we know of.
+- **Attacked.** A tester read the fix and played its script again, and found nothing.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The departure goes by the box's clock or the cluster's, whichever brings it sooner. So a server can make a car offer less, but cannot put its departure off.
 - **Test.** `agent.TestADepartureGoesByWhicheverClockBringsItSooner`, which fails without it.
 - **Cost.** A wrong clock on either side can keep a car off offer for some hours. A box that has heard no time since it booted has only its own clock, and the time at which it stopped.
+- **Attacked.** Its script and control pass on the fixed programs: with either clock the car is not offered, and draws 7,360 W in the dip.

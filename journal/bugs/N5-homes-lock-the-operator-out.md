@@ -16,3 +16,4 @@
 - **A flood from one address.** If even the longest unused connection has not had 2 s, the hall closes one of the address, or IPv6 network, that has the most, if that is over 32. `door.TestAFloodPushesOutNoOperatorAtAnotherAddress` fails without it.
   Going by the address alone would have put a browser's six connections, or a proxy's, behind 4,000 homes with one each. Hence the two thresholds, which `TestHomesThatFillTheHallGoBeforeAnOperatorWithManyConnections` holds.
 - **What is left.** A flood from the operator's own address, as through a proxy, or from 128 addresses or more. Until it has shown a token, nothing tells the operator's connection from those. It is marked by `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken`.
+- **Attacked again.** On a real node, one address made 49,000 connections in 12 s. An operator at another, who waited 1 s before each request, got in eight times of eight.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The count of homes that can vote is at most the number that are still enrolled in the shard.
 - **Test.** `shard.TestAShardIsNotSilentWhenMostOfItsHomesHaveGone`, which failed before.
 - **Cost.** None.
+- **Attacked.** Its script and control pass on the fixed programs. With 200 more homes that are enrolled and absent, the alarm is still raised: see [O1431](O1431-absent-homes-let-a-move-look-like-a-cut.md).

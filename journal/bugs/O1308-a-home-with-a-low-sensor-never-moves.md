@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Only a claim of a dip in its shard's band keeps a home that holds nothing from moving.
 - **Test.** `shard.TestAHomeWhoseSensorReadsALittleLowHoldsUpNoMoveOrDivision`, which failed before.
 - **Cost.** A home can move in a dip that is too shallow for its old region's product.
+- **Attacked.** Its script and control pass on the fixed programs. All 400 homes moved, and the region was retired.

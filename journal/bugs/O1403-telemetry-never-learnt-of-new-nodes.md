@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** The meter's way, which reads `/v1/clock`: a `read` token may not.
 - **Test.** `apiserver.TestTelemetryGoesOnOnceTheProfilesNodesAreGone`, in which the plain client fails beside it.
 - **Cost.** One shared reading of the cluster every 10 s.
+- **Attacked.** On real nodes, all five were killed and replaced in turn at new addresses, within 40 s. `telemetry serve`, with a `read` token and the first profile, went on logging about a line a second. Dead addresses that drop packets were not tried.

@@ -13,3 +13,4 @@
 - **Attacked.** A tester ran the first case again on five real nodes, and all 3 requests succeeded. The rest was only read. While all seats are taken, a token that revokes itself may have its connection closed before the answer. That was not tried.
 - **The rest.** A live token could still take every seat. Now, when none is free, a token takes one from the token that has the most, unless it would then have more. That connection goes back to the hall.
   `door.TestOneTokenLeavesASeatForAnother` fails without it, and `TestATokenLosesNoSeatToOneThatWouldThenHaveMore` holds the other side. A token with more than its share can so lose a connection for room, as those beyond the last seat always could.
+- **Attacked again.** Its latest fix was only read, by a tester. That found nothing.

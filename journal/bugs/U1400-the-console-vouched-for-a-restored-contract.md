@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** The console always sends the header.
 - **Test.** `console.TestTheConsoleSaysWhatItsOperatorSawAndShowsWhatItWasTold` reads the request. It plays no restore.
 - **Cost.** After a restore only `prearm contract set`, or the API, confirms the contract.
+- **Attacked.** After a real restore, the lease was changed in Chromium. A later event's statement still said `assumed`. After `prearm contract set`, the next one did not.

@@ -9,3 +9,4 @@ Fixed.
 - **Not chosen.** Never resending: a node whose turn is merely old also answers 412.
 - **Tests.** `apiserver.TestAnAcknowledgementThatIsSentAgainIsNotOfAWorseAlarm` and `console.TestTheConsoleSaysWhatItsOperatorSawAndShowsWhatItWasTold`.
 - **Cost.** One look at the cluster for each acknowledgement, and one more from the command line.
+- **Attacked.** On real nodes, `severity=notice` for a critical alarm gets 409. The new command failed on the release's nodes, which is [U1432](U1432-no-acknowledgement-before-the-commit.md).

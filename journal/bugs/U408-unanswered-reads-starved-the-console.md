@@ -10,3 +10,4 @@ The same change makes the axes' fonts whole, which the plotting library needs to
 **Many tabs.** Tabs share those six connections. With no quorum, four tabs on different events left another's overview with no answer, in three reads of three. Eight tabs on one page did not, probably since the browser sends reads of one address in turn.
 Reads that may wait for a quorum now take one of four Web Locks, which all tabs share. `TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers` fails without that.
 The cost is that a fifth such read waits for one of the four. A page that came over plain HTTP from another machine has no locks, and is as before.
+- **Attacked.** Its latest fix was only read, by a tester. That found nothing.
