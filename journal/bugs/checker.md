@@ -627,3 +627,14 @@ By the author of the fixes to C1180, V1195 and V1231. These changes have had no 
 | c3941dd1 | Left. An honest home can truly deliver for that long |
 | 8e9475ec, 97eaed0d | Left. The product rests on purpose, and the loss that this can cause is [C1200](C1200-a-silent-share-is-lost-in-a-rest.md) |
 | 88870a62 | Left. No leader can report what no request has told it. Its excuse for a lost reply is still wider than that |
+
+## The door's, the alarms' and the books' moved tests
+
+By a reader who wrote none of them. The other fixes to the drivers, the results, the shard's voters, the console and telemetry only added tests.
+
+| change | verdict |
+|---|---|
+| 1a34cb23: S70's test loses its mark, and test connections get an address | As strict. Its body is the same, and so is that of N5's marked test |
+| 61aff7c3: K45's test loses its mark | As strict. Its body is the same |
+| e82261cd, 1a65e44e: K29's test loses its mark, and gets it back | As strict. The files are as they were |
+| 44912707: two tests share the set-up of a missed dip | As strict. The steps and waits are the same |
