@@ -100,3 +100,52 @@ func TestATurnSoonAfterAShrinkingKeepsPlansOnlyForTheirOwnLeases(t *testing.T) {
 		t.Errorf("%d W outlast the first change's lease", w.inForce(r, plan.Full))
 	}
 }
+
+// A dip may come at any moment of the change, and be of any depth.
+func TestATurnToASmallerShareStaysBetweenTheTwoContracts(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		from, to contract.Product
+		battery  unit.Watts
+		loads    int
+		percent  int
+		stuck    bool
+	}{
+		{"batteries", contract.Droop, contract.Static, 4000, 0, 50, false},
+		{"batteries, to a quarter", contract.Droop, contract.Static, 4000, 0, 25, false},
+		{"batteries, to a little less", contract.Droop, contract.Static, 4000, 0, 80, false},
+		{"beside a stuck sensor", contract.Droop, contract.Static, 4000, 0, 50, true},
+		{"with loads", contract.Droop, contract.Static, 1000, 100, 50, false},
+		{"to droop", contract.Static, contract.Droop, 4000, 0, 50, false},
+		{"to droop, with loads", contract.Static, contract.Droop, 1000, 100, 50, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			terms := static
+			terms.Product = c.from
+			w := newWorld(t, 1, terms, 2000)
+			r := w.regions[0]
+			offering(r, c.battery, c.loads)
+			if c.stuck {
+				r.homes[0].lying, r.homes[0].stuck = true, plan.Curve{Watts: 1000}
+			}
+			w.run(10 * time.Second) // the shares are still uneven
+			old := plan.Curve{Watts: r.assignment.Share, Shape: c.from.Shape}
+			next := plan.Curve{Watts: old.Watts.Percent(c.percent), Shape: c.to.Shape}
+			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product, o.Share, o.Leeway = c.to, next.Watts, old.Watts-next.Watts })
+			var under, over unit.Watts
+			w.run(2*static.CheckIn, func() {
+				for f := plan.Trigger - 25; f > plan.Full-50; f -= 25 {
+					got := w.inForce(r, f)
+					under = max(under, min(old.At(f)-old.Watts.Percent(3), next.At(f)-next.Watts.Percent(3))-got)
+					over = max(over, got-max(old.At(f)+old.Watts.Percent(3), next.At(f)+next.Watts.Percent(3)))
+				}
+			})
+			if under > 0 || over > 0 {
+				t.Errorf("a dip could get %d W under the tolerance of both contracts, or %d W over it", under, over)
+			}
+			if s := r.Summary(); !s.Shrunk || r.floor() < 100 || r.floor() > 103 {
+				t.Errorf("after two check-in periods, %.1f%% is armed. The change has ended: %v", r.floor(), s.Shrunk)
+			}
+		})
+	}
+}
