@@ -19,9 +19,9 @@ type Earning struct {
 // Earnings leave out the devices that have none. They are all that the month's end needs of a statement: journal/months-end.md.
 type Earnings []Earning
 
-// LacksEarnings reports whether the revision is from format 1, which kept none. Only its stored records say what each home gave.
-func (r *Revision) LacksEarnings() bool {
-	return r.Stored != nil && r.Stored.Name == ""
+// EarnsByRecords reports whether its stored records must say what each home gave, since format 1 kept no earnings.
+func (r *Revision) EarnsByRecords() bool {
+	return r.HasFiles() && r.Stored.Name == ""
 }
 
 // With appends those of some records.

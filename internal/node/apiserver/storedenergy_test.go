@@ -51,6 +51,15 @@ func TestAMonthsEnergyHasTheStatementsFromBeforeAnUpgrade(t *testing.T) {
 	}
 }
 
+func TestAMonthsEnergyReadsNoFileOfAStatementThatTheFirstReleaseExported(t *testing.T) {
+	s := New(Config{FleetConfig: func() *fleet.Config { return &fleet.Config{} }})
+	var out strings.Builder
+	err := s.writeEnergy(t.Context(), []*settlement.Revision{{Number: 1, Stored: &settlement.Stored{}}}, csv.NewWriter(&out))
+	if err != nil || out.String() != "device,name,region,energy_j\n" {
+		t.Errorf("the file is %q, and the error %v", &out, err)
+	}
+}
+
 const mill checkin.DeviceID = 0x0001000000000001
 
 // forgetfulShards have forgotten the mill's name.
