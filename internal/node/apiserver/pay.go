@@ -16,6 +16,8 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/timetext"
+	"prearm/protocol/unit"
 )
 
 func (s *Server) payRoutes() {
@@ -40,14 +42,25 @@ func (p MonthPath) parse() (shard.Month, error) {
 	return shard.MonthOf(t), nil
 }
 
+// soFar returns what has passed of one of the market's months.
+func (s *Server) soFar(month shard.Month) settlement.Span {
+	config := s.cfg.FleetConfig()
+	start := config.Months.Start // right only for the year after the zone was set
+	if zone := timetext.Named(config.TimeZone); zone != nil {
+		start = func(m shard.Month) unit.UTC {
+			return unit.FromTime(time.Date(0, time.January+time.Month(m), 1, 0, 0, 0, 0, zone))
+		}
+	}
+	return settlement.Span{From: start(month), To: min(start(month+1), s.now())}
+}
+
 // booksOf returns a month so far, and what the books hold of it.
 func (s *Server) booksOf(ctx context.Context, in MonthPath) (span settlement.Span, books fleet.Month, _ error) {
 	month, err := in.parse()
 	if err != nil {
 		return span, books, err
 	}
-	months := s.cfg.FleetConfig().Months
-	if span = (settlement.Span{From: months.Start(month), To: min(months.Start(month+1), s.now())}); span.To <= span.From {
+	if span = s.soFar(month); span.To <= span.From {
 		return span, books, invalid("%s has not begun", in.Month)
 	}
 	books, err = s.cfg.Fleet.Month(ctx, span)
