@@ -73,13 +73,15 @@ func (s *State) move(m *Move) (string, *Refusal) {
 
 // changesRegions reports whether some device is on its way to another region.
 func (c *Config) changesRegions() bool {
-	return slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool {
-		if r.To == 0 || r.To == r.At {
-			return false
-		}
-		from, _ := c.Topology.RegionOf(r.At)
-		return !slices.Contains(from.Shards, r.To)
-	})
+	return slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool { return r.To != 0 && c.inTwoRegions(r.At, r.To) })
+}
+
+func (c *Config) inTwoRegions(one, other shard.ID) bool {
+	if one == other {
+		return false
+	}
+	region, _ := c.Topology.RegionOf(one)
+	return !slices.Contains(region.Shards, other)
 }
 
 func (c *Config) setRoutes(routes topology.Routes) {
@@ -124,6 +126,9 @@ func (s *State) reroute(x *Rerouting, c *Command) *Refusal {
 		return refusal
 	}
 	s.Config = s.Config.next()
+	if slices.ContainsFunc(x.Routes, func(r topology.Route) bool { return s.Config.inTwoRegions(s.Config.Topology.ShardOf(r.Device), r.At) }) {
+		s.Config.Arrivals++
+	}
 	s.Config.setRoutes(s.Config.Topology.Routes.With(x.Routes...))
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -98,26 +99,49 @@ func TestNoMoreHomesAreBetweenShardsThanTheLinksCarryInTwoSteps(t *testing.T) {
 	}
 }
 
-// B1371. The dip is at 30 minutes.
+// settledWhileMoving restores a backup of some time, begins to move a home, and settles a dip that was at 30 minutes.
+func settledWhileMoving(t *testing.T, lastKept time.Duration) (*group, settlement.EventID) {
+	g := founded(t)
+	g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+	g.doAt(lastKept, selling(1000))
+	g.doAt(40*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+	g.now = zero.Add(time.Hour)
+	g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
+	g.must(Command{Change: &Declare{Declaration: Declaration{From: zero.Add(lastKept), To: zero.Add(40 * time.Minute), Share: 1100, Sustain: time.Minute}}})
+	g.must(Command{Change: &Move{Devices: []checkin.DeviceID{1<<48 | 1}, Region: "coast"}})
+	event := g.Meter.LastID
+	g.must(Command{Change: &Revise{Revision: *g.cut(event, 1)}})
+	return g, event
+}
+
+// B1371.
 func TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved(t *testing.T) {
 	for lastKept, forgotten := range map[time.Duration]bool{20 * time.Minute: true, 35 * time.Minute: false} {
-		g := founded(t)
-		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
-		g.doAt(lastKept, selling(1000))
-		g.doAt(40*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
-		g.now = zero.Add(time.Hour)
-		g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
-		g.must(Command{Change: &Declare{Declaration: Declaration{From: zero.Add(lastKept), To: zero.Add(40 * time.Minute), Share: 1100, Sustain: time.Minute}}})
-		g.must(Command{Change: &Move{Devices: []checkin.DeviceID{1<<48 | 1}, Region: "coast"}})
-		event := g.Meter.LastID
-		g.must(Command{Change: &Revise{Revision: *g.cut(event, 1)}})
-
+		g, event := settledWhileMoving(t, lastKept)
 		closing := g.closing(event, 1)
 		if forgotten {
 			g.refuses(Command{Change: closing}, "homes are being moved")
 			closing.AcceptGap = "the move is a new one"
 		}
 		g.must(Command{Change: closing})
+	}
+}
+
+// B1480. The move finishes between the revision and the closing. Settling again is enough, even if it changes no figure.
+func TestAForgottenTimesStatementIsSettledAgainOnceAHomeHasArrived(t *testing.T) {
+	for lastKept, forgotten := range map[time.Duration]bool{20 * time.Minute: true, 35 * time.Minute: false} {
+		g, event := settledWhileMoving(t, lastKept)
+		arrived := g.Config.Topology.Routes[0]
+		arrived.At, arrived.To = arrived.To, 0
+		g.must(Command{Change: &Rerouting{Since: g.Config.Rerouted, Routes: topology.Routes{arrived}}})
+
+		latest := 1
+		if forgotten {
+			g.refuses(Command{Change: g.closing(event, latest)}, "have been since revision 1")
+			latest++
+		}
+		g.must(Command{Change: &Revise{Revision: *g.cut(event, 1)}})
+		g.must(Command{Change: g.closing(event, latest)})
 	}
 }
 
