@@ -243,6 +243,31 @@ func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
 	}
 }
 
+// B1481. The same backup was restored twice, so the first restore's dates are not the last. Era 99 is forgotten.
+func TestADateFromAnEarlierRestoreDoesNotShowThatAHomeHadMoved(t *testing.T) {
+	const near, far = 20 * time.Millisecond, time.Minute
+	for name, c := range map[string]struct {
+		heard       []checkin.Era
+		uncertainty []time.Duration
+		owner       shard.ID
+		sure        bool
+	}{
+		"it moved after the dip":               {[]checkin.Era{1, 2}, []time.Duration{near, far}, 1, false},
+		"it moved after a leader had fallen":   {[]checkin.Era{99, 1, 2}, []time.Duration{near, far, far}, 1, false},
+		"it moved before, and went back":       {[]checkin.Era{1, 2, 1}, []time.Duration{far, near, far}, 2, false},
+		"it moved before, and stayed":          {[]checkin.Era{1, 2, 1, 2}, []time.Duration{far, near, far, far}, 2, true},
+		"it moved just before, on a slow line": {[]checkin.Era{1, 2}, []time.Duration{near, 3 * near / 2}, 2, false},
+	} {
+		extracts := afterARestore(c.heard...)
+		for i, u := range c.uncertainty {
+			extracts[0].Reports[0].Report.Dating.Others[i].Uncertainty = u
+		}
+		if visits := jointRevision().GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || visits[2-c.owner].perhaps == c.sure {
+			t.Errorf("%s: shard %d has %d of its visits, or is wrong to be sure or unsure", name, c.owner, len(visits))
+		}
+	}
+}
+
 // The event is in the time that a restore forgot. That repeats each revocation in the shard that the home had left.
 func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testing.T) {
 	const mover = 1<<48 | 7

@@ -98,7 +98,13 @@ func byDates(visits []visit, dates []checkin.Date) (at int, sure bool) {
 		switch before := v.in.Timeline.AsOf(gap.After); {
 		case !before.Has(date.Era): // it was dated again, when it was sent again
 		case i == 0 || i < len(dates)-1 || !v.mayHaveDatedLater(date, gap):
-			return at, !wentOn || at == len(visits)-1
+			// It may be from another restore, which is forgotten too. A slow reply can also blur it, but seldom as much.
+			best := mostPrecise(dates[:i+1])
+			nearest := visitOfEra(visits, best.Era)
+			if nearest != at && date.Uncertainty > 2*best.Uncertainty {
+				return max(nearest, 0), false
+			}
+			return at, nearest == at && (!wentOn || at == len(visits)-1)
 		case (at > 0 || mayBeOfAnEarlierStay(visits, dates[:i])) && date.Uncertainty <= dates[i-1].Uncertainty:
 			return at, false // it was likely heard nearer to the crossing
 		case at == 0 && mayBeOfAnEarlierStay(visits, dates[:i]):
@@ -108,6 +114,17 @@ func byDates(visits []visit, dates []checkin.Date) (at int, sure bool) {
 		}
 	}
 	return 0, false
+}
+
+// mostPrecise returns the date that was likely heard nearest to the crossing, since each allows for the drift in between. Of equals it is the last.
+func mostPrecise(dates []checkin.Date) checkin.Date {
+	best := dates[0]
+	for _, date := range dates {
+		if date.Uncertainty <= best.Uncertainty {
+			best = date
+		}
+	}
+	return best
 }
 
 // mayBeOfAnEarlierStay reports whether the last of some dates is of a shard that the home has gone back to, and may be from before it left.
