@@ -13,3 +13,4 @@ Fixed, as far as can be known: the statement says whose region is in doubt. It w
 - **Why the region is not sure.** An era's id is a hash, and only the lost entries said which shard had it. An id that named its shard would tell, but would leave fewer bits to keep a forgotten era apart from a later one. That was not built.
 - **Test.** `settlement.TestARecordSaysIfAForgottenMoveHidesItsRegion`. In the tester's case on real nodes, 84 records now say so, and all 160 are in the right region.
 - **Cost.** A move that is new after a restore looks like a repeat, so it too can put a record of the forgotten time in doubt.
+- **Attacked** on real nodes. A closed statement with such caveats kept its bytes through later moves, restarts and a restore. So did one that the last release had closed, through the upgrade. A second restore broke it: [B1481](B1481-a-second-restore-books-a-later-move-early.md).

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A visit that began before the event, or may have, lends its rating.
 - **Test.** `settlement.TestAMoverHasTheRatingOfTheShardThatARepeatedMoveMayHaveTakenItTo`. The tester's script passes.
 - **Cost.** A home whose region is in doubt is capped at the higher of its ratings.
+- **Attacked.** The control passes. So does the first case after the fix to [B1481](B1481-a-second-restore-books-a-later-move-early.md).

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** It gives the entry's time. A shard takes that date if it lies in a time that the shard has forgotten, as it does for an order that the fleet group repeats ([B1003](B1003-a-loss-misdates-moves-and-revocations.md)).
 - **Test.** `apiserver.TestARevocationThatIsMadeAgainKeepsItsDateIfThatWasForgotten`. The tester's script passes.
 - **Cost.** A home that is revoked again by hand, or before an upgrade is committed, has the date of the repeat. Leave it out of the statement.
+- **Attacked.** The control passes, and so does the case with `recover`. After `call-homes`, homes that were revoked before a dip had no record, and one that was revoked after it kept its own. A loss in the fleet group alone was not played.

@@ -9,3 +9,4 @@ Fixed.
   That is only the likeliest, since a report is dated again when it is resent. So the record still says `region_unknown` ([B1213](B1213-a-change-of-leader-hides-a-forgotten-move.md)).
 - **Test.** `settlement.TestHomesThatNeverMovedShowWhoseAForgottenEraWas`. The tester's script passes.
 - **Cost.** Settling such an event reads one more page of reports from each shard that has had a move.
+- **Attacked.** The control passes. So does the first case after the fix to [B1481](B1481-a-second-restore-books-a-later-move-early.md).

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** With `--held`, a home is enrolled at the rating in its credential, if that is higher, and is at once rated as its row says. A raise after that credential must still be repeated.
 - **Test.** `apiserver.TestAHomeThatIsEnrolledAgainKeepsItsCredentialsRatingAsItsHighest`. The tester's script passes.
 - **Cost.** Such a row is refused by a cluster that is still in an earlier format: commit the upgrade first.
+- **Attacked.** The control passes. By reading, a held rating gives a token nothing that a row could not.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** It also erases that of a home which is leaving. The fleet group gives the order only for a home that is revoked.
 - **Test.** `shard.TestANameIsErasedInAShardThatHasForgottenItsHomesLeaving`.
 - **Cost.** None. If the fleet group no longer has the move's orders, forgetting the home again does not reach that shard.
+- **Attacked** by reading. On real nodes, forgetting a home that was not revoked was refused.

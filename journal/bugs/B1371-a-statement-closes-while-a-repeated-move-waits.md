@@ -7,4 +7,5 @@ Fixed.
 - **Cause.** A statement learns of a move from the new shard, and so only once the home has arrived.
 - **Fix.** While any home is on its way to another region, closing a statement of a forgotten time needs a reason.
 - **Test.** `fleet.TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved`.
-- **Cost.** A new move holds such a statement up too. One that is closed before the move is made again, or at a revision from before it finished, must still be reopened.
+- **Cost.** A new move holds such a statement up too. One that is closed before the move is made again must still be reopened.
+- **Attacked** on real nodes, with the homes paused so that the move waited. Closing was refused. The same revision closed once the move had finished: [B1480](B1480-a-revision-from-before-a-repeated-move-closes.md).

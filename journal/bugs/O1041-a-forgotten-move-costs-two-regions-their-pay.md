@@ -14,3 +14,4 @@ Fixed. Where nothing shows a home's region, its record says so.
 - **Attacked,** on five real nodes with one product, and a restore 20 s after the dip. A move that was new after the restore left all 40 records in their old region, in two runs of two.
   With a repeated one, 39 of 40 were right, in two runs of two. That was not traced. So soon after a dip, drift does not tell a late date from an early one, and the more precise is taken.
 - **Attacked again,** with three regions, and homes that moved before the dip, after it, out and back, or on to the third. That found [B1212](B1212-a-home-that-goes-back-is-booked-early.md), and all 160 records are right since, with one product and with two. After a change of leader they cannot be known: [B1213](B1213-a-change-of-leader-hides-a-forgotten-move.md).
+- **Attacked a third time,** with two restores of one backup: [B1481](B1481-a-second-restore-books-a-later-move-early.md).

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** The hellos count in any cluster, while some region is cut off or has over 5% of its homes with no plan. That is whenever the status would blame the network.
 - **Test.** `health.TestARegionWhoseHomesHoldAnotherRestoresDirectoryIsWarnedOf`.
 - **Cost.** A stranger who forges hellos to most nodes during a region's outage can raise the warning. Its remedy says so.
+- **Attacked** on real nodes. The warning is also given when the operator goes back to the first cluster, and the control passes.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Every member's key is claimed, wherever it is found.
 - **Test.** `fleetserver.TestTheKeyOfAHomeWhoseFirstRouteIsForgottenIsClaimedAgain`.
 - **Cost.** None. As with any forgotten enrolment, the home must be enrolled again with `--held`. That brings back its route, which holds its name.
+- **Attacked** by reading only. Nothing was found.

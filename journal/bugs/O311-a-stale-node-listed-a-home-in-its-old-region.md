@@ -11,3 +11,4 @@ Fixed.
 - **A second case.** A home that moved between two pages of a filtered list was on both, or on neither, since the cursor is a shard and a position. A tester of suspected faults showed that on real processes.
   A filtered list now has each home at the place of its enrolment, as the whole list does. The shard that serves it is first asked whether it matches (`apiserver.TestAHomeThatMovesBetweenTwoPagesIsListedOnce`).
   That costs one more call to each shard that has had a move. In the list of one region, a home from another is still placed by its present shard, so it can be listed twice if that region splits just then.
+- **Attacked** on real nodes. Through seven rounds of random moves, revocations and erased names, paged lists with and without a region agreed with the whole list. No split was played, nor a shard that was away.

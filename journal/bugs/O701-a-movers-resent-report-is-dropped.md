@@ -14,3 +14,4 @@ Fixed.
   So `Settler.readMovers` dropped the new shard's reports. A shard now notes the stay as soon as it is told to release the home. `apiserver.TestAMoversResentReportIsSavedIfItsOldShardHasLostIt/lost` fails without that.
   If the fleet group no longer had the order to repeat, the home stayed `missing` until the shard could release it again. The check of routes in each new epoch now gives that order at once (`fleet.TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome`).
 - **Cost.** Up to 42 copies are stored for each mover in each epoch.
+- **Attacked** by reading only. The early order releases no home that still holds a plan.

@@ -10,3 +10,4 @@ Fixed for a copy that `prearm audit copy --follow` kept. Open for any other, whe
 - **Why the rest stays.** Take a copy that was last brought up to date before the theft, and again after it. In one history the operator revokes a home just before the theft. In another the thief serves the same entry. The copies are the same, byte for byte, and the log's entries are not signed.
 - **What was weighed.** To doubt every entry that was copied after the theft would refuse the forgery. But a home that was truly revoked before it would come back, which `cli.TestConfirmingTheRosterRepeatsNoRevocationFromAfterATheft` forbids.
 - **Tests.** `cli.TestARestoreRepeatsNoBackdatedRevocationFromACopyThatFollowedTheLog`. For the rest, `TestARestoreRepeatsNoRevocationThatAThiefBackdated` is marked.
+- **Attacked** by reading only. Nothing was found.
