@@ -638,3 +638,19 @@ By a reader who wrote none of them. The other fixes to the drivers, the results,
 | 61aff7c3: K45's test loses its mark | As strict. Its body is the same |
 | e82261cd, 1a65e44e: K29's test loses its mark, and gets it back | As strict. The files are as they were |
 | 44912707: two tests share the set-up of a missed dip | As strict. The steps and waits are the same |
+
+## The tests of forgotten moves and of calling homes back
+
+By a reader who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 840ecff5: one test replaces the marked tests of B1213 and O1041 | As strict, but it asks for something else. They wanted a score in doubt, and no `missing`. With one product the score is the same in either region, and a silent home is missing in both. The new test demands the caveat, its count and its energy, and none in two controls. |
+| 35aa1f26: B1150's test of the statement loses its mark | As strict. Its body is the same |
+| 35aa1f26: B1150's test for a new epoch is deleted | Sound. It demanded a means. A new unit test demands the assumed contract, the doubted tokens and each shard's gap. An older revision cannot be closed either, since its sale has another source |
+| 13660f4c: O1151's test gives the shards' summaries | As strict, with three more cases. It drops the check that no home heard gives the warning, which O1211's test makes |
+| e008c6a5: O311's test loses its mark | Stricter, by two assertions |
+| c6ca83a4: S1047's marked test and another share a helper | As strict. The nodes are the same |
+| a5c90fbe, 28a4a6e8: `close` takes the config, and O1372's test moves | As strict. The latter looks at the claim and no longer at the register, but also demands that no name is claimed |
+| the real case of B1213 allows a wrong region that has the caveat | Looser, on purpose, since the region cannot be known. A changed status still fails. It would pass a caveat on every record, which the unit test's controls forbid |
+| the real case of B1150 leaves the first roster unconfirmed | Sound. With it confirmed the call is refused, which `TestHomesAreNotCalledBackToARestoreThatWasConfirmed` demands |
