@@ -14,5 +14,5 @@ Fixed.
   The call is still refused once the roster is confirmed, so no revoked device comes back unasked.
 - **Tests.** `virtual.TestARestoreThatHomesAreCalledBackToAssumesTheContractThatItMissed` and `TestHomesAreNotCalledBackToARestoreThatWasConfirmed`, `fleet.TestCallingHomesBackForgetsAllTimeSinceTheRestore`, and `shard.TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup`.
 - **Cost.** The cluster cannot know when the other ran, so the time in which it truly had the homes must be declared too. A change that is repeated before the call keeps the date of its repeat. A backup in an earlier format needs `commit-upgrade` before the call.
-- **Attacked** on real nodes, with an empty region, and with moves and revocations on both sides of the missed dip. After the guide's steps the statement had the same homes and statuses as the other restore's, and any that differed in region said so.
+- **Attacked** on real nodes, with an empty region, and with moves and revocations on both sides of the missed dip. After the guide's steps the statement had the same homes and statuses as the other restore's, in two runs of two. In one run 1 mover was under the wrong region, and in the other 6. Each said `region_unknown`.
   One that was closed before the call kept its bytes. The control passes. Enrolments after the call were not played.

@@ -9,5 +9,6 @@ Fixed, as far as can be known: such a record has its likeliest region, and says 
 - **Fix.** A date allows for the drift between its hearing and the crossing, so the most precise was likely heard at the crossing. If that is another shard's, or a forgotten one's, the record says `region_unknown`.
   The more precise date also chooses the region, if it is over twice as precise.
 - **What failed.** At first any more precise date chose the region. On overloaded machines that put one home in twelve under its old region, where it had moved only 20 s before the dip.
-- **Test.** `settlement.TestADateFromAnEarlierRestoreDoesNotShowThatAHomeHadMoved`.
-- **Cost.** A home that was moved just before the dip, and had slow replies, can be said to be in doubt. A report keeps six dates, so after several resends the one that tells may be gone.
+- **Test.** `settlement.TestADateFromAnEarlierRestoreDoesNotShowThatAHomeHadMoved`. On real nodes the twelve are now in the right region, after two restores and after the upgrade.
+- **Cost.** A home that was moved just before the dip, and had slow replies, can be said to be in doubt. On overloaded machines, up to one record in a run was then in the wrong region, with the caveat.
+  A report keeps six dates, so after several resends the one that tells may be gone.
