@@ -9,3 +9,5 @@ Fixed.
 - **Test.** `shard.TestATinyRegionRefillsItsStaircase`, with its limit of 3%.
 - **Run again.** The 200 seeds give 2.4%. With whole offers they give 0.9%, where they gave 2.1%.
 - **Cost.** Such a region falls as far as 105% less one car while the room is made. That usually takes seconds, and sometimes over ten.
+
+Attacked: on real processes, a droop region of 30 homes, most of them cars, stayed within 105% of its line through a dip, and through a restore to half its share. We did not see batteries give way for a car there.

@@ -45,3 +45,4 @@ Mending the second alone changed nothing. With both, `TestADroopShareThatNeedsHe
 The other had an error of 3.6%, which we have not traced. It is `small,slow-fall` under order 1, and is marked.
 
 Attacked: a second reader played tests again with weak batteries, in simulation only, and found [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md).
+The mending of the dent was attacked on real processes, in a lone shard of 300 homes that needs its heaters. Its plans stayed within 105% of the line at every level. Its pay was not judged.

@@ -10,3 +10,5 @@ Fixed.
 - **Tests.** `shard.TestAnAcceptedLossCutsNoShareForPlansThatAreOutOfDate` fell to 94.8% without the fix. `TestARelearningShardRenewsNoMoreThanItsCeiling` fails with that draft, and gave 105.1% with no change at all. `TestGivenUpSchedules/20` has no mark.
 - **Cost.** One flag in each account. After a restore, the planned power that is shown starts from nothing.
 - **What is left** is K65: a home that withdraws its offer is not replaced until the shard has relearnt. That alone caused the rest of this bug's first test's failures. It is kept, marked as K65, as `TestARegionStaysWholeWhileItRelearnsAfterAnAcceptedLoss`.
+
+Attacked: on real processes, with restores and accepted losses under both products, after a forgotten doubling of the share, and with a third of the homes silent. In calm the plans fitted 105% of the curve within a lease. In a dip they did not, for an older reason: [C1461](C1461-a-relearning-shard-renewed-responders-over-a-smaller-share.md).

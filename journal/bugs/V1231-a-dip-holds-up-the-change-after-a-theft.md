@@ -1,6 +1,6 @@
 # V1231: a load that a thief had left off held up the next change of contract
 
-Fixed, for a load that offers its power again.
+Fixed, for a load that offers its power again, and whose hidden plan was for its whole rating.
 
 - **Found by** `virtual.TestTheDrillForAStolenNode`, with the race detector, under order 1.
 - **Symptom.** The operator put the contract back after a theft. Two leases later all of it was armed, but the change was still shown as waiting for one shard.
@@ -10,4 +10,6 @@ Fixed, for a load that offers its power again.
 - **Tests.** `shard.TestAfterATheftALoadThatIsStillOffTakesAShare` fails without the fix. The drill has no mark, and passes with the detector.
 - **What failed.** At first the load was let in only while the shard was over its ceiling. The batteries' cuts had ended that, so the shard stayed at 96%.
 - **Cost.** One flag in each account. The region falls to 105% less that load until its next check-in.
-- **What is left.** A hidden response whose home offers nothing can take no share. Unless hidden power is within 7% of the share, the change waits for its end, since the reserve is never cut short for it.
+- **What is left.** A hidden response whose home offers nothing can take no share, nor can one under its rating. Unless hidden power is within 7% of the share, the change waits for its end, since the reserve is never cut short for it.
+
+Attacked: in simulation, with a load under its rating, which found [C1460](C1460-batteries-made-way-for-a-load-that-could-not-fit.md). On real processes a node was replaced as stolen in a dip and the share halved, with no thief, and the plans fitted.

@@ -612,7 +612,7 @@ By a reader who wrote neither. Each marked run was played at 03685603 with its m
 
 ## Looser checks, put back
 
-By the author of the fixes to C1180, V1195 and V1231. These changes have had no second reader.
+By the author of the fixes to C1180, V1195 and V1231. The next table has their second reading.
 
 | check | now |
 |---|---|
@@ -627,6 +627,23 @@ By the author of the fixes to C1180, V1195 and V1231. These changes have had no 
 | c3941dd1 | Left. An honest home can truly deliver for that long |
 | 8e9475ec, 97eaed0d | Left. The product rests on purpose, and the loss that this can cause is [C1200](C1200-a-silent-share-is-lost-in-a-rest.md) |
 | 88870a62 | Left. No leader can report what no request has told it. Its excuse for a lost reply is still wider than that |
+
+## Their second reading
+
+By a reader who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 83ccc61d: V1195's test is split | As strict. The old test is unchanged, and passes once no offer drifts, so what fails it is K65. The new one excuses only the watts that homes withdraw. It fails if either of the fix's first two rules is taken out, and the ceiling's test fails without the third |
+| bd2d4d70: the marks leave C1180's test, the drill and `TestGivenUpSchedules/20` | Stricter. No limit or seed changed, and all three pass |
+| bd2d4d70: the small region leaves C770's marked test | Stricter. Its six traces must pass, where a failure of the cars hid its four |
+| 47307437: `small,slow-fall` is marked under order 1 | **Looser for that one run,** whose failure is the system's and is still open. This mark demands the error's figure |
+| dfbc5eec: `TestStaircaseSchedules` replaces `TestFaultsStrikeAStaircase` | Stricter, by reading. It has both earlier plays, with the same mix, and demands a timely recovery of them |
+| dfbc5eec: C171 under droop | Stricter, by reading. The static test is unchanged, and two are added |
+| a445d25d: H40's test and the sustain time's end | Stricter, by reading. The test is the one that 8f7c30d8 removed, and the onlooker only gains demands |
+| 902d1c6c: B1212's test | New, and no other check changed. Three of its cases fail without the fix, and the fourth if the fix is applied too widely |
+| 3c3e4190: O1211's test | New, and no other check changed. It fails without the fix |
+| V1231's test shares its set-up with C1460's | By this reader, so not read again. Its steps and limits are the same |
 
 ## The door's, the alarms' and the books' moved tests
 

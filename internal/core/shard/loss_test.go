@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -53,6 +55,35 @@ func TestARelearningShardRenewsNoMoreThanItsCeiling(t *testing.T) {
 		r.cut = true
 		if w.run(time.Second); w.deliverable(r) > contract.CeilingPercent {
 			t.Errorf("under %v, %.1f%% of the share is in force", terms.Product, w.deliverable(r))
+		}
+	}
+}
+
+// Promise 5, and C1461. Every home with a share is responding, or has been released and is still off.
+func TestARelearningShardFitsRespondersPlansToASmallerShare(t *testing.T) {
+	if known.Bug(t, "C1461", "a lease after the change, the plans are") {
+		return
+	}
+	for seed := range uint64(8) {
+		w := armed(t, seed, static, 200)
+		r := w.regions[0]
+		w.drift = 0
+		w.acceptLoss(r, r.Snapshot())
+		w.run(20 * time.Second)
+		w.quiet = false
+		for _, h := range r.homes {
+			response := h.curve(w.now)
+			h.speaks = func(q *checkin.Request) { q.Frozen, q.Holding = seed%2 == 0, response }
+		}
+		w.run(10 * time.Second)
+		w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+		w.run(static.Lease)
+		if !r.Summary().Learning {
+			t.Fatal("the shard has relearnt its plans already")
+		}
+		car := 100 * float64(r.homes[4].Rating) / float64(r.assignment.Share)
+		if has := w.deliverable(r); has > contract.CeilingPercent || has < 97-car {
+			t.Errorf("seed %d: a lease after the change, the plans are %.1f%% of the share", seed, has)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	books "prearm/internal/core/armed"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -94,20 +95,41 @@ func TestAfterATheftAResponseUnderTheThiefsPlanIsCounted(t *testing.T) {
 	w.until("the room that the thief's plans took", 30*time.Second, func() bool { return r.floor() >= 97 })
 }
 
-// The car is a tenth of the share. It offers its power only once others have filled that, and its load stays off.
+// leftOff returns a full shard, in which a car has just begun to offer a percentage of its rating. It is a
+// tenth of the share, and stays off under a thief's plan for those watts.
+func leftOff(t *testing.T, seed uint64, percent int) (*world, *region) {
+	w := newWorld(t, seed, static, 100)
+	r := w.regions[0]
+	car := r.homes[4]
+	car.offer = 0
+	w.run(time.Minute)
+	car.lying = true // by naming the thief's plan
+	car.speaks = func(q *checkin.Request) { q.Holding = plan.Curve{Watts: car.Rating.Percent(percent)} }
+	w.reorder(r, func(o *shard.Assignment) { o.LastTheft, o.ReturnTimeout = 1, returnTimeout })
+	w.run(time.Minute)
+	car.offer = car.Rating.Percent(percent)
+	return w, r
+}
+
 func TestAfterATheftALoadThatIsStillOffTakesAShare(t *testing.T) {
 	for seed := range uint64(8) {
-		w := newWorld(t, seed, static, 100)
-		r := w.regions[0]
-		car := r.homes[4]
-		car.offer = 0
-		w.run(time.Minute)
-		car.lying = true // by naming the thief's plan
-		car.speaks = func(q *checkin.Request) { q.Holding = plan.Curve{Watts: car.Rating} }
-		w.reorder(r, func(o *shard.Assignment) { o.LastTheft, o.ReturnTimeout = 1, returnTimeout })
-		w.run(time.Minute)
-		car.offer = car.Rating
+		w, r := leftOff(t, seed, 100)
 		w.until("the end of the excess", 30*time.Second, func() bool { return r.Summary().Shrunk && r.floor() >= 97 })
+	}
+}
+
+// C1460. Any share would take the car's whole rating, which is more than the room that its hidden power leaves.
+func TestAfterATheftBatteriesMakeNoWayForALoadThatCannotFit(t *testing.T) {
+	if known.Bug(t, "C1460", "the floor fell to") {
+		return
+	}
+	for seed := range uint64(8) {
+		w, r := leftOff(t, seed, 95)
+		w.run(time.Minute, func() {
+			if floor := r.floor(); floor < 97 {
+				t.Fatalf("seed %d: the floor fell to %.1f%%", seed, floor)
+			}
+		})
 	}
 }
 

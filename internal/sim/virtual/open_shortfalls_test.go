@@ -92,3 +92,14 @@ func TestADipBesideACutOffRegionsFallbacksIsPaidInFull(t *testing.T) {
 		regions: [{name: north, devices: 700, mw: 0.6}, {name: coast, devices: 300, mw: 0.3}], faults: [{at: 5s, for: 90s, do: cut_region, region: coast}],
 		frequency: {points: [[0s, 50], [80s, 50], [81s, 49.5], [86s, 49.5], [87s, 50]]}}`)
 }
+
+// The first loads to be heard draw far under their ratings, and fill the ceiling. Each must go before another can have its room.
+func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "V1381", "north was") {
+		return
+	}
+	playSeeds(t, 24, `name: unsteady-from-the-start, duration: 8s, contract: {lease: 2m},
+		fleet: {mix: {battery: 0.1, water_heater: 0.3, ev_charger: 0.6}, drift: 0.15, unsteady: {share: 1}},
+		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-ffr}], network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}`)
+}
