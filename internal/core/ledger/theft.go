@@ -56,9 +56,10 @@ func (a *Account) lowerHidden(q *checkin.Request) {
 }
 
 // HiddenAndLeftOut reports whether a switched load is still off under a stolen node's plan, and could take a share but has none.
-// That share would add nothing to what may be in force.
+// That share, with its headroom, would add nothing to what may be in force.
 func (a *Account) HiddenAndLeftOut() bool {
-	return a.hiddenOff && a.Switched && a.Offer > 0 && unit.Watts(a.hidden) >= a.Offer && a.asked().Watts == 0 && !a.Frozen && !a.overdue
+	return a.hiddenOff && a.Switched && a.Offer > 0 && unit.Watts(a.hidden) >= a.Offer+a.Headroom(a.Offer) &&
+		a.asked().Watts == 0 && !a.Frozen && !a.overdue
 }
 
 // Hides reports whether the device may have more in force than the ledger counts.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -61,9 +60,6 @@ func TestARelearningShardRenewsNoMoreThanItsCeiling(t *testing.T) {
 
 // Promise 5, and C1461. Every home with a share is responding, or has been released and is still off.
 func TestARelearningShardFitsRespondersPlansToASmallerShare(t *testing.T) {
-	if known.Bug(t, "C1461", "a lease after the change, the plans are") {
-		return
-	}
 	for seed := range uint64(8) {
 		w := armed(t, seed, static, 200)
 		r := w.regions[0]

@@ -9,7 +9,6 @@ import (
 	books "prearm/internal/core/armed"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -120,9 +119,6 @@ func TestAfterATheftALoadThatIsStillOffTakesAShare(t *testing.T) {
 
 // C1460. Any share would take the car's whole rating, which is more than the room that its hidden power leaves.
 func TestAfterATheftBatteriesMakeNoWayForALoadThatCannotFit(t *testing.T) {
-	if known.Bug(t, "C1460", "the floor fell to") {
-		return
-	}
 	for seed := range uint64(8) {
 		w, r := leftOff(t, seed, 95)
 		w.run(time.Minute, func() {
