@@ -21,6 +21,8 @@ type rowTimes struct {
 	order timetext.DateOrder
 	// taken reports whether an earlier row for the same sale starts at a time.
 	taken func(time.Time) bool
+	// market is the market's zone, if the row names its own.
+	market *time.Location
 }
 
 var (
@@ -40,6 +42,7 @@ var errNoZone = errors.New("its times show no zone: name the market's, as in --z
 // says only what its clocks showed, so the day's hours are still numbered from the market's midnight.
 func (w rowTimes) periodIn(zone string) (from, to time.Time, err error) {
 	own := w
+	own.market = w.zone
 	if own.zone, err = timetext.Zone(zone); err != nil {
 		return from, to, err
 	}
@@ -124,7 +127,7 @@ func (w rowTimes) checkDate(from time.Time) error {
 		return err
 	}
 	written, _, _ := w.written(w.from) // it has been read once
-	if slices.Contains([]string{written.Format(time.DateOnly), from.In(cmp.Or(w.zone, from.Location())).Format(time.DateOnly)}, date.Format(time.DateOnly)) {
+	if slices.Contains([]string{written.Format(time.DateOnly), from.In(cmp.Or(w.market, w.zone, from.Location())).Format(time.DateOnly)}, date.Format(time.DateOnly)) {
 		return nil
 	}
 	return fmt.Errorf("date %q does not fit from %q: correct one of them, or remove the column of dates", w.date, w.from)

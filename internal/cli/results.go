@@ -36,7 +36,7 @@ var readColumns = []column{
 var (
 	// asideHeading is that of a column which has no say in what was sold: money, the bid and remarks.
 	asideHeading = regexp.MustCompile(`price|pris|hinta|\p{Sc}|^per[kmg]?w|(^|amount|total|value)(eur|sek|nok|dkk|gbp|usd|kr)|currency|revenue|income|mwh|` +
-		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|country|divisible|created|updated|published|submitted|(auction|trade)(date|time)`)
+		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|country|divisible|linked|created|updated|published|submitted|(auction|trade)(date|time)`)
 	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
 		`clear|sold|fill|match|execut|success|select|outcome|` +
 		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
@@ -47,6 +47,8 @@ var (
 	// assumedCell says only what is taken for granted.
 	assumedCell = regexp.MustCompile(`^(ma?w|accepted|awarded|sold|won)$`)
 	lostCell    = regexp.MustCompile(`^(rejected|lost|failed|not won|cancell?ed|declined|withdrawn|(not |un)(accepted|awarded|cleared|filled|matched|selected|sold|successful))$`)
+	wonHeading  = regexp.MustCompile(`^(is)?(accepted|awarded|cleared|executed|filled|matched|selected|sold|successful|won)$`)
+	yesCell     = regexp.MustCompile(`^(yes|y|ja|true|sant)$`)
 	noCell      = regexp.MustCompile(`^(no|nej|nei|ei|false|falskt)$`)
 )
 
@@ -58,7 +60,7 @@ func checkUnread(heading, text string, cells []string) error {
 	switch {
 	case lostCell.MatchString(cell):
 		telling = mw != 0
-	case asideHeading.MatchString(plain), assumedCell.MatchString(cell):
+	case asideHeading.MatchString(plain), assumedCell.MatchString(cell), wonHeading.MatchString(plain) && yesCell.MatchString(cell):
 	case noCell.MatchString(cell):
 		telling = mw != 0
 	case referenceHeading.MatchString(plain):
@@ -119,7 +121,7 @@ func (f *resultsReader) take(cells []string) (err error) {
 		return slices.ContainsFunc(f.results, func(o api.Result) bool {
 			return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
 		})
-	}}
+	}, nil}
 	if zone := cell("time_zone"); zone != "" {
 		r.From, r.To, err = times.periodIn(zone)
 	} else {

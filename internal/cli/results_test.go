@@ -119,6 +119,9 @@ func TestEachCellOfAResultIsUsedOrRefused(t *testing.T) {
 		{"date,hour,Bid", "2030-01-09,13,Not won", `column "Bid"`},
 		{"date,hour,Bid", "2030-01-09,13,Failed", `column "Bid"`},
 		{"date,hour,Country,Divisible,Clearing price", "2030-01-09,13,NO,no,2.75", noon},
+		{"date,hour,Cleared,Linked", "2030-01-09,13,yes,no", noon},
+		{"date,hour,Rejected", "2030-01-09,13,yes", `column "Rejected"`},
+		{"date,from,time_zone", "2030-01-09,2030-01-08 23:00,UTC", "08T23+1=1000000"},
 		{"date,hour,market", "2030-01-09,13,FCR-N", `column "market"`},
 		{"date,hour,unit,status,€/MW,EUR/MW,Offered MW,Bid ID,Created,Vendor", "2030-01-09,13,MW,Accepted,2.75,2.75,3,b7,2030-01-08 17:00,Acme", noon},
 	} {
