@@ -9,4 +9,5 @@ Fixed.
 - **Tried.** Scaling the loads' steps like the line left errors of 3% to 5.6% with heaters, because the shallow and the deep ones do not leave evenly.
 - **Tests.** Without the fix, `virtual.TestADipInATurnToASmallerShareIsPaidInFull` has errors of 6% to 23%, and `shard.TestATurnToASmallerShareStaysBetweenTheTwoContracts` is up to 32% of the new share short. The tester's script now gets 306 kW, and full pay.
 - **Cost.** The plans reach the smaller share only as the last homes check in, and no longer halfway through the period.
-- **What is left.** The shard goes by watts as before unless it has `Assignment.Leeway`. It has none if the same change makes another region grow, since that must not wait. It also goes by watts while it has lent budget, or loads are still off. No test has tried a dip in those cases.
+- **What is left.** The shard goes by watts as before unless it has `Assignment.Leeway`. It has none if the same change makes another region grow, since that must not wait. It also goes by watts while it has lent budget, or loads are still off. See [B1500](B1500-a-turn-by-watts-still-gives-less-than-either.md).
+- **Attacked** on five real nodes. The script and its control pass. Turns were played with half of the homes cut off, two nodes killed, three changes within 4 s, and dips before and during them. The homes' valid plans never passed 105% of the largest contract of the last lease, and every change ended. With heaters, a dip late in the turn can get too much: [B1501](B1501-a-turn-with-heaters-overshoots.md).

@@ -671,3 +671,4 @@ By a reader who wrote none of them.
 | a5c90fbe, 28a4a6e8: `close` takes the config, and O1372's test moves | As strict. The latter looks at the claim and no longer at the register, but also demands that no name is claimed |
 | the real case of B1213 allows a wrong region that has the caveat | Looser, on purpose, since the region cannot be known. A changed status still fails. It would pass a caveat on every record, which the unit test's controls forbid |
 | the real case of B1150 leaves the first roster unconfirmed | Sound. With it confirmed the call is refused, which `TestHomesAreNotCalledBackToARestoreThatWasConfirmed` demands |
+| 74d70ee4, 6920a994, ac71ef2d: tests of turns are added, and `dividing` gets a variant that returns its config | As strict. No assertion changed |
