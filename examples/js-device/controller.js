@@ -119,6 +119,7 @@ class Controller {
     const { reports, part } = this.#reports.outgoing;
     const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
     this.#sequence++;
+    const { calm, rest } = ackOnly ? {} : this.#calmOrRest(reports.length > 0 || part);
     const request = {
       boot: this.#disk.state.boot,
       sequence: this.#sequence,
@@ -127,7 +128,7 @@ class Controller {
       unanswered,
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
-      ...(ackOnly ? {} : this.#calmOrRest(reports.length > 0 || part)),
+      calm, rest,
       horizon: this.#disk.state.horizon,
     };
     while (!fits(request)) reports.pop();
