@@ -672,3 +672,16 @@ By a reader who wrote none of them.
 | the real case of B1213 allows a wrong region that has the caveat | Looser, on purpose, since the region cannot be known. A changed status still fails. It would pass a caveat on every record, which the unit test's controls forbid |
 | the real case of B1150 leaves the first roster unconfirmed | Sound. With it confirmed the call is refused, which `TestHomesAreNotCalledBackToARestoreThatWasConfirmed` demands |
 | 74d70ee4, 6920a994, ac71ef2d: tests of turns are added, and `dividing` gets a variant that returns its config | As strict. No assertion changed |
+
+## The tests of the fixes for upgrades, and three shared set-ups
+
+By a reader who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 25caeb00: the stored revision's test gives its format 1 revision a file | As strict. It still demands that the records be read. The revision with no file has a test of its own, which demands the opposite |
+| b8c8a289: the case `wide` expects O1471's refusal | Stricter, by that one step |
+| b8c8a289: the new case `long` | Sound, but narrow. It judges only the fleet group, on the node that replayed least. It would pass if no shard or follower took a snapshot |
+| c03a3258: V1231's shard test shares `leftOff` | As strict. At 100% the watts, steps, seeds and limits are the same |
+| a03baa07: the tests of C1460 and C1461 lose their marks | As strict. Their bodies are the same |
+| 6d2b92ea: B1371's test shares `settledWhileMoving`, and `group.cut` fills in the arrivals | As strict. The steps and assertions are the same, and the settler fills that field in the same way |
