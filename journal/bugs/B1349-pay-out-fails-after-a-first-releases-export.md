@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** Both ask `Revision.EarnsByRecords`, which holds only if there are records. That also mends a revision that was lost or given up. The other readers of stored files were read, and each allows for there being none: downloads, the export, the earnings and the check that nothing is paid twice.
 - **Cost.** None. Format 2's bridge keeps the fault, so the files can be written only after the last commit.
 - **Test.** `apiserver.TestAMonthsEnergyReadsNoFileOfAStatementThatTheFirstReleaseExported` fails without the fix.
+- **Attacked.** The first case passes on real nodes. A revision that was lost or given up was not played.

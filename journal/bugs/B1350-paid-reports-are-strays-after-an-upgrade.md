@@ -9,3 +9,4 @@ Fixed.
 - **Cost.** If a shard kept one leader from the restore to the upgrade, its gap looks like any other. The reports of a statement from an earlier epoch can then be listed as `late_or_paid`. After a loss, strays are right only once its epoch has begun.
 - **Tried.** Knowing the inherited gap by its having no index. Format 2 gives it that of the last enrolment before it.
 - **Test.** `settlement.TestARestoreOfTheFirstReleaseTakesNothingFromAStatementThatOutlastedIt` fails without the fix.
+- **Attacked.** The first release was restored twice on real nodes, with a closed statement between. There were no strays in any format.

@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** `Server.soFar` takes a month's bounds from the zone's rules for that year. Shards need the offsets only to know when an hour begins.
 - **Cost.** None.
 - **Test.** `apiserver.TestAMonthBeginsAtItsOwnYearsMidnight` fails without the fix.
+- **Attacked.** On real nodes, 335 of 336 months began at the right time, in seven zones. Asuncion's October 2023 began an hour early, since its clocks skipped that midnight. No zone does that from 2024 to 2037, by today's rules.

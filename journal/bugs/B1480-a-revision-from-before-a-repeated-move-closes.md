@@ -10,3 +10,4 @@ Fixed.
   Settling again then makes a new revision, even if no figure changes.
 - **Test.** `fleet.TestAForgottenTimesStatementIsSettledAgainOnceAHomeHasArrived`. The first case and its control pass on real nodes.
 - **Cost.** Any move between regions outdates the open statements of a forgotten time. One that is closed before the move is made again must still be reopened.
+- **Attacked.** The first case passes on real nodes. A repeated revocation or rating has the same fault: [B1520](B1520-a-revision-from-before-a-repeated-change-closes.md).

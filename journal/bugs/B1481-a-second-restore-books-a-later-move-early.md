@@ -12,3 +12,4 @@ Fixed, as far as can be known: such a record has its likeliest region, and says 
 - **Test.** `settlement.TestADateFromAnEarlierRestoreDoesNotShowThatAHomeHadMoved`. On real nodes the twelve are now in the right region, after two restores and after the upgrade.
 - **Cost.** A home that was moved just before the dip, and had slow replies, can be said to be in doubt. On overloaded machines, up to one record in a run was then in the wrong region, with the caveat.
   A report keeps six dates, so after several resends the one that tells may be gone.
+- **Attacked.** The first case passes on real nodes: after each restore, all 24 movers were in the right region, with the caveat. No other case was played.

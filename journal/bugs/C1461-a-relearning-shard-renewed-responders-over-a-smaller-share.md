@@ -11,3 +11,4 @@ Fixed.
 - **Run again.** The real processes give 104%, and then 101%.
 - **Cost.** A plan that is cut cannot rise again until the shard has relearnt. That was already so for homes at rest.
 - **What is left.** Only watts are judged. Under droop, a responder's step is not moved to fit the smaller line.
+- **Attacked.** On real processes the plans fell to 103% of the halved share, and to 102% with batteries alone. With the share unchanged, a restore in a dip cut nothing. Droop and loans were not played.
