@@ -18,3 +18,5 @@ Fixed.
   A response that latches or is timed still lasts until its release, since it gives power all the while.
 - **Attacked** on real processes. Four dips with rests between them, under an endurance of 60 s and a changing demand, were paid in full, with the right energy. So they were with one released agent, and on a cluster of `01cbffce`.
   Released agents that were spent by a rest got a pay factor of 0, as they should. In virtual time, droop kept its promises when its share or product changed in a dip that then rested and deepened. A home that is cut off in a rest was not replaced: [C1200](C1200-a-silent-share-is-lost-in-a-rest.md).
+  On real processes, with ten heaters and three batteries, a droop share of 24 kW was halved in a dip that got 24,480 W. After 20 s halfway back, under a lease of 12 s, the dip deepened and got 16,980 W, all from responses that had run on.
+  After 10 s, under a lease of 60 s, it got 24,480 W again, within that lease.

@@ -1,6 +1,6 @@
 # C1200: a silent home's share was neither given nor replaced while a line was at rest
 
-Fixed. A narrower case is left: [C1390](C1390-no-word-of-a-rest-near-the-trigger.md).
+Fixed. Two narrower cases are left: [C1390](C1390-no-word-of-a-rest-near-the-trigger.md) and [C1450](C1450-no-takeover-in-a-rest.md).
 
 - **Found by** a tester of the fix for [C1021](C1021-a-touch-of-49.9-hz-uses-up-fcr-d.md), on real processes. That fix brought it in.
 - **Symptom.** Under `nordic-fcr-d-up`, frequency touched 49.89 Hz for 2 s, and then rested at 49.93 Hz. One of four batteries was cut off, with 4,920 W. Five leases later a dip got 3,680 W of 8,000, and a pay factor of 0. The other three offered 15 kW, and the shortfall was reported.
@@ -15,3 +15,5 @@ Fixed. A narrower case is left: [C1390](C1390-no-word-of-a-rest-near-the-trigger
 - **Cost.** An optional field of about 8 bytes, which is not sent in calm. About 5 bytes in each entry of a shard's log, and a second poll.
 - **Not taken.** Two cures need no new field. A home could keep its curve through a rest once its lease is over, but a dead plan would then answer a new crossing ([C1030](C1030-an-expired-fcr-d-plan-answers-a-new-crossing.md)).
   Or the shard could take `unanswered` as word of a rest. That leaves no margin for sensors that differ, so a response that still ran could lose its room.
+- **Attacked** on real processes, each time with a full dip after the rest. None got over 105%: with sensors 18 mHz apart, with the shard's leader killed twice and paused once, with touches of the trigger, or with an agent of either release as the silent home.
+  Nodes of both releases went on renewing agents that stated a rest. Lying homes and the JavaScript device were not tried.

@@ -9,5 +9,6 @@ Open. It is what the fix for [C1200](C1200-a-silent-share-is-lost-in-a-rest.md) 
   Giving its room away could pass 105% (promise 5), so the ledger waits.
 - **The same wait** holds for a home that fell silent while it responded by a step, which stays off after its third shedding, or by a line that eases.
   It holds for every home if about a third of those that are heard state no rest, as released agents do not.
+  It also holds while frequency touches the trigger again within about 25 s each time. With a touch every 5 to 9 s, and the last 27 s before it, a dip on real processes got 3,773 W of 8,000.
 - **Tried.** C1200's fix, which covers the other rests. A smaller margin would narrow this case, but calm rests on the same 20 mHz.
 - **Test.** `virtual.TestSilentHomesAreReplacedThoughALineRestsNearItsTrigger`, marked.

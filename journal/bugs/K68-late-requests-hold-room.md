@@ -7,3 +7,4 @@ Fixed.
 - **Cause.** Requests that waited in a socket passed for new. `frozenInCalm` allows them 10 s, so `Ledger.retire` kept their responses for the sustain time.
 - **Fix.** That of [B440](B440-a-paused-gateway-makes-suspects.md), which also says what it does not cover.
 - **Test.** `virtual.TestRequestsThatWaitedInAPausedNodeHoldNoRoom`.
+- **Attacked** with B440. [B1451](B1451-late-requests-with-no-lease-left.md) is left.

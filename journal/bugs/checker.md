@@ -685,3 +685,6 @@ By a reader who wrote none of them.
 | c03a3258: V1231's shard test shares `leftOff` | As strict. At 100% the watts, steps, seeds and limits are the same |
 | a03baa07: the tests of C1460 and C1461 lose their marks | As strict. Their bodies are the same |
 | 6d2b92ea: B1371's test shares `settledWhileMoving`, and `group.cut` fills in the arrivals | As strict. The steps and assertions are the same, and the settler fills that field in the same way |
+| 447a56b1: C1200's test | Left. It has the same cut, limit and moment, and gained a second case and a dip in which the ceiling is judged |
+| 447a56b1: the liars | Left. They draw as before. Only `babble` states a false rest of its own; `claimQuiet`'s false calm counts as one too |
+| a5891509: B440's and K68's tests | Left. They moved and lost their marks, and are otherwise the same |

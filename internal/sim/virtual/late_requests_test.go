@@ -25,16 +25,18 @@ faults:
 `, pause))
 }
 
+func noSuspects(o *operator) error {
+	suspects, err := o.client.Suspects(o.ctx)
+	if len(suspects) > 0 {
+		return fmt.Errorf("%d honest homes are suspects", len(suspects))
+	}
+	return err
+}
+
 func TestRequestsThatWaitedInAPausedNodeMakeNoSuspects(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	play(t, pausedInADip(t, 90*time.Second), crash, at(125*time.Second), func(o *operator) error {
-		suspects, err := o.client.Suspects(o.ctx)
-		if len(suspects) > 0 {
-			return fmt.Errorf("%d honest homes are suspects", len(suspects))
-		}
-		return err
-	})
+	play(t, pausedInADip(t, 90*time.Second), crash, at(125*time.Second), noSuspects)
 }
 
 func TestRequestsThatWaitedInAPausedNodeHoldNoRoom(t *testing.T) {

@@ -103,3 +103,16 @@ func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
 		fleet: {mix: {battery: 0.1, water_heater: 0.3, ev_charger: 0.6}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-ffr}], network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}`)
 }
+
+// Line 17. The nodes that die take two shards' majorities with them. Those shards' homes have come to rest, and so fall back.
+func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	if known.Bug(t, "C1450", "W are armed") {
+		return
+	}
+	play(t, parsed(t, `{name: shards-lost-at-rest, duration: 170s, cluster: {nodes: 9, zones: 3},
+		contract: {product: nordic-fcr-d-up, lease: 12s, cover_percent: 100}, fleet: {mix: {battery: 1}},
+		regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}, {name: east, devices: 90, mw: 0.05}, {name: west, devices: 90, mw: 0.05}],
+		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.935], [115s, 49.935], [116s, 50]]},
+		faults: [{at: 30s, do: kill, node: [1, 3, 4, 5], for: 85s}]}`), crash, at(105*time.Second), armedInAll(180_000))
+}

@@ -101,3 +101,17 @@ func TestAResentBacklogIsCommittedWholeOnlyOnce(t *testing.T) {
 		t.Errorf("%d whole copies of the backlog went in the log", logged.Load())
 	}
 }
+
+// The north hears no reply, so its leases end in the dip. Its later requests wait in two paused nodes.
+func TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "B1451", "honest homes are suspects") {
+		return
+	}
+	play(t, parsed(t, `{name: paused-beyond-a-lease, duration: 220s, cluster: {nodes: 5}, contract: {lease: 12s}, fleet: {mix: {battery: 1}},
+		regions: [{name: north, devices: 200, mw: 0.3}, {name: south, devices: 100, mw: 0.05}],
+		frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [50s, 49.6], [50.5s, 50]]},
+		faults: [{at: 10s, do: cut_region, region: north, lose: replies, for: 180s}, {at: 10s, do: pause, node: [3, 4], for: 130s},
+			{at: 51.7s, do: cut_region, region: north, for: 130s}]}`), crash, at(160*time.Second), noSuspects)
+}
