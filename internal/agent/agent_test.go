@@ -109,6 +109,17 @@ func TestAnAgentThatEnds(t *testing.T) {
 			}
 		})
 	}
+	inBubble(t, "by a kill states as unmeasured the time for which its equipment may have stayed held", func(t *testing.T) {
+		h := armedHome(t)
+		h.grid(dip, 4500*ms)
+		h.kill()
+		h.grid(calm, revertTimeout)
+		h.start()
+		h.pass(5 * time.Second)
+		if r := h.now().reports; len(r) != 1 || r[0].Notes.Unmeasured < revertTimeout || r[0].Notes.Unmeasured > revertTimeout+2*timerSlack {
+			t.Errorf("want about a revert timer, got %+v", r)
+		}
+	})
 	inBubble(t, "when asked hands back at once", func(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, 30*time.Second)

@@ -14,6 +14,9 @@ const MaxWayBack = 5 * time.Minute
 // MaxLead is the furthest that a checkpoint may count ahead of its last reading, for what a power cut would lose.
 const MaxLead = 300 * time.Millisecond
 
+// MaxOutlast is the most by which a checkpoint's unmeasured time may exceed its duration.
+const MaxOutlast = time.Minute
+
 // MostAhead returns the most energy that a checkpoint may count ahead.
 func (r *Report) MostAhead() unit.Millijoules { return r.Curve.Watts.For(MaxLead) }
 
@@ -27,6 +30,7 @@ type Notes struct {
 	// Assumed is the part of the report's energy that no meter saw leave the equipment.
 	Assumed unit.Millijoules
 	// Unmeasured is for how long the equipment may have been delivering, with no reading to show it.
+	// A checkpoint's includes the time for which the equipment may have outlasted the device.
 	Unmeasured time.Duration
 	// WayBack is how long after the release the equipment is due to be handed back, and WayBackPower is
 	// the mean of what it is set to deliver until then. The report does not wait for that time.

@@ -35,8 +35,8 @@ type Period struct{ From, To unit.UTC }
 // Period returns the block's own time.
 func (b Block) Period() Period { return Period{b.From, b.To} }
 
-// bookedFor returns the time for which a region's sale was booked.
-func (b Block) bookedFor(region string) Period {
+// BookedFor returns the time for which a region's sale was booked.
+func (b Block) BookedFor(region string) Period {
 	if whole, cut := b.PieceOf[region]; cut {
 		return whole
 	}
@@ -50,7 +50,7 @@ func (b Block) piece(from, to unit.UTC) Block {
 		Lost: maps.Collect(maps.All(b.Lost)), PieceOf: make(map[string]Period),
 	}
 	for _, region := range b.Regions() {
-		piece.PieceOf[region] = b.bookedFor(region)
+		piece.PieceOf[region] = b.BookedFor(region)
 	}
 	return piece
 }

@@ -121,7 +121,7 @@ func (s Schedule) book(blocks []Block) (Schedule, error) {
 			piece.sell(region, share, s.Standing)
 		}
 		for _, region := range block.Regions() {
-			piece.PieceOf[region] = block.bookedFor(region)
+			piece.PieceOf[region] = block.BookedFor(region)
 		}
 		return touched, nil
 	})

@@ -41,7 +41,7 @@ func (s Schedule) salesFrom(block Block) map[Period]bool {
 	first, _ := s.Booked(block.From)
 	for _, region := range block.Regions() {
 		if first.Names(region) {
-			if whole := first.bookedFor(region); whole.From == block.From {
+			if whole := first.BookedFor(region); whole.From == block.From {
 				wholes[whole] = true
 			}
 		} else if i := slices.IndexFunc(s.Blocks, func(b Block) bool { return b.PieceOf[region].From == block.From }); i >= 0 {

@@ -47,6 +47,8 @@ type Amend struct {
 	Booking bool `json:",omitempty"`
 	// Partial says that some standing share was copied from the cluster, and not given by the operator.
 	Partial bool `json:",omitempty"`
+	// Ended are the request's blocks that were too late to be booked. They may repeat forgotten ones.
+	Ended []contract.Block `json:",omitempty"`
 }
 
 // Propose has the shards hold a schedule that an [Amend] is to record.

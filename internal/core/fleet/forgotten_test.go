@@ -204,3 +204,72 @@ func TestNoShareIsStatedAsKnownUnlessItWasSold(t *testing.T) {
 		}
 	})
 }
+
+// The block runs from 00:30 to 02:00. The same standing contract is set at 00:21, and the blocks are changed at 01:10.
+func TestARunningBlockThatIsChangedAfterAGapIsOnlyAssumedUntilThen(t *testing.T) {
+	block := func(share unit.Watts, to time.Duration) []contract.Block {
+		return []contract.Block{{From: zero.Add(30 * time.Minute), To: zero.Add(to), Shares: map[string]unit.Watts{"north": share}}}
+	}
+	whole := block(2000, 2*time.Hour)
+	for name, c := range map[string]struct {
+		kept, early, late []contract.Block
+		want              settlement.Source
+	}{
+		"booked again":    {late: whole, want: settlement.Assumed},
+		"dropped again":   {kept: whole, early: whole, want: settlement.Assumed},
+		"corrected again": {kept: whole, early: whole, late: block(3000, 2*time.Hour), want: settlement.Assumed},
+		"booked again, in pieces": {late: []contract.Block{{
+			From: zero.Add(time.Hour), To: whole[0].To, Shares: whole[0].Shares, PieceOf: map[string]contract.Period{"north": whole[0].Period()},
+		}}, want: settlement.Assumed},
+		"kept":                       {kept: whole, early: whole, late: whole},
+		"ended sooner":               {kept: whole, early: whole, late: block(2000, 100*time.Minute)},
+		"booked in time and dropped": {early: whole},
+	} {
+		for _, gap := range []string{"restore", "loss", "none"} {
+			g := founded(t)
+			g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+			amend := func(minute time.Duration, blocks []contract.Block, booking bool) {
+				g.doAt(minute*time.Minute, Command{Change: &Amend{Schedule: contract.Schedule{Standing: g.Config.Schedule.Standing, Blocks: blocks}, Booking: booking}})
+			}
+			amend(2, c.kept, true)
+			want := c.want
+			switch gap {
+			case "restore":
+				g.doAt(20*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+			case "loss":
+				g.NoteLoss(1)
+				g.doAt(20*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 1}})
+			default:
+				want = ""
+			}
+			amend(21, c.kept, false)
+			amend(22, c.early, true)
+			amend(70, c.late, true)
+			sales := g.Sales.history(g.Meter.Evidence())
+			for minute, want := range map[time.Duration]settlement.Source{29: "", 30: want, 69: want, 71: ""} {
+				if got := sales.at(zero.Add(minute * time.Minute)).Source; got != want {
+					t.Errorf("%s, after %s: minute %d is %q, want %q", name, gap, minute, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestABlockThatHasEndedBeforeItIsBookedAgainIsOnlyAssumed(t *testing.T) {
+	blocks := []contract.Block{{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour), Shares: map[string]unit.Watts{"north": 2000}}}
+	for want, kept := range map[settlement.Source][]contract.Block{settlement.Assumed: nil, "": blocks} {
+		g := founded(t)
+		standing := contract.Schedule{Standing: g.Config.Schedule.Standing}
+		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+		g.doAt(2*time.Minute, Command{Change: &Amend{Schedule: contract.Schedule{Standing: standing.Standing, Blocks: kept}}})
+		g.doAt(20*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+		g.doAt(100*time.Minute, Command{Change: &Amend{Schedule: standing}})
+		for _, at := range []time.Duration{101 * time.Minute, 102 * time.Minute} {
+			g.doAt(at, Command{Change: &Amend{Schedule: standing, Booking: true, Ended: blocks}})
+		}
+		got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
+		if got[0].Source != want || got[1].Source != "" || len(g.Sales.Rebooked) > 1 {
+			t.Errorf("with %v in the backup, the half hours are %+v", kept, got)
+		}
+	}
+}

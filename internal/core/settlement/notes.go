@@ -73,9 +73,12 @@ func (r Record) caveats(revision *Revision) (words []string) {
 }
 
 // limitNotes cuts a report's notes to what its other figures and its device's rating allow (promise 8).
-func limitNotes(r *checkin.Report, rating unit.Watts) {
-	n := &r.Notes
-	n.Assumed, n.Unmeasured, n.WayBackPower = min(n.Assumed, r.Energy), min(n.Unmeasured, r.Duration), min(n.WayBackPower, rating)
+func (r *Revision) limitNotes(report *checkin.Report, rating unit.Watts) {
+	n, longest := &report.Notes, report.Duration
+	if report.EarlyEnd && r.Stored == nil { // a revision from before the upgrade keeps its bytes
+		longest += checkin.MaxOutlast
+	}
+	n.Assumed, n.Unmeasured, n.WayBackPower = min(n.Assumed, report.Energy), min(n.Unmeasured, longest), min(n.WayBackPower, rating)
 }
 
 // Neighbours returns the time from the start of the event before e to that of the one after, as far as an honest

@@ -129,3 +129,26 @@ func TestARecordSaysThatItsResponseWasLate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReportThatWasCutShortHasUnmeasuredTimeAfterItsEnd(t *testing.T) {
+	for _, c := range []struct {
+		cut          bool
+		stored       *Stored
+		stated, want time.Duration
+	}{
+		{true, nil, 20 * time.Second, 20 * time.Second},
+		{true, nil, time.Hour, 9*time.Second + checkin.MaxOutlast},
+		{false, nil, 20 * time.Second, 9 * time.Second},
+		{true, new(Stored), 20 * time.Second, 9 * time.Second},
+	} {
+		var x extract
+		report := heldOn(1, 21)
+		report.EarlyEnd, report.Notes.Unmeasured = c.cut, c.stated
+		x.device("heater", report).Rating = 4000
+		revision, records := &Revision{Event: theDip, Longest: time.Minute, Stored: c.stored}, fold(x.Extract)
+		revision.Limit(records)
+		if got := records[0].notes().UnmeasuredMillis; got != c.want.Milliseconds() {
+			t.Errorf("%+v: %d ms are unmeasured", c, got)
+		}
+	}
+}
