@@ -1,6 +1,6 @@
 # V805: refilling an emptied region is late, or leaves another short
 
-Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They are kept. Under order 2, seed 9 of both families still leaves the north 593 W short for 0.2 s, so those two runs are expected to fail.
+Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They are kept. Under order 2, seed 9 of both families once left the north 593 W short for 0.2 s. It has passed since other changes moved its timing, which mends nothing.
 
 ## The late refill: fixed
 

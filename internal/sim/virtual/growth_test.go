@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,7 +18,6 @@ import (
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 )
 
@@ -30,10 +28,6 @@ func TestEmptyingSchedules(t *testing.T) { playGrowth(t, chaos.DrawEmptying) }
 func playGrowth(t *testing.T, draw func(*scenario.Scenario, uint64) *scenario.Scenario) {
 	depth.SkipUnlessLongOrRace(t)
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
-		const shortfall = `["at 120.620 s north was 593 W short, where running responses hold 0 W and faults force 0 W, and up to 593 W until 120.810 s"]`
-		if seed == 9 && os.Getenv("PREARM_ORDER") == "2" && known.Bug(t, "V805", shortfall) {
-			return
-		}
 		s := chaos.Small(seed)
 		s.Name, s.Contract.Lease = "growth", min(s.Contract.Lease, 24*time.Second)
 		s.Regions = []scenario.Region{{Name: "north", Devices: 160, MW: 0.09}, {Name: "south", Devices: 80, MW: 0.04}}
