@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the [known issues](../docs/known-issues.md), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-[The last audit](#the-audit-at-c63c2ebc) was not run whole, and two of its schedules failed. One is mended.
+[The last audit](#the-audit-at-1a9a2174) played only the schedules, and eleven of them failed.
 Three of the 1,800 schedules with seeds 4100001 to 4100200 failed when they were last played, under order 1. Two are mended (B171, C170), and 4100075 is C171. They have not all been played again.
 With the new seeds 6800001 to 6800200, 1,799 of 1,800 passed at 4de064b, and the other is mended (C173). So did all 200 block schedules, at 81c6293.
 
@@ -40,6 +40,23 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit at 1a9a2174
+
+With seed 2874700, 11 of the `schedules` failed, at 100 for each family, so it **did not pass**. They took some 570 minutes of processor. `trials`, `deep` and `race` were not run.
+Drawn schedules now demand 97% and re-arming within 30 s, which the earlier audits did not.
+
+| failure | what it showed | at c945191d, under order 1 |
+|---|---|---|
+| product 2874766 | Over promise 5's limit: [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | open |
+| block 2874700 | 7.6 kW short for 7 s: [V1511](bugs/V1511-a-region-is-short-after-a-block-that-ends-in-a-dip.md) | fails |
+| selling 2874750 | A home waited 51 s: [V1512](bugs/V1512-a-home-waits-for-a-plan-in-a-rest-after-a-turn.md) | fails |
+| given-up 2874729, 2874730 and 2874733 | Up to 2.3 kW short, as in [V1195](bugs/V1195-a-loss-cuts-shares-for-stale-plans.md), which has since been fixed | pass |
+| emptying 2874760 and 2874773 | The added region had little or no reserve at the end | pass |
+| selling 2874759 | 16.6 kW short for 9 s | passes |
+| growth 2874712, product 2874754 | Up to 1.5 kW short for 10 ms | pass |
+
+Only the first was traced. The audit's goroutines ran freely, so a pass under one order does not show that a fault is gone.
 
 ## The audit at c63c2ebc
 

@@ -70,7 +70,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Exempt: line 57 allows that minute. One try, with a device planted in a leader's state alone, did not show it |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
-| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | No time. Marked. A stale node's old region was tried, and not shown |
+| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed, but for a split between two pages of one region's list, which has no test. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | Attempt failed: the node cannot know whether the borrower has heard. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |

@@ -38,3 +38,15 @@ These cost nothing that we could measure, by the same method. They touch the pla
 | a node's peak memory, MB | 813, 838, 878 | 826, 826, 775 |
 
 A whole run took 2 to 4 s longer, probably since [enrolling](bugs/O53-one-key-spelt-twice.md) does.
+
+## The fixes to rests, late requests and turns of product
+
+Any cost is hidden by the noise, by the same method. They add a second poll, a few bytes to each entry, and some comparisons in the planner.
+
+| | 1a9a2174 | b9e5c3c4 |
+|---|---|---|
+| p99 of the wait, s | 1.80, 1.09, 0.90 | 1.77, 0.94, 0.94 |
+| CPU for each home in the first 5 s, µs | 80, 69, 65 | 79, 64, 65 |
+| a node's peak memory, MB | 799, 786, 772 | 878, 784, 775 |
+
+The machine's other tenants slowed the first three runs. [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md)'s fix came later, and was not timed. It adds a comparison to each entry.

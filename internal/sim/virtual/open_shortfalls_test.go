@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sim/chaos"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
@@ -115,4 +116,22 @@ func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
 		regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}, {name: east, devices: 90, mw: 0.05}, {name: west, devices: 90, mw: 0.05}],
 		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.935], [115s, 49.935], [116s, 50]]},
 		faults: [{at: 30s, do: kill, node: [1, 3, 4, 5], for: 85s}]}`), crash, at(105*time.Second), armedInAll(180_000))
+}
+
+func TestARegionIsWholeAfterABlockThatEndsInADip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "V1511", "south was") {
+		return
+	}
+	play(t, parsed(t, blockSchedule(2874700)), powerLoss).demandTimelyRecovery(t)
+}
+
+func TestNoHomeWaitsForAPlanOnceTheFaultsOfASaleAreOver(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "V1512", "with no fault in force") {
+		return
+	}
+	play(t, chaos.WithSelling(drawFaults(2874750)), drawDeath(2874750)).demandTimelyRecovery(t)
 }
