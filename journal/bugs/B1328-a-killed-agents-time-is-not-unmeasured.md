@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** A checkpoint that is written in a response states as unmeasured the time until the next, and the revert timer's. Settlement allows a report that ended early up to a minute of that beyond its duration. Revisions from before the upgrade keep their bytes.
 - **Tests.** A case of `agent.TestAnAgentThatEnds`, and `settlement.TestOnlyAReportThatWasCutShortHasUnmeasuredTimeAfterItsEnd`. The first case passes.
 - **Cost.** A checkpoint cannot know how the agent will die, so a power cut states that time too. It is an upper bound, and is not paid.
+- **Attacked** on real processes with mock equipment. The killed agent states 11,040 ms for an 8 s outage, and the stalled link 7,252 ms. Both tests fail without the fix.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** For a week after a forgotten time, a block that is booked after its start counts as forgotten up to that booking. So does a running block of the backup that is changed or dropped (`State.doubtBlocks`). That time is *assumed* until it is declared.
 - **Tests.** `fleet.TestARunningBlockThatIsChangedAfterAGapIsOnlyAssumedUntilThen` and `TestABlockThatHasEndedBeforeItIsBookedAgainIsOnlyAssumed`. The first case passes.
 - **Cost.** In that week, a block that is simply booked late needs a declaration too. Nothing is doubted until the block is booked again.
+- **Attacked** on five real nodes. The first case is refused until it is declared, and its control closes. By the guide, a statement closed against 50 kW whether the block was running, had ended, or was in the backup. Both tests fail without the fix.

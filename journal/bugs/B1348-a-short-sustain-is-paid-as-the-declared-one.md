@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** An armed span keeps the sustain time for which it was counted, and shards are told the one that was sold or declared. A span from before the upgrade goes by the fleet group's log.
 - **Tests.** `shard.TestArmedTimeCountsOnlyForASustainTimeThatItLasts` and `fleet.TestShardsAreAskedAboutADeclaredSustainTime`. In the first case 1 Wh is payable, from after the declaration.
 - **Cost.** A few bytes in each span. After 32 changes in a half hour, the rest of it counts as zero.
+- **Attacked** on five real nodes. The first case and its control pass. Changes of sustain time and of product held about as much as before the fix, and a block was paid. An upgrade from 01cbffce kept a closed statement and the availability. Held time from before it falls in `pay` only under a longer declared sustain time, which leaves [B1530](B1530-availability-from-before-the-upgrade-keeps-a-short-sustain.md). The tests fail without the fix.

@@ -688,3 +688,5 @@ By a reader who wrote none of them.
 | 447a56b1: C1200's test | Left. It has the same cut, limit and moment, and gained a second case and a dip in which the ceiling is judged |
 | 447a56b1: the liars | Left. They draw as before. Only `babble` states a false rest of its own; `claimQuiet`'s false calm counts as one too |
 | a5891509: B440's and K68's tests | Left. They moved and lost their marks, and are otherwise the same |
+| 7a438614: two tests of sold times in `fleet/sales_test.go` expect sustain times | Stricter. The edges, products and marks are the same, and two more fields are compared |
+| 7a438614: `armedRun` in `shard/availability_test.go` passes a sustain time | As strict. The older tests leave it zero and assert the same. So they judge only spans that have none, as the previous format's do |
