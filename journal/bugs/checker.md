@@ -690,3 +690,17 @@ By a reader who wrote none of them.
 | a5891509: B440's and K68's tests | Left. They moved and lost their marks, and are otherwise the same |
 | 7a438614: two tests of sold times in `fleet/sales_test.go` expect sustain times | Stricter. The edges, products and marks are the same, and two more fields are compared |
 | 7a438614: `armedRun` in `shard/availability_test.go` passes a sustain time | As strict. The older tests leave it zero and assert the same. So they judge only spans that have none, as the previous format's do |
+
+## Five marked tests, and V805's two marks
+
+By a reader who wrote none of them, and played each of the five once without its mark.
+
+| change | verdict |
+|---|---|
+| 9fdb71c2: seed 9 of the growth and emptying schedules loses its mark under order 2 | Stricter. The body is the same, and those two runs must now pass. As V805's page says, that mends nothing |
+| c9cd8940: B440's test shares `noSuspects` | As strict. The scenario, the moment and the assertion are the same |
+| c9cd8940: C1450's new test | Sound. It found 103 kW armed, and demands 180. It goes by what the cluster reports, and no dip follows, so a fix will need a test of what is delivered too |
+| c9cd8940: B1451's new test | Sound, but narrow. It found 11 suspects. It does not judge the ended responses that come back into the ceiling |
+| 7ef82908: V1511's new test | Sound. It has the drawn schedule's faults and demands. Its mark would accept any shortfall in the south |
+| 7ef82908: V1512's new test | It shows the wait of 51 s, and has the drawn schedule's demands, without its rerating. **Its mark hides a second failure,** which V1512's page does not give: the south was also 173 W short, from 69.7 to 71.25 s. That is not traced |
+| 78c39788: V1510's new test | Sound. It failed on `overshoot` alone. It stops at the first of its 16 seeds to fail, so the rest are not played until that one is mended |
