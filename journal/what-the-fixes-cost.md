@@ -49,4 +49,4 @@ Any cost is hidden by the noise, by the same method. They add a second poll, a f
 | CPU for each home in the first 5 s, µs | 80, 69, 65 | 79, 64, 65 |
 | a node's peak memory, MB | 799, 786, 772 | 878, 784, 775 |
 
-The machine's other tenants slowed the first three runs. [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md)'s fix came later, and was not timed. It adds a comparison to each entry.
+The machine's other tenants slowed the first three runs.

@@ -1,6 +1,6 @@
 # B1530: availability from before the upgrade keeps time that was armed for a short sustain time
 
-Open. No fix has been tried.
+Not in the product, since the fix for B1348 was taken back. Another attempt must allow for it.
 
 - **Found by** a tester of [B1348](B1348-a-short-sustain-is-paid-as-the-declared-one.md)'s fix, on five real nodes, in each of five runs. It is what that fix leaves, and breaks promise 36.
 - **Symptom.** On 01cbffce the sustain time was 5 minutes for a while, 15 were declared, and the half hour was read. After the upgrade, `pay` rightly fell from 430 Wh held to 216.

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -92,23 +91,19 @@ func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 	sales := b.Sales.history(b.Meter.Evidence())
 	edges := sales.edges(whole.From, whole.To+1)
 	for i := 1; i < len(edges); i++ {
-		from := edges[i-1]
-		scheduled := sales.standingAt(from).Sustain
-		q.add(shard.SoldTime{From: from, To: edges[i], Sustain: cmp.Or(sales.sustainAt(from), scheduled), Scheduled: scheduled}, sales.at(from))
+		q.add(edges[i-1], edges[i], sales.at(edges[i-1]))
 	}
 	return q
 }
 
-// add adds the next sale. when has all but its products.
-func (q *FloorsQuery) add(when shard.SoldTime, sale settlement.Sale) {
-	from, to := when.From, when.To
+// add adds the next sale.
+func (q *FloorsQuery) add(from, to unit.UTC, sale settlement.Sale) {
 	extended := func(sold shard.SoldTimes, p contract.Product) shard.SoldTimes {
-		if n := len(sold); n > 0 && sold[n-1].Product == p && sold[n-1].Sustain == when.Sustain && sold[n-1].Scheduled == when.Scheduled {
+		if n := len(sold); n > 0 && sold[n-1].Product == p {
 			sold[n-1].To = to
 			return sold
 		}
-		when.Product = p
-		return append(sold, when)
+		return append(sold, shard.SoldTime{From: from, To: to, Product: p})
 	}
 	var named []byte
 	if sale.Product != contract.Static {
@@ -119,9 +114,6 @@ func (q *FloorsQuery) add(when shard.SoldTime, sale settlement.Sale) {
 		if _, found := q.Regional[region]; !found {
 			q.Regional[region] = slices.Clone(q.Sold)
 		}
-	}
-	if when.Sustain != when.Scheduled { // only a declaration changes a past sustain time
-		named = wire.Millis(named, when.Sustain)
 	}
 	for region, sold := range q.Regional {
 		q.Regional[region] = extended(sold, sale.ProductOf(region))
