@@ -8,3 +8,4 @@ Fixed.
 - **Fix.** A revision has `Sustains`: each sustain time whose plans may have been valid in the event. An activation is owed for the shortest since it began. Treating the old time as a `Former` sale would not do: that ends with the lease, and a response keeps the sustain time under which it began.
 - **Tests.** `fleet.TestALongerSustainTimeIsOwedALeaseAfterItIsSet`, and `settlement.TestAnActivationIsOwedForTheSustainTimeOfItsPlans`, in which a fleet that stops too soon still loses its pay.
 - **Cost.** One more field in a revision, which is empty unless the sustain time changed.
+- **Attacked** on five real nodes. The script is paid in full. A closed statement of a dip in which the sustain time changed kept its records and series through an upgrade from each release, and a restore. The fix pays too much after a brief lowering: [B1490](B1490-a-lowered-sustain-excuses-running-responses.md).

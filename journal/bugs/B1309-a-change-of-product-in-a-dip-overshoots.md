@@ -10,3 +10,4 @@ Fixed.
 - **Cost.** In a dip, a change of product has 2% less room. A change in calm keeps the whole ceiling, so a dip that begins in the middle of one can still find over 103% in force.
 - **A lead, not tried.** It showed once with `static` alone, when a share fell and then rose within one long dip. The fix does not reach that.
 - **Attacked** on five real nodes. The script and its control are paid in full, the script at 102.9995%. A turn from `droop` to half as much `static` in a dip, with two nodes killed and 30% of the homes cut off, added nothing to the response, and ended.
+- **Attacked again.** One dip that began 6 s into a turn from `static` to `droop` was paid in full. A share that moves between regions of one product still overshoots: [B1494](B1494-a-share-that-moves-in-a-dip-overshoots.md).

@@ -10,3 +10,4 @@ Fixed.
 - **Test.** `client.TestAReleasesCallsWorkBeforeAnUpgradeIsCommitted`.
 - **What is left.** A bridge keeps its release's rules. It may take the start of a long recording whose end it refuses, and format 1 cannot tell a device that it is revoked. The command says so in each case.
   `revoke-list` and `contract declare` still need format 1 to be left first.
+- **Attacked** by reading, and by the script from each release, on five real nodes. Nothing was found.

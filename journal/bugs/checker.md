@@ -704,3 +704,14 @@ By a reader who wrote none of them, and played each of the five once without its
 | 7ef82908: V1511's new test | Sound. It has the drawn schedule's faults and demands. Its mark would accept any shortfall in the south |
 | 7ef82908: V1512's new test | It shows the wait of 51 s, and has the drawn schedule's demands, without its rerating. **Its mark hides a second failure,** which V1512's page does not give: the south was also 173 W short, from 69.7 to 71.25 s. That is not traced |
 | 78c39788: V1510's new test | Sound. It failed on `overshoot` alone. It stops at the first of its 16 seeds to fail, so the rest are not played until that one is mended |
+
+
+## The score's changed tests
+
+By a reader who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 2b622e83: "shares are raised without room" follows its line in `decision.room` | As strict. It lifts the same two limits, and must break the same promise. It was built and played, and is caught: 412,195 W where the limit is 409,500 W |
+| 80d5fa7c: the fleet's test revisions carry `Sustains` | As strict. They copy one more field, as the settler does. No assertion changed |
+| 74d70ee4, 5998f435 | They only add tests |
