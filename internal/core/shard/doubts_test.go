@@ -1,16 +1,13 @@
 package shard_test
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
-	"prearm/protocol/wire"
 )
 
 // A mover is the first region's first home. The second region's shard begins only when the home comes.
@@ -156,26 +153,6 @@ func TestAHomeThatIsStillServedIsTakenBackWithWhatChangedWhileItWasAway(t *testi
 	stays := m.old.BeginExtract(shard.Query{Movers: true, Through: m.old.index}).Stays
 	if len(stays) != 2 || stays[0].Moves != 0 || stays[1].Moves != 2 {
 		t.Errorf("its stays are %+v", stays)
-	}
-}
-
-// The release of format 2 wrote the snapshot, after newMover(t, 3) had come to the young shard, and that had been restored.
-func TestAnUpgradeHasMoversResendWhatAnEarlierRestoreMayHaveLost(t *testing.T) {
-	snapshot, err := os.ReadFile("testdata/restored-mover.format2")
-	if err != nil {
-		t.Fatal(err)
-	}
-	m := newMover(t, 3)
-	if m.young.Shard, err = shard.Inherit(snapshot); err != nil {
-		t.Fatal(err)
-	}
-	m.now, m.sequence, m.young.index, m.young.assignment = m.now+2*time.Hour, 100, 100, m.young.Assignment()
-	m.failover(m.young, 0, true)
-	if stored := m.send(m.young, m.receipts...); stored != 3 {
-		t.Errorf("%d of its 3 reports are stored", stored)
-	}
-	if bytes.Contains(snapshot, wire.Uint(nil, m.young.EpochMark())) {
-		t.Error("the epoch's mark is the same, so no home would send them")
 	}
 }
 

@@ -107,11 +107,11 @@ func (s *Shard) appendSelling(b []byte) []byte {
 	})
 }
 
-func (s *Shard) readSelling(r *wire.Reader, read layout) {
-	read.looks(s, r)
+func (s *Shard) readSelling(r *wire.Reader) {
+	s.readLooks(r)
 	s.readings = readings{each: make([]reading, r.UpTo(uint64(len(s.contacts))))}
 	for i := range s.readings.each {
-		s.readings.set(i, read.reading(r))
+		s.readings.set(i, readReading(r))
 	}
 }
 

@@ -5,12 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
-	"prearm/protocol/wire"
 )
 
 const newYear unit.UTC = 1_893_456_000_000
@@ -78,24 +76,6 @@ func TestTalliesAreNoReportsAndOutlastThem(t *testing.T) {
 	for days, want := range map[int64]bool{1: false, 427: false, 440: true} {
 		if got := indexed(b, Expiry{Dated: Minute(newYear) + days*24*60}.Minutes()); got != want {
 			t.Errorf("with the next %d days exported, expired is %v", days, got)
-		}
-	}
-}
-
-func TestThePreviousFormatsMonthsAreKeptWhole(t *testing.T) {
-	s, january := New(1), MonthOf(newYear.Time())
-	s.timeline.Advance(timeline.Reading{Time: newYear.Add(100 * time.Hour), Clock: 1})
-	b := wire.List(wire.Int(wire.Uint(nil, january), 0), []int64{0, 700}, wire.Uint)
-	r := wire.NewReader(wire.Bytes(wire.Uint(wire.Uint(b, 1), january-1), []byte{90, 10}))
-	if s.inheritLooks(&r); r.End() != nil {
-		t.Fatal(r.End())
-	}
-	history := []Deposit{s.looks.ended.deposit()}
-	s.contacts, s.looks.ended = make([]contact, 2), nil
-	for month, want := range map[Month][]worth{january - 1: {{90, 45, 0}, {10, 5, 0}}, january: {{}, {700, 350, 0}}, january + 1: {{}, {}}} {
-		rates := Rates{{From: MonthOffsets{}.Start(month), To: MonthOffsets{}.Start(month + 1), Held: 2, Payable: 1}}
-		if got := heldSum(t, s, history, rates); !slices.Equal(got, want) {
-			t.Errorf("month %d has %v, want %v", month, got, want)
 		}
 	}
 }

@@ -95,15 +95,6 @@ func (h *Holder) Append(b []byte) []byte {
 
 // ReadHolder reads what [Holder.Append] wrote.
 func ReadHolder(r *wire.Reader) Holder {
-	h := InheritHolder(r)
-	if h.recalled {
-		h.outlasting = readWatts(r)
-	}
-	return h
-}
-
-// InheritHolder reads a Holder of the previous format, in which no plan outlasted its lease.
-func InheritHolder(r *wire.Reader) Holder {
 	h := Holder{Lease: readLease(r), Roll: readRoll(r), AtStake: readWatts(r), unaccounted: readWatts(r)}
 	h.Awaited, h.estranged = wire.ReadList(r, readTaker), wire.ReadList(r, readNode)
 	for _, t := range h.instants() {
@@ -111,7 +102,7 @@ func InheritHolder(r *wire.Reader) Holder {
 	}
 	h.Lapsed = r.Uint()
 	if r.Flags(&h.renewed, &h.recalled); h.recalled {
-		h.claimants = wire.ReadList(r, readShard)
+		h.claimants, h.outlasting = wire.ReadList(r, readShard), readWatts(r)
 	}
 	return h
 }
