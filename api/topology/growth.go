@@ -88,22 +88,6 @@ func (t Topology) withBirth(g GroupID, birth uint64) Topology {
 	return t
 }
 
-// BornAtLoss returns a topology from before there were births, in which each shard has that of the last loss. Any may have been made
-// again since. A disk that has not heard of that loss gives its seats an earlier birth, and so is refilled.
-func (t Topology) BornAtLoss() Topology {
-	if t.Loss == 0 {
-		return t
-	}
-	t.Births = nil
-	births := make(map[GroupID]uint64)
-	for g := range GroupID(len(t.Groups)) {
-		if g != Fleet && t.Made(g) {
-			births[g], t.Births = t.Loss, births
-		}
-	}
-	return t
-}
-
 // InUse returns the fleet group and every region's shards, in order.
 func (t Topology) InUse() []GroupID {
 	groups := []GroupID{Fleet}

@@ -16,7 +16,7 @@ import (
 
 // There is a dip after a release's backup. One home is then revoked, a node is stolen, and the other home is revoked.
 func TestUpgradeKeepsWhatCameAfterARestoredBackup(t *testing.T) {
-	for name, commits := range map[string]int{"release": 1, "first-release": 2} {
+	for name, commits := range map[string]int{"release": 1, "second-release": 2, "first-release": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const authority = "--authority=cluster/operator/authority.json"

@@ -15,14 +15,6 @@ func (s Storage) Lineage(id GroupID) (raftstore.Lineage, error) {
 	return l, nil
 }
 
-// InheritBirth is [raftstore.Folder.InheritBirth].
-func (s Storage) InheritBirth(id GroupID, birth uint64) error {
-	if err := s.folder(id).InheritBirth(birth); err != nil {
-		return s.folder(id).Explain(err)
-	}
-	return nil
-}
-
 // Begun reports whether a group's replica has been seeded or opened.
 func (s Storage) Begun(id GroupID) bool { return s.folder(id).Begun() }
 

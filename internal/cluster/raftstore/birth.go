@@ -41,11 +41,3 @@ func (f Folder) NoteBirth(birth uint64) error {
 	}
 	return f.replace(birthFile, wire.Uint(nil, birth))
 }
-
-// InheritBirth gives one to a folder that was begun before there were any.
-func (f Folder) InheritBirth(birth uint64) error {
-	if birth == 0 || !f.Begun() {
-		return nil
-	}
-	return f.replace(birthFile, wire.Uint(nil, birth))
-}
