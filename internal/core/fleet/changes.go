@@ -163,6 +163,8 @@ type Close struct {
 	// Closings is [Books.Closings] from before the revision was compared with the closed statements.
 	// Only a node can compare them, so the log checks that no other has been closed since.
 	Closings int `json:",omitempty"`
+	// Corrections is likewise [Books.Corrections], from before the revision's records were found to be current.
+	Corrections uint64 `json:",omitempty"`
 	// AcceptGap, unless empty, says why the statement is closed though the meter missed the event's end, or its power or its records are in doubt.
 	AcceptGap string `json:",omitempty"`
 	// Shelved is as in [Revise].

@@ -31,13 +31,13 @@ func (b *Books) link(l *Link) (string, *Refusal) {
 	links := slices.DeleteFunc(slices.Clone(b.Meter.Links), func(old timeline.Link) bool { return old.Told.Meets(told) })
 	removed := len(b.Meter.Links) - len(links)
 	if l.Remove {
-		b.Meter.Links = links
+		b.Meter.Links, b.Corrections = links, b.Corrections+1
 		return fmt.Sprintf("removed %d links of cluster time from %v to %v (%s)", removed, told.From, told.To, l.Reason), nil
 	}
 	if len(links) == maxLinks {
 		return "", refuse(Conflict, "there are already %d links: remove those whose statements are closed, with prearm clock link --remove", maxLinks)
 	}
-	b.Meter.Links = append(links, l.Link)
+	b.Meter.Links, b.Corrections = append(links, l.Link), b.Corrections+1
 	return fmt.Sprintf("linked cluster time from %v to %v to the trace, as %v ahead of it, in place of %d links (%s)",
 		told.From, told.To, time.Duration(l.Ahead)*time.Millisecond, removed, l.Reason), nil
 }

@@ -126,9 +126,6 @@ func (s *State) reroute(x *Rerouting, c *Command) *Refusal {
 		return refusal
 	}
 	s.Config = s.Config.next()
-	if slices.ContainsFunc(x.Routes, func(r topology.Route) bool { return s.Config.inTwoRegions(s.Config.Topology.ShardOf(r.Device), r.At) }) {
-		s.Config.Arrivals++
-	}
 	s.Config.setRoutes(s.Config.Topology.Routes.With(x.Routes...))
 	return nil
 }

@@ -127,24 +127,6 @@ func TestAForgottenTimesStatementIsNotClosedUnaskedWhileHomesAreBeingMoved(t *te
 	}
 }
 
-// B1480. The move finishes between the revision and the closing. Settling again is enough, even if it changes no figure.
-func TestAForgottenTimesStatementIsSettledAgainOnceAHomeHasArrived(t *testing.T) {
-	for lastKept, forgotten := range map[time.Duration]bool{20 * time.Minute: true, 35 * time.Minute: false} {
-		g, event := settledWhileMoving(t, lastKept)
-		arrived := g.Config.Topology.Routes[0]
-		arrived.At, arrived.To = arrived.To, 0
-		g.must(Command{Change: &Rerouting{Since: g.Config.Rerouted, Routes: topology.Routes{arrived}}})
-
-		latest := 1
-		if forgotten {
-			g.refuses(Command{Change: g.closing(event, latest)}, "have been since revision 1")
-			latest++
-		}
-		g.must(Command{Change: &Revise{Revision: *g.cut(event, 1)}})
-		g.must(Command{Change: g.closing(event, latest)})
-	}
-}
-
 // O701. The move had ended, and the old shard has lost it. Only an order to release the home lets statements read its new shard.
 func TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome(t *testing.T) {
 	const device = 1<<48 | 1
@@ -156,4 +138,20 @@ func TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome(t *testing.T) {
 			t.Errorf("with the home in shard %d, the old shard is told %+v", at, told)
 		}
 	}
+}
+
+// B1480. The move finishes after the revision was found to be current, and before the closing.
+func TestAStatementIsCheckedAgainOnceAHomeHasArrived(t *testing.T) {
+	g, event := settledWhileMoving(t, 20*time.Minute)
+	closing := g.closing(event, 1)
+	arrived := g.Config.Topology.Routes[0]
+	arrived.At, arrived.To = arrived.To, 0
+	adoption := Order{Shard: arrived.At, Order: shard.Order{Transfer: new(shard.Transfer)}}
+	g.must(Command{Change: &Rerouting{Since: g.Config.Rerouted, Routes: topology.Routes{arrived}, Orders: []Order{adoption}}})
+	g.deliver(arrived.At)
+	g.refuses(Command{Change: closing}, "was corrected meanwhile")
+	if c, _ := g.Case(event); c.Revisions[0].Corrections == c.Corrections {
+		t.Error("the revision is taken to be current")
+	}
+	g.must(Command{Change: g.closing(event, 1)})
 }

@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"slices"
 	"time"
 )
 
@@ -12,13 +11,6 @@ import (
 type Sustained struct {
 	Span
 	Sustain time.Duration
-}
-
-// SameSustains is [SameChanges] for sustain times.
-func SameSustains(a, b []Sustained) bool {
-	return slices.EqualFunc(a, b, func(a, b Sustained) bool {
-		return a.Sustain == b.Sustain && max(a.From.Sub(b.From).Abs(), a.To.Sub(b.To).Abs()) <= time.Second
-	})
 }
 
 // endurance returns the least and the most for which a duty's responses last, if they began in a span. Zero is not known.

@@ -39,7 +39,7 @@ type failure struct {
 	Kind string `json:",omitempty"` // the text of one of failureKinds
 }
 
-var failureKinds = []error{ErrUndated, ErrPaidTwice, ErrDisowned, ErrExpired, ErrLost}
+var failureKinds = []error{ErrUndated, ErrPaidTwice, ErrExpired, ErrLost}
 
 func failureOf(err error) error {
 	for _, kind := range failureKinds {

@@ -7,7 +7,6 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 )
 
@@ -21,9 +20,6 @@ func TestARevisionFromBeforeARepeatedChangeIsNotClosed(t *testing.T) {
 		"rating": func(w *world, h *home, _ time.Time) error { return w.authority.Rerate(w.ctx, h.ID, 10*share) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "B1520", "was closed, though settling again gives") {
-				return
-			}
 			inWorld(t, 5, func(w *world) {
 				homes, sold := w.armedFleet(), must(w.Contract(w.ctx)).Contract
 				var backup bytes.Buffer
@@ -59,15 +55,46 @@ func TestARevisionFromBeforeARepeatedChangeIsNotClosed(t *testing.T) {
 				if name == "rating" {
 					send(homes[0])
 				}
-				if _, err := w.authority.CloseStatement(w.ctx, event, early.Revision); err != nil {
-					w.refused(err, 409, "settle again")
-					return
+				_, err := w.authority.CloseStatement(w.ctx, event, early.Revision)
+				w.refused(err, 409, "run prearm device confirm")
+				w.confirm()
+				_, err = w.authority.CloseStatement(w.ctx, event, early.Revision)
+				w.refused(err, 409, "now has other figures: settle again")
+				now := must(w.authority.Settle(w.ctx, event))
+				if now.Energy == early.Energy {
+					w.Errorf("settling again still gives %v J", now.Energy)
 				}
-				w.ok(w.authority.ReopenStatement(w.ctx, event))
-				if now := must(w.authority.Settle(w.ctx, event)); now.Energy != early.Energy {
-					w.Errorf("a revision with %v J was closed, though settling again gives %v J", early.Energy, now.Energy)
-				}
+				w.ok(w.Suspend(w.ctx, homes[1].ID)) // a change that moves no figure holds nothing up
+				must(w.authority.CloseDespiteGap(w.ctx, event, now.Revision, "its pay is not the point"))
 			})
 		})
 	}
+}
+
+// B74. The restore forgets the first revision, and another gets its number.
+func TestAForgottenRevisionsNameClosesNoOther(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		h, report := w.homeInEvent()
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.checkIn(h, report)
+		names := map[string]bool{must(w.Settle(w.ctx, 1)).Name: true}
+		var last api.Statement
+		for range 2 {
+			w.restore(backup.Bytes())
+			w.confirm()
+			time.Sleep(10 * time.Second)
+			w.checkIn(h, report)
+			last = must(w.Settle(w.ctx, 1))
+			for forgotten := range names {
+				_, err := w.CloseNamed(w.ctx, 1, forgotten, "")
+				w.refused(err, 404, "may have forgotten it")
+			}
+			names[last.Name] = true
+		}
+		if closed := must(w.CloseNamed(w.ctx, 1, last.Name, "")); !closed.Closed || closed.Revision != 1 || closed.Name != last.Name {
+			w.Errorf("closing %s gives %+v", last.Name, closed)
+		}
+	})
 }

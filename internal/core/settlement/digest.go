@@ -1,0 +1,91 @@
+package settlement
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"prearm/protocol/unit"
+)
+
+// A revision is known by what it read, and by what that gave. It is current while the same digests come out again (promise 10).
+
+// A Sum stands for some values.
+type Sum [sha256.Size]byte
+
+func sumOf(values ...any) Sum {
+	text, err := json.Marshal(values)
+	if err != nil {
+		panic(err) // a revision is kept as JSON
+	}
+	return sha256.Sum256(text)
+}
+
+// traceDigest stands for what the revision read of the meter.
+func (r *Revision) traceDigest() Sum {
+	return sumOf(r.Event, r.Trace, r.Basis, r.Unmeasured.Before, r.Unmeasured.After)
+}
+
+// soldDigest stands for what was sold. Its times are to the second, since later readings of the clocks sharpen them.
+func (r *Revision) soldDigest() Sum {
+	second := func(t unit.UTC) unit.UTC { return (t + 500) / 1000 }
+	terms := func(s Sale) Sale {
+		if s.From = 0; len(s.Products) == 0 {
+			s.Shares = nil // regions that sell one product are scored together
+		}
+		return s
+	}
+	read := []any{terms(r.Sale), r.Sustain}
+	for _, c := range r.Changes {
+		read = append(read, "change", terms(c.Sale), c.Lease, second(c.From))
+	}
+	for _, f := range r.Former {
+		read = append(read, "former", terms(f.Sale), second(f.Until))
+	}
+	for _, s := range r.Sustains {
+		read = append(read, "sustain", s.Sustain, second(s.From), second(s.To))
+	}
+	return sumOf(read...)
+}
+
+// Outdated says what the books have changed between a revision and a later one, or returns nothing.
+func (r *Revision) Outdated(now *Revision) string {
+	switch {
+	case !slices.Equal(r.Excluded, now.Excluded):
+		return fmt.Sprintf("a device has been left out, or put back, since revision %d", r.Number)
+	case r.Epoch != now.Epoch:
+		return fmt.Sprintf("revision %d is from before a restore or an accepted loss, so its reports may have moved", r.Number)
+	case r.traceDigest() != now.traceDigest():
+		return fmt.Sprintf("the trace round event %d, or its clock, has changed since revision %d", r.Event.ID, r.Number)
+	case r.soldDigest() != now.soldDigest():
+		return fmt.Sprintf("a clock was put right or a sale declared after revision %d, and event %d was under another contract", r.Number, r.Event.ID)
+	}
+	return ""
+}
+
+// Digest stands for a revision's figures. It leaves out the log indexes, which rise with every check-in, and any shard that has no records.
+func (r *Revision) Digest() Sum {
+	gave := []any{r.Epoch, r.traceDigest(), r.Unmeasured, r.Awaited, r.Score, r.Peak, r.Estimated, slices.Sorted(slices.Values(r.Lacking))}
+	for _, c := range r.Cuts {
+		if c.Totals != (Totals{}) {
+			gave = append(gave, c.Shard, c.Totals, c.Earnings)
+		}
+	}
+	return sumOf(gave...)
+}
+
+// Name returns what the revision and its files are called. A restore or an accepted loss can forget a revision, whose
+// number then goes to the next. So from the first of those on, a name ends in a hash of its digest, and of when it was made.
+// A stored revision keeps the name that it had.
+func (r *Revision) Name() string {
+	name := fmt.Sprintf("event-%d-revision-%d", r.Event.ID, r.Number)
+	if r.Stored != nil {
+		return cmp.Or(r.Stored.Name, name)
+	}
+	if r.Epoch <= 1 {
+		return name
+	}
+	return fmt.Sprintf("%s-%.8x", name, sumOf(r.Digest(), r.Made, r.Cuts))
+}
