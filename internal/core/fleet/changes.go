@@ -41,7 +41,7 @@ type Upgrade struct {
 // Amend records a schedule as sold.
 type Amend struct {
 	Schedule contract.Schedule `json:"Amend"`
-	// IfVersion, unless zero, is the version of the fleet config that the schedule was worked out from.
+	// IfVersion, unless zero, is the version of the fleet config that the schedule was worked out from. See [Config.Amended].
 	IfVersion uint64 `json:",omitempty"`
 	// Booking says that the request named only blocks, and so says nothing of the standing contract.
 	Booking bool `json:",omitempty"`

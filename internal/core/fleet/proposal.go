@@ -32,8 +32,40 @@ const maxProposalAge = 30 * time.Second
 
 // Proposes reports whether a schedule is the one that is proposed.
 func (c *Config) Proposes(s contract.Schedule) bool {
-	return c.Proposal != nil && c.Proposal.Schedule.Standing.Equal(s.Standing) && slices.Equal(c.Proposal.Schedule.StoodDown, s.StoodDown) &&
-		slices.EqualFunc(c.Proposal.Schedule.Blocks, s.Blocks, contract.Block.Equal)
+	return c.Proposal != nil && sameSchedule(c.Proposal.Schedule, s)
+}
+
+func sameSchedule(a, b contract.Schedule) bool {
+	return a.Standing.Equal(b.Standing) && slices.Equal(a.StoodDown, b.StoodDown) && slices.EqualFunc(a.Blocks, b.Blocks, contract.Block.Equal)
+}
+
+// noteAmended keeps [Config.Amended] in a config that one command has just made from another.
+func (c *Config) noteAmended(before *Config) {
+	if before != nil && c != before && (c.Epoch != before.Epoch || c.Proposal != before.Proposal || !sameSchedule(c.Schedule, before.Schedule)) {
+		c.Amended = c.Version
+	}
+}
+
+// unamendedSince reports whether an edit of the schedule that was worked out at a version would come out the same now.
+func (c *Config) unamendedSince(version uint64) bool {
+	return c.Amended <= version && version <= c.Version
+}
+
+func changedMeanwhile() *Refusal {
+	return refuse(Conflict, "the contract may have changed meanwhile: try again")
+}
+
+// refuseUnproposed refuses to record a schedule that took nothing from any shard when it was worked out, but does by now.
+// One that is proposed needs no such check: shards that have since been founded or given more keep within the proposal.
+func (s *State) refuseUnproposed(x *Amend, now Now) *Refusal {
+	c := s.Config
+	if x.IfVersion == 0 || x.IfVersion == c.Version || c.Proposes(x.Schedule) {
+		return nil
+	}
+	if len(c.TakenFrom(x.Schedule, min(s.Time, cmp.Or(now.Meter, s.Time)))) > 0 {
+		return changedMeanwhile()
+	}
+	return nil
 }
 
 // ProposalLapsed reports whether there is a proposal that should be given up. The clock may have been put back since it was made.
@@ -138,8 +170,8 @@ func (s *State) retract(now Now) string {
 // refuseSchedule checks a schedule that was worked out from a version of the fleet config, or from any if that is zero.
 func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refusal {
 	c := s.Config
-	if version != 0 && version != c.Version {
-		return refuse(Conflict, "the contract may have changed meanwhile: try again")
+	if version != 0 && !c.unamendedSince(version) {
+		return changedMeanwhile()
 	}
 	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.CheckInTime(schedule, s.Time)); err != nil {
 		return refuse(Invalid, "%v", err)
@@ -188,8 +220,8 @@ func (s *State) retractIfProposed(x *Retract, c *Command) (string, *Refusal) {
 }
 
 func (s *State) findNoBlock(x *NoBlock) (string, *Refusal) {
-	if x.IfVersion != s.Config.Version {
-		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
+	if x.IfVersion == 0 || !s.Config.unamendedSince(x.IfVersion) {
+		return "", changedMeanwhile()
 	}
 	return "", nil
 }

@@ -186,3 +186,28 @@ func TestABlockIsJudgedByTheLongPlansThatAreOut(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAChangeOfTheScheduleOvertakesAnAmendment(t *testing.T) {
+	smaller, larger := contract.Schedule{Standing: sold(contract.Static, 600, 100)}, contract.Schedule{Standing: sold(contract.Static, 1200, 100)}
+	g := founded(t)
+	// other makes a change that the schedule does not depend on, and returns the version before it.
+	other := func() uint64 {
+		g.Config = g.Config.next()
+		return g.Config.Version - 1
+	}
+	first := other()
+	g.must(Command{Change: &NoBlock{IfVersion: first}})
+	g.refuses(Command{Change: &Amend{Schedule: smaller, IfVersion: first}}, "changed meanwhile") // no shard holds it
+	g.must(Command{Change: &Propose{Schedule: smaller, IfVersion: first}})
+	g.refuses(Command{Change: &Amend{Schedule: larger, IfVersion: first}}, "changed meanwhile")
+	proposed := other()
+	g.must(Command{Change: &Amend{Schedule: smaller, IfVersion: proposed}})
+	for _, stale := range []Change{&Amend{Schedule: larger, IfVersion: proposed}, &Propose{Schedule: larger, IfVersion: proposed}, &NoBlock{IfVersion: proposed}} {
+		g.refuses(Command{Change: stale}, "changed meanwhile")
+	}
+	g.must(Command{Change: &Amend{Schedule: larger, IfVersion: other()}})
+
+	backedUp := other()
+	g.must(Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+	g.refuses(Command{Change: &Amend{Schedule: larger, IfVersion: backedUp}}, "changed meanwhile")
+}

@@ -11,13 +11,14 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // recallPollInterval is how often a borrower is asked whether it has cut its loan.
 const recallPollInterval = 100 * time.Millisecond
 
 // record commits an amendment of a fleet config. If some shards are to give something up, they must hold it first: see [fleet.Proposal].
-func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, id uint64, amend fleet.Amend) error {
+func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, now unit.UTC, id uint64, amend fleet.Amend) error {
 	if len(giving) == 0 {
 		return s.do(ctx, fleet.Command{ID: id, Change: &amend})
 	}
@@ -25,9 +26,11 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shar
 		if err := s.do(ctx, fleet.Command{Change: &fleet.Propose{Schedule: amend.Schedule, IfVersion: amend.IfVersion}}); err != nil {
 			return err
 		}
-		// If this is any later than the proposal's own config, the amendment is refused and worked out again.
-		config = s.cfg.FleetConfig()
-		amend.IfVersion++
+		// If the proposal has already gone, the amendment is refused and worked out again.
+		if config = s.cfg.FleetConfig(); config.Proposes(amend.Schedule) {
+			amend.IfVersion = config.Version
+			giving = append(giving, config.TakenFrom(amend.Schedule, now)...) // a shard may have been founded or given more meanwhile
+		}
 	}
 	err := s.awaitShards(ctx, config, giving)
 	if err == nil {
