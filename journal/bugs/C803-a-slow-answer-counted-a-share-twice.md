@@ -1,6 +1,6 @@
 # C803: a slow answer counted a share twice
 
-Fixed.
+Fixed, and its fix has been replaced: see [C1601](C1601-a-total-that-was-never-held.md).
 
 - **Found by** the promise check's second checker, in `disks` with seed 28499432: a total of 3,489,257 W, where homes never held over 3,488,188 W at once.
 - **Symptom.** That call ran from 20.80 to 23.49 s, while two nodes were paused. On real processes we moved 60 of 100 kW between two regions, and paused the growing region's leader and another node. Two runs of three had totals of up to 140,870 W. Each shard's figure was true.

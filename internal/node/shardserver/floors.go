@@ -2,148 +2,123 @@ package shardserver
 
 import (
 	"context"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"prearm/api/topology"
-	"prearm/internal/cluster/fanout"
-	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/shard"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
-// Floors that were read far apart can count the same watts in two shards (promise 2). So all are given as of the moment of
-// asking: a shard that answered late counts for the least that it has had since then. Any replica knows that, and needs no disk.
+// Floors that were read apart, however briefly, can count the same watts in two shards (promise 2). So all are given as of
+// one moment, that of the asking. A shard cannot know when that was. It sends the least that it has had over several
+// stretches of the past, and the asker takes the shortest that is as long as the answer took. No two clocks are compared.
 
 const (
-	methodLow = "shard/low"
-	// together is the latest that a floor can arrive, and still be taken as it is.
-	together = 2 * shard.CommitInterval
-	// lowTimeout is how long a shard's low is waited for.
-	lowTimeout = 4 * time.Second
-	// mostLows cover the time from a first question to the last moment of a second.
-	mostLows = int((summaryTimeout+lowTimeout)/shard.CommitInterval) + 2
+	// mostRuns is enough for each entry to have its own, at the usual beat, for the longest that a summary is waited for.
+	mostRuns = int(summaryTimeout/shard.CommitInterval) + 5
+	// leastStep is the least by which one of an answer's lows reaches further than the last.
+	leastStep = 10 * time.Millisecond
 )
 
-// A low is the least floor of a run of entries. from is the slow clock at the first of them.
-type low struct {
-	first, last uint64
-	from        unit.Instant
-	floor       shard.Profile
+// A run is the least floor from one entry's time, on the slow clock, until the entry at last.
+type run struct {
+	since unit.Instant
+	last  uint64
+	floor shard.Floor
 }
 
-// lows are a replica's latest, in order.
-type lows []low
-
-func (l *lows) note(index uint64, at unit.Instant, floor shard.Profile) {
-	if n := len(*l); n > 0 && at.Sub((*l)[n-1].from) < shard.CommitInterval {
-		latest := &(*l)[n-1]
-		latest.last, latest.floor = index, lesser(latest.floor, floor)
-		return
-	}
-	if len(*l) == mostLows {
-		*l = slices.Delete(*l, 0, 1)
-	}
-	*l = append(*l, low{index, index, at, floor})
+// lows are a replica's latest runs, in order.
+type lows struct {
+	mu   sync.Mutex
+	runs []run
 }
 
-// A lookBack names an entry, and how long before its stamp a question may have been asked.
-type lookBack struct {
-	Index uint64
-	For   time.Duration
+// note takes the floor that has held from the time of one entry until the next, which has the given index.
+func (l *lows) note(since unit.Instant, index uint64, floor shard.Floor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.runs) == mostRuns {
+		i := 0
+		if since.Sub(l.runs[1].since) < summaryTimeout {
+			i = l.closest(since)
+			l.runs[i+1].since, l.runs[i+1].floor = l.runs[i].since, l.runs[i+1].floor.Lesser(l.runs[i].floor)
+		}
+		l.runs = slices.Delete(l.runs, i, i+1)
+	}
+	l.runs = append(l.runs, run{since, index, floor})
 }
 
-// least returns the least floor of that time, which is nothing if the lows begin later. It reports false until the entry is applied.
-func (l lows) least(q lookBack) (floor shard.Profile, applied bool) {
-	end := slices.IndexFunc(l, func(run low) bool { return run.last >= q.Index })
-	if end < 0 {
-		return floor, false
-	}
-	floor = l[end].floor
-	for _, run := range slices.Backward(l[:end]) {
-		if floor = lesser(floor, run.floor); l[end].from.Sub(run.from) >= q.For {
-			return floor, true
+// closest returns the first of the two runs that are together the shortest for their age.
+func (l *lows) closest(now unit.Instant) (first int) {
+	least := math.Inf(1)
+	for i := range len(l.runs) - 2 {
+		ended := l.runs[i+2].since
+		if part := float64(ended.Sub(l.runs[i].since)) / float64(now.Sub(ended)+leastStep); part < least {
+			first, least = i, part
 		}
 	}
-	return shard.Profile{}, true
+	return first
 }
 
-func lesser(a, b shard.Profile) shard.Profile {
-	for level := range a {
-		a[level] = min(a[level], b[level])
+// A low is a floor that held from For before an answer was made until the answer's entry.
+type low struct {
+	For   time.Duration
+	Floor shard.Floor
+}
+
+// before returns the lows for an answer that is made now, on the slow clock, from the entry at an index. Its question has
+// waited here for some time, so none is shorter than that. Beyond it each reaches twice as far, which leaves a dozen at most.
+func (l *lows) before(index uint64, now unit.Instant, waited time.Duration) (found []low) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	end := slices.IndexFunc(l.runs, func(r run) bool { return r.last >= index })
+	if end < 0 {
+		return nil
 	}
-	return a
-}
-
-// Floors is [Server.Summaries] for a reading of the reserve. A shard that is at rest has no floor, and so answers without an entry.
-func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
-	heard, took := s.summaries(ctx, ids, letRest, timeout)
-	return asOfAsking(heard, took, func(late map[shard.ID]lookBack) map[shard.ID]shard.Profile { return s.askLows(ctx, late) })
-}
-
-// asOfAsking lowers the floors that took long to arrive, and leaves out a shard that cannot say how far.
-func asOfAsking(heard map[shard.ID]*shard.Summary, took map[shard.ID]time.Duration, ask func(map[shard.ID]lookBack) map[shard.ID]shard.Profile) map[shard.ID]*shard.Summary {
-	armed, late := 0, make(map[shard.ID]lookBack)
-	for id, summary := range heard {
-		if summary.Floor == (shard.Profile{}) {
+	floor, next := l.runs[end].floor, waited
+	for i, r := range slices.Backward(l.runs[:end+1]) {
+		floor = floor.Lesser(r.floor)
+		reach := now.Sub(r.since)
+		if n := len(found); n > 0 && found[n-1].Floor == floor {
+			found[n-1].For = reach
+		} else if reach >= next || i == 0 {
+			found = append(found, low{reach, floor})
+		} else {
 			continue
 		}
-		if armed++; took[id] > together {
-			late[id] = lookBack{summary.Index, took[id]}
+		next = reach + max(reach-waited, leastStep)
+	}
+	return found
+}
+
+// Floors is [Server.Summaries] for a reading of the reserve: its floors all held at one moment of the call, and may be added up.
+// A shard that is at rest has no floor, and so answers without an entry.
+func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
+	return asOfAsking(s.summaries(ctx, ids, forFloors, timeout))
+}
+
+// asOfAsking lowers each floor to one that held when the question was asked, and leaves out a shard that cannot say what did.
+// If only one shard has any, the moment of its own entry will do.
+func asOfAsking(answers map[shard.ID]*summaryAnswer) map[shard.ID]*shard.Summary {
+	armed := 0
+	for _, a := range answers {
+		if a.Summary.Whole().Total > 0 {
+			armed++
 		}
 	}
-	if armed < 2 || len(late) == 0 {
-		return heard
-	}
-	floors := ask(late)
-	for id := range late {
-		if floor, known := floors[id]; known {
-			heard[id].Floor = lesser(heard[id].Floor, floor)
-		} else {
-			delete(heard, id)
+	heard := make(map[shard.ID]*shard.Summary, len(answers))
+	for id, a := range answers {
+		if armed > 1 && a.Summary.Whole().Total > 0 {
+			i := slices.IndexFunc(a.Lows, func(l low) bool { return l.For >= a.took+2*plan.Drift(a.took) })
+			if i < 0 {
+				continue
+			}
+			a.Summary.LowerTo(a.Lows[i].Floor)
 		}
+		heard[id] = a.Summary
 	}
 	return heard
-}
-
-func (s *Server) askLows(ctx context.Context, late map[shard.ID]lookBack) map[shard.ID]shard.Profile {
-	ctx, cancel := context.WithTimeout(ctx, lowTimeout)
-	defer cancel()
-	var questions []fanout.Question
-	for _, id := range slices.Sorted(maps.Keys(late)) {
-		if body, err := cbor.Marshal(late[id]); err == nil {
-			questions = append(questions, fanout.Question{Group: topology.GroupID(id), Body: body})
-		}
-	}
-	var mu sync.Mutex
-	floors := make(map[shard.ID]shard.Profile, len(late))
-	s.lowCall.Ask(ctx, questions, func(answers []fanout.Answer) {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, a := range answers {
-			var floor shard.Profile
-			if a.Err == nil && cbor.Unmarshal(a.Body, &floor) == nil {
-				floors[shard.ID(a.Group)] = floor
-			}
-		}
-	})
-	return floors
-}
-
-func (s *Server) beginLow(ctx context.Context, q fanout.Question) fanout.Pending {
-	var back lookBack
-	if err := cbor.Unmarshal(q.Body, &back); err != nil {
-		return fanout.Failed(err)
-	}
-	var floor shard.Profile
-	var applied bool
-	p := s.proposer(shard.ID(q.Group))
-	if p == nil || multiraft.Read(ctx, p.group, func(m *machine) { floor, applied = m.lows.least(back) }) != nil || !applied {
-		return fanout.Failed(multiraft.ErrNotLeader)
-	}
-	return fanout.Ready(func() ([]byte, error) { return cbor.Marshal(floor) })
 }

@@ -71,9 +71,6 @@ func (s *Server) handleCalls() {
 	s.summaryCall = fanout.New(fanout.Config{
 		Name: methodSummary, Mesh: s.cfg.Mesh, Leader: s.cfg.Host.Leader, Begin: s.beginSummary, Patience: summaryPatience,
 	})
-	s.lowCall = fanout.New(fanout.Config{
-		Name: methodLow, Mesh: s.cfg.Mesh, Leader: s.cfg.Host.Leader, Begin: s.beginLow, Patience: summaryPatience,
-	})
 	s.cfg.Host.HandleLeader(methodExtract, onSeat(s, serveExtract))
 	s.cfg.Host.HandleLeader(methodAdmissions, onSeat(s, serveAdmissions))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))

@@ -57,8 +57,8 @@ type Server struct {
 
 	entries, checkIns, turnedAway atomic.Uint64
 
-	rounds                            rounds
-	checkInCall, summaryCall, lowCall *fanout.Method
+	rounds                   rounds
+	checkInCall, summaryCall *fanout.Method
 
 	mu        sync.Mutex
 	proposers map[shard.ID]*proposer

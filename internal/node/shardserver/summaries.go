@@ -21,9 +21,16 @@ const (
 	summaryTimeout = 9 * time.Second
 	// summaryPatience is how long one shard's summary waits for another's.
 	summaryPatience = shard.CommitInterval / 2
-	// letRest is the question that a resting shard answers without an entry. The other question is empty.
-	letRest = "rest"
+	// forFloors is the question whose answer has lows, and which a resting shard answers without an entry. The other question is empty.
+	forFloors = "floors"
 )
+
+// A summaryAnswer is a shard's answer to either question.
+type summaryAnswer struct {
+	Summary *shard.Summary
+	Lows    []low `cbor:",omitempty"`
+	took    time.Duration
+}
 
 // Summary returns a shard's totals as of an entry stamped during the call, so a leader that has been deposed
 // cannot report a floor (promise 2). It waits for the given time in any case. After that it waits only while
@@ -37,16 +44,18 @@ func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration
 
 // Summaries is [Server.Summary] for many shards, and leaves out those that do not answer.
 func (s *Server) Summaries(ctx context.Context, ids []shard.ID, timeout time.Duration) map[shard.ID]*shard.Summary {
-	heard, _ := s.summaries(ctx, ids, "", timeout)
+	heard := make(map[shard.ID]*shard.Summary, len(ids))
+	for id, answer := range s.summaries(ctx, ids, "", timeout) {
+		heard[id] = answer.Summary
+	}
 	return heard
 }
 
-// summaries also returns how long each answer took.
-func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) (map[shard.ID]*shard.Summary, map[shard.ID]time.Duration) {
+func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string, timeout time.Duration) map[shard.ID]*summaryAnswer {
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	heard, took := make(map[shard.ID]*shard.Summary, len(ids)), make(map[shard.ID]time.Duration, len(ids))
+	heard := make(map[shard.ID]*summaryAnswer, len(ids))
 	go func() {
 		defer cancel()
 		awaitWhile(ctx, timeout, func() bool {
@@ -62,18 +71,18 @@ func (s *Server) summaries(ctx context.Context, ids []shard.ID, question string,
 	asked := s.cfg.Clock.Now()
 	s.summaryCall.Ask(ctx, questions, func(answers []fanout.Answer) {
 		for _, a := range answers {
-			summary := new(shard.Summary)
-			if a.Err != nil || cbor.Unmarshal(a.Body, summary) != nil || summary.Shard != shard.ID(a.Group) {
+			answer := &summaryAnswer{took: s.cfg.Clock.Now().Sub(asked)}
+			if a.Err != nil || cbor.Unmarshal(a.Body, answer) != nil || answer.Summary == nil || answer.Summary.Shard != shard.ID(a.Group) {
 				continue
 			}
 			leader, _ := s.cfg.Host.Leader(a.Group)
-			s.news.note(*summary, asked, leader)
+			s.news.note(*answer.Summary, asked, leader)
 			mu.Lock()
-			heard[summary.Shard], took[summary.Shard] = summary, s.cfg.Clock.Now().Sub(asked)
+			heard[answer.Summary.Shard] = answer
 			mu.Unlock()
 		}
 	})
-	return heard, took
+	return heard
 }
 
 // awaitWhile waits for the least time, and then for as long as an answer may come.
@@ -93,17 +102,23 @@ func (s *Server) beginSummary(ctx context.Context, q fanout.Question) fanout.Pen
 	if err != nil {
 		return fanout.Failed(err)
 	}
-	if last := p.resting(ctx); last != nil && string(q.Body) == letRest {
-		return fanout.Ready(func() ([]byte, error) { return cbor.Marshal(last) })
+	arrived, floors := s.cfg.Clock.Now(), string(q.Body) == forFloors
+	if last := p.resting(ctx); last != nil && floors {
+		return fanout.Ready(func() ([]byte, error) { return cbor.Marshal(summaryAnswer{Summary: last}) })
 	}
 	j, err := p.nextBarrier(true)
 	if err != nil {
 		return fanout.Failed(err)
 	}
 	return fanout.Pending{Done: j.done, Result: func() ([]byte, error) {
-		if j.result.failed != nil {
-			return nil, j.result.failed
+		r := j.result
+		if r.failed != nil {
+			return nil, r.failed
 		}
-		return cbor.Marshal(&j.result.summary)
+		answer := summaryAnswer{Summary: &r.summary}
+		if now := s.cfg.Clock.Now(); floors {
+			answer.Lows = r.lows.before(r.summary.Index, r.slow.Add(now.Sub(r.stamped)), now.Sub(arrived))
+		}
+		return cbor.Marshal(answer)
 	}}
 }

@@ -59,6 +59,7 @@ type world struct {
 type call struct {
 	span
 	node    int
+	armed   int64 // the fleet's figure
 	regions []history.Capacity
 }
 
@@ -174,7 +175,7 @@ func (w *world) takeCalls(calls []history.Call) error {
 		if len(c.Regions) == 0 {
 			continue
 		}
-		answer := call{span{c.Start.Sub(w.Zero), c.End.Sub(w.Zero)}, c.Node, make([]history.Capacity, len(w.Regions))}
+		answer := call{span{c.Start.Sub(w.Zero), c.End.Sub(w.Zero)}, c.Node, int64(c.Armed), make([]history.Capacity, len(w.Regions))}
 		for i := range answer.regions {
 			answer.regions[i].Partial = true
 		}

@@ -193,6 +193,8 @@ type Call struct {
 	End   Time   `json:"end"`   // read after the answer
 	Node  int    `json:"node"`
 	Error string `json:"error,omitempty"`
+	// Armed is the fleet's reported capacity.
+	Armed unit.Watts `json:"armed_w,omitempty"`
 	// Regions is empty if the call failed.
 	Regions []Capacity `json:"regions,omitempty"`
 }

@@ -46,8 +46,9 @@ func (o *Observer) askCapacity(ctx context.Context, node int) {
 	call.End = o.Stamp(time.Now())
 	if err != nil {
 		call.Error = err.Error()
-		capacity.Regions = nil
+		capacity = api.Capacity{}
 	}
+	call.Armed = capacity.Fleet.Armed
 	for _, r := range capacity.Regions {
 		call.Regions = append(call.Regions, history.Capacity{
 			Region: r.Name, Armed: r.Armed, Borrowed: r.Borrowed, Lent: r.Lent, LoansUnknown: r.LoansUnknown, Offered: r.Offered, Partial: r.Unknown > 0,

@@ -35,10 +35,29 @@ func TestIncidents(t *testing.T) {
 				chores = []chore{slowCase{machines: all, sync: 100 * time.Millisecond}.strike}
 			case "stalled-disks":
 				chores = []chore{at(29 * time.Second), slowCase{machines: all, sync: 12 * time.Second}.strike, at(35 * time.Second), mendDisks}
+			case "far-leader":
+				chores = []chore{distanceLastLeader}
 			}
 			play(t, s, powerLoss, chores...).demandRecovery(t)
 		})
 	}
+}
+
+// distanceLastLeader puts the second shard's leader far from two nodes that lead neither shard.
+func distanceLastLeader(o *operator) error {
+	cluster, err := o.client.Cluster(o.ctx)
+	if err != nil {
+		return err
+	}
+	first, second := *cluster.Groups[1].Leader-1, *cluster.Groups[2].Leader-1
+	distances := []time.Duration{350 * time.Millisecond, 600 * time.Millisecond}
+	for i, m := range o.machines {
+		if i != first && i != second && len(distances) > 0 {
+			o.tcp.SetDistance(m.id, o.machines[second].id, distances[0])
+			distances = distances[1:]
+		}
+	}
+	return nil
 }
 
 // playOnHopelessLinks is for links on which a lease may lapse at any moment, the
