@@ -14,6 +14,6 @@ func EarningsKey(sum settlement.EarningsSum) int64 { return Slip{Sum: sum[:]}.Ke
 
 func (s *State) fileEarnings(x *FileEarnings) {
 	if len(x.Packed) > 0 {
-		s.filing = Filing{EarningsKey(x.Packed.Sum()), x.Packed}
+		s.filing = Filing{[]int64{EarningsKey(x.Packed.Sum())}, x.Packed}
 	}
 }

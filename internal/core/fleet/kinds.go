@@ -101,7 +101,7 @@ var kinds = []anyKind{
 	kind[Close]{
 		under: "Close", role: Operate,
 		aboutFor: func(x *Close) string { return fmt.Sprintf("closings/%d/", x.Event) },
-		do:       plainly(func(s *State, x *Close) (string, *Refusal) { return s.close(*x, s.Config) }),
+		do:       plainly((*State).closeIfReplayed),
 	},
 	kind[Reopen]{
 		begins:   "Reopen",

@@ -63,20 +63,3 @@ func TestOneDeadShardDoesNotHoldTheOthersAfterARestore(t *testing.T) {
 		t.Error("shard 2 may raise no share")
 	}
 }
-
-func TestAShardThatHasLostEntriesIsGivenEveryEnrolmentAgain(t *testing.T) {
-	if known.Bug(t, "K1", "is not given again") {
-		return
-	}
-	g := founded(t)
-	g.must(enrol(0, maxClaim))
-	first := g.deliver(1)
-	for next := maxClaim; next <= maxKeptArrivals; next += maxClaim {
-		g.must(enrol(next, maxClaim))
-		g.deliver(1)
-	}
-	g.goBack(g.Snapshot(), false)
-	if g.deliver(1).Repeats != first.Place {
-		t.Error("the oldest enrolment is not given again")
-	}
-}

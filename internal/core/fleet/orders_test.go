@@ -32,8 +32,35 @@ func enrol(first, homes int) Command {
 // deliver takes the head of a shard's queue.
 func (g *group) deliver(id shard.ID) shard.Order {
 	next := g.NextOrders(id)[0]
-	g.must(Command{Change: &Receipt{id, next.Place}})
+	g.receive(id, next.Place)
 	return next
+}
+
+// receive logs a receipt, and stores what that files.
+func (g *group) receive(id shard.ID, p shard.Place) {
+	g.must(Command{Change: &Receipt{id, p}})
+	if g.pages == nil {
+		g.pages = make(map[int64][]byte)
+	}
+	filed := g.TakeFiling()
+	for _, key := range filed.Keys {
+		g.pages[key] = filed.Deposit
+	}
+}
+
+// replayed returns the orders that shard 1 is given again, if it has obeyed none after a place.
+func (g *group) replayed(last shard.Place) (given []shard.Order) {
+	r := g.Replay(1)
+	r.First = func(from, to int64) ([]byte, error) {
+		for from < to && g.pages[from] == nil {
+			from++
+		}
+		return g.pages[from], nil
+	}
+	if err := r.After(last, func(o shard.Order) error { given = append(given, o); return nil }); err != nil {
+		g.t.Fatalf("%v", err)
+	}
+	return given
 }
 
 func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
@@ -52,9 +79,10 @@ func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 	g.must(Command{Change: &Receipt{1, unsure.Place}}) // the shard may have lost it since
 	order(1, 7)
 	g.must(Command{Change: &Receipt{1, first.Place}})
-	if again := g.deliver(1); again.Repeats != first.Place || again.Suspension != first.Suspension {
+	if again := g.replayed(shard.Place{}); len(again) != 1 || again[0].Place != first.Place || again[0].Suspension != first.Suspension {
 		t.Errorf("after its loss, the shard is first given %+v", again)
 	}
+	g.deliver(1) // that ends the replay
 	for i, got := range []shard.Order{first, g.deliver(1), g.deliver(1)} {
 		if got.Suspension.Device != []checkin.DeviceID{7, 8, 0}[i] || got.Place.Number != uint64(i+1) {
 			t.Errorf("order %d is %+v", i+1, got)
@@ -101,7 +129,7 @@ func TestApplicantsAreKeptWithinBounds(t *testing.T) {
 			t.Errorf("an order has %d applicants", got)
 		}
 	}
-	if kept := bytes.Count(g.JSON(), []byte(`"Enroll"`)); kept != 2 {
+	if kept := bytes.Count(g.JSON(), []byte(`"Enroll"`)); kept != 0 {
 		t.Errorf("the state keeps %d enrolments that have been delivered", kept)
 	}
 	g.must(late)

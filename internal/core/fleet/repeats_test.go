@@ -1,6 +1,10 @@
 package fleet
 
 import (
+	"bytes"
+	"maps"
+	"reflect"
+	"slices"
 	"testing"
 
 	"prearm/internal/core/shard"
@@ -14,42 +18,87 @@ func (g *group) obeyed(o shard.Order) shard.Order {
 
 func TestARecoveredShardIsGivenJustTheOrdersThatItLacksBeforeAnyOther(t *testing.T) {
 	g := founded(t)
-	var given []shard.Order
-	for device := range checkin.DeviceID(4) {
-		given = append(given, g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: device + 1}}}))
-	}
-	for first := 0; first <= maxKeptArrivals; first += maxClaim {
-		g.must(enrol(first, maxClaim))
-		given = append(given, g.deliver(1))
+	var given []shard.Place
+	for device := range checkin.DeviceID(9) {
+		given = append(given, g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: device + 1}}}).Place)
+		if device == 4 {
+			g.goBack(g.Snapshot(), false)
+			g.deliver(1)
+		}
 	}
 	g.goBack(g.Snapshot(), false)
 	g.must(suspend(7))
-	g.must(Command{Change: &Receipt{1, g.inThisEpoch(shard.Place{Number: g.NotLost(1, given[1].Place)})}})
-	for _, want := range []shard.Place{given[2].Place, given[3].Place, given[5].Place, given[6].Place, {}} {
-		if got := g.deliver(1).Repeats; got != want {
-			t.Errorf("it is given %+v again, want %+v", got, want)
+	lacks := func(last shard.Place, want []shard.Place) {
+		var got []shard.Place
+		for _, o := range g.replayed(last) {
+			got = append(got, o.Place)
 		}
+		if !slices.Equal(got, want) {
+			t.Errorf("after %+v it is given %+v again, want %+v", last, got, want)
+		}
+	}
+	for i, last := range given {
+		lacks(last, given[i+1:])
+	}
+	lacks(shard.Place{}, given)
+	lacks(shard.Place{Epoch: 1, Number: 50}, given[5:]) // the fleet group has forgotten that one
+	g.refuses(Command{Change: &Close{Event: 1}}, "shard 1 is still being given")
+	if end := g.deliver(1); !reflect.DeepEqual(end, shard.Order{Place: shard.Place{Epoch: 3, Number: 9}}) || g.Replay(1) != nil || g.deliver(1).Suspension.Device != 7 {
+		t.Errorf("its replay ends with %+v", end)
 	}
 }
 
-func TestNoKeptOrderHasTheNameOfAForgottenDevice(t *testing.T) {
+// K1. Format 3 kept 20,000 enrolments, 10,000 revocations and 10,000 other changes.
+func TestAShardThatHasLostEntriesIsGivenEveryOrderAgain(t *testing.T) {
 	g := founded(t)
-	g.obeyed(shard.Order{Enroll: shard.Applicants{{ID: 1, Name: "gone"}, {ID: 2, Name: "stays"}}})
-	g.obeyed(shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{1}, Retag: true, Tags: "street"}})
+	var want []shard.Order
+	for first := 0; first <= 2*maxClaim; first += maxClaim {
+		g.must(enrol(first, maxClaim))
+		want = append(want, g.deliver(1),
+			g.obeyed(shard.Order{Revoke: slices.Repeat([]shard.Revoked{{Device: 1}}, maxClaim)}),
+			g.obeyed(shard.Order{Edit: &shard.Edit{Devices: make([]checkin.DeviceID, maxClaim), Rating: 5}}))
+	}
+	if size := len(g.JSON()); size > 20_000 {
+		t.Errorf("the state has %d bytes", size)
+	}
+	g.goBack(g.Snapshot(), false)
+	got := g.replayed(shard.Place{})
+	for i := range got {
+		got[i].Obeyed = 0
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("%d orders are given again, and they are not the first %d", len(got), len(want))
+	}
+}
+
+func TestNothingKeepsTheTagsOfAForgottenDevice(t *testing.T) {
+	g := founded(t)
+	g.obeyed(shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{1}, Retag: true, Tags: "street", Rating: 7}})
+	g.obeyed(shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{1, 2}, Retag: true, Tags: "town"}})
 	g.obeyed(shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{1}, Forget: true}})
-	if kept := g.Queues[1].Kept; len(kept[0].Enroll) != 1 || kept[0].Enroll[0].Name != "stays" || kept[1].Edit != nil {
-		t.Errorf("it keeps %+v", kept)
+	for _, text := range append(slices.Collect(maps.Values(g.pages)), g.JSON()) {
+		if bytes.Contains(text, []byte("street")) {
+			t.Errorf("its tag is in %s", text)
+		}
+	}
+	g.goBack(g.Snapshot(), false)
+	again := g.replayed(shard.Place{})
+	if rated, tagged := again[0].Edit, again[1].Edit; rated.Retag || rated.Rating != 7 || tagged.Tags != "town" || !slices.Equal(tagged.Devices, []checkin.DeviceID{2}) {
+		t.Errorf("the edits are given again as %+v and %+v", rated, tagged)
 	}
 }
 
 func TestNoNumberOfEditsPushesOutARevocation(t *testing.T) {
 	g := founded(t)
 	revoked := g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: 1}}})
-	for range 3 {
-		g.obeyed(shard.Order{Edit: &shard.Edit{Devices: make([]checkin.DeviceID, maxKeptChanges/2), Retag: true, Tags: "street"}})
+	for range 9 {
+		g.obeyed(shard.Order{Edit: &shard.Edit{Devices: make([]checkin.DeviceID, maxClaim/2), Retag: true, Tags: "street"}})
+	}
+	if n := len(g.Annals.Erasable); n != 4 {
+		t.Errorf("the state keeps %d edits", n)
 	}
 	g.goBack(g.Snapshot(), false)
-	if got := g.deliver(1).Repeats; got != revoked.Place {
+	if got := g.replayed(shard.Place{})[0].Place; got != revoked.Place {
 		t.Errorf("it is first given %+v again, want %+v", got, revoked.Place)
 	}
 }
@@ -59,8 +108,26 @@ func TestARepeatedOrderSaysWhenItWasFirstObeyed(t *testing.T) {
 	first, obeyed := g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: 1}}}), g.Time
 	for range 2 {
 		g.goBack(g.Snapshot(), false)
-		if again := g.deliver(1); first.Obeyed != 0 || again.Obeyed != obeyed {
+		if again := g.replayed(shard.Place{})[0]; first.Obeyed != 0 || again.Obeyed != obeyed {
 			t.Errorf("it is dated %v, and then %v, want %v", first.Obeyed, again.Obeyed, obeyed)
+		}
+		g.deliver(1)
+	}
+}
+
+// That format had dropped the orders in between.
+func TestTheOrdersThatFormat3KeptAreGivenAgain(t *testing.T) {
+	g := founded(t)
+	kept := []shard.Order{
+		{Place: shard.Place{Epoch: 1, Number: 2}, Obeyed: zero, Revoke: []shard.Revoked{{Device: 1}}},
+		{Place: shard.Place{Epoch: 1, Number: 7}, Obeyed: zero, Edit: &shard.Edit{Devices: []checkin.DeviceID{2}, Retag: true, Tags: "street"}},
+	}
+	g.Queues = map[shard.ID]Queue{1: {Obeyed: Progress{9}, Kept: kept, Doubted: 2}}
+	g.inheritKept()
+	g.receive(1, shard.Place{})
+	for last, want := range map[uint64][]shard.Order{0: kept, 1: kept, 2: kept[1:], 5: kept[1:], 7: nil, 9: nil} {
+		if got := g.replayed(shard.Place{Epoch: 1, Number: last}); !reflect.DeepEqual(got, want) || g.Queues[1].Kept != nil {
+			t.Errorf("after order %d it is given %+v", last, got)
 		}
 	}
 }

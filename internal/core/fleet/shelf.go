@@ -130,7 +130,7 @@ func (s *State) shelve(x *Shelving) *Refusal {
 	}
 	s.Slips[x.Event], s.Shelvings = slip, s.Shelvings+1
 	delete(s.Statements, x.Event)
-	s.filing = Filing{slip.Key(), x.Gzip}
+	s.filing = Filing{[]int64{slip.Key()}, x.Gzip}
 	return nil
 }
 
@@ -138,11 +138,11 @@ func (b *Books) reachOf(s Slip) Reach { return b.Reaches[s.Number/slipsPerReach]
 
 // A Filing is a deposit for the group's history.
 type Filing struct {
-	Key     int64
+	Keys    []int64
 	Deposit []byte
 }
 
-// TakeFiling returns what the last entry has shelved, if anything. The caller must store it.
+// TakeFiling returns what the last entry has filed, if anything. The caller must store it.
 func (s *State) TakeFiling() (f Filing) {
 	f, s.filing = s.filing, Filing{}
 	return f

@@ -37,7 +37,7 @@ func (s *shelver) do(c Command) {
 	for next, _ := s.NextShelving(); next != nil; next, _ = s.NextShelving() {
 		s.must(Command{Change: next})
 		filing := s.TakeFiling()
-		s.history[filing.Key] = filing.Deposit
+		s.history[filing.Keys[0]] = filing.Deposit
 	}
 }
 

@@ -23,9 +23,17 @@ func (b Batch) Without(barred []checkin.DeviceID) Batch {
 	if len(barred) == 0 {
 		return b
 	}
+	return b.WithoutAny(func(id checkin.DeviceID) bool {
+		_, found := slices.BinarySearch(barred, id)
+		return found
+	})
+}
+
+// WithoutAny is Without, for the devices that are picked.
+func (b Batch) WithoutAny(barred func(checkin.DeviceID) bool) Batch {
 	kept := make(Batch, 0, len(b))
 	for id, body := range b.Bodies {
-		if _, found := slices.BinarySearch(barred, id); found {
+		if barred(id) {
 			body = nil
 		}
 		kept = kept.Append(id, body)

@@ -125,23 +125,6 @@ func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
 	}
 }
 
-// Lines 40 and 68. The fleet group has yet to repeat the revocation.
-func TestAHomeWhoseRevocationWasLostGetsNoPlan(t *testing.T) {
-	if known.Bug(t, "B1003", "the revoked home was granted") {
-		return
-	}
-	w := armed(t, 1, static, 10)
-	r := w.regions[0]
-	h, before := r.homes[0], r.Snapshot()
-	w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}}})
-	held := h.plan.Version
-	w.restore(r, before)
-	r.NoteLoss(1)
-	if w.run(static.Lease); h.plan.Version != held {
-		t.Errorf("the revoked home was granted version %d", h.plan.Version)
-	}
-}
-
 // The others were cut off long ago, so they are enrolled and have no lease.
 func TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone(t *testing.T) {
 	if known.Bug(t, "O1431", "it is silent") {

@@ -57,29 +57,48 @@ func (o *Order) Devices() []checkin.DeviceID {
 	return slices.DeleteFunc(named, func(id checkin.DeviceID) bool { return id == 0 })
 }
 
-// Without returns the order with no name or tag of some devices.
+// Without returns the order with no tag of some devices.
 func (o Order) Without(devices []checkin.DeviceID) Order {
-	named := func(id checkin.DeviceID) bool { return slices.Contains(devices, id) }
-	o.Enroll = slices.DeleteFunc(slices.Clone(o.Enroll), func(a Applicant) bool { return named(a.ID) })
-	if o.Edit != nil && o.Edit.Retag {
-		o.Edit = new(*o.Edit)
-		if o.Edit.Devices = slices.DeleteFunc(slices.Clone(o.Edit.Devices), named); len(o.Edit.Devices) == 0 {
-			o.Edit = nil
+	o, _ = o.untagged(func(id checkin.DeviceID) bool { return slices.Contains(devices, id) })
+	return o
+}
+
+// Lasting returns the order without what may have to be erased, which is tags and reports. weight is about how many devices' room that took.
+func (o Order) Lasting() (_ Order, weight int) {
+	const deviceBytes = 64
+	o, weight = o.untagged(func(checkin.DeviceID) bool { return true })
+	weight += (len(o.Resave) + deviceBytes - 1) / deviceBytes
+	o.Resave = nil
+	return o, weight
+}
+
+// untagged returns the order with no tag of the devices that are picked, and their weight. A parcel counts for ten.
+func (o Order) untagged(picked func(checkin.DeviceID) bool) (_ Order, weight int) {
+	if e := o.Edit; e != nil && e.Retag && e.Tags != "" {
+		o.Edit = new(*e)
+		o.Edit.Devices = slices.DeleteFunc(slices.Clone(e.Devices), picked)
+		if weight = len(e.Devices) - len(o.Edit.Devices); len(o.Edit.Devices) == 0 {
+			o.Edit.Devices, o.Edit.Retag, o.Edit.Tags = e.Devices, false, ""
+			if e.Rating == 0 {
+				o.Edit = nil
+			}
 		}
 	}
 	if o.Transfer != nil {
 		o.Transfer = new(*o.Transfer)
 		o.Transfer.Adopt = slices.Clone(o.Transfer.Adopt)
 		for i, packed := range o.Transfer.Adopt {
-			// The rest of the parcel stays, or the revocation would find nobody, and the old shard would hand the device over again.
-			if p, err := unpack(packed); err == nil && named(p.member.ID) {
-				p.member.Name, p.label, p.contact.about = "", label{}, about{}
-				o.Transfer.Adopt[i] = p.pack(&p.stubs)
+			if p, err := unpack(packed); err == nil && p.label.tags != "" && picked(p.member.ID) {
+				p.label.tags = ""
+				o.Transfer.Adopt[i], weight = p.pack(&p.stubs), weight+10
 			}
 		}
 	}
-	return o
+	return o, weight
 }
+
+// LastOrder returns the place of the last order that the shard obeyed.
+func (s *Shard) LastOrder() Place { return s.lastOrder }
 
 // A Place puts a shard's orders in sequence. The Number alone would not do: it can go back when an epoch
 // begins, and a thief may have forged a high one.
@@ -133,11 +152,13 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 	return nil, nil
 }
 
-func (p Place) append(b []byte) []byte {
+// Append appends the encoded place to b.
+func (p Place) Append(b []byte) []byte {
 	return wire.Uint(wire.Uint(wire.Uint(b, p.Epoch), p.LastTheft), p.Number)
 }
 
-func readPlace(r *wire.Reader) Place {
+// ReadPlace reads what Append wrote.
+func ReadPlace(r *wire.Reader) Place {
 	return Place{Epoch: r.Uint(), LastTheft: r.Uint(), Number: r.Uint()}
 }
 
@@ -146,7 +167,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	if b = wire.Flags(b, o != nil); o == nil {
 		return b
 	}
-	b = wire.Uint(wire.List(wire.Uint(o.Repeats.append(o.Place.append(b)), o.Obeyed), o.Enroll, appendApplication), o.LeastShare)
+	b = wire.Uint(wire.List(wire.Uint(o.Repeats.Append(o.Place.Append(b)), o.Obeyed), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.List(wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown), o.Former, wire.Fixed)
 	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
 
@@ -158,7 +179,7 @@ func readOrder(r *wire.Reader) *Order {
 	if r.Flags(&present); !present {
 		return nil
 	}
-	o := &Order{Place: readPlace(r), Repeats: readPlace(r), Obeyed: unit.UTC(r.Uint()), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
+	o := &Order{Place: ReadPlace(r), Repeats: ReadPlace(r), Obeyed: unit.UTC(r.Uint()), Enroll: wire.ReadList(r, readApplication), LeastShare: unit.Watts(r.Uint())}
 	o.Revoke = wire.ReadList(r, readRevoked)
 	r.Flags(&o.Disown)
 	o.Former = wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })

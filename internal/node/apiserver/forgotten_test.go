@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
+	"prearm/protocol/handshake/handshaketest"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -194,5 +196,48 @@ func TestAHomeThatIsEnrolledAgainKeepsItsCredentialsRatingAsItsHighest(t *testin
 			w.Errorf("it is rated %d W, want %d", d.Rating, a.Rating)
 		}
 		w.ok(w.Rerate(w.ctx, id, 2*a.Rating)) // no token may pass the highest
+	})
+}
+
+// B1003. The shard loses the revocation, and the fleet group is away, so nothing repeats it.
+func TestAHomeWhoseRevocationWasLostGetsNoPlan(t *testing.T) {
+	depth.SkipUnlessLongOrRace(t)
+	inWorld(t, 9, func(w *world) {
+		homes := w.homes("coast", 2)
+		for _, h := range homes {
+			w.checkIn(h)
+		}
+		lost, _ := w.coastsMajority()
+		layout := w.nodes[1].FleetConfig().Topology
+		seats, fleets := layout.Seats(3), layout.Seats(topology.Fleet)
+		left := slices.DeleteFunc(slices.Clone(seats[:]), func(id topology.NodeID) bool { return slices.Contains(lost[:3], id) })
+		away := slices.DeleteFunc(fleets[:], seats.Has)[:3]
+		time.Sleep(2 * time.Second)
+		w.stop(left...)
+		time.Sleep(5 * time.Second)
+		w.ok(w.authority.Revoke(w.ctx, homes[0].ID))
+		time.Sleep(2 * time.Second)
+		w.stop(lost[:3]...)
+		w.startFrom("empty", lost[:3]...)
+		for _, id := range left {
+			w.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		w.stop(away...)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		time.Sleep(15 * time.Second)
+
+		granted := func(h *home) bool {
+			reply, _ := handshaketest.CheckIn(h.client, checkin.Request{Number: 99, Offer: h.Rating, Version: h.plan.Version}, func(message []byte) []byte {
+				resp, err := w.web.Post("https://"+w.profile.Nodes[lost[0]-1]+"/c", "", bytes.NewReader(message))
+				w.ok(err)
+				defer resp.Body.Close()
+				return must(io.ReadAll(resp.Body))
+			})
+			return reply.Plan.Version != 0
+		}
+		if revoked, other := granted(homes[0]), granted(homes[1]); revoked || !other {
+			w.Errorf("that the revoked home was granted a plan is %v, and that the other was is %v", revoked, other)
+		}
 	})
 }

@@ -1,16 +1,19 @@
 package fleetserver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/annals"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
@@ -82,7 +85,7 @@ func (s *Server) deliverOrders(ctx context.Context) {
 		}
 		_ = s.read(ctx, func(state *fleet.State) { // if it fails, so would a receipt
 			for id, q := range state.Queues {
-				if _, running := couriers.Load(id); running || len(q.Waiting)+q.Doubted == 0 {
+				if _, running := couriers.Load(id); running || len(q.Waiting) == 0 && q.Doubted == 0 {
 					continue
 				}
 				couriers.Store(id, true)
@@ -99,28 +102,60 @@ func (s *Server) deliverOrders(ctx context.Context) {
 // deliverNext gives a shard its next orders, and logs the receipt. After a failure it waits a moment.
 func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
 	var orders []shard.Order
-	err := s.read(ctx, func(state *fleet.State) { orders = state.NextOrders(id) })
-	if len(orders) > 0 {
-		var last shard.Place
-		if last, err = s.deliver(ctx, id, orders); errors.Is(err, shard.ErrSuperseded) && orders[0].Repeats != (shard.Place{}) {
-			last.Number, err = s.notLost(ctx, id)
-		}
-		if err == nil {
-			_, err = s.commit(fleet.Command{Change: &fleet.Receipt{Shard: id, Place: last}})
-		}
+	var replay *annals.Replay
+	var unfiled bool
+	err := s.read(ctx, func(state *fleet.State) {
+		orders, replay, unfiled = state.NextOrders(id), state.Replay(id), state.Annals.Unfiled != nil
+	})
+	var last shard.Place
+	switch {
+	case unfiled: // they are of format 3, and a receipt for nothing files them
+	case replay != nil:
+		last, err = orders[0].Place, s.replay(ctx, replay, orders[0])
+	default:
+		last, err = s.deliver(ctx, id, orders)
+	}
+	if err == nil && len(orders) > 0 {
+		_, err = s.commit(fleet.Command{Change: &fleet.Receipt{Shard: id, Place: last}})
 	}
 	if err != nil && clock.Sleep(ctx, leaderInterval) && !errors.Is(err, multiraft.ErrNotLeader) {
 		s.undelivered.Do(func() { s.cfg.Log.Warn("an order waits for its shard", "shard", id, "error", err) })
 	}
 }
 
-// notLost asks a shard how far it has got, so that it need not be offered each order that it still has.
-func (s *Server) notLost(ctx context.Context, id shard.ID) (number uint64, _ error) {
-	summary, err := s.cfg.Shards.Summary(ctx, id, shardTimeout)
-	if err == nil {
-		err = s.read(ctx, func(state *fleet.State) { number = state.NotLost(id, summary.LastOrder) })
+// replay gives a shard each order that it has lost, and then the one that ends its replay.
+func (s *Server) replay(ctx context.Context, r *annals.Replay, end shard.Order) error {
+	summary, err := s.cfg.Shards.Summary(ctx, r.Shard, shardTimeout)
+	if err != nil {
+		return err
 	}
-	return number, err
+	give := func(o shard.Order) error {
+		if _, err := s.deliver(ctx, r.Shard, []shard.Order{o}); !errors.Is(err, shard.ErrSuperseded) {
+			return err
+		}
+		return nil // an earlier leader has got further
+	}
+	r.First = s.firstFiled
+	err = r.After(summary.LastOrder, func(o shard.Order) error {
+		o.Repeats, o.Place.Epoch, o.Place.LastTheft = o.Place, end.Place.Epoch, end.Place.LastTheft
+		return give(o)
+	})
+	if err != nil {
+		return err
+	}
+	return give(end)
+}
+
+// firstFiled returns the first deposit that this seat's history has under a key in a range, or nil.
+func (s *Server) firstFiled(from, to int64) (first []byte, _ error) {
+	err := s.cfg.Shelf.Scan(from, to, math.MaxUint64, func(_ uint64, deposit []byte) error {
+		first = bytes.Clone(deposit)
+		return errPageFull
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return first, err
 }
 
 // deliver gives a shard orders in turn, for as long as a receipt may wait, and returns the place of the last.

@@ -48,3 +48,20 @@ func (s *Server) beginCheckIn(_ context.Context, q fanout.Question) fanout.Pendi
 	}
 	return fanout.Pending{Done: j.done, Result: func() ([]byte, error) { return j.answers, j.result.failed }}
 }
+
+// withoutRevoked keeps from the shard the homes whose revocations it has lost (promise 9).
+func (p *proposer) withoutRevoked(b shard.Batch) shard.Batch {
+	if p.server.cfg.Revoked == nil || len(b) == 0 {
+		return b
+	}
+	revoked := p.server.cfg.Revoked(p.id)
+	if len(revoked) == 0 {
+		return b
+	}
+	var last shard.Place
+	_ = p.read(p.server.ctx, func(state *shard.Shard) { last = state.LastOrder() }) // if it fails, so will the proposal
+	if shuts := revoked.Shuts(last); shuts != nil {
+		return b.WithoutAny(shuts)
+	}
+	return b
+}

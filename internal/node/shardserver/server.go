@@ -16,6 +16,7 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/annals"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
@@ -44,6 +45,8 @@ type Config struct {
 	Expiry func(shard.ID) shard.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
 	Barred func() []checkin.DeviceID
+	// Revoked, unless nil, returns a shard's latest revocations, which it may have lost.
+	Revoked func(shard.ID) annals.Revoked
 	// StormBeat, unless nil, returns the time between the beats of a storm, and whether there is one.
 	StormBeat func() (time.Duration, bool)
 }

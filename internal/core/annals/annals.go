@@ -1,0 +1,79 @@
+// Package annals is the record of what has been done to the rosters: each fact once, in order, with its true date.
+//
+// The fleet group files every order that a shard has obeyed in its history, on disk, where nothing pushes it out. A shard's
+// last order is its cursor. One that has lost entries is given all that follow, under their first dates (promises 6 and 9).
+// What the fleet group itself has lost is read from a copy of the audit log. See journal/annals.md.
+package annals
+
+import (
+	"encoding/json"
+	"slices"
+
+	"prearm/internal/core/shard"
+)
+
+// A Fact is an order that a shard has obeyed. Its Place and its Obeyed say when.
+type Fact struct {
+	Shard shard.ID
+	shard.Order
+}
+
+// Key returns what the fact with a number is filed under. That is above any audit entry's number, and below any statement's key.
+func Key(id shard.ID, number uint64) int64 { return int64(1<<61 | uint64(id)<<44 | number) }
+
+// maxErasable bounds [Annals.Erasable], in devices, to about 2 MB.
+const maxErasable = 20_000
+
+// Annals are the part of the record that the fleet group's state holds.
+type Annals struct {
+	// Unfiled are the facts that the next page will have.
+	Unfiled []Fact `json:",omitempty"`
+	// Erasable are the latest facts with tags or reports, whole. A page is never changed, so it has none of those.
+	Erasable []Fact `json:",omitempty"`
+}
+
+// Add notes a fact. Tags that the shard has erased are erased here too.
+func (a *Annals) Add(f Fact) {
+	if f.Edit != nil && f.Edit.Forget {
+		for i := range a.Erasable {
+			a.Erasable[i].Order = a.Erasable[i].Without(f.Edit.Devices)
+		}
+	}
+	lasting, weight := f.Lasting()
+	a.Unfiled = append(a.Unfiled, Fact{f.Shard, lasting})
+	if weight == 0 {
+		return
+	}
+	a.Erasable = append(a.Erasable, f)
+	for i, room := len(a.Erasable)-1, maxErasable; i >= 0; i-- {
+		_, weight := a.Erasable[i].Lasting()
+		if room -= max(weight, 1); room < 0 {
+			a.Erasable = slices.Delete(a.Erasable, 0, i+1)
+			break
+		}
+	}
+}
+
+// File returns the unfiled facts as a page, which the caller must store under each of the keys. Both are nil if there are none.
+func (a *Annals) File() (keys []int64, page []byte) {
+	if len(a.Unfiled) == 0 {
+		return nil, nil
+	}
+	for _, f := range a.Unfiled {
+		keys = append(keys, Key(f.Shard, f.Place.Number))
+	}
+	page, _ = json.Marshal(a.Unfiled) // they came from JSON
+	a.Unfiled = nil
+	return keys, page
+}
+
+// ErasableOf returns a shard's erasable facts, by their places.
+func (a *Annals) ErasableOf(id shard.ID) map[shard.Place]shard.Order {
+	whole := make(map[shard.Place]shard.Order)
+	for _, f := range a.Erasable {
+		if f.Shard == id {
+			whole[f.Place] = f.Order
+		}
+	}
+	return whole
+}
