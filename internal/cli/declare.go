@@ -60,6 +60,7 @@ declarations overlap, the later one counts. A statement that rests on one says s
 	cmd.Flags().Var(&to, "to", "the end of the period")
 	cmd.Flags().StringVar(&product, "product", "", "a preset's name, or a file that defines the product")
 	cmd.Flags().StringArrayVar(&regions, "region", nil, "a region's sale, as NAME=MW or NAME=MW:PRODUCT; repeat it for each")
+	cmd.Flags().StringToIntVar(&d.Covers, "cover", nil, "a region's cover_percent, as NAME=PERCENT, if it was not that of the contract")
 	cmd.Flags().Float64Var(&mw, "mw", -1, "the sum of the regions' shares")
 	cmd.Flags().DurationVar(&sustain, "sustain", 0, "for how long the response had to be held")
 	cmd.Flags().StringVar(&d.Reason, "reason", "", "how you know, for the audit log")

@@ -2,12 +2,12 @@ package fleet
 
 import (
 	"hash/crc32"
-	"maps"
 	"slices"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/core/armed"
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -33,8 +33,8 @@ type HalfHour struct {
 
 // Began returns the true time of the first contract.
 func (b *Books) Began() unit.UTC {
-	if sales := b.Sales.history(b.Meter.Evidence()).standing; len(sales) > 0 {
-		return sales[0].From
+	if dates := b.sold().Dates; len(dates) > 0 {
+		return dates[0]
 	}
 	return 0
 }
@@ -88,41 +88,43 @@ func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 	// What a shard counted is dated by its start, which may lie in the half hour before.
 	dated := settlement.Span{From: whole.From.Add(-shard.Period), To: whole.To}
 	q := FloorsQuery{Query: shard.Query{From: whole.From, To: whole.To, Clocks: b.Surroundings(dated).Clocks.Clone()}, Regional: map[string]shard.SoldTimes{}}
-	sales := b.Sales.history(b.Meter.Evidence())
-	edges := sales.edges(whole.From, whole.To+1)
-	for i := 1; i < len(edges); i++ {
-		q.add(edges[i-1], edges[i], sales.at(edges[i-1]))
+	for s := range b.sold().Between(whole.From, whole.To+1) {
+		q.add(s)
 	}
 	return q
 }
 
-// add adds the next sale.
-func (q *FloorsQuery) add(from, to unit.UTC, sale settlement.Sale) {
-	extended := func(sold shard.SoldTimes, p contract.Product) shard.SoldTimes {
-		if n := len(sold); n > 0 && sold[n-1].Product == p {
-			sold[n-1].To = to
+// add adds the next stretch.
+func (q *FloorsQuery) add(s sales.Stretch) {
+	extended := func(sold shard.SoldTimes, region string) shard.SoldTimes {
+		next := shard.SoldTime{From: s.From, To: s.To, Product: s.SaleOf(region).Product}
+		if n := len(sold); n > 0 && sold[n-1].Product == next.Product {
+			sold[n-1].To = s.To
 			return sold
 		}
-		return append(sold, shard.SoldTime{From: from, To: to, Product: p})
+		return append(sold, next)
 	}
 	var named []byte
-	if sale.Product != contract.Static {
-		named = sale.Product.Append(named)
+	if s.Product != contract.Static {
+		named = s.Product.Append(named)
 	}
-	for _, region := range slices.Sorted(maps.Keys(sale.Products)) {
-		named = sale.Products[region].Append(wire.Bytes(named, region))
-		if _, found := q.Regional[region]; !found {
-			q.Regional[region] = slices.Clone(q.Sold)
+	for _, sale := range s.Sales {
+		if sale.Product == s.Product {
+			continue
+		}
+		named = sale.Product.Append(wire.Bytes(named, sale.Region))
+		if _, found := q.Regional[sale.Region]; !found {
+			q.Regional[sale.Region] = slices.Clone(q.Sold)
 		}
 	}
 	for region, sold := range q.Regional {
-		q.Regional[region] = extended(sold, sale.ProductOf(region))
+		q.Regional[region] = extended(sold, region)
 	}
-	q.Sold = extended(q.Sold, sale.Product)
+	q.Sold = extended(q.Sold, "")
 	if mark, n := crc32.ChecksumIEEE(named), len(q.Marks); n > 0 && q.Marks[n-1].Mark == mark {
-		q.Marks[n-1].To = to
+		q.Marks[n-1].To = s.To
 	} else {
-		q.Marks = append(q.Marks, armed.Sold{From: from, To: to, Mark: mark})
+		q.Marks = append(q.Marks, armed.Sold{From: s.From, To: s.To, Mark: mark})
 	}
 }
 

@@ -1,11 +1,11 @@
 package fleet
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -99,14 +99,18 @@ func TestEventsAndPayGoByEachRegionsDeclaredSale(t *testing.T) {
 		t.Fatal(err)
 	}
 	c, _ := g.Case(g.Meter.Events[1].ID)
-	for _, sale := range []settlement.Sale{c.Sale, g.paidAfter(30 * time.Minute)} {
-		if !maps.Equal(sale.Shares, shares) || !maps.Equal(sale.Products, droop) || sale.Source != settlement.Declared {
-			t.Errorf("the sale is %+v", sale)
+	want := contract.Contract{Terms: contract.Terms{Sustain: 15 * time.Minute}, Shares: shares, Products: droop}
+	if paid := g.paidAfter(30 * time.Minute); !slices.Equal(paid.Sales, sales.Of(want)) || paid.Source != sales.Declared {
+		t.Errorf("pay goes by %+v", paid)
+	}
+	for region := range shares {
+		if got := c.Terms.Parts[c.Terms.PartOf(region)].At(c.Event.Crossing); got.Product != want.ProductOf(region) || got.Watts != shares[region] || c.Terms.Source != sales.Declared {
+			t.Errorf("the event goes by %+v", c.Terms)
 		}
 	}
 }
 
-func (g *group) paidAfter(since time.Duration) settlement.Sale {
+func (g *group) paidAfter(since time.Duration) sales.Stretch {
 	return g.Month(settlement.Span{From: zero.Add(since), To: zero.Add(since + time.Minute)}).Sales[0]
 }
 
@@ -117,7 +121,7 @@ func TestNobodyIsPaidByTheSharesOfAThiefWhoKeptTheTotal(t *testing.T) {
 		g.doAt(20*time.Minute, Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, 0, 1100)}}})
 		g.doAt(40*time.Minute, selling(1000))
 		g.doAt(time.Hour, declaring(Declaration{Shares: shares}))
-		if got := g.paidAfter(30 * time.Minute); !maps.Equal(got.Shares, shares) {
+		if got := g.paidAfter(30 * time.Minute); got.ByRegion() != (shares != nil) || got.SaleOf("north").Watts != shares["north"] || got.SaleOf("coast").Watts != shares["coast"] {
 			t.Errorf("%v was declared, and pay goes by %+v", shares, got)
 		}
 	}
@@ -130,7 +134,7 @@ func TestPayGoesByTheCoverThatWasAllowedAtTheTime(t *testing.T) {
 	schedule.Standing.Covers = map[string]int{"north": 0}
 	g.doAt(40*time.Minute, Command{Change: &Amend{Schedule: schedule}})
 	for since, north := range map[time.Duration]int{30 * time.Minute: contract.DefaultCover, time.Hour: 0} {
-		if got := g.paidAfter(since).Covers; !maps.Equal(got, map[string]int{"north": north, "coast": contract.DefaultCover}) {
+		if got := g.paidAfter(since); got.SaleOf("north").Cover != north || got.SaleOf("coast").Cover != contract.DefaultCover {
 			t.Errorf("after %v the covers are %v", since, got)
 		}
 	}
@@ -158,7 +162,26 @@ func TestAChangeOfTermsAloneVouchesForNoRestoredShare(t *testing.T) {
 	terms.Standing.Fallback = 5
 	g.doAt(21*time.Minute, Command{Change: &Amend{Schedule: terms, Partial: true}})
 	g.doAt(70*time.Minute, selling(700))
-	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != settlement.Assumed {
+	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != sales.Assumed {
 		t.Errorf("the restored share is stated as known: %+v", got)
+	}
+}
+
+// The backup allows the usual cover. That was forbidden in the north after it, and is again once the contract has been set.
+func TestADeclaredSaleCarriesItsCover(t *testing.T) {
+	g := restoredAfterAnHour(t)
+	shares := map[string]unit.Watts{"north": 1000, "coast": 100}
+	g.must(declaring(Declaration{Shares: shares}))
+	schedule := g.Config.Schedule
+	schedule.Standing.Covers = map[string]int{"north": 0}
+	g.doAt(70*time.Minute, Command{Change: &Amend{Schedule: schedule}})
+	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 0 || got.SaleOf("coast").Cover != contract.DefaultCover {
+		t.Errorf("with none declared, pay goes by %+v", got)
+	}
+	g.refuses(declaring(Declaration{Shares: shares, Covers: map[string]int{"hill": 5}}), "whose share is given")
+	g.refuses(declaring(Declaration{Shares: shares, Covers: map[string]int{"north": -1}}), "from 0")
+	g.must(declaring(Declaration{Shares: shares, Covers: map[string]int{"north": 7, "coast": 0}}))
+	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 7 || got.SaleOf("coast").Cover != 0 {
+		t.Errorf("pay goes by %+v", got)
 	}
 }

@@ -89,7 +89,7 @@ func (s *State) watch(since unit.UTC) {
 	for _, from := range append([]unit.UTC{since}, s.Config.Schedule.Edges(since, unit.LastUTC)...) {
 		watches = append(watches, settlement.WatchOf(s.Config.Band(), s.Config.Schedule.AsSold().At(from), from))
 	}
-	if s.Founded == 0 && len(s.Sales.Made) <= 1 {
+	if s.Founded == 0 && len(s.Sales.Ledger.Entries) <= 1 {
 		watches[0].From = 0 // a recording may be older than the cluster
 	}
 	s.WatchesUndated = s.Config.Widest().Timed > 0
@@ -111,15 +111,14 @@ func (b *Books) setWatches(watches settlement.Watches, since unit.UTC) {
 
 // watchesBy returns the watches, with those from a time on worked out again from the sales, as the evidence dates them.
 func (b *Books) watchesBy(clocks timeline.Evidence, since unit.UTC) settlement.Watches {
-	if len(b.Sales.Made) == 0 {
+	if len(b.Sales.Ledger.Entries) == 0 {
 		return b.Meter.Watches
 	}
-	h := b.Sales.history(clocks)
-	edges := h.edges(since, unit.LastUTC)
+	var gaps []contract.Period
 	for _, gap := range b.Availability.Gaps {
-		edges = append(edges, max(gap.From, since), max(gap.To, since))
+		gaps = append(gaps, contract.Period{From: gap.From, To: gap.To})
 	}
-	return b.Meter.Watches.Under(edges, func(t unit.UTC) []contract.Contract { return h.planned(t, b.Availability.Gaps) })
+	return b.Meter.Watches.Under(b.Sales.history(clocks).Planned(since, gaps))
 }
 
 // dateWatches comes before a live post is taken. Once the meter has read the leader's clock, no wall clock dates the last sales.

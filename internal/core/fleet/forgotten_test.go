@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"prearm/api/topology"
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -93,13 +94,13 @@ func TestACommandThatIsRefusedAfterALossHidesNoForgottenTime(t *testing.T) {
 	g.doAt(70*time.Minute, Command{Change: &TrustWall{Trust: true}})
 	g.doAt(80*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
 	got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})
-	if got[0].Source != settlement.Assumed || got[1].Source != "" {
+	if got[0].Source != sales.Assumed || got[1].Source != "" {
 		t.Errorf("the half hours are %+v", got)
 	}
 }
 
 func TestTheContractAfterALossIsOnlyAssumedUntilAnotherIsSetInItsPlace(t *testing.T) {
-	for first, want := range map[unit.Watts]settlement.Source{700: settlement.Assumed, 1000: ""} {
+	for first, want := range map[unit.Watts]sales.Source{700: sales.Assumed, 1000: ""} {
 		g := founded(t)
 		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
 		g.doAt(2*time.Minute, selling(1000))
@@ -124,7 +125,7 @@ func TestOnlySettingTheStandingContractEndsTheDoubtAboutIt(t *testing.T) {
 		{Change: &Ordering{Note: "the log goes on"}}, {Change: &Amend{Schedule: booked}}, {Change: &Amend{Schedule: booked, Booking: true}}, selling(700),
 	} {
 		g.doAt([]time.Duration{21, 22, 23, 70}[step]*time.Minute, c)
-		if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != settlement.Assumed {
+		if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)})[0]; got.Source != sales.Assumed {
 			t.Errorf("after step %d, a half hour since the restore is %+v", step, got)
 		}
 	}
@@ -154,7 +155,7 @@ func TestTheContractBetweenTwoLossesIsOnlyAssumedIfAnotherIsThenSet(t *testing.T
 	g.NoteLoss(2)
 	g.doAt(80*time.Minute, Command{Change: &Loss{Group: topology.Fleet, Number: 2}})
 	g.doAt(100*time.Minute, selling(700))
-	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)}); got[0].Source != settlement.Assumed {
+	if got := g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour)}); got[0].Source != sales.Assumed {
 		t.Errorf("the half hours are %+v", got)
 	}
 }
@@ -198,7 +199,7 @@ func TestNoShareIsStatedAsKnownUnlessItWasSold(t *testing.T) {
 		}
 		g.doAt(6*time.Hour+time.Minute, selling(share))
 		for i, p := range g.Periods(settlement.Span{From: zero.Add(30 * time.Minute), To: zero.Add(6 * time.Hour)}) {
-			if p.Share != truth[i] && p.Source != settlement.Assumed {
+			if p.Share != truth[i] && p.Source != sales.Assumed {
 				t.Fatalf("%d W were sold, and half hour %d is %+v", truth[i], i+1, p)
 			}
 		}
@@ -213,14 +214,14 @@ func TestARunningBlockThatIsChangedAfterAGapIsOnlyAssumedUntilThen(t *testing.T)
 	whole := block(2000, 2*time.Hour)
 	for name, c := range map[string]struct {
 		kept, early, late []contract.Block
-		want              settlement.Source
+		want              sales.Source
 	}{
-		"booked again":    {late: whole, want: settlement.Assumed},
-		"dropped again":   {kept: whole, early: whole, want: settlement.Assumed},
-		"corrected again": {kept: whole, early: whole, late: block(3000, 2*time.Hour), want: settlement.Assumed},
+		"booked again":    {late: whole, want: sales.Assumed},
+		"dropped again":   {kept: whole, early: whole, want: sales.Assumed},
+		"corrected again": {kept: whole, early: whole, late: block(3000, 2*time.Hour), want: sales.Assumed},
 		"booked again, in pieces": {late: []contract.Block{{
 			From: zero.Add(time.Hour), To: whole[0].To, Shares: whole[0].Shares, PieceOf: map[string]contract.Period{"north": whole[0].Period()},
-		}}, want: settlement.Assumed},
+		}}, want: sales.Assumed},
 		"kept":                       {kept: whole, early: whole, late: whole},
 		"ended sooner":               {kept: whole, early: whole, late: block(2000, 100*time.Minute)},
 		"booked in time and dropped": {early: whole},
@@ -245,9 +246,8 @@ func TestARunningBlockThatIsChangedAfterAGapIsOnlyAssumedUntilThen(t *testing.T)
 			amend(21, c.kept, false)
 			amend(22, c.early, true)
 			amend(70, c.late, true)
-			sales := g.Sales.history(g.Meter.Evidence())
-			for minute, want := range map[time.Duration]settlement.Source{29: "", 30: want, 69: want, 71: ""} {
-				if got := sales.at(zero.Add(minute * time.Minute)).Source; got != want {
+			for minute, want := range map[time.Duration]sales.Source{29: "", 30: want, 69: want, 71: ""} {
+				if got := g.sold().At(zero.Add(minute * time.Minute)).Source; got != want {
 					t.Errorf("%s, after %s: minute %d is %q, want %q", name, gap, minute, got, want)
 				}
 			}
@@ -257,7 +257,7 @@ func TestARunningBlockThatIsChangedAfterAGapIsOnlyAssumedUntilThen(t *testing.T)
 
 func TestABlockThatHasEndedBeforeItIsBookedAgainIsOnlyAssumed(t *testing.T) {
 	blocks := []contract.Block{{From: zero.Add(30 * time.Minute), To: zero.Add(time.Hour), Shares: map[string]unit.Watts{"north": 2000}}}
-	for want, kept := range map[settlement.Source][]contract.Block{settlement.Assumed: nil, "": blocks} {
+	for want, kept := range map[sales.Source][]contract.Block{sales.Assumed: nil, "": blocks} {
 		g := founded(t)
 		standing := contract.Schedule{Standing: g.Config.Schedule.Standing}
 		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})

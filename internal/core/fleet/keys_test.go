@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -135,7 +136,7 @@ func TestCallingHomesBackForgetsAllTimeSinceTheRestore(t *testing.T) {
 	signed := directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed
 	g.doAt(2*time.Hour, Command{Change: &Publish{Directory: signed, Recalls: true}})
 	g.doAt(2*time.Hour+time.Minute, selling(1000))
-	if missed := g.Periods(settlement.Span{From: zero.Add(time.Hour), To: zero.Add(90 * time.Minute)}); missed[0].Source != settlement.Assumed {
+	if missed := g.Periods(settlement.Span{From: zero.Add(time.Hour), To: zero.Add(90 * time.Minute)}); missed[0].Source != sales.Assumed {
 		t.Errorf("the missed half hour is %+v", missed[0])
 	}
 	for _, token := range g.Config.Tokens {

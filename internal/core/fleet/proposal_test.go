@@ -34,15 +34,15 @@ func TestAProposalLowersSharesButRaisesAndSellsNothing(t *testing.T) {
 	if a := g.Config.AssignmentAt(1, Now{}); a.Share != 300 {
 		t.Errorf("a shard that does not know the time has %d W", a.Share)
 	}
-	if len(g.Sales.Made) != 1 || g.Config.Schedule.Standing.Total() != 1101 {
-		t.Errorf("the proposal is recorded: %+v", g.Sales.Made)
+	if len(g.Sales.Ledger.Entries) != 1 || g.Config.Schedule.Standing.Total() != 1101 {
+		t.Errorf("the proposal is recorded: %+v", g.Sales.Ledger.Entries)
 	}
 	g.refuses(Command{Change: &Propose{Schedule: contract.Schedule{Standing: sold(contract.Static, 700, 100)}}}, "another change")
 
 	g.must(Command{Change: &Amend{Schedule: next, IfVersion: g.Config.Version}})
 	g.must(Command{Change: &Retract{Schedule: next}}) // too late
-	if g.Config.Proposal != nil || len(g.Sales.Made) != 2 || g.asked(1, 0).Share != 300 {
-		t.Errorf("once it is recorded, the sales are %+v, and the north is asked for %+v", g.Sales.Made, g.asked(1, 0))
+	if g.Config.Proposal != nil || len(g.Sales.Ledger.Entries) != 2 || g.asked(1, 0).Share != 300 {
+		t.Errorf("once it is recorded, the sales are %+v, and the north is asked for %+v", g.Sales.Ledger.Entries, g.asked(1, 0))
 	}
 }
 

@@ -59,7 +59,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 	soldKnown, payKnown := true, true
 	for i := range all {
 		s, rate := &all[i], &rates[i]
-		product := s.sale.ProductOf(name)
+		product := s.sale.SaleOf(name).Product
 		if s.sold(name) > 0 && !slices.Contains(row.Products, product.String()) {
 			row.Products = append(row.Products, product.String())
 		}
@@ -92,7 +92,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 func (all stretches) factors(region int, name string, events []*fleet.Case) map[contract.Product]*float64 {
 	factors := make(map[contract.Product]*float64)
 	for i := range all {
-		factors[all[i].sale.ProductOf(name)] = new(1.0)
+		factors[all[i].sale.SaleOf(name).Product] = new(1.0)
 	}
 	for i := range all {
 		s := &all[i]
@@ -100,7 +100,7 @@ func (all stretches) factors(region int, name string, events []*fleet.Case) map[
 			continue
 		}
 		for _, c := range events {
-			if product := s.sale.ProductOf(name); meets(&c.Event, s.Span) {
+			if product := s.sale.SaleOf(name).Product; meets(&c.Event, s.Span) {
 				factors[product] = least(factors[product], factorOf(c, name))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -20,16 +21,20 @@ const start unit.UTC = 1_893_456_000_000
 
 func minute(n int) unit.UTC { return start.Add(time.Duration(n) * time.Minute) }
 
+// sold returns a stretch from a minute on, in which the south sells its own product.
+func sold(from int, shares map[string]unit.Watts, south contract.Product) sales.Stretch {
+	c := contract.Contract{Shares: shares, Products: map[string]contract.Product{"south": south}, Covers: map[string]int{"north": contract.MaxCover, "south": contract.MaxCover}}
+	return sales.Stretch{Period: contract.Period{From: minute(from)}, Sales: sales.Of(c)}
+}
+
 // North holds 400 of its 1,000 W throughout, and south 1,500.
 func TestAnHourIsPaidForWhatWasSoldHeldAndScored(t *testing.T) {
 	shares := map[string]unit.Watts{"north": 1000, "south": 1000}
 	scored := settlement.Event{ID: 1, Crossing: minute(130), End: minute(131), Over: true}
+	forgotten := sold(240, shares, contract.Static)
+	forgotten.Source = sales.Assumed
 	books := fleet.Month{
-		Sales: []settlement.Sale{
-			{From: start, Share: 2000, Shares: shares},
-			{From: minute(60), Share: 2000, Shares: shares, Products: map[string]contract.Product{"south": contract.NordicFFR}},
-			{From: minute(240), Share: 2000, Shares: shares, Source: settlement.Assumed},
-		},
+		Sales: []sales.Stretch{sold(0, shares, contract.Static), sold(60, shares, contract.NordicFFR), forgotten},
 		Events: []fleet.Case{
 			{Event: scored, Revisions: []settlement.Revision{{
 				Number: 1, Event: scored, Score: 0.07, Cuts: []settlement.Cut{{Shard: 2, Totals: settlement.Totals{Energy: 77}}},
@@ -106,10 +111,7 @@ func firstHour(from unit.UTC, books fleet.Month, north, south []int64) []api.Reg
 // The north covers for the south for half an hour. The south sells another product for the last quarter.
 func TestCoverIsPaidThoughTheLenderLaterChangesItsProduct(t *testing.T) {
 	shares := map[string]unit.Watts{"north": 1000, "south": 1000}
-	books := fleet.Month{Sales: []settlement.Sale{
-		{From: start, Share: 2000, Shares: shares},
-		{From: minute(45), Share: 2000, Shares: shares, Products: map[string]contract.Product{"south": contract.NordicFFR}},
-	}}
+	books := fleet.Month{Sales: []sales.Stretch{sold(0, shares, contract.Static), sold(45, shares, contract.NordicFFR)}}
 	if north := firstHour(start, books, []int64{2000, 1000}, []int64{0, 1000})[0]; *north.Payable != 1500 {
 		t.Errorf("the north held %d Wh, all of it owed, and %d Wh are payable", north.Held, *north.Payable)
 	}
@@ -117,13 +119,11 @@ func TestCoverIsPaidThoughTheLenderLaterChangesItsProduct(t *testing.T) {
 
 func TestARegionLosesNoPayForADipInWhichItHadSoldNothing(t *testing.T) {
 	failed := settlement.Event{ID: 1, Crossing: minute(10), End: minute(11), Over: true}
-	first := settlement.Sale{From: start, Share: 1000, Shares: map[string]unit.Watts{"north": 1000, "south": 0}}
 	books := fleet.Month{
-		Sales: []settlement.Sale{first, {
-			From: minute(30), Share: 2000, Shares: map[string]unit.Watts{"north": 1000, "south": 1000},
-			Products: map[string]contract.Product{"south": contract.NordicFFR},
-		}},
-		Events: []fleet.Case{{Event: failed, Revisions: []settlement.Revision{{Number: 1, Event: failed, Sale: first, Score: 1}}}},
+		Sales: []sales.Stretch{
+			sold(0, map[string]unit.Watts{"north": 1000, "south": 0}, contract.Static), sold(30, map[string]unit.Watts{"north": 1000, "south": 1000}, contract.NordicFFR),
+		},
+		Events: []fleet.Case{{Event: failed, Revisions: []settlement.Revision{{Number: 1, Event: failed, Score: 1}}}},
 	}
 	if south := firstHour(start, books, []int64{1000, 1000}, []int64{0, 1000})[1]; *south.Payable != 500 {
 		t.Errorf("the south sold and held %d Wh, and %d Wh are payable", south.Held, *south.Payable)
@@ -132,7 +132,7 @@ func TestARegionLosesNoPayForADipInWhichItHadSoldNothing(t *testing.T) {
 
 // In Kathmandu an hour begins at a quarter past. The north holds its 1,000 W for just the hour that it has sold.
 func TestAnHourIsPaidWholeInAZoneThatIsThreeQuartersOff(t *testing.T) {
-	books := fleet.Month{Sales: []settlement.Sale{{From: minute(15), Share: 1000, Shares: map[string]unit.Watts{"north": 1000}}, {From: minute(75)}}}
+	books := fleet.Month{Sales: []sales.Stretch{sold(15, map[string]unit.Watts{"north": 1000}, contract.Static), sold(75, nil, contract.Static)}}
 	if north := firstHour(minute(15), books, []int64{500, 1000, 500}, nil)[0]; *north.Payable != 1000 {
 		t.Errorf("the north sold and held 1000 Wh, and %d Wh are payable", *north.Payable)
 	}
@@ -149,9 +149,8 @@ func TestAnEarlierVersionsHomesDivideTheMonthByTheirOneWeight(t *testing.T) {
 
 func TestNoMoreCoverIsPaidThanARegionMayGive(t *testing.T) {
 	for percent, want := range map[int]int64{0: 1000, 1: 1010, 25: 1020} {
-		books := fleet.Month{Sales: []settlement.Sale{{
-			From: start, Share: 2000, Shares: map[string]unit.Watts{"north": 1000, "south": 1000}, Covers: map[string]int{"north": percent},
-		}}}
+		books := fleet.Month{Sales: []sales.Stretch{sold(0, map[string]unit.Watts{"north": 1000, "south": 1000}, contract.Static)}}
+		books.Sales[0].Sales[0].Cover = percent
 		if north := firstHour(start, books, []int64{1020, 1020}, nil)[0]; *north.Payable != want {
 			t.Errorf("with a cover of %d%%, %d Wh are payable, want %d", percent, *north.Payable, want)
 		}
@@ -162,5 +161,17 @@ func TestAMonthNamesAnEventThatRanIntoIt(t *testing.T) {
 	books := fleet.Month{Events: []fleet.Case{{Event: settlement.Event{ID: 7, Crossing: minute(-1), End: minute(1)}}}}
 	if m := Month(settlement.Span{From: start, To: minute(60)}, nil, &books, nil); len(m.Events) > 0 || len(m.Earlier) != 1 || m.Earlier[0].Event != 7 {
 		t.Errorf("it has the events %v, and the earlier ones %v", m.Events, m.Earlier)
+	}
+}
+
+// Line 252. The fleet has only ever had one region, so the total is that region's share.
+func TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded(t *testing.T) {
+	books := fleet.Month{Sales: []sales.Stretch{sold(0, map[string]unit.Watts{"": 1000}, contract.Static)}}
+	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: start, WattMillis: 1000 * shard.Period.Milliseconds()}}}
+	hour := Month(settlement.Span{From: start, To: minute(60)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}}, &books, floors).Hours[0]
+	if hour.Payable == nil {
+		t.Errorf("an hour in which %d Wh were held and sold has no pay", hour.Held)
+	} else if *hour.Payable != 500 {
+		t.Errorf("%d Wh are payable, want 500", *hour.Payable)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -56,12 +57,13 @@ func recorded(minutes []plainMinute) (regions []topology.Region, books fleet.Mon
 		floors[shard.ID(r+1)] = make([]shard.PeriodFloor, len(minutes)/30)
 	}
 	for i, m := range minutes {
-		sale := settlement.Sale{From: minute(i), Shares: map[string]unit.Watts{}, Products: map[string]contract.Product{}}
+		sale := sales.Stretch{Period: contract.Period{From: minute(i)}, Sales: make([]sales.Sale, len(regions))}
 		event := settlement.Event{Crossing: minute(i).Add(time.Second), End: minute(i).Add(50 * time.Second), Over: true}
 		revision := settlement.Revision{Number: 1, Event: event, Stored: new(settlement.Stored)}
 		for r, region := range regions {
-			if sale.Shares[region.Name] = unit.Watts(m.sold[r]); m.ffr[r] {
-				sale.Products[region.Name] = contract.NordicFFR
+			sale.Sales[r] = sales.Sale{Region: region.Name, Duty: sales.Duty{Watts: unit.Watts(m.sold[r])}, Cover: contract.MaxCover}
+			if m.ffr[r] {
+				sale.Sales[r].Product = contract.NordicFFR
 			}
 			f := &floors[region.Shards[0]][i/30]
 			f.From, f.WattMillis = minute(i-i%30), f.WattMillis+int64(m.held[r])*60_000
@@ -71,7 +73,7 @@ func recorded(minutes []plainMinute) (regions []topology.Region, books fleet.Mon
 			revision.Cuts = append(revision.Cuts, settlement.Cut{Shard: region.Shards[0], Totals: settlement.Totals{Energy: unit.Millijoules(m.energy[r])}})
 		}
 		if m.forgotten {
-			sale.Source = settlement.Assumed
+			sale.Source = sales.Assumed
 		}
 		if i == 0 || resold(minutes[i-1], m) {
 			books.Sales = append(books.Sales, sale)
@@ -97,6 +99,7 @@ func plainCount(sale []plainMinute, r int) float64 {
 		for _, m := range sale {
 			over[other] += (m.held[other] - m.sold[other]) / 60
 		}
+		over[other] = min(over[other], sale[0].sold[other]*float64(len(sale))/60*contract.MaxCover/100)
 		if sale[0].ffr[other] == sale[0].ffr[r] {
 			lacking, beyond = lacking+max(-over[other], 0), beyond+max(over[other], 0)
 		}

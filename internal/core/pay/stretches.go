@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -15,7 +16,7 @@ import (
 // A stretch is a time within one hour in which no region's sale changes.
 type stretch struct {
 	settlement.Span
-	sale *settlement.Sale
+	sale sales.Stretch
 	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
 	held, counted []int64
 }
@@ -24,12 +25,12 @@ type stretch struct {
 type stretches []stretch
 
 // stretchesOf cuts a span at each of its hours and sales, and finds what each region held and can count in each piece.
-func stretchesOf(span settlement.Span, regions []topology.Region, sales []settlement.Sale, floors map[shard.ID][]shard.PeriodFloor) (all stretches) {
+func stretchesOf(span settlement.Span, regions []topology.Region, sold []sales.Stretch, floors map[shard.ID][]shard.PeriodFloor) (all stretches) {
 	// The half hours at its ends may be shared with other months, which must divide them alike.
-	sale, end := new(settlement.Sale), shard.PeriodOf(span.To-1).Add(shard.Period)
+	sale, end := sales.Stretch{}, shard.PeriodOf(span.To-1).Add(shard.Period)
 	for from := shard.PeriodOf(span.From); from < end; from = all[len(all)-1].To {
-		for ; len(sales) > 0 && sales[0].From <= from; sales = sales[1:] {
-			sale = &sales[0]
+		for ; len(sold) > 0 && sold[0].From <= from; sold = sold[1:] {
+			sale = divided(sold[0], regions)
 		}
 		to := min(span.From.Add(from.Sub(span.From).Truncate(time.Hour)+time.Hour), span.To)
 		if from < span.From {
@@ -37,8 +38,8 @@ func stretchesOf(span settlement.Span, regions []topology.Region, sales []settle
 		} else if from >= span.To {
 			to = end
 		}
-		if len(sales) > 0 {
-			to = min(to, sales[0].From)
+		if len(sold) > 0 {
+			to = min(to, sold[0].From)
 		}
 		all = append(all, stretch{settlement.Span{From: from, To: to}, sale, make([]int64, len(regions)), make([]int64, len(regions))})
 	}
@@ -55,6 +56,15 @@ func stretchesOf(span settlement.Span, regions []topology.Region, sales []settle
 		all[i].count(regions)
 	}
 	return slices.DeleteFunc(all, func(s stretch) bool { return s.From < span.From || s.From >= span.To })
+}
+
+// divided gives a fleet's total to its region, if it has only ever had one.
+func divided(s sales.Stretch, regions []topology.Region) sales.Stretch {
+	if len(regions) == 1 && len(s.Sales) == 1 {
+		s.Sales = slices.Clone(s.Sales)
+		s.Sales[0].Region = regions[0].Name
+	}
+	return s
 }
 
 // partsOf returns parts that add up to a period's figure. A shard's own say only how that was spread.
@@ -81,7 +91,7 @@ func (all stretches) place(part shard.FloorPart, region int, name string) {
 	for i, s := range met {
 		from, to := max(s.From, part.From), min(s.To, part.To)
 		if sold[i] = wattMillis(part.Highest, from, to); s.known() {
-			sold[i] = min(sold[i], wattMillis(s.sale.Shares[name], from, to))
+			sold[i] = min(sold[i], wattMillis(s.sale.SaleOf(name).Watts, from, to))
 		}
 		room[i] = wattMillis(part.Highest, from, to) - sold[i]
 	}
@@ -96,27 +106,26 @@ func wattMillis(w unit.Watts, from, to unit.UTC) int64 { return int64(w) * to.Su
 
 // known reports whether the books say what each region had sold.
 func (s *stretch) known() bool {
-	return s.sale.Source != settlement.Assumed && (s.sale.Shares != nil || s.sale.Share == 0)
+	return s.sale.Source != sales.Assumed && (s.sale.ByRegion() || s.sale.Total() == 0)
 }
 
-func (s *stretch) sold(region string) int64 { return wattMillis(s.sale.Shares[region], s.From, s.To) }
+func (s *stretch) sold(region string) int64 {
+	return wattMillis(s.sale.SaleOf(region).Watts, s.From, s.To)
+}
 
 // count gives each region what it held of its own sale. What regions of one product lack together is then made
 // up from what others of them held beyond theirs, as far as those may cover, since a loan is for just that.
 func (s *stretch) count(regions []topology.Region) {
 	lacking, beyond, spare := map[contract.Product]int64{}, map[contract.Product]int64{}, make([]int64, len(regions))
 	for i, r := range regions {
-		product, sold := s.sale.ProductOf(r.Name), s.sold(r.Name)
+		sale, sold := s.sale.SaleOf(r.Name), s.sold(r.Name)
 		s.counted[i] = min(s.held[i], sold)
-		spare[i] = s.held[i] - s.counted[i]
-		if percent, known := s.sale.Covers[r.Name]; known {
-			spare[i] = min(spare[i], wattMillis(s.sale.Shares[r.Name].Percent(percent), s.From, s.To))
-		}
-		lacking[product] += sold - s.counted[i]
-		beyond[product] += spare[i]
+		spare[i] = min(s.held[i]-s.counted[i], wattMillis(sale.Watts.Percent(sale.Cover), s.From, s.To))
+		lacking[sale.Product] += sold - s.counted[i]
+		beyond[sale.Product] += spare[i]
 	}
 	for i, r := range regions {
-		product := s.sale.ProductOf(r.Name)
+		product := s.sale.SaleOf(r.Name).Product
 		s.counted[i] += portion(min(lacking[product], beyond[product]), spare[i], beyond[product])
 	}
 }

@@ -2,16 +2,21 @@ package settlement
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"prearm/internal/core/sales"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
-// A duty is a share of one product.
+// A duty is a share of one product, whose plans may have been valid from one time until another.
 type duty struct {
 	Product
-	share unit.Watts
+	share       unit.Watts
+	sold        contract.Product
+	from, until unit.UTC
+	// carries says that responses which began before it keep their own endurance, and count towards it.
+	carries bool
 }
 
 // readBy returns the duty as homes with some error of their sensors would answer it.
@@ -20,27 +25,32 @@ func (d duty) readBy(sensor unit.Millihertz) duty {
 	return d
 }
 
-// formerDuties are a part's own of a [Former], and a laterDuty is its own of a [Change].
-type (
-	formerDuties struct {
-		duties []duty
-		until  unit.UTC
+// A stage is a [sales.Step], as it is scored.
+type stage struct {
+	duties             []duty
+	share              unit.Watts
+	from, armed, until unit.UTC
+}
+
+func stagesOf(sold []sales.Step) (stages []stage) {
+	for i, s := range sold {
+		next := stage{share: s.Share(), from: s.From, armed: s.Armed, until: endOfTime}
+		if i+1 < len(sold) {
+			next.until = sold[i+1].Armed
+		}
+		for _, d := range s.Duties {
+			p := productOf(d.Product)
+			p.Endurance = d.Endurance
+			next.duties = append(next.duties, duty{Product: p, share: d.Watts, sold: d.Product, from: s.From, until: next.until})
+		}
+		stages = append(stages, next)
 	}
-	laterDuty struct {
-		duty
-		from  unit.UTC
-		lease time.Duration
-	}
-)
+	return stages
+}
 
 // terms are all that a part's band is drawn from, besides frequency.
 type terms struct {
-	first  duty // at the crossing
-	former []formerDuties
-	later  []laterDuty
-	// sustain is the contract's, and sustains are [Revision.Sustains]. Zero is not known, and ends nothing.
-	sustain  time.Duration
-	sustains []Sustained
+	stages []stage
 	// earliest, unless zero, is since when an activation may have run, if a gap began before the chart.
 	earliest unit.UTC
 	// before are the dips of the event's prelude.
@@ -48,79 +58,69 @@ type terms struct {
 	before []Dip
 }
 
-// A leeway is the least and the most that sound homes give at each tick.
-type leeway struct{ least, most []unit.Watts }
-
-// widen makes room for homes that keep to another leeway, from a tick on.
-func (l leeway) widen(other leeway, from int) {
-	for i := from; i < len(l.least); i++ {
-		l.least[i], l.most[i] = min(l.least[i], other.least[i]), max(l.most[i], other.most[i])
-	}
-}
-
 // draw works out what was owed, and the band. That holds what any sound sensor would have made of any plan that may have been valid.
+// For a lease after a change it spans both sales. No change ends a running response, so what an earlier one asked is never too much.
 func (c *Chart) draw() {
-	t := c.terms
-	c.Owed = c.owed(t.first, t.first.depths(c.frequency).likely, 0)
-	c.sold = slices.Repeat([]unit.Watts{t.first.share}, len(c.Owed))
-	c.largest = slices.Clone(c.sold)
-	for _, d := range t.later {
-		from, depths := c.tickAt(d.from), d.depths(c.frequency).likely
-		owed := takenUp(c.Owed, c.owed(d.duty, depths, 0), c.owed(d.duty, depths, from))
-		for i := from; i < len(owed); i++ {
-			c.Owed[i], c.sold[i], c.largest[i] = owed[i], d.share, max(d.share, c.largest[i])
+	zeros := func() []unit.Watts { return make([]unit.Watts, len(c.Response)) }
+	c.Owed, c.sold, c.armed, c.largest, c.Lower, c.Upper = zeros(), zeros(), zeros(), zeros(), nil, zeros()
+	for _, s := range c.terms.stages {
+		from := c.tickInEvent(s.from)
+		c.takeUp(c.Owed, s, from, func(d duty, from int) []unit.Watts { return c.owed(d, d.depths(c.frequency).likely, from) })
+		for i := from; i < len(c.sold) && s.until > c.terms.event.Crossing; i++ {
+			if c.sold[i], c.largest[i] = s.share, max(c.largest[i], s.share); c.Time(i) < s.until {
+				c.armed[i] = max(c.armed[i], s.share)
+			}
 		}
 	}
-	band := c.bandFor(sensors[0])
-	for _, sensor := range sensors[1:] {
-		band.widen(c.bandFor(sensor), 0)
-	}
-	c.Lower, c.Upper = band.least, band.most
-}
-
-// bandFor returns the band of homes whose sensors all have one error. For a lease after a change of contract, they may
-// give either the old or the new. No change ends a running response, so what an earlier contract asked is never too much.
-func (c *Chart) bandFor(sensor unit.Millihertz) leeway {
-	t, first := c.terms, c.terms.first.readBy(sensor)
-	band := leeway{c.lower(first, 0), c.upper(first, endOfTime)}
-	var armed unit.UTC // by when every plan was of the first duty
-	for _, f := range t.former {
-		old := leeway{make([]unit.Watts, len(c.Owed)), make([]unit.Watts, len(c.Owed))}
-		for _, d := range f.duties {
-			addTo(old.least, c.lower(d.readBy(sensor), 0))
-			addTo(old.most, c.upper(d.readBy(sensor), f.until))
+	for _, sensor := range sensors {
+		least := zeros()
+		for _, s := range c.terms.stages {
+			c.takeUp(least, s, c.tickInEvent(s.armed), func(d duty, from int) []unit.Watts { return c.lower(d.readBy(sensor), from) })
+			most := c.sum(s, func(d duty) []unit.Watts { return c.upper(d.readBy(sensor)) })
+			for i := c.tickInEvent(s.from); i < len(most); i++ {
+				c.Upper[i] = max(c.Upper[i], most[i])
+			}
 		}
-		if armed = max(armed, f.until); f.until <= t.event.Crossing {
-			old.least = band.least
+		for i := range c.Lower {
+			least[i] = min(least[i], c.Lower[i])
 		}
-		band.widen(old, 0)
-	}
-	if armed > t.event.Crossing {
-		band.least = takenUp(band.least, band.least, c.lower(first, c.tickAt(armed)))
-	}
-	for _, later := range t.later {
-		d := later.readBy(sensor)
-		least, most := takenUp(band.least, c.lower(d, 0), c.lower(d, c.tickAt(later.from.Add(later.lease)))), c.upper(d, 0)
-		for i := c.tickAt(later.from); i < len(least); i++ {
-			band.least[i], band.most[i] = least[i], max(most[i], band.most[i])
-		}
-	}
-	return band
-}
-
-func addTo(sum, watts []unit.Watts) {
-	for i, w := range watts {
-		sum[i] += w
+		c.Lower = least
 	}
 }
 
-// takenUp returns what is owed by a fleet that takes up a duty in mid-event: as much of the earlier response as the whole
-// duty has room for, or what frequency has asked of it since. So a static share that is added waits for its trigger.
-func takenUp(earlier, whole, since []unit.Watts) []unit.Watts {
-	for i := range since {
-		since[i] = max(since[i], min(earlier[i], whole[i]))
+// tickInEvent is tickAt, but what holds at the crossing holds from the chart's start.
+func (c *Chart) tickInEvent(t unit.UTC) int {
+	if t <= c.terms.event.Crossing {
+		return 0
 	}
-	return since
+	return c.tickAt(t)
+}
+
+func (c *Chart) sum(s stage, of func(duty) []unit.Watts) []unit.Watts {
+	sum := make([]unit.Watts, len(c.Response))
+	for _, d := range s.duties {
+		for i, w := range of(d) {
+			sum[i] += w
+		}
+	}
+	return sum
+}
+
+// takeUp carries what is owed on into a stage that the fleet has taken up by a tick. That is as much of the earlier response
+// as the stage has room for, or what frequency has asked of it since. So a static share that is added waits for its trigger.
+func (c *Chart) takeUp(owed []unit.Watts, s stage, by int, owes func(d duty, from int) []unit.Watts) {
+	since := c.sum(s, func(d duty) []unit.Watts { return owes(d, by) })
+	if by == 0 {
+		copy(owed, since)
+		return
+	}
+	room := c.sum(s, func(d duty) []unit.Watts {
+		d.carries = true
+		return owes(d, 0)
+	})
+	for i := c.tickInEvent(s.from); i < len(owed); i++ {
+		owed[i] = max(since[i], min(owed[i], room[i]))
+	}
 }
 
 // owed returns what a duty owes that is taken up at a tick. That is nothing from the earliest end of each activation's sustain time until its release.
@@ -139,13 +139,42 @@ func (c *Chart) owedInEvent(d duty, depths []unit.Millihertz, from int) []unit.W
 	if c.unseen < c.From {
 		before = max(c.From.Sub(cmp.Or(c.terms.earliest, c.unseen)), 0)
 	}
-	for i, age := range d.ages(d.depths(c.frequency).most, before) {
-		sustain, _ := c.terms.endurance(d, Span{c.Time(i).Add(-age), c.Time(i)})
-		if age == 0 && d.Held || sustain > 0 && age > sustain {
+	kin, ages := c.terms.kin(d), d.ages(d.depths(c.frequency).most, before)
+	youngest := ages
+	if last := d.readBy(sensors[0]); len(kin) > 0 || d.carries {
+		youngest = last.ages(last.depths(c.frequency).least, 0)
+	}
+	for i, age := range ages {
+		began := Span{c.Time(i).Add(-age), c.Time(i).Add(-youngest[i])}
+		if lasts, _ := d.endurance(kin, began); age == 0 && d.Held || lasts > 0 && age > lasts && (!d.carries || began.To >= d.from) {
 			owed[i] = 0
 		}
 	}
 	return owed
+}
+
+// kin returns the duties of the same product that were sold with another sustain time.
+func (t terms) kin(d duty) (kin []duty) {
+	for _, s := range t.stages {
+		for _, other := range s.duties {
+			if other.sold == d.sold && other.Endurance != d.Endurance && other.Endurance != 0 {
+				kin = append(kin, other)
+			}
+		}
+	}
+	return kin
+}
+
+// endurance returns the least and the most for which the duty's responses last, if they began in a span. A response
+// keeps that of the plan under which it began, and no home gives the same product twice in one dip. Zero is not known.
+func (d duty) endurance(kin []duty, began Span) (least, most time.Duration) {
+	least, most = d.Endurance, d.Endurance
+	for i := range kin {
+		if other := &kin[i]; other.from <= began.To && began.From < other.until {
+			least, most = min(cmp.Or(least, other.Endurance), other.Endurance), max(most, other.Endurance)
+		}
+	}
+	return least, most
 }
 
 // lower returns the latest and slowest response that is allowed to a duty which is taken up at a tick.
@@ -166,14 +195,14 @@ func (c *Chart) lower(d duty, from int) []unit.Watts {
 }
 
 // upper returns a response that is immediate, and ends as late and as slowly as is allowed. It outlasts the
-// sustain time, since responses end one by one. Plans for the duty were valid until a time, which is zero if they came in this event.
-func (c *Chart) upper(d duty, until unit.UTC) []unit.Watts {
+// sustain time, since responses end one by one.
+func (c *Chart) upper(d duty) []unit.Watts {
 	depths := d.depths(c.frequency)
 	asked := make([]unit.Watts, len(depths.most))
-	if until == 0 || until > c.terms.event.Crossing {
+	if d.until > c.terms.event.Crossing {
 		asked = d.owed(depths.most, d.share)
 	}
-	edge, back := runningMost(asked, d.lagTicks(), +1), c.comingBack(d, asked, depths, until)
+	edge, back := runningMost(asked, d.lagTicks(), +1), c.comingBack(d, asked, depths)
 	var level unit.Watts
 	for i, most := range edge {
 		if !d.Follows || depths.least[i] < d.depth(d.Release) {

@@ -2,9 +2,11 @@ package settlement
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"prearm/internal/core/sales"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -28,7 +30,7 @@ func TestAStaticRegionIsPaidAlikeBesideATimedProduct(t *testing.T) {
 	m := &Meter{Watches: Watches{WatchOf(0, sold, 0)}}
 	m.Add(corners(0, 50, 20, 50, 20.5, 49.6, 29, 49.6, 30, 49.82, 90, 50, 150, 50).sampled(Tick))
 	e := m.Events[0]
-	r := Revision{Event: e, Sale: Sale{Share: sold.Total(), Shares: sold.Shares, Products: sold.Products}, Around: m.Surroundings(e.Shown())}
+	r := Revision{Event: e, Terms: termsUnder(sold), Around: m.Surroundings(e.Shown())}
 	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
 	north, gives := chart.parts[0], aMegawatt(20.6, 42+plan.ReleaseDwell.Seconds())
 	for i := range north.Response {
@@ -36,6 +38,10 @@ func TestAStaticRegionIsPaidAlikeBesideATimedProduct(t *testing.T) {
 	}
 	if k := r.ScoreParts(chart)[0].Score.K(); k != 1 {
 		t.Errorf("the north's pay factor is %.2f", k)
+	}
+	var file strings.Builder
+	if err := chart.WriteCSV(&file, plan.Low); err != nil || strings.Contains(file.String(), ",0,") {
+		t.Errorf("the series says that the fleet was not available (%v)", err)
 	}
 }
 
@@ -46,14 +52,15 @@ type payCase struct {
 	k     float64
 }
 
-// checkPay scores each case under r. The product beside decides how long events last.
-func checkPay(t *testing.T, r Revision, beside contract.Product, trace Trace, cases map[string]payCase) {
+// checkPay scores each case under some steps. The product beside decides how long events last.
+func checkPay(t *testing.T, steps []sales.Step, beside contract.Product, trace Trace, cases map[string]payCase) {
 	t.Helper()
+	r, product := Revision{Terms: asOne(steps...)}, steps[0].Duties[0].Product
 	sold := contract.Contract{Terms: contract.Terms{Product: beside}, Shares: map[string]unit.Watts{"south": 1}}
-	m := &Meter{Watches: Watches{WatchOf(max(r.Sale.Product.Rules.Band(), plan.UsualBand), sold, 0)}}
+	m := &Meter{Watches: Watches{WatchOf(max(product.Rules.Band(), plan.UsualBand), sold, 0)}}
 	m.Add(trace.sampled(Tick))
 	e := m.Events[len(m.Events)-1]
-	r.Event, r.Sale.Share, r.Sustain, r.Since, r.Around = e, unit.Megawatt, 15*time.Minute, m.Spell(e).Since, m.Surroundings(e.Shown())
+	r.Event, r.Since, r.Around = e, m.Spell(e).Since, m.Surroundings(e.Shown())
 	r.Prelude = m.Prelude(e)
 	chart := r.Chart(NewSeries(e), m.Trace.Around(e.Shown()))
 	for name, c := range cases {
@@ -65,12 +72,14 @@ func checkPay(t *testing.T, r Revision, beside contract.Product, trace Trace, ca
 		}
 		chart.draw()
 		if k := chart.Score(e).K(); k != c.k || len(chart.Unscored) > 0 {
-			t.Errorf("%v, %s: the pay factor is %.2f, want %.0f; %v is unscored", r.Sale.Product, name, k, c.k, chart.Unscored)
+			t.Errorf("%v, %s: the pay factor is %.2f, want %.0f; %v is unscored", product, name, k, c.k, chart.Unscored)
 		}
 	}
 }
 
-func selling(p contract.Product) Revision { return Revision{Sale: Sale{Product: p}} }
+const usualSustain = 15 * time.Minute
+
+func selling(p contract.Product) []sales.Step { return []sales.Step{standing(p, usualSustain)} }
 
 // Frequency falls by 4 mHz a second, and crosses at 35 s.
 func TestAStepIsOwedWithinASensorsAccuracyOfItsTrigger(t *testing.T) {
@@ -136,12 +145,12 @@ func TestTheWayBackAfterAProductsOwnReleaseIsNoError(t *testing.T) {
 // Frequency crosses at 100.25 s.
 func TestPlansOfAFormerSaleCountUntilTheirLeaseEnds(t *testing.T) {
 	trace := corners(0, 50, 100, 50, 100.5, 49.6, 150, 49.6, 151, 50, 300, 50)
-	after := func(p contract.Product, percent int, until float64) Revision {
-		return Revision{Former: []Former{{Sale{Product: p, Share: unit.Megawatt.Percent(percent)}, at(until)}}}
+	after := func(p contract.Product, percent int, until float64) []sales.Step {
+		return []sales.Step{sale(p, usualSustain, unit.Megawatt.Percent(percent), 0, 0), sale(contract.Static, usualSustain, unit.Megawatt, at(50), at(until))}
 	}
 	checkPay(t, after(contract.Static, 150, 120), contract.Static, trace, map[string]payCase{
 		"between the two": {[]float64{100.6, 130}, 1},
-		"over both":       {[]float64{100.6, 160}, 0},
+		"over both":       {[]float64{100.6, 161}, 0},
 		"under both":      {[]float64{100.6, 90}, 0},
 		"late":            {[]float64{101.6, 130}, 0},
 	})
@@ -161,10 +170,49 @@ func TestPlansOfAFormerSaleCountUntilTheirLeaseEnds(t *testing.T) {
 	})
 }
 
+// Frequency crosses at 100.25 s. Three megawatts of droop ask for just one at 49.7 Hz, and their plans last until 120 s.
+func TestForALeaseAfterAChangeTheToleranceIsTheLargerSales(t *testing.T) {
+	trace := corners(0, 50, 100, 50, 100.5, 49.7, 150, 49.7, 151, 50, 300, 50)
+	for _, from := range []float64{95, 100.4} {
+		steps := []sales.Step{sale(contract.Droop, usualSustain, 3*unit.Megawatt, 0, 0), sale(contract.Static, usualSustain, unit.Megawatt, at(from), at(120))}
+		checkPay(t, steps, contract.Static, trace, map[string]payCase{
+			"a little under, for the lease": {[]float64{100.6, 92, 119, 100}, 1},
+			"and after it":                  {[]float64{100.6, 92}, 0},
+			"far under":                     {[]float64{100.6, 78, 119, 100}, 0},
+			"old responses a little over":   {[]float64{100.6, 108}, 1},
+			"far over":                      {[]float64{100.6, 122}, 0},
+		})
+	}
+}
+
+// Frequency crosses at 100.25 s, under plans for 15 minutes.
+func TestNoLaterSaleShortensAResponseThatHasBegun(t *testing.T) {
+	trace := corners(0, 50, 100, 50, 100.5, 49.6, 250, 49.6, 251, 50, 400, 50)
+	short := func(p contract.Product, percent int) sales.Step {
+		return sale(p, 30*time.Second, unit.Megawatt.Percent(percent), at(110), at(230))
+	}
+	for _, later := range [][]sales.Step{
+		{short(contract.Static, 100)},
+		{short(contract.Static, 100), sale(contract.Static, usualSustain, unit.Megawatt, at(112), at(232))},
+		{short(contract.Static, 200)},
+		{short(contract.NordicFFR, 100)},
+	} {
+		checkPay(t, append(selling(contract.Static), later...), contract.Static, trace, map[string]payCase{
+			"it runs on":            {[]float64{100.6, 100}, 1},
+			"most homes lose power": {[]float64{100.6, 100, 140, 36, 150, 100}, 0},
+			"it stops":              {[]float64{100.6, 100, 240, 0}, 0},
+		})
+	}
+	checkPay(t, append(selling(contract.Static), short(contract.Static, 50)), contract.Static, trace, map[string]payCase{
+		"the watts are lowered": {[]float64{100.6, 100, 140, 50}, 1},
+		"under those":           {[]float64{100.6, 100, 140, 36}, 0},
+	})
+}
+
 // Frequency crosses at 100.25 s, and again at 300.25 s if a timed product keeps the event open.
 func TestAnActivationIsOwedForTheSustainTimeOfItsPlans(t *testing.T) {
-	changed := func(from, to time.Duration, due, until float64) Revision {
-		return Revision{Sustains: []Sustained{{Span{0, at(until)}, from}, {Span{at(due), endOfTime}, to}}}
+	changed := func(from, to time.Duration, due, until float64) []sales.Step {
+		return []sales.Step{standing(contract.Static, from), sale(contract.Static, to, unit.Megawatt, at(due), at(until))}
 	}
 	const short, long = 30 * time.Second, 15 * time.Minute
 	once := corners(0, 50, 100, 50, 100.5, 49.6, 250, 49.6, 251, 50, 400, 50)
@@ -187,7 +235,7 @@ func TestAnActivationIsOwedForTheSustainTimeOfItsPlans(t *testing.T) {
 }
 
 func TestAProductThatBeginsInAnEventHasItsOwnTerms(t *testing.T) {
-	r := Revision{Changes: []Change{{Sale{From: at(200), Product: contract.NordicFFR, Share: unit.Megawatt}, time.Minute}}}
+	r := append(selling(contract.Static), sale(contract.NordicFFR, 0, unit.Megawatt, at(200), at(260)))
 	trace := corners(0, 50, 10, 50, 10.5, 49.6, 20, 49.6, 21, 50, 400, 50, 400.5, 49.6, 500, 49.6, 501, 50, 2400, 50)
 	checkPay(t, r, contract.GBStaticFFR, trace, map[string]payCase{
 		"its tolerance and its endurance": {[]float64{10.6, 100, 22, 0, 400.7, 115, 431, 0}, 1},

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-
-	"prearm/protocol/unit"
 )
 
 // A revision is known by what it read, and by what that gave. It is current while the same digests come out again (promise 10).
@@ -28,28 +26,6 @@ func (r *Revision) traceDigest() Sum {
 	return sumOf(r.Event, r.Trace, r.Basis, r.Unmeasured.Before, r.Unmeasured.After)
 }
 
-// soldDigest stands for what was sold. Its times are to the second, since later readings of the clocks sharpen them.
-func (r *Revision) soldDigest() Sum {
-	second := func(t unit.UTC) unit.UTC { return (t + 500) / 1000 }
-	terms := func(s Sale) Sale {
-		if s.From = 0; len(s.Products) == 0 {
-			s.Shares = nil // regions that sell one product are scored together
-		}
-		return s
-	}
-	read := []any{terms(r.Sale), r.Sustain}
-	for _, c := range r.Changes {
-		read = append(read, "change", terms(c.Sale), c.Lease, second(c.From))
-	}
-	for _, f := range r.Former {
-		read = append(read, "former", terms(f.Sale), second(f.Until))
-	}
-	for _, s := range r.Sustains {
-		read = append(read, "sustain", s.Sustain, second(s.From), second(s.To))
-	}
-	return sumOf(read...)
-}
-
 // Outdated says what the books have changed between a revision and a later one, or returns nothing.
 func (r *Revision) Outdated(now *Revision) string {
 	switch {
@@ -59,7 +35,7 @@ func (r *Revision) Outdated(now *Revision) string {
 		return fmt.Sprintf("revision %d is from before a restore or an accepted loss, so its reports may have moved", r.Number)
 	case r.traceDigest() != now.traceDigest():
 		return fmt.Sprintf("the trace round event %d, or its clock, has changed since revision %d", r.Event.ID, r.Number)
-	case r.soldDigest() != now.soldDigest():
+	case !r.Terms.Same(now.Terms):
 		return fmt.Sprintf("a clock was put right or a sale declared after revision %d, and event %d was under another contract", r.Number, r.Event.ID)
 	}
 	return ""

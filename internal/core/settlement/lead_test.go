@@ -7,7 +7,6 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
-	"prearm/protocol/unit"
 )
 
 // One recording ends at 10 s. The next begins at 1,210 s, which is 2 s before its dip. Twenty homes are enrolled.
@@ -46,7 +45,7 @@ func TestTheHomesSayWhetherARecordingBeganTooLate(t *testing.T) {
 			x.device(fmt.Sprint("home-", i), reports...)
 		}
 		e := m.Events[0]
-		r := Revision{Event: e, Sale: Sale{Product: contract.Static, Share: unit.Megawatt}, Sustain: time.Hour, Basis: c.basis, Around: m.Surroundings(e.Shown())}
+		r := Revision{Event: e, Terms: asOne(standing(contract.Static, time.Hour)), Basis: c.basis, Around: m.Surroundings(e.Shown())}
 		r.Around.Clocks.TrustWall = true
 		if asked := r.Around.Holes.Reports(e); !asked.Holds(at(11)) {
 			t.Fatalf("reports are read only for %v", asked)

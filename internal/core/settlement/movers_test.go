@@ -119,7 +119,7 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 		"its only era is forgotten":       {[]shard.ID{forgotten}, 1, true, nil},
 	} {
 		r, extracts, eras := jointRevision(), moveOf(restored.Add(time.Minute)), []checkin.Era{forgotten: 99}
-		r.Sale = Sale{Shares: map[string]unit.Watts{"1": 1000, "2": 1000}, Products: map[string]contract.Product{"2": contract.Droop}}
+		r.Terms = termsUnder(contract.Contract{Shares: map[string]unit.Watts{"1": 1000, "2": 1000}, Products: map[string]contract.Product{"2": contract.Droop}})
 		for i := range extracts {
 			x := &extracts[i]
 			eras = append(eras, x.Timeline.Era())
@@ -174,7 +174,7 @@ func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 		"both shards are one region's":  {forgotten, []string{"north", "north"}, 0, 0},
 	} {
 		r, extracts := jointRevision(), moveOf(restored.Add(time.Minute))
-		r.Sale = Sale{Shares: map[string]unit.Watts{"north": 1000, "coast": 1000}}
+		r.Terms = termsUnder(contract.Contract{Shares: map[string]unit.Watts{"north": 1000, "coast": 1000}})
 		for i := range extracts {
 			x := &extracts[i]
 			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}

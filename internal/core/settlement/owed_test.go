@@ -21,7 +21,7 @@ func TestAFleetIsNotPenalisedForWhatACoarseTraceCannotShow(t *testing.T) {
 		report.Power[1].After, report.Duration = delay+400*time.Millisecond, 11*time.Second
 		series := NewSeries(e)
 		series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
-		return series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K()
+		return series.Chart(trace, standing(contract.Static, 0)).Score(e).K()
 	}
 	for crossing := 20.05; crossing < 21; crossing += 0.1 {
 		if k := pay(crossing, 300*time.Millisecond); k != 1 {
@@ -44,7 +44,7 @@ func TestAFleetIsNotPenalisedForAShallowStepOrTwoSamplesASecond(t *testing.T) {
 				report.Power[1].After, report.Duration = 700*time.Millisecond, 13*time.Second
 				series := NewSeries(e)
 				series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
-				if k := series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K(); k != want {
+				if k := series.Chart(trace, standing(contract.Static, 0)).Score(e).K(); k != want {
 					t.Errorf("with samples %v s apart, a response at %.2f s to %v Hz has the pay factor %.2f", period, crossing, low, k)
 				}
 			}
@@ -62,7 +62,7 @@ func TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond(t *testing.T) {
 			report.Power[1].After, report.Duration = 500*time.Millisecond, 13*time.Second
 			series := NewSeries(e)
 			series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
-			if k := series.Chart(trace, Sale{Product: contract.Static, Share: unit.Megawatt}).Score(e).K(); k != want {
+			if k := series.Chart(trace, standing(contract.Static, 0)).Score(e).K(); k != want {
 				t.Errorf("with samples %v s apart, a response at %.2f s has the pay factor %.2f", period, crossing, k)
 			}
 		}
@@ -85,7 +85,8 @@ func TestTheScoreFollowsAContractThatChangesInTheEvent(t *testing.T) {
 		"it shrinks, and the fleet stops":   {2 * mw, mw, 2 * mw, 0, 0},
 		"it begins, and the fleet does not": {0, mw, 0, 0, 0},
 	} {
-		chart := NewSeries(theDip).Chart(dip.sampled(Tick), Sale{Share: c.first}, Change{Sale{From: theDip.Crossing.Add(2 * time.Second), Share: c.then}, 2 * time.Second})
+		chart := NewSeries(theDip).Chart(dip.sampled(Tick), sale(contract.Static, 0, c.first, 0, 0),
+			sale(contract.Static, 0, c.then, theDip.Crossing.Add(2*time.Second), theDip.Crossing.Add(4*time.Second)))
 		for i := range chart.Response {
 			switch since := chart.Time(i).Sub(theDip.Crossing); {
 			case since > 3*time.Second:
@@ -119,7 +120,7 @@ func TestAStaticShareThatIsAddedAboveTheTriggerIsNotOwed(t *testing.T) {
 		"it shrinks, and the fleet stops": {plateau, 25, mw / 2, 0, mw / 2, 0},
 	} {
 		event := metered(c.trace).Events[0]
-		chart := NewSeries(event).Chart(c.trace.sampled(Tick), Sale{Share: mw}, Change{Sale{From: at(c.from), Share: c.then}, 2 * time.Second})
+		chart := NewSeries(event).Chart(c.trace.sampled(Tick), standing(contract.Static, 0), sale(contract.Static, 0, c.then, at(c.from), at(c.from+2)))
 		for i := range chart.Response {
 			switch now := chart.Time(i); {
 			case now > at(25):
@@ -148,7 +149,7 @@ func TestAResponseIsOwedForTheSustainTimeAndNoLonger(t *testing.T) {
 		"a second activation is not served": {twice, 32, 0},
 	} {
 		event := metered(c.trace).Events[0]
-		chart := NewSeries(event).Chart(c.trace.sampled(Tick), Sale{Share: mw}).Sustained(sustain, 0)
+		chart := NewSeries(event).Chart(c.trace.sampled(Tick), standing(contract.Static, sustain))
 		for i := range chart.Response {
 			if now := chart.Time(i); now > at(21.5) && now < at(c.stops) {
 				chart.Response[i] = mw
@@ -173,7 +174,7 @@ func payFactor(t *testing.T, m *Meter, product contract.Product, sustain time.Du
 // scored makes a revision as the settler does, of a fleet that has sold a megawatt.
 func scored(m *Meter, e Event, product contract.Product, sustain time.Duration, gives func(unit.UTC) unit.Watts) *Revision {
 	r := &Revision{
-		Event: e, Sale: Sale{Product: product, Share: unit.Megawatt}, Sustain: sustain,
+		Event: e, Terms: asOne(standing(product, sustain)),
 		Unmeasured: m.Trace.Unmeasured(e), Since: m.Spell(e).Since, Prelude: m.Prelude(e), Around: m.Surroundings(e.Shown()),
 	}
 	chart := r.Chart(NewSeries(r.Event), m.Trace.Around(e.Shown()))

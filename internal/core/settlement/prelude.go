@@ -116,15 +116,15 @@ func (c *Chart) spentUntil(d duty, ended unit.UTC) int {
 	return len(depths)
 }
 
-// leftovers returns what a duty was asked in each dip of the prelude that began before its plans ended.
-func (t terms) leftovers(d duty, until unit.UTC) (left []leftover) {
+// leftovers returns what a duty was asked in each dip of the prelude that began before its plans ended, unless they came in this event.
+func (t terms) leftovers(d duty) (left []leftover) {
 	for i, dip := range t.before {
 		l := leftover{watts: t.askedIn(dip, d), asked: max(dip.Stay.To.Add(d.Dwell), dip.Ends.From.Add(d.Timed))}
 		if d.Held && dip.Ends.To != endOfTime {
 			l.asked = max(l.asked, dip.Ends.To) // frequency may have rested too near the release for a sensor to tell
 		}
 		l.until = l.asked.Add(plan.ReturnWindow)
-		if n := len(left); dip.Begins.From >= until || n > 0 && left[n-1].asked == l.asked && left[n-1].watts >= l.watts {
+		if n := len(left); dip.Begins.From >= d.until || d.from > t.event.Crossing || n > 0 && left[n-1].asked == l.asked && left[n-1].watts >= l.watts {
 			continue
 		}
 		for _, next := range t.before[i+1:] {
@@ -136,9 +136,9 @@ func (t terms) leftovers(d duty, until unit.UTC) (left []leftover) {
 }
 
 // comingBack returns the most that a duty may give at each tick, with what it was asked for earlier, in this event or its prelude.
-func (c *Chart) comingBack(d duty, asked []unit.Watts, depths doubt[unit.Millihertz], until unit.UTC) []unit.Watts {
+func (c *Chart) comingBack(d duty, asked []unit.Watts, depths doubt[unit.Millihertz]) []unit.Watts {
 	back := runningMost(asked, d.lagTicks()+int(plan.ReturnWindow/Tick), +1)
-	left := c.terms.leftovers(d, until)
+	left := c.terms.leftovers(d)
 	var calm time.Duration
 	crossed := false
 	for i := range back {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/internal/core/sales"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -191,12 +192,15 @@ func (r *Revision) NoteJointEras(id shard.ID, reports []shard.Filed) {
 
 // NoteJointProducts sets [Revision.JointProducts], once the joint cuts have been made.
 func (r *Revision) NoteJointProducts(regionOf func(shard.ID) string) {
-	if r.Epoch <= 1 || len(r.Sale.Products) == 0 || len(r.Former)+len(r.Changes) > 0 || r.Sale.Source == Assumed {
+	if r.Epoch <= 1 || len(r.Terms.Parts) < 2 || r.Terms.Source == sales.Assumed || slices.ContainsFunc(r.Terms.Parts, func(p sales.Part) bool { return len(p.Steps) > 1 }) {
 		return
 	}
 	r.JointProducts = make(map[shard.ID]contract.Product, len(r.Joint))
 	for _, cut := range r.Joint {
-		r.JointProducts[cut.Shard] = r.Sale.ProductOf(regionOf(cut.Shard))
+		r.JointProducts[cut.Shard] = r.Terms.Product
+		if i := r.Terms.PartOf(regionOf(cut.Shard)); i >= 0 {
+			r.JointProducts[cut.Shard] = r.Terms.Parts[i].At(r.Event.Crossing).Product
+		}
 	}
 }
 

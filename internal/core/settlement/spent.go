@@ -24,7 +24,7 @@ func (c *Chart) unspent(d duty, from int) []unit.Watts {
 // spent returns, for each tick, the most of a duty's share that can have served its endurance, and not be owed again.
 // Power that ends at a tick ran at each tick of its time, and was not among what had ended by then.
 func (c *Chart) spent(d duty) []unit.Watts {
-	shortest, longest := c.terms.endurance(d, Span{c.From, endOfTime})
+	shortest, longest := d.endurance(c.terms.kin(d), Span{c.From, endOfTime})
 	atFull := max(int(shortest/Tick)-d.lagTicks()-100/slowRampPercent, 1)
 	may, must := d.readBy(levelMargin).depths(c.frequency).most, d.readBy(sensors[0]).depths(c.frequency).least
 	given, spent := runningMost(c.Response, errorTicks, +1), make([]unit.Watts, len(c.Response))
@@ -55,21 +55,14 @@ func (c *Chart) spent(d duty) []unit.Watts {
 // leastShare returns the least that any of the terms sold of a duty's product.
 func (t terms) leastShare(d duty) unit.Watts {
 	least := d.share
-	consider := func(duties ...duty) {
+	for _, s := range t.stages {
 		var share unit.Watts
-		for _, other := range duties {
-			if other.readBy(d.Sensor).Product == d.Product {
+		for _, other := range s.duties {
+			if other.sold == d.sold {
 				share += other.share
 			}
 		}
 		least = min(least, share)
-	}
-	consider(t.first)
-	for _, f := range t.former {
-		consider(f.duties...)
-	}
-	for _, later := range t.later {
-		consider(later.duty)
 	}
 	return least
 }

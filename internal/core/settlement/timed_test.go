@@ -31,7 +31,7 @@ func timedEnergy(trace Trace, crossing float64) (settled, given unit.Millijoules
 	e := m.Events[0]
 	spell := m.Spell(e)
 	r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}
-	r.Sale = Sale{Product: contract.NordicFFR, Share: 3000}
+	r.Terms = asOne(sale(contract.NordicFFR, 0, 3000, 0, 0))
 	records := r.Fold(&x.Extract).Records
 	r.Limit(records)
 	return Total(records).Energy, report.Energy

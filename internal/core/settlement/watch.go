@@ -1,10 +1,10 @@
 package settlement
 
 import (
-	"slices"
 	"sort"
 	"time"
 
+	"prearm/internal/core/sales"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -23,22 +23,22 @@ type Watch struct {
 
 // WatchOf returns the watch that takes in every response under a contract.
 func WatchOf(band plan.Band, c contract.Contract, from unit.UTC) Watch {
-	return Watch{From: from, Band: band}.with(c)
+	return Watch{From: from, Band: band}.with(sales.Of(c), c.Lease)
 }
 
-// with returns the watch that also takes in every response under a contract. Homes' envelopes must have allowed that,
-// so its products show a widening that a restore has forgotten.
-func (w Watch) with(c contract.Contract) Watch {
-	for region, share := range c.Shares {
-		if share == 0 {
+// with returns the watch that also takes in every response to some sales. Homes' envelopes must have allowed that,
+// so their products show a widening that a restore has forgotten.
+func (w Watch) with(sold []sales.Sale, lease time.Duration) Watch {
+	for _, sale := range sold {
+		if sale.Watts == 0 {
 			continue
 		}
-		t := c.TermsOf(region)
-		if reach := t.Product.Rules.Reach(); reach > w.Band.Trigger() && plan.BandOf(reach).Release() < w.Band.Nominal() {
+		rules := sale.Product.Rules
+		if reach := rules.Reach(); reach > w.Band.Trigger() && plan.BandOf(reach).Release() < w.Band.Nominal() {
 			w.Band = plan.BandOf(reach)
 		}
-		if t.Product.Rules.Manner == plan.Timed {
-			w.TimedAt, w.Timed, w.Lease = max(w.TimedAt, t.Product.Rules.Trigger()), max(w.Timed, t.Sustain), c.Lease
+		if rules.Manner == plan.Timed {
+			w.TimedAt, w.Timed, w.Lease = max(w.TimedAt, rules.Trigger()), max(w.Timed, sale.Endurance), lease
 		}
 	}
 	return w
@@ -89,20 +89,14 @@ func (ws Watches) Since(t unit.UTC) Watches {
 	return append(Watches{first}, ws[sort.Search(len(ws), func(i int) bool { return ws[i].From > t }):]...)
 }
 
-// Under returns the watches, with the products of some contracts from the first of the edges on. The contracts change only at those.
-func (ws Watches) Under(edges []unit.UTC, at func(unit.UTC) []contract.Contract) Watches {
-	times := slices.Clone(edges)
-	for _, w := range ws {
-		times = append(times, max(w.From, edges[0]))
-	}
-	slices.Sort(times)
+// Under returns the watches, with the products of some stretches, which follow each other, from the first of those on.
+func (ws Watches) Under(planned []sales.Stretch) Watches {
 	var next Watches
-	for _, t := range slices.Compact(times) {
-		w := Watch{From: t, Band: ws.at(t).Band}
-		for _, c := range at(t) {
-			w = w.with(c)
+	for _, s := range planned {
+		next = append(next, Watch{From: s.From, Band: ws.at(s.From).Band}.with(s.Sales, s.Lease))
+		for i := sort.Search(len(ws), func(i int) bool { return ws[i].From > s.From }); i < len(ws) && ws[i].From < s.To; i++ {
+			next = append(next, Watch{From: ws[i].From, Band: ws[i].Band}.with(s.Sales, s.Lease))
 		}
-		next = append(next, w)
 	}
 	return ws.Then(next)
 }

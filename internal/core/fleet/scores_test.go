@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"prearm/internal/core/settlement"
-	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -28,9 +27,6 @@ func askedAfter(g *group, into time.Duration, changes map[time.Duration]Change) 
 
 // Every response began under a plan for 15 minutes, and the last plan for 30 s has long ended.
 func TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse(t *testing.T) {
-	if known.Bug(t, "B1490", "the score asks for 0 W") {
-		return
-	}
 	lasting := func(sustain time.Duration) Change {
 		c := sold(contract.Static, 1000, 0)
 		c.Sustain = sustain
@@ -44,9 +40,6 @@ func TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse(t *testing.
 }
 
 func TestARegionThatIsFirstSoldInADipIsScored(t *testing.T) {
-	if known.Bug(t, "B1491", "the hill adds 0 W") {
-		return
-	}
 	asked := func(hill unit.Watts) unit.Watts {
 		g := founded(t)
 		grown, _ := g.Config.Topology.AddRegion("hill")

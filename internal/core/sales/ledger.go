@@ -1,0 +1,183 @@
+package sales
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// MaxDeclared bounds the declarations: a year of half hours, and a little more.
+const MaxDeclared = 20_000
+
+// A Ledger has a row for each sale. A row is never changed: a later entry ends it, and appends what takes its place.
+// Rows name their entries and not their times, since a clock that dated an entry may prove to have been wrong.
+type Ledger struct {
+	Entries []Entry `json:",omitempty"`
+	// Kinds are the rows' sales, each once, with no watts and no price.
+	Kinds []Sale `json:",omitempty"`
+	// Open are the rows of the present schedule, and Ended all the others.
+	Open, Ended Rows `json:",omitempty"`
+	// Declared are the authority's word on some true times. Each overrides the rows, and the declarations before it.
+	Declared []Stretch `json:",omitempty"`
+}
+
+// An Entry is one setting of the schedule, with the standing contract's own terms.
+type Entry struct {
+	checkin.Moment
+	Product        contract.Product `json:",omitzero"`
+	Lease, Sustain time.Duration
+}
+
+// A Row is a sale. It counts from the entry Made until the entry Ended, and only within its period.
+type Row struct {
+	line
+	Made, Ended int
+}
+
+// A line is what a row sells. Within its period, that takes the place of a standing one, whose period is zero.
+type line struct {
+	contract.Period
+	Kind  int
+	Watts unit.Watts
+	Price int64
+}
+
+// open is the Ended of a row that no entry has ended.
+const open = math.MaxInt32
+
+func (l line) standing() bool { return l.To == 0 }
+
+// Rows are stored in a few bytes each, since a fleet that bids by the hour adds a row for each region and hour.
+type Rows []Row
+
+// MarshalText writes the rows in base64.
+func (rows Rows) MarshalText() ([]byte, error) {
+	return wire.Text(wire.List(nil, rows, func(b []byte, r Row) []byte {
+		b = wire.Int(wire.Int(wire.Int(wire.Int(b, r.From), r.To-r.From), r.Watts), r.Price)
+		return wire.Int(wire.Int(wire.Int(b, r.Kind), r.Made), r.Ended)
+	})), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (rows *Rows) UnmarshalText(text []byte) error {
+	return wire.ReadText(text, func(r *wire.Reader) {
+		*rows = wire.ReadList(r, func(r *wire.Reader) (row Row) {
+			row.From = unit.UTC(r.Int())
+			row.To, row.Watts, row.Price = row.From+unit.UTC(r.Int()), unit.Watts(r.Int()), r.Int()
+			row.Kind, row.Made, row.Ended = int(r.Int()), int(r.Int()), int(r.Int())
+			return row
+		})
+	})
+}
+
+// A Block is a contract that is sold for a period, in place of the standing one.
+type Block struct {
+	contract.Period
+	contract.Contract
+}
+
+// Set records a schedule, if it differs from the last. A stand-down changes nothing that is sold.
+// It reports whether anything else is sold from that moment on, or under another lease or sustain time.
+func (l *Ledger) Set(schedule contract.Schedule, at checkin.Moment, latest unit.UTC) (changed bool) {
+	schedule = schedule.AsSold()
+	blocks := make([]Block, len(schedule.Blocks))
+	for i, b := range schedule.Blocks {
+		blocks[i] = Block{b.Period(), schedule.At(b.From)}
+	}
+	return l.Record(schedule.Standing, blocks, at, latest)
+}
+
+// Record is Set, for blocks that have been laid over the standing contract. One that is dropped before it has begun,
+// even by the time latest, leaves no row.
+func (l *Ledger) Record(standing contract.Contract, blocks []Block, at checkin.Moment, latest unit.UTC) (changed bool) {
+	next, entry := len(l.Entries), Entry{at, standing.Product, standing.Lease, standing.Sustain}
+	lines := l.linesOf(standing, blocks)
+	fresh := make(map[line]bool, len(lines))
+	for _, line := range lines {
+		fresh[line] = true
+	}
+	ended := false
+	l.Open = slices.DeleteFunc(l.Open, func(r Row) bool {
+		if fresh[r.line] {
+			delete(fresh, r.line)
+			return false
+		}
+		if r.Ended = next; r.standing() || r.From <= latest {
+			l.Ended = append(l.Ended, r)
+		}
+		ended, changed = true, changed || r.standing() || r.To > at.Time
+		return true
+	})
+	for _, line := range lines {
+		if fresh[line] {
+			l.Open, changed = append(l.Open, Row{line, next, open}), true
+		}
+	}
+	if changed = changed || next == 0 || l.Entries[next-1].Lease != entry.Lease || l.Entries[next-1].Sustain != entry.Sustain; changed || ended {
+		l.Entries = append(l.Entries, entry)
+	}
+	return changed
+}
+
+// linesOf returns a line for each standing sale, and for each of a block's that differs from that.
+func (l *Ledger) linesOf(standing contract.Contract, blocks []Block) (lines []line) {
+	kinds, stands := make(map[Sale]int, len(l.Kinds)), make(map[Sale]bool)
+	for i, kind := range l.Kinds {
+		kinds[kind] = i
+	}
+	add := func(period contract.Period, sale Sale) {
+		kind := sale
+		kind.Watts, kind.Price.Hundredths = 0, 0
+		if _, known := kinds[kind]; !known {
+			kinds[kind], l.Kinds = len(l.Kinds), append(l.Kinds, kind)
+		}
+		lines = append(lines, line{period, kinds[kind], sale.Watts, sale.Price.Hundredths})
+	}
+	for _, sale := range Of(standing) {
+		stands[sale] = true
+		add(contract.Period{}, sale)
+	}
+	for _, b := range blocks {
+		for _, sale := range Of(b.Contract) {
+			if !stands[sale] {
+				add(b.Period, sale)
+			}
+		}
+	}
+	return lines
+}
+
+// Adopt records a schedule from outside the log, whose contract has been due since a moment. When it was set is
+// not known, so a block that is new to the ledger counts from its own start.
+func (l *Ledger) Adopt(schedule contract.Schedule, since checkin.Moment, now unit.UTC) {
+	next := len(l.Entries)
+	if next > 0 {
+		since.Time = max(since.Time, l.Entries[next-1].Time)
+	}
+	l.Set(schedule, since, max(since.Time, now))
+	for i := range l.Open {
+		if r := &l.Open[i]; r.Made == next && !r.standing() {
+			r.Made = max(0, next-1)
+		}
+	}
+}
+
+// Declare adds a declaration, and drops those that it covers up to a time. It reports whether there was room.
+func (l *Ledger) Declare(d Stretch, coversTo unit.UTC) bool {
+	kept := slices.DeleteFunc(slices.Clone(l.Declared), func(old Stretch) bool { return d.From <= old.From && old.To <= coversTo })
+	if len(kept) < MaxDeclared {
+		l.Declared = append(kept, d)
+	}
+	return len(kept) < MaxDeclared
+}
+
+// BookedBefore reports whether a block that holds t was booked before a time, even if it has been dropped since.
+func (l *Ledger) BookedBefore(t, before unit.UTC) bool {
+	booked := func(r Row) bool { return r.From <= t && t < r.To && l.Entries[r.Made].Time < before }
+	return slices.ContainsFunc(l.Open, booked) || slices.ContainsFunc(l.Ended, booked)
+}
