@@ -1,6 +1,6 @@
 # O402: after an upgrade from the first release, `pay` knows no hour until the contract is set
 
-Fixed.
+Fixed. A total is also paid if the fleet has only ever had one region. With several, no record says what each sold, so pay is null until their shares are declared.
 
 - **Found by** a tester of the operator's tools.
 - **Symptom.** No later hour had `sold_wh` or `payable_wh`. Setting the contract did not mend the hours between.
@@ -10,4 +10,4 @@ Fixed.
 - **Test.** `fleet.TestTheStandingSaleHasItsRegionsAfterAnUpgrade`.
 - **Cost.** One more sale in the books.
 - **Attacked.** On real processes, shares were moved between regions under the first release, with the same total. After both commits the next hour had the new shares, and the hour of the change stayed unknown.
-- **Marked test.** `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` shows what is left.
+- **Test of one region.** `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`.
