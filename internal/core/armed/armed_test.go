@@ -128,3 +128,14 @@ func TestManySmallCorrectionsLowerTheLowestFigureToo(t *testing.T) {
 		t.Errorf("the record is %+v", r)
 	}
 }
+
+// Format 2 did not say until when static time had been counted.
+func TestAnOldHalfHourFallsOnceALongerSustainTimeIsDeclared(t *testing.T) {
+	var r Record
+	half := Sold{From: noon, To: noon.Add(30 * time.Minute)}
+	r.Add(Figures{From: noon, Mean: 861, Basis: Basis{Sold: []Sold{half}}}, 1, nil)
+	half.Mark = 7
+	if r.Add(Figures{From: noon, Mean: 431, Basis: Basis{Until: half.To, Sold: []Sold{half}}}, 2, nil); len(r) != 2 || r[1].Mean != 431 || r[1].Cause != Product {
+		t.Errorf("the record is %+v", r)
+	}
+}

@@ -26,7 +26,7 @@ type Basis struct {
 	// Disownings grows with each device that is disowned.
 	Disownings unit.Watts `json:",omitempty"`
 	Datings    []Dating   `json:",omitempty"`
-	// Until is the end of the last time that a shard counted. Sold says which products were sold when.
+	// Until is the end of the last time that a shard counted. Format 2 kept none for static time. Sold says which products were sold when.
 	Until unit.UTC `json:",omitempty"`
 	Sold  []Sold   `json:"Static,omitempty"` // the previous format had only the static times
 }
@@ -90,7 +90,7 @@ func (b *Basis) outdatedBy(newer *Basis) Cause {
 }
 
 func (b *Basis) mayHaveCountedOtherwise(r Sold) bool {
-	r.To = min(r.To, b.Until)
+	r.To = min(r.To, cmp.Or(b.Until, r.To))
 	return r.From < r.To && !slices.ContainsFunc(b.Sold, func(known Sold) bool { return known.Mark == r.Mark && known.From <= r.From && r.To <= known.To })
 }
 

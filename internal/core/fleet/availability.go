@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -97,8 +98,9 @@ func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 // add adds the next stretch.
 func (q *FloorsQuery) add(s sales.Stretch) {
 	extended := func(sold shard.SoldTimes, region string) shard.SoldTimes {
-		next := shard.SoldTime{From: s.From, To: s.To, Product: s.SaleOf(region).Product}
-		if n := len(sold); n > 0 && sold[n-1].Product == next.Product {
+		sale := s.SaleOf(region)
+		next := shard.SoldTime{From: s.From, To: s.To, Product: sale.Product, Sustain: cmp.Or(sale.Endurance, s.Sustain), Scheduled: s.Sustain}
+		if n := len(sold); n > 0 && sold[n-1].Product == next.Product && sold[n-1].Sustain == next.Sustain && sold[n-1].Scheduled == next.Scheduled {
 			sold[n-1].To = s.To
 			return sold
 		}
@@ -109,6 +111,9 @@ func (q *FloorsQuery) add(s sales.Stretch) {
 		named = s.Product.Append(named)
 	}
 	for _, sale := range s.Sales {
+		if sale.Product.Endurance == 0 && sale.Endurance > s.Sustain { // only a declaration makes a past sustain time longer
+			named = wire.Millis(named, sale.Endurance)
+		}
 		if sale.Product == s.Product {
 			continue
 		}

@@ -18,9 +18,16 @@ type armedProduct struct {
 	contract.Product
 	// unnamed says that it is only known not to be static, which is all that the previous format kept.
 	unnamed bool
+	// sustain is the least for which the counted plans would have lasted. Formats 1 to 3 kept none.
+	sustain time.Duration
 }
 
-func (p armedProduct) static() bool { return p == armedProduct{} }
+func (p armedProduct) static() bool { return p.Product == contract.Static && !p.unnamed }
+
+// covers reports whether a floor that was counted for it is a lower bound on the floor for another.
+func (p armedProduct) covers(other armedProduct) bool {
+	return p.meets(other.Product) && (p.sustain == 0 || other.Endurance != 0 || p.sustain >= other.sustain)
+}
 
 // meets reports whether a floor that was counted for it is a lower bound on the floor for each of some products.
 func (p armedProduct) meets(sold ...contract.Product) bool {
@@ -35,24 +42,32 @@ func (p armedProduct) meets(sold ...contract.Product) bool {
 
 func (p armedProduct) append(b []byte) []byte {
 	named := !p.static() && !p.unnamed
-	if b = wire.Flags(b, !p.static(), named); named {
+	if b = wire.Flags(b, !p.static(), named, p.sustain != 0); named {
 		b = p.Append(b)
+	}
+	if p.sustain != 0 {
+		b = wire.Millis(b, p.sustain)
 	}
 	return b
 }
 
-func readArmedProduct(r *wire.Reader) armedProduct {
-	var other, named bool
-	if r.Flags(&other, &named); named {
-		return armedProduct{Product: contract.ReadProduct(r)}
+func readArmedProduct(r *wire.Reader) (p armedProduct) {
+	var other, named, sustained bool
+	if r.Flags(&other, &named, &sustained); named {
+		p.Product = contract.ReadProduct(r)
 	}
-	return armedProduct{unnamed: other}
+	if p.unnamed = other && !named; sustained {
+		p.sustain = r.Millis()
+	}
+	return p
 }
 
 // A SoldTime is a true time for which the books have a product as sold.
 type SoldTime struct {
 	From, To unit.UTC
 	Product  contract.Product `json:",omitzero"`
+	// Sustain is the sustain time that was due, and Scheduled the one that the fleet group's log has. Each is zero if it is not known.
+	Sustain, Scheduled time.Duration `json:",omitempty"`
 }
 
 // SoldTimes are those of one region. They are in order, and apart.
@@ -62,7 +77,9 @@ type SoldTimes []SoldTime
 func (s SoldTimes) unmet(p piece) (unmet ranges) {
 	first, _ := slices.BinarySearchFunc(s, p.first+1, func(r SoldTime, t unit.UTC) int { return cmp.Compare(r.To, t) })
 	for i := first; i < len(s) && s[i].From < p.last; i++ {
-		if !p.span.product.meets(s[i].Product) {
+		counted := p.span.product
+		counted.sustain = cmp.Or(counted.sustain, s[i].Scheduled)
+		if !counted.covers(armedProduct{Product: s[i].Product, sustain: s[i].Sustain}) {
 			unmet = append(unmet, timeline.Range{From: s[i].From, To: s[i].To})
 		}
 	}
