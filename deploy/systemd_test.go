@@ -25,3 +25,17 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		run(t, "systemd-analyze", "security", "--offline=yes", "--threshold=25", unit)
 	}
 }
+
+// systemd leaves a kind of device off the list for good, if its driver is not loaded when the unit starts.
+func TestAUnitLoadsTheDriversOfTheUSBPortsThatItAllows(t *testing.T) {
+	for _, name := range []string{"prearm-agent.service", "prearm-meter.service"} {
+		unit := read(t, "systemd", name)
+		for group, module := range map[string]string{"char-ttyUSB": "usbserial", "char-ttyACM": "cdc_acm"} {
+			for _, key := range []string{"Wants", "After"} {
+				if strings.Contains(unit, group) && !regexp.MustCompile(`(?m)^`+key+`=.*modprobe@`+module+`\.service`).MatchString(unit) {
+					t.Errorf("%s allows %s, and has no %s for %s", name, group, key, module)
+				}
+			}
+		}
+	}
+}
