@@ -144,14 +144,17 @@ func FuzzFrames(f *testing.F) {
 	f.Add(`[3,"1",{"status":"Accepted"}]`)
 	f.Add(`[4,"1","NotSupported","",{}]`)
 	f.Fuzz(func(t *testing.T, text string) {
-		frame, err := parseFrame([]byte(text))
-		if err != nil {
+		frame, known := parseFrame([]byte(text))
+		if !known {
 			return
 		}
-		charger := &Charger{config: Config{Connector: 1}, samples: make(chan sample, 1)}
+		charger := &Charger{config: Config{Connector: 1}, samples: make(chan sample, 1), misdated: make(chan sample, 1)}
 		_, _ = charger.answer(frame.word, frame.payload)
-		if len(charger.samples) > 0 {
-			if s := <-charger.samples; *s.power < 0 || *s.power > 1e6 || s.energy != nil && *s.energy < 0 {
+		for _, samples := range []chan sample{charger.samples, charger.misdated} {
+			if len(samples) == 0 {
+				continue
+			}
+			if s := <-samples; s.power != nil && (*s.power < 0 || *s.power > 1e6) || s.energy != nil && *s.energy < 0 {
 				t.Errorf("believed %+v", s)
 			}
 		}

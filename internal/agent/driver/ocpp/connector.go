@@ -97,6 +97,12 @@ func (c *connector) lastNews() time.Time {
 	return c.news
 }
 
+func (c *connector) hasStatus() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status != ""
+}
+
 func (c *connector) isVacant() bool { return c.stopped || slices.Contains(vacant, c.status) }
 
 // complete adds to a sample what the earlier messages say, and reports whether it tells the car's power.

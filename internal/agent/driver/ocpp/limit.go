@@ -29,16 +29,17 @@ func limitFor(draw unit.Watts, wattsPerAmp float64) limit {
 }
 
 // wattsPerAmp returns the power of one ampere of limit, whatever the car's phases; or zero if the sample does not show it.
+// A current that names no phase, and looks like one, may be the sum of three.
 func (m sample) wattsPerAmp() float64 {
-	if ratio := float64(*m.power) / m.amps; *m.power > chargingAbove && leastWattsPerAmp <= ratio && ratio <= mostWattsPerAmp {
+	ratio := float64(*m.power) / m.amps
+	if *m.power > chargingAbove && leastWattsPerAmp <= ratio && ratio <= mostWattsPerAmp && (!m.ampsOverall || phases(ratio) > 1) {
 		return ratio
 	}
 	return 0
 }
 
-// phases returns how many a car uses, by the power of an ampere. The sum of several currents looks like one phase.
-func phases(wattsPerAmp float64, overall bool) (n int, known bool) {
+// phases returns how many a car uses, by the power of an ampere.
+func phases(wattsPerAmp float64) int {
 	const volts = 230
-	n = min(max(int(math.Round(wattsPerAmp/volts)), 1), 3)
-	return n, n > 1 || !overall
+	return min(max(int(math.Round(wattsPerAmp/volts)), 1), 3)
 }

@@ -63,11 +63,10 @@ func TestALimitInWattsNamesTheCarsPhases(t *testing.T) {
 	}
 }
 
-// Promise 1. Told that its watts are for one phase, a charger would let a car on three take them on each.
-func TestACurrentThatMayBeASumNamesNoPhases(t *testing.T) {
-	for current, named := range map[string]bool{`"value":"48"`: false, `"value":"16"`: true, `"value":"48","phase":"L1"`: true} {
-		central, charger := plugIn(t, true)
-		charger.with(func() { charger.onlyWatts = true })
+// Promise 1. Told of a limit for one phase, a charger would let a car on three take that on each.
+func TestACarWhoseCurrentMayBeASumIsOnlyPaused(t *testing.T) {
+	for current, want := range map[string]float64{`"value":"48"`: 0, `"value":"16"`: 8, `"value":"48","phase":"L1"`: 24} {
+		central, _ := plugIn(t, true)
 		m, err := parseSample([]byte(`{"connectorId":1,"meterValue":[{"timestamp":"`+stamp(time.Now())+
 			`","sampledValue":[{"measurand":"Power.Active.Import","value":"11040"},{"measurand":"Current.Import",`+current+`}]}]}`), 1)
 		if err != nil {
@@ -76,11 +75,8 @@ func TestACurrentThatMayBeASumNamesNoPhases(t *testing.T) {
 		if _, err := central.interpret(m); err != nil {
 			t.Fatal(err)
 		}
-		err = central.Hold(t.Context(), 5520, time.Minute)
-		charger.with(func() {
-			if err != nil || strings.Contains(charger.lastRequest, "numberPhases") != named {
-				t.Errorf("with %s: %v, %s", current, err, charger.lastRequest)
-			}
-		})
+		if err := central.Hold(t.Context(), 5520, time.Minute); err != nil || central.limit.amps != want {
+			t.Errorf("with %s: %v, %+v", current, err, central.limit)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,6 +36,8 @@ type sample struct {
 	amps float64
 	// ampsOverall says that the current names no phase, and so may be the sum of them.
 	ampsOverall bool
+	// hasMean says that a clock-aligned value of power was left out.
+	hasMean bool
 
 	// These come from [connector.complete]. unused says that no car could charge, whatever our profile.
 	status  string
@@ -42,6 +45,8 @@ type sample struct {
 	vacant  bool
 	charged unit.Joules
 }
+
+func (m sample) misdated() bool { return time.Since(m.at).Abs() > maxSkew }
 
 type meterValue struct {
 	Timestamp    timestamp
@@ -82,6 +87,7 @@ func parseSample(payload []byte, connector int) (sample, error) {
 		if at := time.Time(entry.Timestamp); at.After(s.at) {
 			s.at = at
 		}
+		s.hasMean = s.hasMean || slices.ContainsFunc(entry.SampledValue, func(v sampledValue) bool { return v.Measurand == measurePower && v.isMean() })
 	}
 	if w, ok := ofCar(m.MeterValue, measurePower, total); ok && w.value <= float64(unit.Megawatt) {
 		s.at, s.power = w.at, new(unit.Watts(math.Round(w.value)))
@@ -150,14 +156,19 @@ func busiest(byPhase map[string]measurement) (most measurement, found bool) {
 	return most, found
 }
 
+// isMean reports whether the value is of a whole ClockAlignedDataInterval.
+func (v sampledValue) isMean() bool { return strings.EqualFold(v.Context, "Sample.Clock") }
+
 // of returns the value in W, Wh or A, if it is a live one of the measurand.
 func (v sampledValue) of(measurand string) (float64, bool) {
 	x, err := strconv.ParseFloat(strings.Trim(string(v.Value), `" `), 64)
 	switch {
 	case cmp.Or(v.Measurand, measureEnergy) != measurand, v.Format == "SignedData", err != nil, math.IsNaN(x):
 		return 0, false
-	case strings.HasPrefix(v.Context, "Transaction."):
-		return 0, false // it is from the session's start or end
+	case strings.HasPrefix(v.Context, "Transaction."), strings.HasPrefix(v.Context, "Interruption."):
+		return 0, false // it is from the start or the end of a session, or of a pause
+	case v.isMean() && measurand != measureEnergy: // a register is never averaged
+		return 0, false
 	case strings.HasPrefix(strings.ToLower(v.Unit), "k"):
 		x *= 1000
 	}
