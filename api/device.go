@@ -173,7 +173,7 @@ type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
 	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
-	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited" doc:"Why it adds nothing to the offer, if it does not."`
+	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,controlled,settling,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited" doc:"Why it adds nothing to the offer, if it does not."`
 	Why      string    `json:"why,omitempty" doc:"The cause, in words."`
 	Program  string    `json:"program,omitempty" doc:"The software that it says it runs, with its version."`
 	Tags     []string  `json:"tags,omitempty" doc:"The operator's own, to search by."`
@@ -221,19 +221,22 @@ type DevicePage struct {
 
 // An Activation is one saved report.
 type Activation struct {
-	Device   checkin.DeviceID     `json:"device"`
-	Number   checkin.ReportNumber `json:"number"`
-	Event    uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
-	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,merged,late,late_or_paid" doc:"Why it is in no statement: several events fit it, or none, or it sums several activations. A late one was saved, or could be placed, only after its statement was closed. If a new epoch has begun since, it is late_or_paid: the statement may hold it after all, if it was lost and sent again."`
-	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
-	Curve    Curve                `json:"curve"`
-	Crossing time.Time            `json:"crossing,omitzero"`
-	Baseline unit.Watts           `json:"baseline_w"`
-	ToFull   Seconds              `json:"to_full_s"`
-	Duration Seconds              `json:"duration_s"`
-	Energy   float64              `json:"energy_j"`
-	Merged   uint32               `json:"merged,omitempty" doc:"How many activations it sums, if its device had no room to keep them apart."`
-	Notes    *Notes               `json:"notes,omitempty" doc:"Left out if the device gave none. Its way back is as planned at the release, even if another dip cut that short."`
+	Device      checkin.DeviceID     `json:"device"`
+	Number      checkin.ReportNumber `json:"number"`
+	Event       uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
+	Stray       string               `json:"stray,omitempty" enum:"several_events,no_event,merged,late,late_or_paid" doc:"Why it is in no statement: several events fit it, or none, or it sums several activations. A late one was saved, or could be placed, only after its statement was closed. If a new epoch has begun since, it is late_or_paid: the statement may hold it after all, if it was lost and sent again."`
+	Version     plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
+	Curve       Curve                `json:"curve"`
+	Crossing    time.Time            `json:"crossing,omitzero"`
+	Baseline    unit.Watts           `json:"baseline_w"`
+	ToFull      Seconds              `json:"to_full_s"`
+	Duration    Seconds              `json:"duration_s"`
+	Energy      float64              `json:"energy_j"`
+	Merged      uint32               `json:"merged,omitempty" doc:"How many activations it sums, if its device had no room to keep them apart."`
+	BaselineAge Seconds              `json:"baseline_age_s,omitempty" doc:"The longest that the baseline can have been measured before the first command. Left out if the device did not say."`
+	Solar       bool                 `json:"solar_baseline,omitempty" doc:"Solar panels share the battery's meter, so a change of sunshine in the response is not measured."`
+	WayBack     Seconds              `json:"way_back_s,omitempty" doc:"How long the equipment was to be held after the release. Its owner's page counts that time, and notes.way_back_j, as part of the response."`
+	Notes       *Notes               `json:"notes,omitempty" doc:"Left out if the device gave none. Its way back is as planned at the release, even if another dip cut that short."`
 }
 
 const deviceLocation = "body.devices[%d]"

@@ -27,6 +27,8 @@ var CauseWords = map[string]string{
 	"equipment_fault": "equipment silent or slow",
 	"no_readings":     "no frequency readings",
 	"export_limit":    "at its export limit",
+	"controlled":      "something else is controlling the equipment",
+	"settling":        "waiting for its equipment to settle",
 	"over_rating":     "draws more than its rating",
 	"unstated":        "no reason given",
 	"never_heard":     "never checked in",

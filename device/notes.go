@@ -33,6 +33,7 @@ func (d *Device) measure(now unit.Instant, setpoint unit.Watts) {
 	if d.setpoint > 0 {
 		a.commanded = true
 		a.rebased = a.rebased || d.delivered(now) > 0 && max(d.baseline-a.baseline, a.baseline-d.baseline) > d.config.Rating.Percent(2)
+		a.solar = a.solar || d.equipment.Solar
 		a.unsettled = a.unsettled || d.start.unsettled
 		a.unmeasured.set(now, d.equipment.Unread)
 	}
@@ -68,6 +69,8 @@ func (a *activation) notes(now unit.Instant) checkin.Notes {
 		Given:        true,
 		Unsettled:    a.unsettled,
 		Rebased:      a.rebased,
+		Solar:        a.solar,
+		BaselineAge:  a.baselineAge,
 		Assumed:      min(unit.FromJoules(a.assumed), checkin.MaxEnergy),
 		Unmeasured:   min(a.unmeasured.read(now), a.age(now)),
 		WayBack:      a.wayBack,

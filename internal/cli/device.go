@@ -273,14 +273,34 @@ func deviceShowCommand() *cobra.Command {
 }
 
 func printActivations(t table, activations []api.Activation) {
-	t.row("DEVICE", "REPORT", "CROSSING", "EVENT", "PLAN", "SECONDS", "ENERGY J")
+	t.row("DEVICE", "REPORT", "CROSSING", "EVENT", "PLAN", "SECONDS", "ENERGY J", "WITH THE WAY BACK", "BASELINE")
 	for _, a := range activations {
 		plan := a.Curve.String()
 		if a.Version == 0 {
 			plan = "fallback: " + plan
 		}
-		t.row(a.Device, a.Number, when(a.Crossing), cmp.Or(a.Stray, fmt.Sprint(a.Event)), plan, fmt.Sprintf("%.1f", a.Duration), fmt.Sprintf("%.0f", a.Energy))
+		t.row(a.Device, a.Number, when(a.Crossing), cmp.Or(a.Stray, fmt.Sprint(a.Event)), plan, fmt.Sprintf("%.1f", a.Duration), fmt.Sprintf("%.0f", a.Energy),
+			withWayBack(a), describeBaseline(a))
 	}
+}
+
+// withWayBack returns the whole discharge, as the owner's page counts it. The part after the release is as planned.
+func withWayBack(a api.Activation) string {
+	if a.Notes == nil {
+		return "not stated"
+	}
+	return fmt.Sprintf("%.1f s, %.1f Wh", a.Duration+a.WayBack, (a.Energy+a.Notes.WayBack)/3600)
+}
+
+func describeBaseline(a api.Activation) string {
+	text := fmt.Sprintf("%d W", a.Baseline)
+	if a.BaselineAge > 0 {
+		text += fmt.Sprintf(", up to %.1f s old", a.BaselineAge)
+	}
+	if a.Solar {
+		text += ", moves with the sunshine"
+	}
+	return text
 }
 
 func deviceRevokeCommand() *cobra.Command {

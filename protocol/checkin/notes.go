@@ -14,6 +14,9 @@ const MaxWayBack = 5 * time.Minute
 // MaxLead is the furthest that a checkpoint may count ahead of its last reading, for what a power cut would lose.
 const MaxLead = 300 * time.Millisecond
 
+// MaxBaselineAge is the greatest Notes.BaselineAge that can be sent.
+const MaxBaselineAge = time.Hour
+
 // MaxOutlast is the most by which a checkpoint's unmeasured time may exceed its duration.
 const MaxOutlast = time.Minute
 
@@ -43,10 +46,20 @@ type Notes struct {
 	Rebased bool
 	// Other is the part of the energy that the fallback gave, if the report names a plan, and that plans gave if it does not.
 	Other unit.Millijoules
+
+	// The baseline notes are stored with the further ones.
+
+	// BaselineAge, unless zero, is the longest that the baseline can have been measured before the first command.
+	BaselineAge time.Duration
+	// Solar says that solar panels share its meter, so that a change of sunshine is not measured.
+	Solar bool
 }
 
 // HasFurther reports whether there are any further notes.
-func (n *Notes) HasFurther() bool { return n.Given && (n.Rebased || n.Other > 0) }
+func (n *Notes) HasFurther() bool { return n.Given && (n.Rebased || n.Other > 0) || n.ofBaseline() }
+
+// ofBaseline reports whether there are any baseline notes.
+func (n *Notes) ofBaseline() bool { return n.Given && (n.Solar || n.BaselineAge >= time.Millisecond) }
 
 // FallbackEnergy returns the part of the energy that was given without a valid plan.
 func (r *Report) FallbackEnergy() unit.Millijoules {
@@ -74,27 +87,50 @@ func (n *Notes) append(b []byte, further bool) []byte {
 		b = wire.Uint(wire.Millis(b, n.WayBack), n.WayBackPower)
 	}
 	if further {
-		b = n.appendFurther(b)
+		if b = n.appendFurther(b, n.ofBaseline()); n.ofBaseline() {
+			b = n.appendBaseline(b)
+		}
 	}
 	return b
 }
 
-func (n *Notes) appendFurther(b []byte) []byte {
+// appendFurther says whether the baseline notes follow at once, which they do only where a report is stored.
+func (n *Notes) appendFurther(b []byte, baseline bool) []byte {
 	mixed := n.Given && n.Other > 0
-	if b = wire.Flags(b, n.Given && n.Rebased, mixed); mixed {
+	if b = wire.Flags(b, n.Given && n.Rebased, mixed, baseline); mixed {
 		b = wire.Uint(b, n.Other)
 	}
 	return b
 }
 
-func (n *Notes) readFurther(r *wire.Reader) {
+func (n *Notes) appendBaseline(b []byte) []byte {
+	aged := n.Given && n.BaselineAge >= time.Millisecond
+	if b = wire.Flags(b, n.Given && n.Solar, aged); aged {
+		b = wire.Millis(b, min(n.BaselineAge, MaxBaselineAge))
+	}
+	return b
+}
+
+func (n *Notes) readBaseline(r *wire.Reader) {
+	var aged bool
+	if r.Flags(&n.Solar, &aged); aged {
+		n.BaselineAge = time.Duration(r.UpTo(uint64(MaxBaselineAge/time.Millisecond))) * time.Millisecond
+	}
+	if !n.Given && *n != (Notes{}) {
+		r.Fail()
+	}
+}
+
+// readFurther reports whether the baseline notes are said to follow.
+func (n *Notes) readFurther(r *wire.Reader) (baseline bool) {
 	var mixed bool
-	if r.Flags(&n.Rebased, &mixed); mixed {
+	if r.Flags(&n.Rebased, &mixed, &baseline); mixed {
 		n.Other = unit.Millijoules(r.UpTo(uint64(MaxEnergy)))
 	}
 	if !n.Given && *n != (Notes{}) {
 		r.Fail()
 	}
+	return baseline
 }
 
 func (n *Notes) read(r *wire.Reader) {
@@ -110,8 +146,8 @@ func (n *Notes) read(r *wire.Reader) {
 		n.WayBack = time.Duration(r.UpTo(uint64(MaxWayBack/time.Millisecond))) * time.Millisecond
 		n.WayBackPower = unit.Watts(r.UpTo(uint64(MaxWatts)))
 	}
-	if further {
-		n.readFurther(r)
+	if further && n.readFurther(r) {
+		n.readBaseline(r)
 	}
 	if !n.Given && *n != (Notes{}) || holds && n.WayBack == 0 {
 		r.Fail()
@@ -134,7 +170,24 @@ func (q *Request) appendNotes(b []byte) []byte {
 	}
 	value = value[:0]
 	for i := range q.Reports {
-		value = q.Reports[i].Notes.appendFurther(value)
+		value = q.Reports[i].Notes.appendFurther(value, false)
+	}
+	if slices.ContainsFunc(q.Reports, func(r Report) bool { return r.Notes.ofBaseline() }) { // last, where an older cluster skips them
+		for i := range q.Reports {
+			value = q.Reports[i].Notes.appendBaseline(value)
+		}
 	}
 	return appendOption(b, optionFurtherNotes, value)
+}
+
+func (q *Request) readFurtherNotes(r *wire.Reader) {
+	for i := range q.Reports {
+		q.Reports[i].Notes.readFurther(r)
+	}
+	if r.Len() == 0 {
+		return
+	}
+	for i := range q.Reports {
+		q.Reports[i].Notes.readBaseline(r)
+	}
 }

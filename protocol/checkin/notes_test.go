@@ -58,3 +58,23 @@ func TestFurtherNotesTravelInAnotherOptionAndAreStored(t *testing.T) {
 		t.Errorf("stored as %+v", stored.Notes)
 	}
 }
+
+// A cluster that knows only the further notes skips what follows them in their option.
+func TestBaselineNotesFollowAllFurtherNotesAndAreStored(t *testing.T) {
+	q := Request{Number: 1, Reports: []Report{{Number: 1, Notes: someNotes}, {Number: 2}}}
+	plain, notes := q.Append(nil), &q.Reports[0].Notes
+	notes.Solar, notes.BaselineAge = true, time.Second
+	body := q.Append(nil)
+	if want := append(bytes.Clone(plain[:len(plain)-1]), 9, 6, 0, 0, 3, 0xe8, 0x07, 0, 0); !bytes.Equal(body, want) {
+		t.Fatalf("got % x, want % x", body, want)
+	}
+	var got Request
+	if err := got.Decode(body); err != nil || got.Reports[0].Notes != *notes {
+		t.Errorf("decoded as %+v: %v", got.Reports, err)
+	}
+	var stored Report
+	r := wire.NewReader(q.Reports[0].Append(nil))
+	if stored.Read(&r); r.End() != nil || stored.Notes != *notes {
+		t.Errorf("stored as %+v", stored.Notes)
+	}
+}

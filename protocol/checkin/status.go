@@ -34,8 +34,12 @@ const (
 	NoReadings
 	// ExportLimit is a site or an inverter that may export no more.
 	ExportLimit
+	// Controlled is equipment that something else commands, or that its owner has taken back.
+	Controlled
+	// Settling is equipment that is sound, and is not offered until it has come to rest or been tried.
+	Settling
 
-	MaxReason = ExportLimit
+	MaxReason = Settling
 )
 
 const (

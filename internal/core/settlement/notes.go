@@ -11,6 +11,9 @@ import (
 
 // This file has what a record says was assumed, was not measured, or came after the release (promise 10).
 
+// oldBaseline is an age that no baseline has, if its meter is quick and is read once a second.
+const oldBaseline = 1500 * time.Millisecond
+
 // Notes sum the [checkin.Notes] of some records. A record counts only if all of its reports have them.
 type Notes struct {
 	Records          int
@@ -52,6 +55,12 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	}
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Unsettled }) {
 		words = append(words, "unsettled_baseline")
+	}
+	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.BaselineAge > oldBaseline }) {
+		words = append(words, "old_baseline")
+	}
+	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Solar }) {
+		words = append(words, "solar_baseline")
 	}
 	stated := r.Main().Baseline
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool {

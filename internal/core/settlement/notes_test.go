@@ -152,3 +152,17 @@ func TestOnlyAReportThatWasCutShortHasUnmeasuredTimeAfterItsEnd(t *testing.T) {
 		}
 	}
 }
+
+// Promise 10.
+func TestARecordSaysThatItsBaselineIsOldOrMovesWithTheSun(t *testing.T) {
+	for want, notes := range map[string]checkin.Notes{
+		"":               {Given: true, BaselineAge: 1200 * time.Millisecond},
+		"old_baseline":   {Given: true, BaselineAge: 2 * time.Second},
+		"solar_baseline": {Given: true, Solar: true},
+	} {
+		record := Record{Reports: []*checkin.Report{{Notes: notes}}}
+		if got := strings.Join(record.caveats(new(Revision)), " "); got != want {
+			t.Errorf("with %+v it says %q", notes, got)
+		}
+	}
+}

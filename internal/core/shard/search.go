@@ -47,7 +47,7 @@ const (
 
 // CauseNames are the API's words for the causes.
 var CauseNames = [...]string{
-	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit",
+	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit", "controlled", "settling",
 	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited",
 }
 
