@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/device"
+	"prearm/internal/agent/belief"
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/regmap"
 	"prearm/internal/sys/clock"
@@ -96,10 +97,19 @@ func (c *connection) draws() (now interval) {
 
 func (i *interval) widen(to interval) { i.least, i.most = min(i.least, to.least), max(i.most, to.most) }
 
+// siteLeap is the change of the site's power that is read twice, since one wild reading would end a response.
+const siteLeap unit.Watts = 200
+
 // watchMeter reads the site's meter until ctx ends.
 func watchMeter(ctx context.Context, read func() (unit.Watts, error), connections ...*connection) {
+	var last unit.Watts
+	startles := func(site unit.Watts) bool { return max(site-last, last-site) > siteLeap }
 	for clock.Sleep(ctx, idlePollInterval) {
 		site, err := read()
+		if err == nil {
+			site = belief.Confirm(site, startles, read)
+			last = site
+		}
 		for _, c := range connections {
 			if err == nil {
 				c.noteMeter(new(c.side.Draw(site)))

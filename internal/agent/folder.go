@@ -26,6 +26,7 @@ const (
 	backFile      = "handed-back"
 	lateFile      = "responded-late"
 	cardFile      = "first-card"
+	settingsFile  = "inverter-settings.json"
 	keysFile      = "keys.json"
 	limitsFile    = "limits.json"
 	responsesFile = "responses.json"

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+
 	"prearm/device"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -12,12 +14,22 @@ func (a *agent) reason(now unit.Instant, e device.Equipment) checkin.Reason {
 	switch {
 	case a.optedOut:
 		return checkin.OptedOut
-	case silent || e.Unread || a.linkSlow || a.seen.refusal != nil:
+	case silent || e.Unread || a.linkSlow || errors.Is(a.seen.refusal, errNoTimer):
+		return checkin.EquipmentFault
+	case errors.Is(a.seen.refusal, errInherited):
+		return checkin.Settling
+	case a.seen.refusal != nil:
+		return checkin.Controlled
+	case e.Reason == checkin.Empty && a.seen.Doubt != "" && !e.Fills && a.seen.Celsius == nil: // its thermometer has failed
 		return checkin.EquipmentFault
 	case a.sensorLate:
 		return checkin.NoReadings
 	case e.Reason == 0 && e.Fills && a.limited != "" && e.Lasting != device.OffLimits:
 		return checkin.ExportLimit
+	case e.Reason == 0 && a.short != nil:
+		return checkin.EquipmentFault
+	case e.Reason == 0 && a.car.untried:
+		return checkin.Settling
 	}
 	return e.Reason
 }

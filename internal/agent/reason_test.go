@@ -12,10 +12,11 @@ func TestTheClusterIsToldWhyNothingIsOffered(t *testing.T) {
 		trouble func(*facts)
 		want    checkin.Reason
 	}{
-		"no trouble":       {func(*facts) {}, 0},
-		"an empty battery": {func(f *facts) { f.stored = 0 }, checkin.Empty},
-		"a mute inverter":  {func(f *facts) { f.mute = true }, checkin.EquipmentFault},
-		"a dead sensor":    {func(f *facts) { f.sensorDead = true }, checkin.NoReadings},
+		"no trouble":         {func(*facts) {}, 0},
+		"an empty battery":   {func(f *facts) { f.stored = 0 }, checkin.Empty},
+		"a mute inverter":    {func(f *facts) { f.mute = true }, checkin.EquipmentFault},
+		"another controller": {func(f *facts) { f.until = time.Now().Add(time.Hour) }, checkin.Controlled},
+		"a dead sensor":      {func(f *facts) { f.sensorDead = true }, checkin.NoReadings},
 	} {
 		inBubble(t, name, func(t *testing.T) {
 			h := armedHome(t)
@@ -26,4 +27,17 @@ func TestTheClusterIsToldWhyNothingIsOffered(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEquipmentThatHasJustBeenProbedIsNotCalledFaulty(t *testing.T) {
+	inBubble(t, "probed", func(t *testing.T) {
+		h := newHome(t)
+		h.handedBack = time.Now()
+		for h.start(); h.now().last.Number == 0; {
+			h.pass(10 * ms)
+		}
+		if q := h.now().last; q.Status.Reason != checkin.Settling {
+			t.Errorf("it offers %d W, with the reason %d", q.Offer, q.Status.Reason)
+		}
+	})
 }

@@ -191,7 +191,7 @@ func (c Config) setup() (setup, *Findings, error) {
 		second: c.beside != nil, oneWay: c.Down == nil,
 		kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, optedOut: owners.optedOut(), responses: responseLog{list: dir.responses(), side: credential.Envelope.Side}, thermometer: c.hasThermometer(),
-		seed: rand.Uint64(), actuation: probed.actuation(), stepsBack: probed.StepsBack, stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
+		seed: rand.Uint64(), actuation: probed.actuation(), meterLag: probed.ToFull.Duration(), stepsBack: probed.StepsBack, stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
 		lastHeld: c.lastOnEither(folder.lastHeld), handedBack: c.lastOnEither(folder.handedBack), short: dir.shortfall(),
 		triesCars: c.Charger != nil, justProbed: time.Since(dir.touched(probeFile)).Abs() < probedCarLife,
 	}

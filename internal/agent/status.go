@@ -86,8 +86,10 @@ func (a *agent) status(now unit.Instant) Status {
 		Heard: a.heard, HTTPS: a.sender.blocked, Responses: append([]Response{}, a.responses.list...),
 	}
 	s.Unsaved = a.device.Backlog()
-	if s.Celsius = a.seen.Celsius; a.seen.Capacity > 0 {
-		s.ChargePercent = new(int(100 * a.seen.Stored / a.seen.Capacity))
+	if a.seen.Doubt == "" {
+		if s.Celsius = a.seen.Celsius; a.seen.Capacity > 0 {
+			s.ChargePercent = new(int(100 * a.seen.Stored / a.seen.Capacity))
+		}
 	}
 	if ends != 0 {
 		s.Until = a.clock.Wall().Add(ends.Sub(now))
@@ -131,6 +133,9 @@ func (a *agent) notes() []string {
 	if a.limited != "" && a.seen.failure == nil {
 		notes = append(notes, a.limited)
 	}
+	if a.seen.Doubt != "" && a.seen.Doubt != a.limited {
+		notes = append(notes, a.seen.Doubt)
+	}
 	if a.seen.Note != "" {
 		notes = append(notes, a.seen.Note)
 	}
@@ -140,14 +145,14 @@ func (a *agent) notes() []string {
 // A summary is the part of the status that is logged when it changes. Renewals are not logged: a log
 // on the same SD card would wear it more than the state does.
 type summary struct {
-	mode                               Mode
-	late, slow, silent, unsynced, http bool
-	refusal                            error
+	mode                                      Mode
+	late, slow, silent, unsynced, http, doubt bool
+	refusal                                   error
 }
 
 func (a *agent) logChange(now unit.Instant) {
 	mode, curve, _ := a.mode(now)
-	s := summary{mode, a.sensorLate, a.linkSlow || a.short != nil, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
+	s := summary{mode, a.sensorLate, a.linkSlow || a.short != nil, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.Doubt != "", a.seen.refusal}
 	if s != a.logged {
 		a.logged = s
 		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}

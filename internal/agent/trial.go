@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/device"
+	"prearm/internal/agent/belief"
 	"prearm/internal/agent/driver"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -17,11 +18,13 @@ import (
 type trial struct {
 	*Findings
 	equipment Equipment
+	screen    belief.Screen
 	baseline  unit.Watts
 	start     time.Time
 }
 
 func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) (err error) {
+	t.screen = belief.Screen{Rating: enrolled.Rating}
 	state, err := t.firstState(ctx, enrolled)
 	if err != nil {
 		return err
@@ -167,5 +170,8 @@ func (t *trial) read(ctx context.Context) (driver.State, error) {
 	start := time.Now()
 	state, err := t.equipment.Read(ctx)
 	t.SlowestRead = max(t.SlowestRead, api.InSeconds(time.Since(start).Round(time.Millisecond)))
-	return state, err
+	if err != nil {
+		return state, err
+	}
+	return t.screen.Take(time.Now(), state)
 }

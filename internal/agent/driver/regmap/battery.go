@@ -33,8 +33,12 @@ type Battery struct {
 	// untaken says that we have switched a setpoint on, and the inverter has yet to show our timer.
 	untaken bool
 
-	limits     limits
-	limitsRead time.Time
+	limits limits
+	fresh  sunspec.Freshness
+	// filled are the signs that may be blank, and have been seen not to be. hasHoles says that it refuses to read near registers together.
+	filled   []Register
+	hasHoles bool
+	settings setpoint.Settings
 }
 
 // New checks the address, but does not connect.
@@ -73,8 +77,10 @@ func watts(w float64) unit.Watts { return unit.Watts(math.Round(w)) }
 
 // shown reads the state of the setpoint. Some inverters count their timer down, so one that is under ours is taken for ours.
 func (b *Battery) shown(v *view) (s setpoint.Shown) {
-	if s.Enabled = v.read(*b.Map.Held) != 0; s.Enabled {
+	if s.Enabled = v.read(*b.Map.Held) != 0; s.Enabled || b.settings.Lent() {
 		s.Timer = uint32(math.Ceil(min(max(v.read(*b.Map.Timer), 0), math.MaxInt32)))
+	}
+	if s.Enabled {
 		s.RevertIn = time.Duration(s.Timer) * time.Second
 	}
 	if s.Timer > 0 {
@@ -94,20 +100,24 @@ func (b *Battery) shown(v *view) (s setpoint.Shown) {
 func (b *Battery) Read(context.Context) (s driver.State, err error) {
 	var l limits
 	err = b.look(func(v *view) error {
+		l = b.readLimits(v) // first, since its requests may bring the rest
 		draw, shown := v.sum(b.Map.Draw), b.shown(v)
 		charge, capacity := v.read(*b.Map.ChargePercent)/100, b.CapacityKWh*1000*float64(driver.WattHour)
 		s = driver.State{
 			Draw: watts(draw), Held: shown.Enabled, Replaced: b.hold.Replaced(shown), RevertIn: shown.RevertIn,
 			Stored: unit.Joules(math.Round(charge * capacity)), Capacity: unit.Joules(capacity),
 		}
-		if l = b.readLimits(v); b.Map.MaxExport != nil {
-			l.discharge = min(l.discharge, v.read(*b.Map.MaxExport))
+		if s.Solar = b.Map.DrawHasSolar && l.solar > 0; s.Solar {
+			l.charge -= l.solar // what it draws is added to that
+		} else {
+			s.SharesOutput = watts(l.solar)
 		}
 		s.Floor = unit.Joules(math.Round(min(l.floorPercent, 100) / 100 * capacity))
 		s.MaxExport, s.MaxImport = l.beside(b.panels(v))
 		if charge < 0 || charge > 1.01 {
 			return fmt.Errorf("the charge reads %.0f%%: check the map against the inverter's manual", 100*charge)
 		}
+		b.putBack(v, shown)
 		return nil
 	})
 	if err == nil && l.unfit {
@@ -127,8 +137,16 @@ func (b *Battery) Hold(ctx context.Context, draw unit.Watts, revert time.Duratio
 		if v.err != nil {
 			return v.err
 		}
-		seconds, err := b.hold.Begin(shown, revert, func() error { return b.Release(ctx) })
+		again := func() (setpoint.Shown, error) {
+			second := view{server: &b.server}
+			s := b.shown(&second)
+			return s, second.err
+		}
+		seconds, err := b.hold.Begin(shown, again, revert, func() error { return b.Release(ctx) })
 		if err != nil {
+			return err
+		}
+		if err := b.settings.Borrow(seconds, func() ([]setpoint.Setting, error) { return b.readSettings(v) }); err != nil {
 			return err
 		}
 		b.untaken = b.untaken || !shown.Enabled

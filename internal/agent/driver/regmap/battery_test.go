@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,7 +93,7 @@ type bank struct {
 func (b *bank) Close() error { return nil }
 
 func (b *bank) Read(_ modbus.Table, _, count uint16) ([]uint16, error) {
-	return []uint16{b.word, b.word}[:count], nil
+	return slices.Repeat([]uint16{b.word}, int(count)), nil
 }
 
 func (b *bank) Write(address uint16, _ ...uint16) error {

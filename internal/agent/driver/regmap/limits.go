@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
-	"prearm/internal/agent/driver/sunspec"
 	"prearm/protocol/unit"
 )
 
@@ -15,8 +13,10 @@ type limits struct {
 	// discharge and charge are the battery's watts, and output those of the stage that it shares with any panels.
 	discharge, charge, output float64
 	floorPercent              float64
-	chargesOnlyFromPanels     bool
-	unfit                     bool
+	// solar is what the map's own registers say that its panels give.
+	solar                 float64
+	chargesOnlyFromPanels bool
+	unfit                 bool
 	// showsControls says that model 123 has been seen filled in. Some inverters leave it at zero, which then is no disconnection.
 	showsControls bool
 }
@@ -41,13 +41,13 @@ func point(model, at uint16, exponent ...uint16) Register {
 
 // readLimits costs several requests, so a reading stands for a while.
 func (b *Battery) readLimits(v *view) limits {
-	if time.Since(b.limitsRead) < sunspec.LimitsLife {
+	if b.fresh.Stands() {
 		return b.limits
 	}
-	l := limits{discharge: math.Inf(1), charge: math.Inf(1), output: math.Inf(1), floorPercent: b.Map.StopsAtPercent}
-	if b.Map.MaxImport != nil {
-		l.charge = v.least(*b.Map.MaxImport)
+	if !b.hasHoles {
+		b.hasHoles = !v.gather(b.Map.limitRegisters())
 	}
+	l := limits{discharge: b.least(v, b.Map.MaxExport), charge: b.least(v, b.Map.MaxImport), output: math.Inf(1), floorPercent: b.Map.StopsAtPercent}
 	if b.Map.FloorPercent != nil {
 		l.floorPercent = max(l.floorPercent, v.readOr(*b.Map.FloorPercent, 0))
 	}
@@ -55,10 +55,60 @@ func (b *Battery) readLimits(v *view) limits {
 		l.showsControls = b.limits.showsControls
 		l.readSunSpec(v)
 	}
+	for _, fault := range b.Map.Faults {
+		x, shown := b.sign(v, fault)
+		l.unfit = l.unfit || shown && !slices.Contains(fault.Unless, x) && (x != 0 || fault.Unless != nil)
+	}
+	for _, r := range b.Map.Solar {
+		l.solar += max(v.readOr(r, 0), 0)
+	}
 	if v.err == nil {
-		b.limits, b.limitsRead = l, time.Now()
+		b.fresh.Note(l.tighterThan(b.limits))
+		b.limits = l
 	}
 	return l
+}
+
+// tighterThan passes over the drift of a limit that follows a voltage, or the sun.
+func (l limits) tighterThan(old limits) bool {
+	const drift = 200 // watts
+	return l.discharge < old.discharge-drift || l.charge < old.charge-drift || l.output < old.output-drift || l.solar > old.solar+drift ||
+		l.floorPercent > old.floorPercent || l.unfit && !old.unfit || l.chargesOnlyFromPanels && !old.chargesOnlyFromPanels
+}
+
+// limitRegisters lists those that a reading with its limits needs.
+func (m Map) limitRegisters() []Register {
+	all := slices.Concat(m.Draw, m.Solar, []Register{*m.ChargePercent})
+	for _, s := range slices.Concat(m.MaxExport, m.MaxImport, m.Faults) {
+		if all = append(all, s.Register); s.Times != nil {
+			all = append(all, *s.Times)
+		}
+	}
+	if m.FloorPercent != nil {
+		all = append(all, *m.FloorPercent)
+	}
+	return all
+}
+
+// sign reads one, and reports whether the inverter shows it.
+func (b *Battery) sign(v *view, s Sign) (x float64, shown bool) {
+	x = v.readOr(s.Register, math.NaN())
+	filled := slices.ContainsFunc(b.filled, s.sameAs)
+	if s.MayBeBlank && !filled && x > 0 {
+		b.filled = append(b.filled, s.Register)
+	}
+	return x, !math.IsNaN(x) && (x != 0 || filled || !s.MayBeBlank)
+}
+
+// least returns the least of those limits that the inverter shows, or infinity.
+func (b *Battery) least(v *view, signs Signs) float64 {
+	least := math.Inf(1)
+	for _, s := range signs {
+		if x, shown := b.sign(v, s); shown {
+			least = min(least, x)
+		}
+	}
+	return least
 }
 
 func (l *limits) readSunSpec(v *view) {
@@ -66,11 +116,11 @@ func (l *limits) readSunSpec(v *view) {
 		off, shuttingDown, fault         = 1, 6, 7    // St
 		batteryOff, empty, full, testing = 1, 2, 5, 7 // ChaSt
 	)
-	l.discharge = min(v.least(point(modelStorage, 2, 18)), v.rating(25))          // WChaMax, MaxDisChaRte
-	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18)), v.rating(23))   // WChaMax, MaxChaRte
-	l.output = min(v.rating(3), v.least(point(modelSettings, 2, 22)))             // WRtg, WMax
-	l.floorPercent = max(l.floorPercent, v.readOr(point(modelStorage, 7, 21), 0)) // MinRsvPct
-	l.chargesOnlyFromPanels = v.readOr(point(modelStorage, 17), 1) == 0           // ChaGriSet
+	l.discharge = min(l.discharge, v.least(point(modelStorage, 2, 18)), v.rating(25)) // WChaMax, MaxDisChaRte
+	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18)), v.rating(23))       // WChaMax, MaxChaRte
+	l.output = min(v.rating(3), v.least(point(modelSettings, 2, 22)))                 // WRtg, WMax
+	l.floorPercent = max(l.floorPercent, v.readOr(point(modelStorage, 7, 21), 0))     // MinRsvPct
+	l.chargesOnlyFromPanels = v.readOr(point(modelStorage, 17), 1) == 0               // ChaGriSet
 
 	if percent := v.readOr(point(modelControls, 5, 23), 100); percent < 100 && v.readOr(point(modelControls, 9), 0) == 1 { // WMaxLimPct, WMaxLim_Ena
 		if math.IsInf(l.output, 1) { // a part of what is not known leaves nothing

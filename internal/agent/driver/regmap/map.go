@@ -36,12 +36,16 @@ type Map struct {
 	// Draw is the sum of these, in watts taken from the grid.
 	Draw          []Register `yaml:"draw_w"`
 	ChargePercent *Register  `yaml:"charge_percent"`
-	// These five may be left out. StopsAtPercent is the charge at which the map's own command ends a discharge.
-	MaxExport      *Register `yaml:"max_export_w"`
-	MaxImport      *Register `yaml:"max_import_w"`
-	FloorPercent   *Register `yaml:"floor_percent"`
-	StopsAtPercent float64   `yaml:"stops_at_percent"`
-	Hz             *Register `yaml:"hz"`
+	// The rest of these may be left out. StopsAtPercent is the charge at which the map's own command ends a discharge.
+	MaxExport Signs `yaml:"max_export_w"`
+	MaxImport Signs `yaml:"max_import_w"`
+	Faults    Signs `yaml:"faults"`
+	// Solar is the sum of these. DrawHasSolar says that Draw is the whole inverter's, and not the battery's alone.
+	Solar          []Register `yaml:"solar_w"`
+	DrawHasSolar   bool       `yaml:"draw_has_solar"`
+	FloorPercent   *Register  `yaml:"floor_percent"`
+	StopsAtPercent float64    `yaml:"stops_at_percent"`
+	Hz             *Register  `yaml:"hz"`
 	// Held is not zero while a command is in force, and Timer is then its revert timer in seconds.
 	Held  *Register `yaml:"held"`
 	Timer *Register `yaml:"timer_s"`
@@ -50,6 +54,28 @@ type Map struct {
 	Hold         []Write `yaml:"hold"`
 	HoldCharging []Write `yaml:"hold_charging"`
 	Release      []Write `yaml:"release"`
+}
+
+// A Sign is a register by which an inverter shows a limit or a fault.
+type Sign struct {
+	Register `yaml:",inline"`
+	// Unless lists the values that are no fault: only zero, if it is left out.
+	Unless []float64 `yaml:"unless"`
+	// MayBeBlank says that some models leave it at zero, which so counts only once it has shown something else.
+	MayBeBlank bool `yaml:"may_be_blank"`
+}
+
+// Signs are written as a list, or as one alone.
+type Signs []Sign
+
+// UnmarshalYAML takes either form.
+func (s *Signs) UnmarshalYAML(decode func(any) error) error {
+	var list []any
+	if decode(&list) == nil {
+		return decode((*[]Sign)(s))
+	}
+	*s = make(Signs, 1)
+	return decode(&(*s)[0])
 }
 
 // A Write puts either a fixed Value or one of the command's quantities in a register.
@@ -151,14 +177,22 @@ func parse(text []byte) (m Map, err error) {
 	if !(m.StopsAtPercent >= 0 && m.StopsAtPercent <= 100) {
 		errs = append(errs, field.Errorf("stops_at_percent", "stops_at_percent %g: use 0 to 100", m.StopsAtPercent))
 	}
-	names := []string{"charge_percent", "max_export_w", "max_import_w", "floor_percent", "hz", "held", "timer_s"}
-	for i, r := range []*Register{m.ChargePercent, m.MaxExport, m.MaxImport, m.FloorPercent, m.Hz, m.Held, m.Timer} {
+	names := []string{"charge_percent", "floor_percent", "hz", "held", "timer_s"}
+	for i, r := range []*Register{m.ChargePercent, m.FloorPercent, m.Hz, m.Held, m.Timer} {
 		if r != nil {
 			errs = append(errs, field.Wrap(names[i], r.check()))
 		}
 	}
 	for i, r := range m.Draw {
 		errs = append(errs, field.Item("draw_w", i, r.check()))
+	}
+	for i, r := range m.Solar {
+		errs = append(errs, field.Item("solar_w", i, r.check()))
+	}
+	for list, signs := range []Signs{m.MaxExport, m.MaxImport, m.Faults} {
+		for _, s := range signs {
+			errs = append(errs, field.Wrap([]string{"max_export_w", "max_import_w", "faults"}[list], s.check()))
+		}
 	}
 	lists := []string{"hold", "hold_charging", "release"}
 	for list, writes := range [][]Write{m.Hold, m.HoldCharging, m.Release} {
@@ -183,8 +217,8 @@ func (w Write) check() error {
 	switch {
 	case w.Input:
 		return fmt.Errorf("register %d: an input register cannot be written", w.At)
-	case w.Or != nil:
-		return fmt.Errorf("register %d: or is only for a register that is read", w.At)
+	case w.Or != nil, w.Times != nil:
+		return fmt.Errorf("register %d: or, like times, is only for a register that is read", w.At)
 	case w.Value != nil && w.Set == "", w.Value == nil && (w.Set == Draw || w.Set == Timer):
 		return w.Register.check()
 	}

@@ -27,6 +27,8 @@ type Register struct {
 	Exponent *uint16 `yaml:"exponent_at"`
 	// PercentOf says that the register holds a percentage of another's quantity.
 	PercentOf *Register `yaml:"percent_of"`
+	// Times is another, by whose quantity this one is multiplied, as a current is by a voltage. If that is zero, neither is implemented.
+	Times *Register `yaml:"times"`
 	// Or is read in its place, if the inverter has none of its models.
 	Or *Register `yaml:"or"`
 }
@@ -37,12 +39,12 @@ type format struct {
 	lowest, highest float64
 }
 
-// The ranges leave out the value that by custom means "not implemented".
+// The ranges leave out the values that by custom mean "not implemented" or "not measured".
 var formats = map[string]format{
 	"uint16":  {1, 0, math.MaxUint16 - 1},
-	"int16":   {1, math.MinInt16 + 1, math.MaxInt16},
+	"int16":   {1, math.MinInt16 + 1, math.MaxInt16 - 1},
 	"uint32":  {2, 0, math.MaxUint32 - 1},
-	"int32":   {2, math.MinInt32 + 1, math.MaxInt32},
+	"int32":   {2, math.MinInt32 + 1, math.MaxInt32 - 1},
 	"float32": {2, -1e9, 1e9},
 }
 
@@ -67,12 +69,16 @@ func (r Register) check() error {
 		return fmt.Errorf("register %d: or is only for a register that names a model", r.At)
 	}
 	var err error
-	for _, other := range []*Register{r.PercentOf, r.Or} {
+	for _, other := range []*Register{r.PercentOf, r.Times, r.Or} {
 		if other != nil {
 			err = cmp.Or(err, other.check())
 		}
 	}
 	return err
+}
+
+func (r Register) sameAs(other Register) bool {
+	return r.At == other.At && r.Input == other.Input && slices.Equal(r.Model, other.Model)
 }
 
 func (r Register) table() modbus.Table {

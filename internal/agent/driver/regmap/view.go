@@ -68,9 +68,14 @@ func (v *view) model(r Register) sunspec.Span {
 
 // fetch returns a block that has a register and its scale factor. Its at counts as the register's does.
 func (v *view) fetch(r Register) block {
+	first, end := r.span()
+	return v.fetchSpan(r, first, end)
+}
+
+// fetchSpan is fetch, for any of the registers in r's table and model.
+func (v *view) fetchSpan(r Register, first, end int) block {
 	model := v.model(r)
 	base := int(model.At)
-	first, end := r.span()
 	for _, b := range v.blocks {
 		if b.at -= base; b.input == r.Input && b.at <= first && end <= b.at+len(b.words) {
 			return b
@@ -83,7 +88,12 @@ func (v *view) fetch(r Register) block {
 	if v.err == nil {
 		words, v.err = v.link.Read(r.table(), uint16(base+first), uint16(end-first))
 	}
-	v.blocks = append(v.blocks, block{r.Input, base + first, words})
+	if v.err == nil && model.Length > 0 && first == 0 && len(words) > 1 && words[1] != model.Length {
+		v.err = fmt.Errorf("the answer for SunSpec model %v is blank, or another's", r.Model)
+	}
+	if v.err == nil {
+		v.blocks = append(v.blocks, block{r.Input, base + first, words})
+	}
 	return block{r.Input, first, words}
 }
 
@@ -107,7 +117,37 @@ func (v *view) step(r Register) float64 {
 	if r.PercentOf != nil {
 		step *= v.read(*r.PercentOf) / 100
 	}
+	if r.Times != nil {
+		factor := v.read(*r.Times)
+		if v.err == nil && factor <= 0 {
+			v.err = absent{fmt.Errorf("register %d is blank", r.Times.At)}
+		}
+		step *= factor
+	}
 	return step
+}
+
+// gather fetches plain registers that are near each other in one request, and reports whether the inverter allows that.
+func (v *view) gather(registers []Register) bool {
+	const widest = 64
+	registers = slices.DeleteFunc(slices.Clone(registers), func(r Register) bool { return len(r.Model) > 0 || r.Input })
+	slices.SortFunc(registers, func(a, b Register) int { return cmp.Compare(a.At, b.At) })
+	for len(registers) > 0 && v.err == nil {
+		first, end := registers[0].span()
+		n := 1
+		for ; n < len(registers) && int(registers[n].At) < first+widest; n++ {
+			_, last := registers[n].span()
+			end = max(end, last)
+		}
+		if n > 1 {
+			if v.fetchSpan(registers[0], first, end); modbus.Declined(v.err) {
+				v.err = nil
+				return false
+			}
+		}
+		registers = registers[n:]
+	}
+	return true
 }
 
 func (v *view) read(r Register) float64 {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"prearm/internal/agent/belief"
 	"prearm/internal/agent/driver"
 )
 
@@ -55,16 +56,16 @@ func (h *Hold) Note(s Shown) {
 }
 
 // Begin comes between a look and a command, and returns the seconds for its timer. It allows no command over the
-// owner's cancel, or over a setpoint with another timer.
-func (h *Hold) Begin(s Shown, revert time.Duration, release func() error) (uint32, error) {
-	switch {
+// owner's cancel, or over a setpoint with another timer. It looks again before it gives up on either.
+func (h *Hold) Begin(s Shown, again func() (Shown, error), revert time.Duration, release func() error) (uint32, error) {
+	switch s = belief.Confirm(s, h.takenOver, again); {
 	case h.Running() && s.Enabled && s.Timer == 0:
 		// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
 		if err := release(); err != nil {
 			return 0, err
 		}
 		return 0, driver.ErrTakenOver
-	case s.Enabled && !h.Owns(s), h.Running() && h.shown && !s.Enabled:
+	case h.takenOver(s):
 		h.ends = time.Time{}
 		return 0, driver.ErrTakenOver
 	case !h.Running():
@@ -72,6 +73,10 @@ func (h *Hold) Begin(s Shown, revert time.Duration, release func() error) (uint3
 	}
 	h.timer, h.ends = Seconds(revert), time.Now().Add(Length(revert)) // a write whose answer is lost may be obeyed
 	return h.timer, nil
+}
+
+func (h *Hold) takenOver(s Shown) bool {
+	return s.Enabled && !h.Owns(s) || h.Running() && h.shown && !s.Enabled
 }
 
 // NoteRelease takes the result of each try at a release, and returns it.

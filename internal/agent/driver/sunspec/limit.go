@@ -2,13 +2,10 @@ package sunspec
 
 import (
 	"math"
-	"time"
+	"slices"
 
 	"prearm/protocol/unit"
 )
-
-// LimitsLife is how long a reading of an inverter's settings stands. It costs a request, and they seldom change.
-const LimitsLife = 2500 * time.Millisecond
 
 // maxExport returns the least of the inverter's limits on its power and on the battery's discharge, or nil if it shows none.
 func (v *Inverter) maxExport(l *layout, c control) (most *unit.Watts, err error) {
@@ -38,7 +35,7 @@ func (v *Inverter) maxExport(l *layout, c control) (most *unit.Watts, err error)
 
 // maxImport is the same for the battery's charging. It goes by what maxExport has read.
 func (v *Inverter) maxImport(l *layout) (most *unit.Watts) {
-	if l.capacity == 0 || v.capacityRead.IsZero() {
+	if l.capacity == 0 || v.capacity == nil {
 		return nil
 	}
 	for _, point := range []int{capWChaRteMaxRtg, capWChaRteMax} {
@@ -50,12 +47,13 @@ func (v *Inverter) maxImport(l *layout) (most *unit.Watts) {
 }
 
 func (v *Inverter) readCapacity(l *layout) error {
-	if time.Since(v.capacityRead) < LimitsLife {
+	if v.fresh.Stands() {
 		return nil
 	}
-	capacity, err := readPoints(v.link, l.capacity, capWMaxRtg, capWSF)
+	capacity, err := readPoints(v.link, l.capacity, capWSF)
 	if err == nil {
-		v.capacity, v.capacityRead = capacity, time.Now()
+		v.fresh.Note(!slices.Equal(capacity, v.capacity))
+		v.capacity = capacity
 	}
 	return err
 }

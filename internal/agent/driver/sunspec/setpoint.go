@@ -12,7 +12,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// control is model 704, from its limit to its scale factors.
+// control is model 704, as far as its scale factors.
 type control struct{ points }
 
 func (c control) shown() setpoint.Shown {
@@ -23,8 +23,23 @@ func (c control) shown() setpoint.Shown {
 	return s
 }
 
+// settings returns what a command writes over, but for the point that enables it.
+func (c control) settings() ([]setpoint.Setting, error) {
+	return []setpoint.Setting{
+		{At: ctlWSetEna + 1, Words: c.points[ctlWSetEna+1 : ctlWSet+2]},
+		{At: ctlWSetEnaRvrt, Words: c.points[ctlWSetEnaRvrt : ctlWSetRvrtTms+2]},
+	}, nil
+}
+
+// KeepSettingsIn is [setpoint.Settings.KeepIn].
+func (v *Inverter) KeepSettingsIn(file string) { v.settings.KeepIn(file) }
+
+func (v *Inverter) putBack(l *layout, s setpoint.Shown) {
+	v.settings.PutBack(&v.hold, s, func(s setpoint.Setting) error { return v.link.Write(l.control+s.At, s.Words...) })
+}
+
 func (v *Inverter) readControl(l *layout) (control, error) {
-	p, err := readPoints(v.link, l.control, ctlWMaxLimPctEna, ctlWSetSF)
+	p, err := readPoints(v.link, l.control, ctlWSetSF)
 	if err == nil {
 		v.hold.Note(control{p}.shown())
 	}
@@ -42,8 +57,15 @@ func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Durati
 		case c.scale(ctlWSetSF) == 0:
 			return errors.New("the inverter does not implement WSet_SF")
 		}
-		seconds, err := v.hold.Begin(c.shown(), revert, func() error { return v.Release(ctx) })
+		again := func() (setpoint.Shown, error) {
+			c, err := v.readControl(l)
+			return c.shown(), err
+		}
+		seconds, err := v.hold.Begin(c.shown(), again, revert, func() error { return v.Release(ctx) })
 		if err != nil {
+			return err
+		}
+		if err := v.settings.Borrow(seconds, c.settings); err != nil {
 			return err
 		}
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
@@ -62,7 +84,7 @@ func (v *Inverter) Release(context.Context) error { return v.release(func(*layou
 // Recall is Release, and returns the draw and the timer if it found our setpoint in force. That takes a read more.
 func (v *Inverter) Recall(context.Context) (found driver.State, err error) {
 	err = v.release(func(l *layout, s setpoint.Shown) {
-		if ac, err := readPoints(v.link, l.ac, acW, acWSF); err == nil {
+		if ac, err := readPoints(v.link, l.ac, acWSF); err == nil {
 			if w, known := draw(ac); known {
 				found = driver.State{Draw: w, Held: true, RevertIn: s.RevertIn}
 			}

@@ -2,6 +2,13 @@
 # From the tables of several open-source integrations. Not tried on a real inverter.
 draw_w: [{at: 0x126, format: int16, scale: -1}]
 charge_percent: {at: 0x102, scale: 0.1}
+# The battery's limits, as a power and as a current at its voltage.
+max_export_w: [{at: 0x12d, may_be_blank: true}, {at: 0x112, scale: 0.1, times: {at: 0x100, scale: 0.1}}]
+max_import_w: [{at: 0x12c, may_be_blank: true}, {at: 0x111, scale: 0.1, times: {at: 0x100, scale: 0.1}}]
+faults:
+  - {at: 0x440, unless: [1], may_be_blank: true}   # the inverter is not on line
+  - {at: 0x11e, format: uint32}                    # the battery's
+solar_w: [{at: 0x41f, format: uint32}, {at: 0x423, format: uint32}, {at: 0x427, format: uint32}, {at: 0x42b, format: uint32}]
 held: {at: 0x880}
 timer_s: {at: 0x887, format: uint32}
 stops_at_percent: 10

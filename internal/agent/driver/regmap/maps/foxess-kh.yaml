@@ -5,6 +5,16 @@
 draw_w: [{at: 31008, format: int16, scale: -1}]
 charge_percent: {at: 31024}
 floor_percent: {at: 41011}   # the least charge while on the grid
+# The currents that the battery allows, and that the installer does, at its voltage.
+max_export_w:
+  - {at: 31026, scale: 0.1, times: {at: 31020, format: int16, scale: 0.1}}
+  - {at: 41008, scale: 0.1, times: {at: 31020, format: int16, scale: 0.1}}
+max_import_w:
+  - {at: 31025, scale: 0.1, times: {at: 31020, format: int16, scale: 0.1}}
+  - {at: 41007, scale: 0.1, times: {at: 31020, format: int16, scale: 0.1}}
+faults: [{at: 31027, unless: [3], may_be_blank: true}]   # its state is not "normal"
+solar_w: [{at: 31002, format: int16}, {at: 31005, format: int16}, {at: 31041, format: int16}, {at: 31044, format: int16}]
+draw_has_solar: true
 hz: {at: 31009, scale: 0.01}
 held: {at: 44000}
 timer_s: {at: 44001}

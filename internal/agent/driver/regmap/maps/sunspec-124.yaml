@@ -15,6 +15,6 @@ hold:
   - {model: [124], at: 5, value: 3}
 release:
   - {model: [124], at: 5, value: 0}
-  # Or whoever next turns a limit on would force our last power.
+  # Until the owner's own rates are put back, whoever turned a limit on would force our last power.
   - {model: [124], at: 12, format: int16, exponent_at: 25, value: 100}
   - {model: [124], at: 13, format: int16, exponent_at: 25, value: 100}
