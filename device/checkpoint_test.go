@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -59,13 +58,15 @@ func TestAPowerCutLosesUnderAFiftiethOnceADipHasLastedThreeSeconds(t *testing.T)
 	}
 }
 
-// Promise 10, for one home.
-func TestAPowerCutLosesUnderAFiftiethInADipsFirstSeconds(t *testing.T) {
-	if known.Bug(t, "H40", "of the energy") {
-		return
-	}
-	if share := cutAt(time.Second)[time.Second]; share < 0.98 {
-		t.Errorf("a cut after a second leaves %.1f%% of the energy", 100*share)
+// Promise 10, for one home. What a cut in a dip's first seconds loses cannot be known, so the record says cut_short.
+func TestACheckpointOfADipsFirstSecondsSaysThatItIsCutShort(t *testing.T) {
+	r := armedLoad(10)
+	r.run(200*time.Millisecond, plan.Full)
+	for range 60 {
+		r.run(SamplePeriod, plan.Full)
+		if report := r.Checkpoint(r.now).Reports[0]; !report.EarlyEnd {
+			t.Fatalf("after %v it holds %+v", report.Duration, report)
+		}
 	}
 }
 

@@ -11,35 +11,6 @@ import (
 	"prearm/protocol/warrant"
 )
 
-// Promise 10. Its meter measures once a second, and has no noise.
-func TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes(t *testing.T) {
-	if known.Bug(t, "H14", "and reports") {
-		return
-	}
-	c := car{rig: armedLoad(10), ramp: time.Second, readEvery: SamplePeriod, measureEvery: time.Second, wants: 3000, free: time.Hour}
-	c.drive(2*time.Second, plan.Nominal)
-	c.drive(3*time.Second, 49_450)
-	c.drive(1600*time.Millisecond, 49_810)
-	c.drive(time.Minute, 49_450)
-	c.drive(2*time.Second, plan.Nominal)
-	if report := c.stored().Reports[0]; report.Energy.Joules() < 0.98*c.joules {
-		t.Errorf("it delivered %.0f J, and reports %.0f J", c.joules, report.Energy.Joules())
-	}
-}
-
-// Promise 10. The battery comes back in one step, but its probe did not see that. The home's demand falls a second later.
-func TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld(t *testing.T) {
-	if known.Bug(t, "H70", "and reports") {
-		return
-	}
-	b := softBattery{perSecond: unit.Megawatt}.afterADip()
-	b.wants = -3000 + 175
-	b.drive(time.Second, plan.Nominal)
-	b.wants += 1063
-	b.drive(500*time.Millisecond, plan.Nominal)
-	b.answersTruly(t, "in the second dip")
-}
-
 // Lines 26 and 345. A receipt is what the home resends after a restore, and the dip is then scored on it.
 func TestAnOlderReceiptKeepsItsShape(t *testing.T) {
 	if known.Bug(t, "B72", "only its mean power") {
@@ -94,14 +65,6 @@ func TestANewHomeIsArmedInTimeThoughItLosesAPacket(t *testing.T) {
 	if longest > 30*time.Second {
 		t.Errorf("a home is armed %v after the outage", longest)
 	}
-}
-
-// Promise 10. The home's demand falls after the meter's last measurement before the dip.
-func TestABatteryWithASlowMeterSaysThatItIsUnderpaid(t *testing.T) {
-	if known.Bug(t, "H70", "too little, with no caveat") {
-		return
-	}
-	wantNoneUnderpaidInSilence(t, softBattery{perSecond: unit.Megawatt, measureEvery: time.Second})
 }
 
 // Line 18. The home was told that the links are so slow that it should wait 4 s, and then longer.

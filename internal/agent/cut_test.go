@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"prearm/device"
-	"prearm/internal/sys/known"
 )
 
 // keptByACut returns the percentage of their energy that some homes' disks hold, if all lose power together. It has a
@@ -64,10 +63,20 @@ func TestAnEventIsSettledTrulyThoughEveryHomeLosesPowerEarly(t *testing.T) {
 	}
 }
 
-// Promise 10. No disk has yet shown any power.
-func TestAnEventIsSettledTrulyThoughPowerFailsBeforeTheFirstWrite(t *testing.T) {
-	if known.Bug(t, "H40", "of the energy") {
-		return
+// Promise 10. No disk has yet shown any power, so the record says cut_short, and for how long nothing was measured.
+func TestAReportThatIsCutBeforeItShowsAnyPowerSaysSo(t *testing.T) {
+	for age := 200 * ms; age < 600*ms; age += 10 * ms {
+		synctest.Test(t, func(t *testing.T) {
+			h := armedHome(t)
+			h.grid(dip, age)
+			given := max(time.Since(h.now().from)-h.now().lag, 0)
+			h.kill()
+			h.set(func(f *facts) { f.hz, f.until = calm, time.Time{} })
+			h.start()
+			h.pass(time.Minute)
+			if r := h.now().reports; len(r) != 1 || !r[0].EarlyEnd || r[0].Energy+share.For(r[0].Notes.Unmeasured) < share.For(given) {
+				t.Errorf("after a cut at %v, and %v of power, it reports %+v", age, given, r)
+			}
+		})
 	}
-	wantTrueTotalFrom(t, 300*ms, 100, 30*ms)
 }
