@@ -38,19 +38,19 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K11 | Load returns faster than 2.5% a second | No time. Marked: `device.TestLoadComesBackNoFasterThanPromisedUnderDroop` |
 | **Wrong pay or record** | | |
 | [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
-| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Marked |
+| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Said: `cut_short` |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | Fixed, where the homes date it |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | [Attempt failed](endorsements.md). Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
-| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
-| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | No fix exists from the readings. The record says `unsettled_baseline`. Marked |
+| [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Each report gives its baseline's age |
+| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | No fix exists from the readings. The record says `unsettled_baseline` |
 | K12 | A car's record ignores the battery that fed it | Exempt: promise 10 goes by the published baseline, which is the equipment's own draw |
 | [H121](bugs/H121-thermostat-opens-in-a-response.md) | A heater is paid on past its thermostat | Exempt: promise 10 goes by the published baseline |
 | [K13](bugs/K13-short-dips-were-settled-short.md) | Short dips are settled short | Fixed |
 | [K14](bugs/K14-a-second-dip-paid-nothing.md) | A second dip pays nothing | Fixed |
 | [K15](bugs/K15-a-meters-restart-misdates-a-crossing.md) | A meter's restart misdates a crossing | Fixed |
-| [K16](bugs/K16-a-load-is-paid-after-it-leaves.md) | Up to 1 s too much is paid as a load leaves | Tried. No reading shows when it left. Faster reads narrow that, and were not kept. Marked, for 0.2 s: `agent.TestALoadIsPaidOnlyUntilItLeaves` |
+| [K16](bugs/K16-a-load-is-paid-after-it-leaves.md) | Up to 1 s too much is paid as a load leaves | Tried. No reading shows when it left. Faster reads narrow that, and were not kept. Said: `assumed_j` |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Attempt failed. Marked |
@@ -60,13 +60,13 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B351](bugs/B351-an-empty-response-replaced-the-baseline.md) rest | A record has one baseline for two responses | Fixed |
 | K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | Tried, and not shown: power that came 1.6 to 2.4 s late, in a dip of 10 s, was paid within 2%. Held equipment is read every 0.2 s |
-| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | Cannot be known: equipment that was taken back reads the same. Marked: `agent.TestDeliveryIsPaidInAGapThatNoReadingEnds` |
+| [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | Cannot be known: equipment that was taken back reads the same. Said: `unmeasured_ms` |
 | [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | Tried: every shape takes eleven pages of flash at each write. A second file was not built. B72 is marked: `device.TestAnOlderReceiptKeepsItsShape`. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
-| [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Marked: `sunspec.TestSolarPanelsAreNoPartOfABatterysPower`, on made-up registers |
+| [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Said: `solar_baseline` |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Exempt: line 57 allows that minute. One try, with a device planted in a leader's state alone, did not show it |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |

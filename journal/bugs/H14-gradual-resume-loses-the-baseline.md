@@ -1,7 +1,7 @@
 # A car that resumed gradually lost its baseline
 
-Open. A car that is called as it resumes is settled short if its meter measures once a second: by 42% in the test, where the ramp takes 1 s. Its record says `unsettled_baseline`. The attempts below did not mend that.
-`device.TestACarWithASlowMeterIsPaidInFullThoughItIsCalledAsItResumes` is expected to fail.
+Unknowable, and said. A car that is called as it resumes is settled short if its meter measures once a second: by 42% in the test, where the ramp takes 1 s. Its record says `unsettled_baseline`, which
+`device.TestACarWithASlowMeterThatIsCalledAsItResumesSaysThatItsBaselineIsUnsettled` demands. No test is marked any more.
 
 - **The first case.** Fixed. A car in a pause keeps its baseline, and that test has lost its mark. No reading can tell a car that is shed before it is measured twice from another, so its record says `unsettled_baseline` (`TestACarThatIsShedBeforeItIsMeasuredTwiceSaysThatItsBaselineIsUnsettled`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the clients and connectors.

@@ -1,5 +1,7 @@
 # Homes that lost power in a dip were settled over 2% short
 
+What is left is unknowable, and the record says `cut_short` (`agent.TestAReportThatIsCutBeforeItShowsAnyPowerSaysSo`). No test is marked any more.
+
 Open only for a cut in a dip's first 0.6 s, or a handful of homes, where no fix exists. [Counting ahead](#the-fix-count-ahead-and-judge-the-total) mended the rest. The sections before that one are its history.
 
 - **Found by** the review of 4872d94, as a claim that the documents took back.

@@ -1,5 +1,9 @@
 # H400, H402, H404 and H405: a register map offered what the inverter said it could not give
 
+The AlphaESS and FoxESS maps now read their batteries' limits, their states and their panels (`TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive`). The registers are from the tables of `SorX14/alphaess_modbus` and
+`senalse/ha-alphaess-modbus`, and from a copy of FoxESS's own. One by one AlphaESS's would take ten more requests, so near registers are read together, and it takes one more.
+A limit or a state that has only ever read zero counts as blank, but for a current beside a live voltage. AlphaESS shows no limit on its output, so its panels are taken off its rating. Its own reserve is still not read: we confirmed no register and scale for it.
+
 Fixed. A tester of the connectors wrote mock inverters from the makers' tables. In each case the cluster reported 5,000 W.
 
 | id | the inverter said | a dip got |

@@ -1,5 +1,7 @@
 # A blip of the home's network was settled as no delivery
 
+What is left is unknowable, and is in `unmeasured_ms` (`agent.TestDeliveryThatIsUnpaidInAGapIsSaidToBeUnmeasured`). No test is marked any more.
+
 - **Status.** Fixed. A reading expires after about 0.4 s, so an override as the link hangs is not paid, and that test has lost its mark. Every gap is in `unmeasured_ms`, and what is paid for one is in `assumed_j` (`TestAGapThatOutlastsTheRevertTimerIsUnmeasured`, `TestWhatIsPaidForAGapIsAssumed`). See [the baseline](../baseline.md). The rest of this page is the history before that.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** The link to the equipment was away for 1.5 s of a dip of 10 s, and its timer kept it held. A charger was settled 9% short, and a battery 4 to 5%.

@@ -1,5 +1,8 @@
 # H593: a summed current made a car on three phases shed nothing
 
+A current that names no phase, and looks like one, now gives no limit in either unit: the car is paused, as one with no current is (`TestACarWhoseCurrentMayBeASumIsOnlyPaused`).
+If it has outgrown its plan it then sheds all that it draws, which is what the ceiling counts for a load. The rest of this page is the first fix.
+
 Fixed. A tester of [the fix to H412](H412-a-limit-in-watts-had-no-phases.md) found it with a mock. No release has it.
 
 The charger took limits only in watts, and gave its current as one overall figure: 48 A for three phases of 16. That is 230 W an ampere, so the profile said one phase.

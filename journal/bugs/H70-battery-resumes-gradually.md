@@ -1,7 +1,8 @@
 # A battery that resumed gradually took its own last response for its baseline
 
-Open. A step in demand can still read as a ramp, as [the last section](#a-fall-in-demand-that-read-as-a-ramp) says. The attempts below did not mend that.
-`device.TestAFallInDemandIsNoRampForABatteryWhoseProbeIsOld` is expected to fail.
+Unknowable, and said. A step in demand can read as a ramp, and the record then says `unsettled_baseline` (`device.TestABatteryWhoseProbeIsOldSaysThatAFallInDemandMayBeARamp`).
+A change after a meter's last measurement is not seen at all, so each report states its baseline's age: the time since that reading, plus the probe's time for the meter to show a command.
+`prearm device show` prints it, and over 1.5 s the record says `old_baseline` (`device.TestABatteryWithASlowMeterSaysHowOldItsBaselineIs`). At 1 s, about a tenth of sound batteries' records would say so, since they are read once a second. No test is marked any more.
 
 - **The first case.** Fixed. A late, small first rise is taken for a ramp, and that test has lost its mark. No reading shows where a ramp to another demand would have ended, so the record says `unsettled_baseline`, and what it assumed (`TestABatteryThatIsCalledOnItsRampToAnotherDemandSaysWhatItAssumed`). See [the baseline](../baseline.md). [The last section](#a-fall-in-demand-that-read-as-a-ramp) is later. The rest of this page is the history before that.
 - **Found by** a tester, on real processes.

@@ -1,6 +1,7 @@
 # K92: solar panels on a battery's inverter move its baseline
 
-Open. Two fixes were tried, and each was wrong elsewhere. `sunspec.TestSolarPanelsAreNoPartOfABatterysPower` is expected to fail.
+Unknowable, and said. The record says `solar_baseline` if the inverter shows a solar port in model 714, or its map says that its power includes the panels' (`sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter`).
+An inverter that has panels and shows neither gets no caveat. Two fixes were tried, and each was wrong elsewhere.
 
 - **Found by** reading. No real inverter has been tried.
 - **Cause.** With no map, the driver reads model 701's `W` and commands model 704's `WSet`. Both are taken to be of the whole inverter, panels included.
