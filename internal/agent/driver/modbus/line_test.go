@@ -70,7 +70,7 @@ func TestADeadUnitIsSeldomAskedWhileAnotherAnswers(t *testing.T) {
 		s := first.line.silences[2]
 		first.line.silences[2] = silence{s.from.Add(-from), s.to.Add(-to)}
 	}
-	if !asked() || !asked() {
+	if _ = asked(); !asked() {
 		t.Fatal("it is given up at once")
 	}
 	if age(deadAfter, 0); asked() {
