@@ -32,7 +32,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K8 | Old plans last a lease from a change's confirmation | No time. Marked: `shard.TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened` |
 | K9 | Fallbacks pass 20% until homes hear of a smaller share | Exempt: that promise's own words |
 | [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
-| K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Exempt: promise 5. Not played |
+| K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Open, and it breaks promise 5. Not played |
 | [C263](bugs/C263-a-response-began-unheard-beneath-another.md) rest | A report that is not yet proved is not counted | Fixed |
 | [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time. Marked: `fleet.TestNoBlockBeginsEarlyThoughAllTheClocksAreFast` |
 | K11 | Load returns faster than 2.5% a second | No time. Marked: `device.TestLoadComesBackNoFasterThanPromisedUnderDroop` |
@@ -81,13 +81,13 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | No time. Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
-| K31 | A home that loses packets keeps a thief's plan | No time. Marked: `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` |
+| K31 | A home that loses packets keeps a thief's plan | [Fixed](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) |
 | K32 | Two stolen nodes forge reports | No time. Marked: `shardserver.TestTwoStolenNodesCannotForgeAReport` |
 | K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
 | K34 | A stolen node uses a token that it has seen | No time. Marked: `node.TestAStolenNodeCannotUseATokenThatItHasSeen` |
 | K35 | Three retired identities mislead an empty node | No time. Marked: `node.TestThreeRetiredIdentitiesGiveNoFleetConfigToAnEmptyNode` |
 | [K36](bugs/K36-a-replaced-node-still-passes-as-a-server.md) | A replaced node's certificate passes as a server | The client alone cannot fix it, and no more was tried. Marked |
-| K37 | A thief on a home's line keeps it | No time. The plan that a cut-off home keeps is marked under K31. A thief on its line has no test |
+| K37 | A thief on a home's line keeps it | [No fix exists](bugs/K31-a-thiefs-plans-outlasted-the-wait.md), and a warning says so. The plan that a cut-off home keeps is counted |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
 | [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time. Marked: `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip |

@@ -165,3 +165,11 @@ func TestSeveralTrueRecordingsMoveALongTimedProductInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsAreToldHowLongAThiefsPlansMayLast(t *testing.T) {
+	g := founded(t)
+	g.Config.Keys.LastTheft, g.Config.ForgottenLease = 2, time.Second // the operator's word was on true plans
+	if a := g.Config.Assignment(1); a.ThiefsLease != g.Config.Envelope.Lease || a.ThiefsLease == 0 {
+		t.Errorf("a shard is told %v, though homes take leases of %v", a.ThiefsLease, g.Config.Envelope.Lease)
+	}
+}

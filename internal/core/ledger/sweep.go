@@ -89,7 +89,7 @@ func (l *Ledger) schedule(a *Account) deadlines {
 		next.slow = min(next.slow, a.resumesBy())
 	}
 	if a.hidden > 0 {
-		next.slow = min(next.slow, l.theft.until)
+		next.slow = min(next.slow, l.hiddenUntil(a))
 	}
 	l.await(next)
 	if a.state == expired && next.fast == never && a.hidden == 0 && !l.ended(a) {

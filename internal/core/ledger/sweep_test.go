@@ -48,7 +48,7 @@ func TestKeptDeadlinesChangeNoSweep(t *testing.T) {
 		both(func(l *Ledger) {
 			switch l.Advance(Stamp{Term: 1, Leader: Reading{At: now}}); {
 			case draw < 2:
-				l.NoteTheft(time.Minute, func(int) unit.Watts { return testRating })
+				l.NoteTheft(time.Minute, 2*time.Minute, func(int) unit.Watts { return testRating })
 			case draw < 8:
 				l.Allow(termsOf(time.Duration(1+home/4) * time.Second))
 			case draw < 20:

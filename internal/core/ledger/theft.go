@@ -23,19 +23,23 @@ type theft struct {
 	trustFrom unit.Instant
 	// until is when every home whose packets reach the cluster has left the stolen node.
 	until unit.Instant
+	// plansEnd is when the longest plan has ended that a home could take by then.
+	plansEnd unit.Instant
 }
 
 // NoteTheft empties the floor and allows each account hidden power up to its rating.
-// Homes that can reach the cluster will have done so within returnTimeout.
-func (l *Ledger) NoteTheft(returnTimeout time.Duration, rating func(position int) unit.Watts) {
+// Homes that can reach the cluster will have done so within returnTimeout. No home takes a plan longer than lease.
+func (l *Ledger) NoteTheft(returnTimeout, lease time.Duration, rating func(position int) unit.Watts) {
 	l.theft = theft{
 		trustFrom: l.Now.Slow.Add(forgedRequestTimeout),
 		until:     l.Now.Slow.Add(returnTimeout),
+		plansEnd:  l.Now.Slow.Add(returnTimeout + longestTrue(lease)),
 	}
 	for i := range l.accounts {
 		a := l.takeOut(i)
 		a.sureUntil = 0
 		a.hidden, a.hiddenOff = int32(rating(i)), false
+		a.captive, a.notBack = a.hidden > 0, a.hidden > 0
 		l.putBack(a)
 		l.schedule(a)
 	}
@@ -55,6 +59,22 @@ func (a *Account) lowerHidden(q *checkin.Request) {
 	a.hiddenOff = q.Holding != a.Holding && q.Holding.Watts > 0
 }
 
+// hearCaptive frees a home whose request shows that it holds no plan of the thief's that outlasts the time to return.
+func (l *Ledger) hearCaptive(a *Account, q *checkin.Request) {
+	if a.captive && l.Now.Slow >= l.theft.trustFrom {
+		a.captive = a.hidden > 0 && q.Curve != a.Held.Curve && l.Now.Slow.Add(longestTrue(q.Left)) > l.theft.until
+		a.notBack = a.captive
+	}
+}
+
+// hiddenUntil returns the latest that a response can begin under the thief's plan.
+func (l *Ledger) hiddenUntil(a *Account) unit.Instant {
+	if a.captive {
+		return l.theft.plansEnd
+	}
+	return l.theft.until
+}
+
 // HiddenAndLeftOut reports whether a switched load is still off under a stolen node's plan, and could take a share but has none.
 // That share, with its headroom, would add nothing to what may be in force.
 func (a *Account) HiddenAndLeftOut() bool {
@@ -65,10 +85,10 @@ func (a *Account) HiddenAndLeftOut() bool {
 // Hides reports whether the device may have more in force than the ledger counts.
 func (a *Account) Hides() bool { return a.hidden > 0 }
 
-// hiddenExpired reports whether the home's time to return is over, and so is any response
-// that began by then. Neither a silent home nor a liar keeps hidden power for longer.
+// hiddenExpired reports whether the thief's plan is over, and so is any response
+// that began under it. Neither a silent home nor a liar keeps hidden power for longer.
 func (l *Ledger) hiddenExpired(a *Account) bool {
-	return a.hidden > 0 && l.Over(l.theft.until)
+	return a.hidden > 0 && l.Over(l.hiddenUntil(a))
 }
 
 // roomBesideHidden reduces the room for a grant by the other accounts' hidden power.

@@ -46,6 +46,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) [
 		}
 	}
 	warnOfWithheld(&w, c.Regions, readings)
+	warnOfCaptives(&w, c.Regions, readings)
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."

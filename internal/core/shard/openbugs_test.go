@@ -107,24 +107,6 @@ func TestHomesAreReplacedTwoLeasesAfterARestore(t *testing.T) {
 	}
 }
 
-// Line 386. The captives lose every packet, so they keep the thief's plans for the envelope's lease of an hour.
-func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
-	if known.Bug(t, "K31", "beside the thief's") {
-		return
-	}
-	w, r, captives := robbedWorld(t)
-	var stolen unit.Watts
-	for _, h := range captives {
-		stolen += h.offer
-	}
-	before := w.inForce(r, plan.Full)
-	w.reorder(r, func(a *shard.Assignment) { a.Share, a.LongestLease = a.Share.Percent(110), time.Hour })
-	w.run(returnTimeout + time.Minute)
-	if now := w.inForce(r, plan.Full); now > before && now+stolen > r.assignment.Share.Percent(contract.CeilingPercent) {
-		t.Errorf("the plans rose from %d W to %d W, beside the thief's %d W", before, now, stolen)
-	}
-}
-
 // The others were cut off long ago, so they are enrolled and have no lease.
 func TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone(t *testing.T) {
 	if known.Bug(t, "O1431", "it is silent") {

@@ -29,7 +29,7 @@ func TestNoVersionIsGrantedTwiceAfterATheft(t *testing.T) {
 	}
 }
 
-const returnTimeout = 130 * time.Second
+const returnTimeout, thiefsLease = 130 * time.Second, 10 * time.Minute
 
 // robbedWorld returns a shard that has refilled its share after every fifth home went
 // silent. A stolen node has given those homes all that they offer, and is now shut out.
@@ -45,13 +45,14 @@ func robbedWorld(t *testing.T) (w *world, r *region, captives []*home) {
 	w.run(3 * time.Minute)
 	r.assignment.Revision++
 	r.assignment.LastTheft = 1
-	r.assignment.ReturnTimeout = returnTimeout
+	r.assignment.ReturnTimeout, r.assignment.ThiefsLease = returnTimeout, thiefsLease
 	w.run(tick)
 	return w, r, captives
 }
 
-func TestAfterATheftNoShareIsRaisedUntilSilentHomesHaveHadTimeToReturn(t *testing.T) {
-	w, r, _ := robbedWorld(t)
+// The captives lose every packet. They may take the thief's last plan as their time to return ends.
+func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
+	w, r, captives := robbedWorld(t)
 	if floor := r.floor(); floor > 5 {
 		t.Errorf("the floor is %.0f%%, though any plan may have been replaced", floor)
 	}
@@ -61,12 +62,45 @@ func TestAfterATheftNoShareIsRaisedUntilSilentHomesHaveHadTimeToReturn(t *testin
 	}
 	before := w.inForce(r, plan.Full)
 	w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(110) })
-	w.run(returnTimeout-35*time.Second, func() {
+	var err error
+	if r.Shard, err = shard.Restore(r.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	w.run(returnTimeout+thiefsLease-35*time.Second, func() {
 		if now := w.inForce(r, plan.Full); now > before {
 			t.Fatalf("the plans rose from %d W to %d W, beside those that the thief may have granted", before, now)
 		}
 	})
 	w.until("the larger share", time.Minute, func() bool { return r.floor() >= 97 })
+
+	// A thief on their lines could still be renewing them, so they are listed until they are heard or revoked.
+	for i, step := range []func(){
+		func() {},
+		func() {
+			w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: captives[0].ID}}}})
+		},
+		func() { captives[1].dark = false; w.run(time.Minute) },
+	} {
+		if step(); r.Summary().NotBack != len(captives)-i || r.Summary().Hidden != 0 {
+			t.Errorf("after step %d, %d of %d homes are not back, with %d W", i, r.Summary().NotBack, len(captives), r.Summary().Hidden)
+		}
+	}
+}
+
+// Each captive is heard once, and its reply is lost.
+func TestAfterATheftRoomIsKeptForAsLongAsAHomeSaysThatItsPlanLasts(t *testing.T) {
+	for left, kept := range map[time.Duration]bool{time.Minute: false, 5 * time.Minute: true} {
+		w, r, captives := robbedWorld(t)
+		w.run(30 * time.Second)
+		for _, h := range captives {
+			h.sequence++
+			q := checkin.Request{Number: h.number(), Version: 1 << 31, Curve: plan.Curve{Watts: h.Rating}, Left: left}
+			w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(h.ID, q.Append(nil))})
+		}
+		if w.run(4 * time.Minute); r.Summary().Hidden > 0 != kept {
+			t.Errorf("4 minutes after plans with %v left, %d W are kept", left, r.Summary().Hidden)
+		}
+	}
 }
 
 func TestAfterATheftAResponseUnderTheThiefsPlanIsCounted(t *testing.T) {
