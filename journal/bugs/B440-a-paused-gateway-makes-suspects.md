@@ -1,6 +1,6 @@
 # B440: requests that waited in a paused node made honest homes suspects
 
-Fixed. A narrower case is left: [B1451](B1451-late-requests-with-no-lease-left.md).
+Fixed. So is the narrower case that it left: [B1451](B1451-late-requests-with-no-lease-left.md).
 
 - **Found by** a tester of suspected faults, who traced `TestHandOverSchedules/1604330`.
 - **Symptom.** Two gateways were paused as a dip ended, and the region was cut off. They went on once its share was lent. 8 to 10 honest homes were suspected of `false_response`, and over 20 kW of ended responses were back in the ceiling.

@@ -152,3 +152,23 @@ func TestALateRequestIsNotHeldAgainstTheNextDip(t *testing.T) {
 		t.Errorf("suspects: %+v", s.NamedSuspects)
 	}
 }
+
+// The home's lease ended in the dip. Its requests since then waited in a paused gateway.
+func TestClaimsWithNoLeaseLeftMakeASuspectOnlyAfterAReply(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	l := w.liar(0)
+	l.ask(checkin.Request{Offer: l.Rating, Nonce: 7})
+	l.ask(claiming(l.held, l.Rating))
+	late := checkin.Request{Version: l.held.Version, Frozen: true, Holding: l.held.Curve, Nonce: 7}
+	w.run(2 * static.Lease)
+	for range 3 {
+		l.ask(late)
+	}
+	if s := w.regions[0].Summary(); s.Suspects != 0 {
+		t.Errorf("suspects: %+v", s.NamedSuspects)
+	}
+	late.Nonce = 0
+	if l.ask(late); w.regions[0].Summary().Suspects != 1 {
+		t.Error("it has had a reply in the calm and still claims a response, but is no suspect")
+	}
+}

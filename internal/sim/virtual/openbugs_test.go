@@ -106,9 +106,6 @@ func TestAResentBacklogIsCommittedWholeOnlyOnce(t *testing.T) {
 func TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "B1451", "honest homes are suspects") {
-		return
-	}
 	play(t, parsed(t, `{name: paused-beyond-a-lease, duration: 220s, cluster: {nodes: 5}, contract: {lease: 12s}, fleet: {mix: {battery: 1}},
 		regions: [{name: north, devices: 200, mw: 0.3}, {name: south, devices: 100, mw: 0.05}],
 		frequency: {points: [[0s, 50], [6s, 50], [6.5s, 49.6], [50s, 49.6], [50.5s, 50]]},
