@@ -166,6 +166,9 @@ func TestAfterATheftBatteriesMakeNoWayForALoadThatCannotFit(t *testing.T) {
 func TestAfterATheftALiarDoesNotHoldUpAChangeOfContract(t *testing.T) {
 	w, r, captives := robbedWorld(t)
 	liar := captives[0]
+	for _, h := range captives[1:] {
+		h.dark = false // a silent home would hold it up, rightly
+	}
 	w.run(30 * time.Second)
 	w.reorder(r, func(o *shard.Assignment) { o.Share = 0 })
 	w.until("the end of the contract", 2*static.Lease, func() bool {
