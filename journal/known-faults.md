@@ -68,7 +68,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Said: `solar_baseline` |
 | **Wrong figure or answer** | | |
-| K25 | A leader whose state differs answers for a minute | Exempt: line 57 allows that minute. One try, with a device planted in a leader's state alone, did not show it |
+| K25 | A leader whose state differs answers for a minute | Open. It breaks line 57, and [five replicas cannot rule it out](endorsements.md). One try, with a device planted in a leader's state alone, did not show it |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed, but for a split between two pages of one region's list, which has no test. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
@@ -80,7 +80,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, an attempt failed. Marked: `alarm.TestAnAlarmThatWasShownIsInTheHistory` |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
-| K30 | A node lies inside Raft | No time. Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
+| K30 | A node lies inside Raft | A stated limit: [five replicas cannot outlast two failures and a liar](endorsements.md). Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
 | K31 | A home that loses packets keeps a thief's plan | [Fixed](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) |
 | K32 | Two stolen nodes forge reports | No time. Marked: `shardserver.TestTwoStolenNodesCannotForgeAReport` |
 | K33 | A stolen authority cannot be replaced | Exempt: promise 9 |
