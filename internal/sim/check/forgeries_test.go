@@ -200,7 +200,7 @@ var placings = []doctoring{
 		unplace(s, 0)
 	}},
 	{"its length rules one out", "settlement energy", couldBePlaced, func(s *story, h *home) { secondDip(s, 4); undated(s, h, 75); unplace(s, 0, 1) }},
-	{"its depth rules one out", "settlement energy", couldBePlaced, func(s *story, h *home) {
+	{"its depth rules none out", "", "(0 missing, 2 unplaced)", func(s *story, h *home) {
 		secondDip(s, 8)
 		undated(s, h, 75)
 		unplace(s, 0, 1)

@@ -153,6 +153,32 @@ func tripsFalsely(s *story, h *home) {
 	}}
 }
 
+func readsLow(h *home) {
+	h.facts["fails"] = fact{8, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: -10}) }}
+}
+
+// misreadsOneOfTwins has a home with a faulty sensor answer the first of two dips of one length, without hearing the time.
+func misreadsOneOfTwins(s *story, h *home) {
+	secondDip(s, 8)
+	undated(s, h, 75)
+	readsLow(h)
+	unplace(s, 0, 1)
+}
+
+// missesSecond has a home be paid for the first of two dips, and have no power in the second. Its record there says unplaced.
+func missesSecond(s *story, h *home, faulty, imported bool) {
+	secondDip(s, 8)
+	h.forget(55, 80)
+	h.facts["off"] = fact{55, (*history.Lane).Off}
+	unplace(s, 1)
+	if faulty {
+		readsLow(h)
+	}
+	if imported {
+		s.run.Faults = []history.Fault{faultOf("meter", 58, 100)}
+	}
+}
+
 var lookalikes = []doctoring{
 	{"a report saw neither end of its dip, and is unplaced", "", "", func(s *story, h *home) { hasPowerBriefly(s, h, 5, 13, 75) }},
 	{"a time heard in the dip before it is not enough", "", "", func(s *story, h *home) { hasPowerBriefly(s, h, 10.9, 13, 75) }},
@@ -186,6 +212,15 @@ var lookalikes = []doctoring{
 	{"or as if its plan had had a share", "settlement", "is recorded as delivered", func(s *story, h *home) { olderFormSaved(s, h, history.Delivered) }},
 	{"a later checkpoint with no more energy shows the turn to the fallback", "", "", func(s *story, h *home) { bothFormsSaved(s, h, 10, 0, history.Fallback) }},
 	{"or an earlier one hides it again", "settlement", "is recorded as no_share", func(s *story, h *home) { bothFormsSaved(s, h, 0, 10, history.NoShare) }},
+
+	{"a sensor misreads only the depth of an undated dip", "", "", misreadsOneOfTwins},
+	{"and is paid in its twin", "settlement energy", "but reported 0 in this event", func(s *story, h *home) {
+		misreadsOneOfTwins(s, h)
+		s.books.Events[1].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1, Energy: measured}
+	}},
+	{"a faulty sensor's paid report casts doubt on an import", "", "", func(s *story, h *home) { missesSecond(s, h, true, true) }},
+	{"but not on what the live meter saw", "settlement", "no report that is in doubt", func(s *story, h *home) { missesSecond(s, h, true, false) }},
+	{"and a sound one's on neither", "settlement", "no report that is in doubt", func(s *story, h *home) { missesSecond(s, h, false, true) }},
 
 	{"a faulty sensor casts doubt on the report before", "", "", sensorFailsBetween},
 	{"but does not make it missing", "settlement", "record says missing", func(s *story, h *home) {

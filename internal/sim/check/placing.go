@@ -27,6 +27,8 @@ type placement struct {
 	between span
 	timed   bool // the device heard the time in the same boot, and could count from it
 	placed  bool // some record holds it
+	// trueLength says that its length is its own dip's, so that only its depth could put it in another.
+	trueLength bool
 	// undatedIn is where the report may be mistaken to lie, by every reply and not only the clues. A reply that
 	// is no clue permits unplaced, and never a wrong event. It is nil if some reply dates the report.
 	undatedIn *span
@@ -38,7 +40,6 @@ type dip struct {
 	event int
 	// An activation that runs its whole course has a length between these.
 	shortest, longest time.Duration
-	nadirHz           float64
 }
 
 // findDips lists the dips in order. A storm gets one dip for each event that it overlaps,
@@ -47,8 +48,8 @@ func (w *world) findDips() {
 	sure, crossings := w.trace.activations(w.triggerHz, -w.margin), w.trace.below(w.triggerHz+w.margin)
 	for _, storm := range w.storms {
 		whole := dip{span: storm, event: noEvent, longest: storm.to - storm.from}
-		whole.nadirHz, _ = w.trace.extremes(storm.from, storm.to)
-		whole.longest += w.longestTimed(whole.nadirHz - w.margin)
+		nadirHz, _ := w.trace.extremes(storm.from, storm.to)
+		whole.longest += w.longestTimed(nadirHz - w.margin)
 		if i := slices.IndexFunc(sure, storm.meets); i >= 0 {
 			another := func(c span) bool { return c.meets(storm) && !c.meets(sure[i]) }
 			once := i+1 == len(sure) || !sure[i+1].meets(storm)
@@ -79,20 +80,22 @@ type clues struct {
 	whole  bool // neither a boot nor a loss of power made it shorter
 	// shapeless says that it may have seen neither end of its dip, so that a stuck sensor could have sent the same.
 	shapeless bool
-	reachedHz float64 // what the frequency must have reached, to ask for the power that it gave
 }
 
-func (c *clues) fit(d *dip, margin float64) bool {
+// fit takes no notice of depth. A sensor that misreads one dip gives the very report that a sound one gives of another.
+func (c *clues) fit(d *dip) bool {
 	switch {
 	case !c.began.meets(d.widened(actWithin)):
 		return false
 	case c.timed:
 		return true
-	case c.length > d.longest+lengthUncertainty, c.whole && c.length < d.shortest-lengthUncertainty:
-		return false
-	default:
-		return d.nadirHz <= c.reachedHz+margin+depthUncertaintyHz
 	}
+	return c.length <= d.longest+lengthUncertainty && (!c.whole || c.length >= d.shortest-lengthUncertainty)
+}
+
+// showsLengthOf reports whether an activation had just the length of an event's dip.
+func (c *clues) showsLengthOf(d dip) bool {
+	return d.event == c.event && d.event != noEvent && c.whole && 0 < d.shortest && d.shortest <= c.length && c.length <= d.longest
 }
 
 // locate fills in each report's placement.
@@ -105,7 +108,8 @@ func (d *device) locate() {
 		}
 		r.event = d.eventOf(a)
 		c := d.gatherClues(r, a)
-		// The length and depth that a faulty sensor reads need fit no true dip.
+		r.trueLength = slices.ContainsFunc(d.dipsInOrder, c.showsLengthOf)
+		// The length that a faulty sensor reads need fit no true dip.
 		if r.saved() && !d.mistakable(r) && r.merged == 0 {
 			d.clues = append(d.clues, c)
 		}
@@ -115,7 +119,7 @@ func (d *device) locate() {
 		c := &d.clues[i]
 		own, others := false, false
 		for j := earliest[i]; j <= latest[i]; j++ {
-			if dip := &d.dipsInOrder[j]; c.fit(dip, d.margin) {
+			if dip := &d.dipsInOrder[j]; c.fit(dip) {
 				own = own || dip.event == c.event
 				others = others || dip.event != c.event
 			}
@@ -196,7 +200,7 @@ func (d *device) keepOrder(step int) []int {
 		bounds[i] = from
 		for j := from; 0 <= j && j < len(dips); j += step {
 			crowded := j == from && !c.timed && c.length+neighbour > dips[j].longest+lengthUncertainty
-			if !crowded && c.fit(&dips[j], d.margin) {
+			if !crowded && c.fit(&dips[j]) {
 				bounds[i] = j
 				from = j
 				neighbour = c.length
@@ -220,7 +224,6 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	if c.timed {
 		c.began = span{a.from, a.from}.widened(uncertainty + 1)
 	}
-	c.reachedHz = d.levelShown(a)
 	return c
 }
 
@@ -269,22 +272,4 @@ func (w *world) sawCalmBefore(a *activation) bool {
 		}
 	}
 	return a.from-calmFrom > enough
-}
-
-// levelShown returns the lowest frequency that must have been reached, to judge by an
-// activation's power.
-func (d *device) levelShown(a *activation) (hz float64) {
-	hz = d.triggerHz
-	for i, m := range d.during(span{a.from, a.recorded}) {
-		switch curve := m.follows; {
-		case i == 0 && m.delivered > 0:
-			return d.triggerHz // the load was still off from an earlier dip
-		case m.delivered == 0 || curve.Watts == 0:
-		case curve.Line:
-			hz = min(hz, rulesOf(curve).thresholdHz(int(min(m.delivered, curve.Watts)*deepest/curve.Watts)))
-		default:
-			hz = min(hz, thresholdHz(curve))
-		}
-	}
-	return hz
 }

@@ -45,9 +45,8 @@ const (
 	clockError = 1000
 	// processClockUncertainty is how far apart two processes of one machine may date one moment.
 	processClockUncertainty = 250 * time.Microsecond
-	// Two dips cannot be told apart if their lengths or depths differ by less than these.
-	lengthUncertainty  = 1500 * time.Millisecond
-	depthUncertaintyHz = 0.02
+	// Two dips cannot be told apart if their lengths differ by less than this.
+	lengthUncertainty = 1500 * time.Millisecond
 	// seriesWithin is how early or late a report may show its home's power, on a perfect network.
 	seriesWithin = 250 * time.Millisecond
 	// sensorErrorHz is the largest error of a sound sensor.
