@@ -9,7 +9,7 @@ func (p *Placement) shapeless() bool { return p.Report.LateStart && p.Report.Ear
 
 // doubtful reports whether report i may be of no event that it fits.
 func (p *Placer) doubtful(placements []Placement, i int) bool {
-	return p.mayBeFalse(placements, i) || p.tooShallow(&placements[i]) || p.mayReadHigh(&placements[i])
+	return p.mayBeFalse(placements, i) || p.tooShallow(&placements[i])
 }
 
 // mayBeFalse reports whether report i is shapeless, and no clue puts it within the event that it fits. On each side that clue is
@@ -52,19 +52,6 @@ func (p *Placer) tooShallow(this *Placement) bool {
 		fitted = true
 	}
 	return fitted
-}
-
-// mayReadHigh reports whether a report's loose date, as told, and its length fit a deeper event than the one that its depth chose.
-// Then either a clock is wrong by just the time between the two, or the sensor reads high. It too is asked last.
-func (p *Placer) mayReadHigh(this *Placement) bool {
-	if !this.date.loose || this.Report.Crossing == 0 || this.Report.LateStart || this.onlyEvent() == 0 {
-		return false
-	}
-	told, anyDepth := this.date.told.Time, this.Report
-	anyDepth.Depth = 0
-	return this.date.Holds(told) && slices.ContainsFunc(p.around.meeting(Span{told, told}.widened(edgeMargin)), func(d Dip) bool {
-		return d.Event != this.onlyEvent() && this.Report.Depth < d.seenBy(&anyDepth).MinDepth && d.crossingOf(&anyDepth).Holds(told)
-	})
 }
 
 // within reports whether the whole of a date is in an event's stay, give or take edgeMargin.

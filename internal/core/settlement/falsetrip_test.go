@@ -5,15 +5,44 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // Promise 10. To a sensor that reads 0.15 Hz high, the deep dip looks just like the shallow one (B272).
-func TestDepthAloneMovesNoReportFromTheEventThatItsDateNames(t *testing.T) {
+func TestDepthAloneChoosesNoEventThatALooseDateAllows(t *testing.T) {
 	shallow, deep := square{100, 2, 49.75}, square{120, 2, 49.6}
 	around := surroundingsOf(shallow, deep)
-	for date, want := range map[float64]EventID{deep.at: 0, deep.at - 7: 1, shallow.at: 1} {
-		if p := place(around, shallow.dated(date, 40))[0]; p.Event != want || p.Ambiguous() != (want == 0) {
+	for _, date := range []float64{deep.at, deep.at - 7, shallow.at} {
+		if p := place(around, shallow.dated(date, 40))[0]; !p.Ambiguous() {
 			t.Errorf("dated %v, it is placed in event %d, with the options %v", date, p.Event, p.options)
+		}
+	}
+}
+
+// Promise 10. The home had no time, so no other shares its clock. A sound sensor in the deeper dip sends the very same.
+func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
+	first, deeper := square{100, 6, 49.6}, square{200, 6, 49.54}
+	around, readLow := surroundingsOf(first, deeper), first.between(1, 250)
+	readLow.Depth += 60
+	for event := EventID(1); event <= 2; event++ {
+		if got := settled(around, Measured, event, alikeHomes(1, readLow))[0].String(); got != "unplaced" {
+			t.Errorf("its record in event %d says %s", event, got)
+		}
+	}
+}
+
+// Promise 10. However far out a sensor is, and whichever of some dips of one length it answered, it is paid in no other.
+func TestNoErrorInDepthMovesAReportToAnotherEvent(t *testing.T) {
+	dips := []square{{100, 6, 49.75}, {200, 6, 49.6}, {300, 6, 49.54}, {400, 6, 49.3}}
+	around := surroundingsOf(dips...)
+	for i, dip := range dips {
+		for depth := unit.Millihertz(1); depth < 700; depth += 7 {
+			for _, r := range []checkin.Report{dip.between(1, 450), dip.between(dip.at-110, dip.at+10), dip.dated(dip.at+60, 70)} {
+				r.Depth = depth
+				if p := place(around, r)[0]; p.Event != 0 && p.Event != EventID(i+1) {
+					t.Fatalf("a report of event %d that is %d mHz deep is placed in event %d", i+1, depth, p.Event)
+				}
+			}
 		}
 	}
 }

@@ -22,17 +22,22 @@ func TestAReportIsFittedInItsHomesOwnBand(t *testing.T) {
 	m.Add(corners(0, 50, 99.95, 50, 100.05, 49.7, 103.95, 49.7, 104.05, 50, 199.95, 50, 200.05, 49.8, 203.95, 49.8, 204.05, 50,
 		290, 50, 310, 49.8, 310.1, 49.4, 329.95, 49.4, 330.05, 50, 500, 50).sampled(Tick))
 	around := m.Surroundings(Span{0, endOfTime})
-	shallow, slow := square{100, 4, 49.7}.between(50, 450), square{310, 20, 49.4}.between(50, 450)
+	// Its length is that of the last dip under 49.8 Hz, and of no dip under 49.9 Hz.
+	slow, shallow := square{310, 20, 49.4}.between(50, 450), square{100, 4, 49.7}
+	unwidened, widened := func(r *checkin.Report) { r.Unwidened = true }, func(r *checkin.Report) { r.Widened = true }
 	for name, c := range map[string]struct {
 		report checkin.Report
 		want   EventID
 	}{
-		"it was not widened":                 {changed(shallow, func(r *checkin.Report) { r.Unwidened = true }), 1},
-		"it was widened":                     {changed(shallow, func(r *checkin.Report) { r.Widened = true }), 2},
-		"it does not say, and both fit":      {shallow, 0},
-		"it does not say, but just one does": {slow, 3},
+		"it was not widened":                 {changed(slow, unwidened), 3},
+		"it was widened":                     {changed(slow, widened), 0},
+		"it does not say, but just one fits": {slow, 3},
+		"its depth fits the usual band":      {changed(shallow.between(50, 150), unwidened), 1},
+		"and not the wider one":              {changed(shallow.between(50, 150), widened), 0},
+		"where it fits the shallower dip":    {changed(shallow.between(150, 250), widened), 2},
+		"it does not say, and both fit":      {shallow.between(50, 450), 0},
 	} {
-		if got := place(around, c.report)[0]; got.Event != c.want || c.want == 0 && !got.Ambiguous() {
+		if got := place(around, c.report)[0]; got.Event != c.want {
 			t.Errorf("%s: it is in event %d, want %d", name, got.Event, c.want)
 		}
 	}

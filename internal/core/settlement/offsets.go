@@ -49,13 +49,26 @@ func (p *Placer) appendVotes(votes []vote, placements []Placement) []vote {
 				continue
 			}
 			v := vote{home: this.Device, told: told.Moment}
-			if this.Event != 0 && len(this.options) == 1 {
-				v.event, v.by = this.Event, this.options[0].crossing.widened(told.Uncertainty).shifted(-told.Time.Sub(0))
+			if o, found := this.onlyLike(); found {
+				v.event, v.by = o.event, o.crossing.widened(told.Uncertainty).shifted(-told.Time.Sub(0))
 			}
 			votes = append(votes, v)
 		}
 	}
 	return votes
+}
+
+// onlyLike returns the one option that a report's whole shape fits. One sensor's depth proves nothing, but most homes' do.
+func (p *Placement) onlyLike() (only option, found bool) {
+	for _, o := range p.options {
+		if o.unlike {
+			continue
+		} else if found {
+			return only, false
+		}
+		only, found = o, true
+	}
+	return only, found && only.event != 0
 }
 
 func whole(r *checkin.Report) bool { return !r.LateStart && !r.EarlyEnd && r.Merged == 0 }

@@ -61,7 +61,8 @@ func TestMostHomesDateTheReportOfAFaultySensor(t *testing.T) {
 		"it sticks in the dip":              {unread(stuck, 170), alikeHomes(5, sound), 1},
 		"it sticks before the dip":          {unread(stuck, 167), alikeHomes(5, sound), 0},
 		"one other home is not enough":      {unread(stuck, 170), alikeHomes(1, sound), 0},
-		"a liar moves no sound report":      {sound, alikeHomes(1, unread(deeper, 170)), 1},
+		"a liar moves no sound report":      {sound, append(alikeHomes(1, unread(deeper, 170)), alikeHomes(2, sound)...), 1},
+		"nor one that is alone with it":     {sound, alikeHomes(1, unread(deeper, 170)), 0},
 	} {
 		for event := EventID(1); event <= 2; event++ {
 			if got := settled(around, Measured, event, append(alikeHomes(1, c.own), c.others...))[0]; (got == Fallback) != (event == c.want) {

@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"cmp"
 	"slices"
 
 	"prearm/internal/core/shard"
@@ -10,30 +9,13 @@ import (
 )
 
 // A Search looks through all of a shard's reports, a page at a time, for those that an event's records miss.
+// It judges each by itself. What other homes saw at that time could be the word of liars (promise 8).
 type Search struct {
 	*Tally
-	// voters gives each device's place in missing.
-	voters map[checkin.DeviceID]int
-	// polls has one for each other event in which reports are dated. That of event zero is for all other times.
-	polls map[EventID]*poll
-}
-
-// A poll asks the devices with missing records whether their event truly was at some other time.
-type poll struct {
-	// votes has one for each device (promise 8). It is +1 if a report from then has the event's shape,
-	// and otherwise -1 if one has the shape of the event that the trace shows then.
-	votes []int8
+	// found has the devices with missing records that have a report of the event's shape.
+	found map[checkin.DeviceID]bool
 	// earliest is the first time that those reports give.
 	earliest unit.UTC
-}
-
-// lost asks for over four to one, since a few liars must not turn an honest home's doubt into a missing record.
-func (p *poll) lost() bool {
-	var inFavour, against int
-	for _, vote := range p.votes {
-		inFavour, against = inFavour+int(max(vote, 0)), against+int(max(-vote, 0))
-	}
-	return against > 4*inFavour
 }
 
 // Search returns a search, if the event may have been at any time. That is so unless the
@@ -42,11 +24,8 @@ func (t *Tally) Search() *Search {
 	if t.revision.Basis == Measured || t.fitting >= len(t.missing) {
 		return nil
 	}
-	s := &Search{t, make(map[checkin.DeviceID]int, len(t.missing)), map[EventID]*poll{}}
-	for voter, device := range t.missing {
-		s.voters[device] = voter
-	}
-	return s
+	slices.Sort(t.missing)
+	return &Search{t, map[checkin.DeviceID]bool{}, endOfTime}
 }
 
 // Add looks at one page. A report is passed over if its date puts it in an event that the live meter saw, or whose shape it has too,
@@ -54,59 +33,25 @@ func (t *Tally) Search() *Search {
 func (s *Search) Add(page *shard.Extract) {
 	placer := NewPlacer(s.revision.Around, page)
 	for i := range page.Reports {
-		r := &page.Reports[i].Report
-		voter, missing := s.voters[page.Reports[i].Device]
-		if !missing {
+		r, home := &page.Reports[i].Report, page.Reports[i].Device
+		if _, missing := slices.BinarySearch(s.missing, home); !missing {
 			continue
 		}
 		when := placer.dateOf(r).widened(dateMargin + timeMargin)
 		others := placer.look(when)
-		if anyMeets(placer.around.Beyond, when) || slices.ContainsFunc(others, func(d Dip) bool { return d.Live }) {
-			continue
-		}
-		var datedIn EventID
-		if len(others) > 0 && others[0].Event == others[len(others)-1].Event && dated(r) {
-			datedIn = others[0].Event
-		}
-		switch ours, theirs := fitsAny(r, s.dips), fitsAny(r, others); {
-		case ours && !theirs:
-			p, told := s.poll(datedIn), max(r.Crossing, r.Dating.NotBefore.Time)
-			p.votes[voter], p.earliest = +1, min(p.earliest, told)
-		case theirs && !ours && datedIn != 0:
-			p := s.poll(datedIn)
-			p.votes[voter] = cmp.Or(p.votes[voter], -1)
+		elsewhere := anyMeets(placer.around.Beyond, when) || slices.ContainsFunc(others, func(d Dip) bool { return d.Live }) || fitsAny(r, others)
+		if !elsewhere && fitsAny(r, s.dips) {
+			s.found[home], s.earliest = true, min(s.earliest, max(r.Crossing, r.Dating.NotBefore.Time))
 		}
 	}
 	s.Reach = s.Reach.Hull(placer.Reach)
 }
 
-func (s *Search) poll(e EventID) *poll {
-	if s.polls[e] == nil {
-		s.polls[e] = &poll{votes: make([]int8, len(s.missing)), earliest: endOfTime}
-	}
-	return s.polls[e]
-}
-
 // Finish has the tally make the records for which it found a report unplaced, if they outnumber those whose reports fit
-// where the event is. Fewer are false trips, and those that lost a poll are of faulty sensors.
-// If the records depend on what it found, it returns the earliest time that those reports give.
+// where the event is. Fewer are false trips. If the records depend on what it found, it returns the earliest time that those reports give.
 func (s *Search) Finish() (earliest unit.UTC, needed bool) {
-	found, believed := map[checkin.DeviceID]bool{}, map[checkin.DeviceID]bool{}
-	earliest = endOfTime
-	for _, p := range s.polls {
-		lost := p.lost()
-		for voter, vote := range p.votes {
-			if vote <= 0 {
-				continue
-			}
-			found[s.missing[voter]], earliest = true, min(earliest, p.earliest)
-			if !lost {
-				believed[s.missing[voter]] = true
-			}
-		}
+	if needed = len(s.found) > s.fitting; needed {
+		s.elsewhere = s.found
 	}
-	if len(believed) > s.fitting {
-		s.elsewhere = believed
-	}
-	return earliest, len(found) > s.fitting
+	return s.earliest, needed
 }
