@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -25,6 +26,28 @@ type Offset struct {
 	Event EventID
 	// A timestamp in Told is on the trace at its own time plus one in By.
 	Told, By Span
+	// Shard is the one whose homes agreed on it. Shards with one leader share an era.
+	Shard shard.ID `json:",omitempty"`
+}
+
+// Offsets are of any eras and events.
+type Offsets []Offset
+
+// For returns those by which a shard's reports were placed. A home that moved may have been placed by a partner's,
+// which count where the shard has none of its own.
+func (all Offsets) For(id shard.ID, partners []shard.ID) Offsets {
+	return slices.DeleteFunc(slices.Clone(all), func(o Offset) bool {
+		own := func(other Offset) bool { return other.Shard == id && other.Era == o.Era && other.Event == o.Event }
+		return o.Shard != 0 && o.Shard != id && (!slices.Contains(partners, o.Shard) || slices.ContainsFunc(all, own))
+	})
+}
+
+// UpdatedBy returns them with newer ones in the place of those of the same events.
+func (all Offsets) UpdatedBy(newer Offsets) Offsets {
+	outdated := func(o Offset) bool {
+		return slices.ContainsFunc(newer, func(n Offset) bool { return n.Event == o.Event })
+	}
+	return append(slices.DeleteFunc(slices.Clone(all), outdated), newer...)
 }
 
 // A vote is one home's report, by one era's time. Unless event is zero, its shape puts it there, and its time needs an offset in by.
@@ -74,7 +97,7 @@ func (p *Placement) onlyLike() (only option, found bool) {
 func whole(r *checkin.Report) bool { return !r.LateStart && !r.EarlyEnd && r.Merged == 0 }
 
 // Offsets returns those on which the homes agree. The records should then be folded again, with these in their [Surroundings].
-func (t *Tally) Offsets() (offsets []Offset) {
+func (t *Tally) Offsets() (offsets Offsets) {
 	byEra := map[checkin.Era][]vote{}
 	for _, v := range t.votes {
 		byEra[v.told.Era] = append(byEra[v.told.Era], v)
@@ -89,7 +112,7 @@ func (t *Tally) Offsets() (offsets []Offset) {
 			if spans := byEvent[dip.Event]; len(spans) > 0 {
 				delete(byEvent, dip.Event)
 				by, stay := median(spans), dip.Stay.widened(edgeMargin)
-				if o := (Offset{era, dip.Event, Span{stay.From - by.To, stay.To - by.From}, by}); o.carriedBy(votes) {
+				if o := (Offset{Era: era, Event: dip.Event, Told: Span{stay.From - by.To, stay.To - by.From}, By: by}); o.carriedBy(votes) {
 					offsets = append(offsets, o)
 				}
 			}
@@ -122,7 +145,7 @@ func (o Offset) carriedBy(votes []vote) bool {
 	return 2*(len(inFavour)-1) > len(all)-1
 }
 
-// narrowed cuts a loose date to what its offsets allow, if they are all of one event. There is one for each shard that had its era.
+// narrowed cuts a loose date to what its offsets allow, if they are all of one event. A mover may have one from each of its shards.
 // It stays loose, so a false trip beside an event stays out of it.
 func (p *Placer) narrowed(d date) date {
 	applies := func(o Offset) bool { return o.Era == d.told.Era && o.Told.Holds(d.told.Time) }

@@ -72,16 +72,30 @@ func TestMostHomesDateTheReportOfAFaultySensor(t *testing.T) {
 	}
 }
 
-// Two shards had one leader, and so one era. Each found its offset, and the revision holds both.
-func TestAnEraThatTwoShardsShareDatesAReportAsItsStatementDid(t *testing.T) {
+// Shards with one leader share an era. Each found its own offset, or none, and the revision holds them all.
+func TestAnEraThatShardsShareDatesAReportAsItsStatementDid(t *testing.T) {
 	dip := square{100, 6, 49.6}
 	around := surroundingsOf(dip, square{200, 6, 49.3})
 	around.Holes, around.Clocks.TrustWall = nil, false
 	r := changed(square{0, 30, 49.6}.dated(170, 0.02), func(r *checkin.Report) { r.Dating.Era = 7 })
 	by := around.Dips[0].Stay.From - r.Crossing
 	told := Span{r.Crossing - 1000, r.Crossing + 1000}
-	around.Offsets = []Offset{{7, 1, told, Span{by + 100, by + 300}}, {7, 1, told, Span{by + 120, by + 310}}}
-	if got := NewPlacer(around, new(shard.Extract)).Place([]*shard.Filed{{Report: r}})[0].Event; got != 1 {
-		t.Errorf("it is placed in event %d", got)
+	// The first leaves the report only just in the event, and the second does not.
+	all := Offsets{{7, 1, told, Span{by - 850, by - 300}, 1}, {7, 1, told, Span{by - 950, by - 300}, 2}}
+	for name, c := range map[string]struct {
+		id       shard.ID
+		partners []shard.ID
+		want     EventID
+	}{
+		"by its own shard's":       {1, nil, 1},
+		"and not by a partner's":   {1, []shard.ID{1, 2}, 1},
+		"in the other shard":       {2, nil, 0},
+		"in a shard that has none": {3, nil, 0},
+		"unless it came from one":  {3, []shard.ID{1, 3}, 1},
+	} {
+		around.Offsets = all.For(c.id, c.partners)
+		if got := NewPlacer(around, new(shard.Extract)).Place([]*shard.Filed{{Report: r}})[0].Event; got != c.want {
+			t.Errorf("%s: it is placed in event %d", name, got)
+		}
 	}
 }

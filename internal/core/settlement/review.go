@@ -16,7 +16,11 @@ func (m *Meter) review(touched []Span, samples Trace) {
 	open := m.open()
 	traces := make([]Trace, len(spans))
 	var events, nearMisses []Event
+	var grazes []Span
 	take := func(stay Event, run Trace, reviewed Span) {
+		if stay.Crossing == 0 && stay.Over && stay.Nadir <= stay.Band.Trigger()+levelMargin {
+			grazes = append(grazes, stay.stay())
+		}
 		switch {
 		case slices.ContainsFunc(meeting(m.Events, stay.stay()), func(e Event) bool { return e.Closed && e.stay() != stay.stay() }):
 			// Its samples are kept, and so are the open events in it, until it can become one event.
@@ -39,6 +43,9 @@ func (m *Meter) review(touched []Span, samples Trace) {
 	}
 	m.replaceEvents(spans, slices.Compact(events))
 	m.NearMisses = splice(m.NearMisses, spans, nearMisses, Event.stay)
+	if grazes = union(grazes, 0); len(outside(grazes, m.Grazes)) > 0 {
+		m.Grazes, _ = newest(union(slices.Concat(m.Grazes, grazes), 0), maxGrazes, nil)
+	}
 
 	var kept Trace
 	for i, s := range spans {

@@ -5,6 +5,7 @@ import "slices"
 // Trim forgets the samples of a span that were kept only in case its closed events should change.
 // The caller must see that those are never reopened. All that they show stays.
 func (m *Meter) Trim(s Span) {
+	m.Grazes = outside(m.Grazes, []Span{{0, s.To}})
 	wanted := m.open()
 	for _, e := range meeting(m.Events, s.widened(margin)) {
 		if shown := m.Trace.Around(e.Shown()); e.Closed && len(shown) > 0 {

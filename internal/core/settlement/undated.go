@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -32,7 +31,6 @@ type Undated struct {
 
 	samples Trace
 	dips    []soughtDip
-	around  Surroundings
 	heard   map[checkin.DeviceID]bool
 }
 
@@ -74,7 +72,7 @@ func NewUndated(samples Trace, band plan.Band, timed bool, around Surroundings, 
 	} else if len(alone.Events) > maxUndated {
 		return nil, fmt.Errorf("%w, since it has over %d dips", ErrNoDate, maxUndated)
 	}
-	u := &Undated{samples: samples, around: around, heard: map[checkin.DeviceID]bool{}}
+	u := &Undated{samples: samples, heard: map[checkin.DeviceID]bool{}}
 	for _, e := range alone.Events {
 		e.Timed = timed
 		u.dips = append(u.dips, soughtDip{dipsOf(e, alone.Trace.Around(e.Shown()), maxDips)[0], e.Crossing, map[checkin.DeviceID][]offsetFit{}})
@@ -110,16 +108,11 @@ func (u *Undated) Hear(home checkin.DeviceID, checkedIn unit.UTC) {
 	}
 }
 
-// Note takes in the reports of one of the gaps that are in no event, and have a dip's shape.
-func (u *Undated) Note(x *shard.Extract, gap Span) {
-	placer := NewPlacer(u.around, x)
-	for home, reports := range ByDevice(x) {
-		for _, p := range placer.Place(reports) {
-			if u.heard[home] && p.Event == 0 && p.date.best != 0 && whole(&p.Report) {
-				for _, d := range u.dips {
-					d.note(&p, gap)
-				}
-			}
+// Note takes in a report of one of the gaps, if it is in no event and has a dip's shape.
+func (u *Undated) Note(p *Placement, gap Span) {
+	if u.heard[p.Device] && p.Event == 0 && p.date.best != 0 && whole(&p.Report) {
+		for _, d := range u.dips {
+			d.note(p, gap)
 		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // datedBy returns how far the homes' reports move a recording, in a trace that has a hole from 10 s to 1,000 s.
 func datedBy(recording Trace, timed bool, homes [][]checkin.Report) (time.Duration, error) {
 	sought := Span{at(0), at(1100)}
-	u, err := NewUndated(recording, 0, timed, metered(slices.Concat(calmFrom(0, 10), calmFrom(1000, 1100))).Surroundings(sought), sought)
+	around := metered(slices.Concat(calmFrom(0, 10), calmFrom(1000, 1100))).Surroundings(sought)
+	u, err := NewUndated(recording, 0, timed, around, sought)
 	if err != nil {
 		return 0, err
 	}
@@ -24,7 +25,11 @@ func datedBy(recording Trace, timed bool, homes [][]checkin.Report) (time.Durati
 		}
 		u.Hear(x.device("home", reports...).ID, sought.To)
 	}
-	u.Note(&x.Extract, u.Gaps[0])
+	for _, reports := range ByDevice(&x.Extract) {
+		for _, p := range NewPlacer(around, &x.Extract).Place(reports) {
+			u.Note(&p, u.Gaps[0])
+		}
+	}
 	dated, err := u.Dated(len(homes))
 	if err != nil {
 		return 0, err

@@ -1,10 +1,10 @@
 package settlement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -27,7 +27,49 @@ type MissedDip struct {
 	last  checkin.DeviceID
 }
 
-// MissedDips finds them among the reports that are in no event. It has at most one entry for each step of time.
+// Witnesses finds them among the reports of a span.
+type Witnesses struct {
+	around  Surroundings
+	span    Span
+	dated   MissedDips
+	undated UndatedDips
+}
+
+// NewWitnesses returns one that has heard none.
+func NewWitnesses(around Surroundings, span Span) *Witnesses {
+	return &Witnesses{around, span, MissedDips{}, UndatedDips{}}
+}
+
+// Note counts a report that is in no event, unless the trace explains it.
+func (w *Witnesses) Note(p *Placement) {
+	switch when := (Span{max(p.date.From, w.span.From), p.date.To}); {
+	case p.Event != 0 || p.Report.Merged > 0 || w.grazed(p):
+	case p.date.best == 0 || p.wide:
+		w.undated[p.Device] = when.Hull(cmp.Or(w.undated[p.Device], when))
+	case w.span.Holds(p.Crossing):
+		w.dated.Note(p.Device, p.Crossing)
+	}
+}
+
+// grazed reports whether a report is of a near miss that the meter saw. Its date must leave no room for a dip that was not measured,
+// and if that is loose, it must be as shallow.
+func (w *Witnesses) grazed(p *Placement) bool {
+	when := p.date.widened(dateMargin + timeMargin)
+	measured := !anyMeets(w.around.Holes, when) && !anyMeets(w.around.Silences, when) && when.From >= w.around.First
+	return measured && anyMeets(w.around.Grazes, when) && (!p.date.loose || p.Report.Depth <= levelMargin)
+}
+
+// First returns the earliest, in a fleet of so many homes. With none, it has no homes. A clock that nobody read bounds nothing, so it is over by now.
+func (w *Witnesses) First(fleet int, now unit.UTC) MissedDip {
+	first, found := w.dated.First(fleet, w.undated)
+	if dip, ok := w.undated.First(fleet); ok && (!found || dip.From <= first.From) {
+		first = dip
+		first.To = max(min(dip.To, now), dip.From)
+	}
+	return first
+}
+
+// MissedDips finds them among the reports that have dates. It has at most one entry for each step of time.
 type MissedDips map[int64]MissedDip
 
 // Note counts a report. One home's reports of the same time must come together.
@@ -66,26 +108,6 @@ func (m MissedDips) First(fleet int, undated UndatedDips) (first MissedDip, ok b
 // UndatedDips finds missed dips among the reports that are in no event and have no date. Their homes may have come
 // back at any time, so they tell of a dip wherever enough of them can have been together. For each home it holds the times of all such reports.
 type UndatedDips map[checkin.DeviceID]Span
-
-// Note counts those of an extract's reports that can have been in a span, from the span's start on.
-func (u UndatedDips) Note(around Surroundings, x *shard.Extract, span Span) {
-	placer := NewPlacer(around, x)
-	for home, reports := range ByDevice(x) {
-		if !slices.ContainsFunc(reports, func(f *shard.Filed) bool { return shard.Vague(&f.Report) }) {
-			continue
-		}
-		for _, p := range placer.Place(reports) {
-			if p.Event != 0 || p.Report.Merged > 0 || p.date.best != 0 || !p.date.meets(span) {
-				continue
-			}
-			when := Span{max(p.date.From, span.From), p.date.To}
-			if earlier, seen := u[home]; seen {
-				when = when.Hull(earlier)
-			}
-			u[home] = when
-		}
-	}
-}
 
 // First returns the earliest, in a fleet of so many homes. It lasts until the latest that any of its reports can have been.
 func (u UndatedDips) First(fleet int) (first MissedDip, ok bool) {

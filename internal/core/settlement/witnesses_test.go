@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,43 @@ func TestUndatedReportsTellOfADipFromWhenEnoughCanHaveBeenTogether(t *testing.T)
 	} {
 		if dip, ok := c.homes.First(9); dip != c.want || ok != (c.want.Homes > 0) {
 			t.Errorf("%s: got %+v, %v", name, dip, ok)
+		}
+	}
+}
+
+// Five homes report a shallow dip at 100 s. The trace has since been thinned.
+func TestOnlyANearMissThatWasMeasuredExplainsReports(t *testing.T) {
+	fall := func(hz float64) Trace {
+		return corners(0, 50, 99.95, 50, 100.05, hz, 103.95, hz, 104.05, 50, 2000, 50).sampled(Tick)
+	}
+	shallow := square{100, 4, 49.795}
+	for name, c := range map[string]struct {
+		trace  Trace
+		report checkin.Report
+		missed bool
+	}{
+		"it is 6 mHz short":                {fall(49.806), shallow.dated(100, 0.05), false},
+		"and the homes have no date":       {fall(49.806), shallow.between(50, 150), false},
+		"but theirs was a deep dip":        {fall(49.806), square{100, 4, 49.6}.between(50, 150), true},
+		"or at another time":               {fall(49.806), shallow.dated(130, 0.05), true},
+		"it is further than a sensor errs": {fall(49.84), shallow.dated(100, 0.05), true},
+		"the meter stopped in the fall":    {fall(49.806).during(Span{0, at(102)}), shallow.dated(100, 0.05), true},
+	} {
+		var m Meter
+		for post := range slices.Chunk(c.trace, 200) {
+			m.Add(post)
+		}
+		span := Span{at(1), at(300)}
+		around := m.Surroundings(span)
+		around.Clocks.TrustWall = true
+		w := NewWitnesses(around, span)
+		for home := range checkin.DeviceID(5) {
+			p := place(around, c.report)[0]
+			p.Device = home + 1
+			w.Note(&p)
+		}
+		if dip := w.First(9, at(2000)); (dip.Homes > 0) != c.missed {
+			t.Errorf("%s: got %+v", name, dip)
 		}
 	}
 }

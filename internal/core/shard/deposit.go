@@ -176,6 +176,9 @@ func (w *ExtractWriter) Add(index uint64, deposit []byte) error {
 // wants reports whether the query asks for a report, and whether only a clock that nobody read can date it.
 func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) (wanted, undated bool) {
 	q := &w.query
+	if _, listed := slices.BinarySearch(q.Homes, id); !listed && len(q.Homes) > 0 {
+		return false, false
+	}
 	if q.Device != 0 && q.Device != id || r.Test != q.Tests || q.NoParts && r.Partial && !isWithdrawal(r) || q.Movers && !w.movers[id] {
 		return false, false
 	}

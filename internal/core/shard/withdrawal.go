@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 )
 
@@ -72,46 +71,4 @@ func (x *Extract) Drop(withdrawals []Filed, journeys Journeys) {
 	if len(withdrawnAt) > 0 {
 		x.Reports = slices.DeleteFunc(x.Reports, func(f Filed) bool { return journeys.Along(f).Index <= withdrawnAt[datedReportOf(&f)] })
 	}
-}
-
-// AsFirstDated returns the extract's reports with the dates from which they were withdrawn.
-// It is not known when those were saved, so they have no index.
-func (x *Extract) AsFirstDated() (reports []Filed) {
-	old := map[checkin.DeviceID][]*checkin.Report{}
-	for i := range x.Withdrawals {
-		w := &x.Withdrawals[i]
-		old[w.Device] = append(old[w.Device], &w.Report)
-	}
-	for _, f := range x.Reports {
-		for _, w := range old[f.Device] {
-			if stubOf(w) == stubOf(&f.Report) {
-				f.Index, f.Report.Crossing, f.Report.Dating = 0, w.Crossing, w.Dating
-				reports = append(reports, f)
-			}
-		}
-	}
-	return reports
-}
-
-// AsSavedBefore returns those of the reports in the answer to q of which it may lack an earlier copy. A shard forgets old reports, and an
-// old disk can send one again with a vague date, which is indexed by when it came. It is not known when they were first saved, so they have no index.
-func (x *Extract) AsSavedBefore(q Query) (reports []Filed) {
-	var times *timeline.Map
-	for _, f := range x.Reports {
-		if !Vague(&f.Report) {
-			continue
-		}
-		if times == nil {
-			times = x.Timeline.Map(q.Clocks)
-		}
-		earliest := f.Report.Dating.NotBefore
-		if date := f.Report.Date(); date.Time != 0 {
-			earliest = checkin.Moment{Era: date.Era, Time: date.Time.Add(-2 * date.Uncertainty)} // the node's clock can drift as much again
-		}
-		if times.Locate(earliest).From < q.From {
-			f.Index = 0
-			reports = append(reports, f)
-		}
-	}
-	return reports
 }

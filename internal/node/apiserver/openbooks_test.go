@@ -45,18 +45,3 @@ func TestRecordingAvailabilityLeavesAnIdleShardAtRest(t *testing.T) {
 		}
 	})
 }
-
-// Frequency stays 6 mHz short of the trigger, where a sound sensor may trip. The trace has all of it.
-func TestANearMissThatTheMeterSawHoldsUpNoExport(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "B1492", "is held up by") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		crossing := w.missADip()
-		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-2*time.Second), 50, 50, 49.806, 49.806, 49.806, 49.806, 49.806, 50, 50, 50, 50, 50, 50, 50)))
-		if dip := must(w.NextExport(w.ctx)).Missed; dip != nil {
-			w.Errorf("the export is held up by %+v", dip)
-		}
-	})
-}

@@ -10,6 +10,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/settler"
 	"prearm/internal/node/shardserver"
 )
 
@@ -46,7 +47,7 @@ func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struc
 	}
 	for _, r := range readings {
 		for _, gap := range undated.Gaps {
-			if err := s.eachExtract(ctx, r.Shard, gap, events, func(x *shard.Extract, _ settlement.Span) { undated.Note(x, gap) }); err != nil {
+			if err := s.settler.Placements(ctx, r.Shard, 0, gap, events.Around, func(p settler.Placed) { undated.Note(p.Placement, gap) }); err != nil {
 				return nil, err
 			}
 		}

@@ -29,6 +29,7 @@ const (
 var EarningsMethod = rpc.CBOR[claim, settlement.PackedEarnings]("settler.earnings-file")
 
 // EarningsFiles keep the earnings that a node last worked out for each event and shard, in a folder for each day.
+// Beside them are the lists of the reports that closed statements pay.
 //
 // A revision has their checksum, so a file that is torn, old or forged is as good as none, and its cut is folded again.
 // That is why nothing here is synced or backed up, and why errors are ignored.
@@ -50,9 +51,15 @@ func (f *EarningsFiles) path(c claim) string {
 	return f.disk.PathJoin(f.dir, dayOf(c.End), fmt.Sprintf("event-%d-shard-%d", c.Event, c.Shard))
 }
 
-// keep writes a file, and deletes the days that are over by the time which retention has given up.
 func (f *EarningsFiles) keep(c claim, packed settlement.PackedEarnings, expired unit.UTC) {
-	if len(packed) == 0 || f.read(c) != nil || !f.writes.Allow() {
+	if len(packed) > 0 && f.read(c) == nil {
+		f.save(f.path(c), packed, expired)
+	}
+}
+
+// save writes a file, and deletes the days that are over by the time which retention has given up.
+func (f *EarningsFiles) save(path string, data []byte, expired unit.UTC) {
+	if !f.writes.Allow() {
 		return
 	}
 	days, _ := f.disk.List(f.dir)
@@ -61,19 +68,27 @@ func (f *EarningsFiles) keep(c claim, packed settlement.PackedEarnings, expired 
 			_ = f.disk.RemoveAll(f.disk.PathJoin(f.dir, day))
 		}
 	}
-	_ = f.disk.MkdirAll(f.disk.PathDir(f.path(c)), 0o700)
+	_ = f.disk.MkdirAll(f.disk.PathDir(path), 0o700)
 	if usage, err := f.disk.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < leastFreeDisk {
 		return
 	}
-	if file, err := f.disk.Create(f.path(c), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(slices.Clone(packed)) // which may change what it is given
+	if file, err := f.disk.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = file.Write(slices.Clone(data)) // which may change what it is given
 		_ = file.Close()
 	}
 }
 
 // read returns a claim's earnings, or nil.
 func (f *EarningsFiles) read(c claim) settlement.PackedEarnings {
-	file, err := f.disk.Open(f.path(c))
+	if packed := settlement.PackedEarnings(f.load(f.path(c))); packed.Sum() == c.Sum {
+		return packed
+	}
+	return nil
+}
+
+// load returns what a file holds, or nil.
+func (f *EarningsFiles) load(path string) []byte {
+	file, err := f.disk.Open(path)
 	if err != nil {
 		return nil
 	}
@@ -82,11 +97,11 @@ func (f *EarningsFiles) read(c claim) settlement.PackedEarnings {
 	if err != nil {
 		return nil
 	}
-	packed := make(settlement.PackedEarnings, info.Size())
-	if _, err := io.ReadFull(file, packed); err != nil || packed.Sum() != c.Sum {
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, data); err != nil {
 		return nil
 	}
-	return packed
+	return data
 }
 
 // Serve answers [EarningsMethod].

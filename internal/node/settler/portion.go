@@ -13,7 +13,7 @@ import (
 // This file has what a shard's leader does for a statement.
 
 // contextMargin is how much further each way reports are read, to help place others.
-const contextMargin = 10 * time.Minute
+const contextMargin = settlement.Context
 
 var portionJob = NewJob[task, portion]("portion")
 
@@ -40,8 +40,9 @@ type portion struct {
 	Cut settlement.Cut
 	// Reach holds the times at which placing looked for events.
 	Reach settlement.Span
-	// Offsets are those by which its reports were placed.
-	Offsets []settlement.Offset `json:",omitempty"`
+	// Offsets and Findings are those by which its reports were placed.
+	Offsets  settlement.Offsets  `json:",omitempty"`
+	Findings settlement.Findings `json:",omitempty"`
 	// Series is an encoded [settlement.Series], and TooSoon is [settlement.Turnout.TooSoon].
 	Series  []byte `json:",omitempty"`
 	TooSoon bool   `json:",omitempty"`
@@ -52,6 +53,19 @@ type portion struct {
 	// movers are left out of the shard's own reports. moved are the records of those that it had when the event began.
 	movers *settlement.Movers
 	moved  []*settlement.Folded
+}
+
+// addClues adds the offsets and the findings by which it placed an event's reports. A leader speaks only for its own shard.
+func (p *portion) addClues(to *settlement.Surroundings, event settlement.EventID) {
+	for _, o := range p.Offsets[:min(len(p.Offsets), settlement.MaxOffsets)] {
+		if o.Shard = p.Cut.Shard; o.Event == event {
+			to.Offsets = append(to.Offsets, o)
+		}
+	}
+	for _, f := range p.Findings {
+		f.Shard = p.Cut.Shard
+		to.Findings = append(to.Findings, f)
+	}
 }
 
 // A keeper takes what it needs from some of a shard's records, which are then dropped.
@@ -113,10 +127,10 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 
 // fill first counts what the whole shard says of the event, and then makes its records final. If their dates alone
 // do not place all of the reports, it counts again with the reports before and after them, which may rule some events out.
-// If the homes then agree on how far a clock was out, it counts once more by that.
+// If the homes then agree on how far a clock was out, it counts once more by that, and likewise by what their histories show.
 func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query, keep keeper) error {
-	r = new(*r)
-	r.Around.Offsets = nil
+	r, stored := new(*r), r.Around.Findings
+	r.Around.Offsets, r.Around.Findings = nil, nil
 	tally, whole, err := s.count(ctx, r, p, q)
 	q.Through = p.Cut.Through
 	if err == nil && tally.Doubt {
@@ -132,6 +146,13 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 		if tally, whole, err = s.count(ctx, r, p, q); err != nil {
 			return err
 		}
+	}
+	if p.Findings, err = s.findings(ctx, r, p, tally, stored); err == nil && len(p.Findings) > 0 {
+		r.Around.Findings = p.Findings
+		tally, whole, err = s.count(ctx, r, p, q)
+	}
+	if err != nil {
+		return err
 	}
 	if made, replayed := r.Cut(p.Cut.Shard); !replayed || made.Misdated {
 		if err := s.compare(ctx, r, p, tally); err != nil {
