@@ -33,11 +33,18 @@ func (k *disk) makeRoom(now checkin.Moment) {
 	if len(k.Reports) >= MaxBacklog && len(k.Reports) >= min(MaxBacklog+k.daysWaited(now), longestBacklog) {
 		k.mergeLeast()
 	}
-	points, detailedPoints := 0, pointsPerReport*min(longestBacklog-len(k.Reports), MaxBacklog)
-	for i := range slices.Backward(k.Reports) {
-		points += len(k.Reports[i].Power)
-		if points > detailedPoints {
-			k.Reports[i].Flatten()
+	k.thinBacklog()
+}
+
+func (k *disk) thinBacklog() {
+	keepPoints(k.Reports, pointsPerReport*min(longestBacklog-len(k.Reports), MaxBacklog))
+}
+
+// keepPoints leaves so many points in the newest of some reports. The others keep only their mean power.
+func keepPoints(reports []checkin.Report, most int) {
+	for i := range slices.Backward(reports) {
+		if most -= len(reports[i].Power); most < 0 {
+			reports[i].Flatten()
 		}
 	}
 }

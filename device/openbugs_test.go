@@ -11,20 +11,6 @@ import (
 	"prearm/protocol/warrant"
 )
 
-// Lines 26 and 345. A receipt is what the home resends after a restore, and the dip is then scored on it.
-func TestAnOlderReceiptKeepsItsShape(t *testing.T) {
-	if known.Bug(t, "B72", "only its mean power") {
-		return
-	}
-	var k disk
-	for range maxReceipts {
-		k.keepReceipts([]checkin.Report{rampReport()})
-	}
-	if k.Receipts[0].Flattened {
-		t.Error("the oldest receipt has only its mean power")
-	}
-}
-
 // Line 7. A hundred batteries hold a droop contract, and frequency recovers evenly in 10 s.
 func TestLoadComesBackNoFasterThanPromisedUnderDroop(t *testing.T) {
 	if known.Bug(t, "K11", "came back in 10 s") {

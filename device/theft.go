@@ -3,7 +3,6 @@ package device
 import (
 	"slices"
 
-	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -11,66 +10,6 @@ import (
 // the newest reports that it was told were saved, as receipts on its disk, and sends
 // them again when it learns of a theft. It does the same when the cluster has been
 // restored, or has accepted a loss.
-
-const (
-	// receiptBytes keeps a state with no unsaved report inside one 4,096-byte page of
-	// flash. A write costs a whole page anyway, so receipts add no wear.
-	receiptBytes = 3900
-	// maxReceipts is about seven weeks of events.
-	maxReceipts = receiptBytes / (reportBytes + breakpointBytes)
-	// redatingBytes lets a receipt grow, as when it gets another date.
-	redatingBytes = 12
-)
-
-// keepReceipts remembers the last reports that the device has been told are saved. The newest
-// keep their points for as long as those fit, and the others only their mean power.
-func (k *disk) keepReceipts(saved []checkin.Report) {
-	if len(saved) == 0 {
-		return
-	}
-	k.Receipts = append(k.Receipts, saved...)
-	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
-	if fitEasily(k.Receipts) {
-		return
-	}
-	room := receiptBytes
-	for i := range k.Receipts {
-		room -= flatSize(k.Receipts[i])
-	}
-	for i := range slices.Backward(k.Receipts) {
-		if more := max(pointsSize(k.Receipts[i].Power)-breakpointBytes, 0); more <= room {
-			room -= more
-		} else {
-			k.Receipts[i].Flatten()
-		}
-	}
-}
-
-// fitEasily reports whether receipts would fit even if each point took twice its most. That needs no encoding.
-func fitEasily(receipts []checkin.Report) bool {
-	most := 0
-	for i := range receipts {
-		most += maxEncodedSize(&receipts[i]) + breakpointBytes*(len(receipts[i].Power)+1)
-	}
-	return most <= receiptBytes
-}
-
-// flatSize returns the room that a receipt needs with one point of power.
-func flatSize(r checkin.Report) int {
-	var scratch [2 * reportBytes]byte
-	r.Power = nil
-	return min(len(r.Append(scratch[:0]))+redatingBytes, maxEncodedSize(&r)) + breakpointBytes
-}
-
-func pointsSize(points []checkin.Breakpoint) (size int) {
-	var scratch [2 * breakpointBytes]byte
-	var before checkin.Breakpoint
-	for _, point := range points {
-		size += len(point.Append(scratch[:0], before))
-		before = point
-	}
-	return size
-}
 
 // NoteDirectory takes the LastTheft of the directory that the shell holds. Call it after Boot, and
 // whenever the directory changes. If the theft is new to the device, its receipts become unsaved
@@ -105,6 +44,7 @@ func (d *Device) resendReceipts() {
 	}
 	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
 	k.Receipts = nil
+	k.thinBacklog()
 	k.changes++
 }
 

@@ -30,6 +30,7 @@ const (
 	keysFile      = "keys.json"
 	limitsFile    = "limits.json"
 	responsesFile = "responses.json"
+	shapesFile    = "receipts"
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -74,7 +75,17 @@ func (f folder) openState(id checkin.DeviceID) (ring *flash.Ring, state device.S
 		}
 		return nil, device.State{}, errors.Join(fmt.Errorf("the state in %s is from a later version of prearm: %w", f, unknown), err)
 	}
+	shapes, _ := flash.Read(f.path(shapesFile)) // it may never have needed one
+	state.TakeShapes(shapes)
 	return ring, state, err
+}
+
+func (f folder) saveShapes(shapes []byte) error {
+	ring, _, err := flash.Open(f.path(shapesFile))
+	if err != nil {
+		return err
+	}
+	return errors.Join(ring.Save(shapes), ring.Close())
 }
 
 // optedOut reports whether the owner has opted out. If the disk cannot say, it assumes so.

@@ -112,7 +112,7 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 		fault := fmt.Errorf("%w; mend that and restart the agent", err)
 		w.save = func([]byte) error { return fault }
 	default:
-		s.opened, w.save = append(s.opened, ring), ring.Save
+		s.opened, w.save, w.saveShapes = append(s.opened, ring), ring.Save, dir.saveShapes
 	}
 
 	if w.equipment, err = s.equip(c, credential, probed, withSensor); err != nil {
