@@ -100,6 +100,7 @@ func (n *Node) routes() http.Handler {
 	server.HandleRelayed()
 	n.tasks.Go(func() { server.Record(n.ctx) })
 	n.tasks.Go(func() { server.SettleUnasked(n.ctx) })
+	n.tasks.Go(func() { server.DenyDips(n.ctx) })
 	n.tasks.Go(func() { server.RegainEarnings(n.ctx, n.leads) })
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.gateway)

@@ -84,8 +84,9 @@ var kinds = []anyKind{
 	// The books
 	kind[Measure]{
 		begins: "Measure Run Trips HoldsRefused MustAgree DryRun", roleFor: (*Measure).needs, about: "meter/",
-		do: plainly(func(s *State, x *Measure) (string, *Refusal) { return s.measure(x, s.Time, s.Config.Envelope.Side) }),
+		do: (*State).post,
 	},
+	kind[Deny]{begins: "Deny", do: plainly((*State).deny)},
 	kind[Replace]{under: "Replace", about: "meter/", do: plainly((*State).replaceTrace)},
 	kind[Link]{under: "Link", about: "clock/", do: plainly((*State).link)},
 	kind[TrustWall]{begins: "TrustWall", about: "clock/", do: surely(func(s *State, x *TrustWall) string { return s.trustWall(x.Trust) })},
@@ -139,6 +140,7 @@ func (*Bar) isChange()          {}
 func (*Close) isChange()        {}
 func (*Confirmation) isChange() {}
 func (*Declare) isChange()      {}
+func (*Deny) isChange()         {}
 func (*Division) isChange()     {}
 func (*Exclude) isChange()      {}
 func (*Expire) isChange()       {}

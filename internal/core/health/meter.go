@@ -17,6 +17,10 @@ func OfMeter(meter fleet.MeterState, err error, now unit.UTC) (w Warnings) {
 		w.Add("meter_dip_refused", api.Degraded, "", "Look in refused/ in the meter's state folder. Check each recording's times, give it to prearm meter import, and delete it.",
 			"The reference meter holds a dip that could not be dated, so it may have no event.")
 	}
+	if meter.Denied != 0 {
+		w.Add("meter_dip_denied", api.Degraded, "", "Check the meter, and replace its token if that may be stolen. Then run prearm meter erase for that time, or prearm meter import if the dip was real.",
+			"The reference meter posted a dip at %v, when most homes saw none, so it is no event.", meter.Denied)
+	}
 	switch {
 	case err != nil:
 		w.Add("meter_unknown", api.Degraded, "", "Ask again, or ask another node.", "This node could not learn whether the reference meter posts: %v.", err)

@@ -26,6 +26,8 @@ func (m *Meter) review(touched []Span, samples Trace) {
 			// Its samples are kept, and so are the open events in it, until it can become one event.
 			nearMisses = append(nearMisses, stay)
 			events = append(events, openWithin(stay, run, meeting(m.Events, reviewed))...)
+		case m.denies(stay):
+			nearMisses = append(nearMisses, stay)
 		case stay.Crossing != 0:
 			events = append(events, stay)
 		case anyMeets(open, stay.stay()), stay.prolongs(m.Events), stay.prolongs(events):

@@ -2,31 +2,12 @@ package apiserver_test
 
 import (
 	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 )
-
-// Line 24. Every home checks in throughout, and none has seen a dip.
-func TestAStolenMeterTokenInventsNoEvent(t *testing.T) {
-	if known.Bug(t, "S10", "the invented dip is an event") {
-		return
-	}
-	inWorld(t, 5, func(w *world) {
-		homes, thief := w.armedFleet(), w.token("stolen", "meter")
-		from := time.Now()
-		w.live(homes, 30*time.Second)
-		_ = thief.PostMeter(w.ctx, recording(from, slices.Concat(steady(50, 5), steady(49.5, 5), steady(50, 15))...)) // it may be refused
-		w.live(homes, 30*time.Second)
-		if events := must(w.Events(w.ctx)); len(events) > 0 {
-			w.Errorf("the invented dip is an event: %+v", events)
-		}
-	})
-}
 
 // Line 66: no token can do what cannot be undone.
 func TestTagsThatAStolenTokenReplacedCanBeFoundAgain(t *testing.T) {

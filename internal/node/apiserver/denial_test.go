@@ -1,0 +1,66 @@
+package apiserver_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/sys/depth"
+)
+
+func aDipAfter(from time.Time) []api.Sample {
+	return recording(from, slices.Concat(steady(50, 5), steady(49.5, 5), steady(50, 15))...)
+}
+
+// Line 24. Every home checks in throughout, and none has seen a dip.
+func TestAStolenMeterTokenInventsNoEvent(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes, thief := w.armedFleet(), w.token("stolen", "meter")
+		from := time.Now()
+		w.live(homes, 30*time.Second)
+		for range 2 {
+			w.ok(thief.PostMeter(w.ctx, aDipAfter(from)))
+			w.live(homes, 30*time.Second)
+			if events := must(w.Events(w.ctx)); len(events) > 0 {
+				w.Errorf("the invented dip is an event: %+v", events)
+			}
+		}
+		if w.severityOf("meter_dip_denied") == "" || w.audited("most homes saw no dip") != 1 {
+			w.Error("there is no warning, or not one entry in the audit log")
+		}
+
+		w.ok(w.ImportMeter(w.ctx, aDipAfter(from)))
+		w.live(homes, 30*time.Second)
+		if events := must(w.Events(w.ctx)); len(events) != 1 || w.severityOf("meter_dip_denied") != "" {
+			w.Errorf("once an operator has imported it the events are %+v, or there is still a warning", events)
+		}
+	})
+}
+
+// Promise 10.
+func TestAMetersDipStandsUnlessTheHomesDenyIt(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, meanwhile := range map[string]func(*world, []*home, time.Time){
+		"they are dark": func(*world, []*home, time.Time) { time.Sleep(90 * time.Second) },
+		"some report it": func(w *world, homes []*home, crossing time.Time) {
+			w.live(homes, 30*time.Second)
+			for _, h := range homes[:3] {
+				w.checkIn(h, h.report(1, crossing))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes, meter := w.armedFleet(), w.token("meter", "meter")
+				from := time.Now()
+				meanwhile(w, homes, from.Add(5*time.Second))
+				w.ok(meter.PostMeter(w.ctx, aDipAfter(from)))
+				w.live(homes, 40*time.Second)
+				if events := must(w.Events(w.ctx)); len(events) != 1 {
+					w.Errorf("the events are %+v", events)
+				}
+			})
+		})
+	}
+}
