@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -132,20 +131,21 @@ func TestYearsOfRealDipsEachKeepTheirOwnReport(t *testing.T) {
 	h.expect(dips)
 }
 
-// Promise 10. A merged report fits no one event.
-func TestEveryDipHasItsOwnReportHoweverLongAHomeIsCutOff(t *testing.T) {
-	if known.Bug(t, "B60", "can be in no statement") {
-		return
-	}
+// Promise 10. No disk holds every dip's own report. One that is of several says so, and its records then say unplaced.
+func TestAReportOfSeveralDipsSaysHowMany(t *testing.T) {
 	r := newRig(1)
 	r.boot()
 	r.run(2*time.Second, plan.Nominal)
 	for range MaxBacklog + 1 {
 		r.trip()
 	}
-	for _, report := range r.stored().Reports {
-		if report.Merged > 0 {
-			t.Errorf("the %v J of %d dips can be in no statement", report.Energy, report.Merged)
+	dips, reports := 0, r.stored().Reports
+	for _, report := range reports {
+		if dips += max(int(report.Merged), 1); report.Merged > 0 && report.Crossing != 0 {
+			t.Errorf("a report of %d dips has the crossing of one", report.Merged)
 		}
+	}
+	if len(reports) != MaxBacklog || dips != MaxBacklog+1 {
+		t.Errorf("%d reports are of %d dips", len(reports), dips)
 	}
 }

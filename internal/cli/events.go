@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -204,13 +205,16 @@ func availabilityCommand() *cobra.Command {
 			return err
 		}
 		return s.show(halfHours, func(t table) {
-			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED", "REVISION")
+			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED", "REVISION", "CLOCK")
 			for _, h := range halfHours {
 				revision := "-"
 				if h.Revision > 0 {
 					revision = strings.TrimSpace(fmt.Sprintf("%d %s", h.Revision, h.Cause))
 				}
-				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest), revision)
+				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest), revision, cmp.Or(h.Clock, "-"))
+			}
+			if slices.ContainsFunc(halfHours, func(h api.HalfHour) bool { return h.Clock == api.TrustWall }) {
+				t.line("These times trust the nodes' wall clocks. If those were wrong before all the nodes last rebooted, say by how much with prearm clock link.")
 			}
 			for _, h := range halfHours {
 				for _, e := range h.Earlier {

@@ -30,6 +30,8 @@ type HalfHour struct {
 	Armed armed.Record `json:",omitempty"`
 	// Unfounded says that it had ended when the cluster began.
 	Unfounded bool `json:",omitempty"`
+	// Trusted is the clock that dates it, if the operator has named one.
+	Trusted settlement.Basis `json:",omitempty"`
 }
 
 // Began returns the true time of the first contract.

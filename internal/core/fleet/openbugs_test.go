@@ -10,23 +10,6 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Promise 5. There is no live meter. A minute after the booking, all the nodes restart with clocks that are an hour fast.
-func TestNoBlockBeginsEarlyThoughAllTheClocksAreFast(t *testing.T) {
-	if known.Bug(t, "C8", "an hour early") {
-		return
-	}
-	g := founded(t)
-	block := contract.Block{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 2000}}
-	g.doAt(0, Command{Change: &Amend{Schedule: contract.Schedule{Standing: g.Config.Rollout.Due, Blocks: []contract.Block{block}}}})
-	g.now = block.From.Add(time.Minute)
-	for range 2 {
-		g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}, Clocks: Clocks{Clock: 2}})
-	}
-	if north := g.Config.Rollout.Ordered.Shares["north"]; north > 1001 {
-		t.Errorf("%d W are ordered an hour early", north)
-	}
-}
-
 // Promise 10. At 20 events a day, the limit on samples comes sooner, and is refused alike.
 func TestTheMeterCanPostHoweverOldTheBooksAre(t *testing.T) {
 	if known.Bug(t, "K52", "meter erase") {

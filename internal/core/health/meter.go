@@ -27,7 +27,7 @@ func OfMeter(meter fleet.MeterState, err error, now unit.UTC) (w Warnings) {
 	case now.Sub(meter.Newest) <= meterSilence:
 	case meter.ImportsOnly:
 		w.Add("meter_silent", api.Notice, "", "Import a recording of every dip. If there is a live meter, start it, and run prearm clock trust meter.",
-			"The cluster has been told that there is no live meter, so it records no event by itself.")
+			"The cluster has been told that there is no live meter, so it records no event by itself, and nothing checks the clocks by which blocks begin.")
 	default:
 		w.Add("meter_silent", api.Degraded, "", "Start prearm-agent meter, and fill the gap with prearm meter import. If you only import recordings, say so with prearm clock trust wall.",
 			"The reference meter has no reading from the last %v, so no event is being recorded.", meterSilence)

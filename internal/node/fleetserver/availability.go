@@ -68,7 +68,8 @@ func (s *Server) recordAvailability(ctx context.Context, _ topology.GroupID, spa
 	err = s.read(ctx, func(state *fleet.State) {
 		first := shard.PeriodOf(state.Began())
 		for i, p := range state.Periods(span) {
-			periods = append(periods, fleet.HalfHour{Period: p, Armed: state.Availability.Record.Answer(figures[i]), Unfounded: p.From < first})
+			trusted := state.Meter.Trusted(settlement.Span{From: p.From, To: p.From.Add(shard.Period) - 1})
+			periods = append(periods, fleet.HalfHour{Period: p, Armed: state.Availability.Record.Answer(figures[i]), Unfounded: p.From < first, Trusted: trusted})
 		}
 	})
 	return periods, err
