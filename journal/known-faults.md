@@ -18,7 +18,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
 | K4 | A restore or an accepted loss drops what came since | Exempt: promise 6 covers two lost disks |
 | [N15](bugs/N15-skip-races-a-slow-entry.md) rest | A held seat that loses its disk applies a skipped entry | Fixed |
-| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | No fix exists on a fixed disk. Real dips have room for nearly seven years. The record says `unplaced`. Marked |
+| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | No fix exists on a fixed disk. Real dips have room for nearly seven years. The record says `unplaced`, which a test demands |
 | [K5](bugs/K5-audit-log-lacks-a-decision.md) | The audit log lacks a decision | Fixed. An enrolment can still lack its second entry |
 | [B113](bugs/B113-low-frequency-crowded-out-dips.md) rest | Hours at 49.8 Hz crowd dips out of the meter | Fixed |
 | [B181](bugs/B181-long-kept-dip-posted-in-parts.md) rest | A long dip is posted in part | Fixed |
@@ -34,15 +34,15 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
 | K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Open, and it breaks promise 5. Not played |
 | [C263](bugs/C263-a-response-began-unheard-beneath-another.md) rest | A report that is not yet proved is not counted | Fixed |
-| [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | No time. Marked: `fleet.TestNoBlockBeginsEarlyThoughAllTheClocksAreFast` |
+| [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | Nothing can know it. The status says that there is no live meter, which a test demands |
 | K11 | Load returns faster than 2.5% a second | No time. Marked: `device.TestLoadComesBackNoFasterThanPromisedUnderDroop` |
 | **Wrong pay or record** | | |
-| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Fixed, where other homes share its clock. Otherwise, attempt failed. Marked |
+| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report is unplaced, or in another dip | Depth chooses no event, so the record says `unplaced` |
 | [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | Fixed from 0.6 s into a dip, with writes of 30 ms. No fix exists before the first write. Said: `cut_short` |
 | [B8](bugs/B8-dip-with-a-refused-date.md), [B100](bugs/B100-kept-dip-dropped-after-a-spare.md) | A dip that the meter kept through a reboot is no event | Fixed, where the homes date it |
 | [S13b](bugs/S13-what-a-stolen-node-leaves.md) | A report that a thief misdated stays so | [Attempt failed](endorsements.md). Marked |
 | [B301](bugs/B301-a-slow-clock-ended-a-timed-product-early.md) | Several imports leave an event's length wrong | Fixed |
-| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Marked |
+| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | Fixed across a change of leader. No fix exists across a reboot of all nodes. Availability says which clock it trusted |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A step in a battery's demand reads as a ramp | No fix exists from the readings. The record says `unsettled_baseline`. Each report gives its baseline's age |
 | [H14](bugs/H14-gradual-resume-loses-the-baseline.md) rest | A resuming car is settled short | No fix exists from the readings. The record says `unsettled_baseline` |
 | K12 | A car's record ignores the battery that fed it | Exempt: promise 10 goes by the published baseline, which is the equipment's own draw |
@@ -53,7 +53,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K16](bugs/K16-a-load-is-paid-after-it-leaves.md) | Up to 1 s too much is paid as a load leaves | Tried. No reading shows when it left. Faster reads narrow that, and were not kept. Said: `assumed_j` |
 | K17 | Closing ignores the sustain time | Tried, and not shown |
 | [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | Clocks that are out by the time between twin dips | Fixed, where other reports show it |
-| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Attempt failed. Marked |
+| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) rest | Five liars make a saved report `missing` | Fixed: it says `unplaced` |
 | [K19](bugs/K19-a-few-large-unplaced-homes-close-unasked.md) | A few large unplaced homes close unasked | Fixed |
 | [K20](bugs/K20-a-booking-vouches-for-a-stale-share.md) | A booking vouches for a stale share | Fixed |
 | [B28](bugs/B28-exclusion-went-to-another-dip.md) rest | A replaced event hands on its exclusions | Tried, and not shown |
@@ -61,7 +61,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K21 | An activation through two events is `unplaced` in the second | Exempt: promise 10 |
 | [H57](bugs/H57-slowed-link-went-on-offering.md) rest | Slowly rising power is unpaid for up to 1 s | Tried, and not shown: power that came 1.6 to 2.4 s late, in a dip of 10 s, was paid within 2%. Held equipment is read every 0.2 s |
 | [H55](bugs/H55-blip-not-paid.md) rest | Delivery is unpaid in a gap of readings | Cannot be known: equipment that was taken back reads the same. Said: `unmeasured_ms` |
-| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | Tried: every shape takes eleven pages of flash at each write. A second file was not built. B72 is marked: `device.TestAnOlderReceiptKeepsItsShape`. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
+| [B72](bugs/B72-scored-on-a-mean.md) rest, [B86](bugs/B86-steps-that-the-band-missed.md) rest | A score is estimated from a mean, or a coarse trace | B72 is fixed, with a second file. B86 was tried, and not shown: two falls between samples 2.5 s apart were paid in full |
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
@@ -90,7 +90,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K37 | A thief on a home's line keeps it | [No fix exists](bugs/K31-a-thiefs-plans-outlasted-the-wait.md), and a warning says so. The plan that a cut-off home keeps is counted |
 | K38 | A thief makes delivery fall fast | Exempt: line 72 |
 | [N8](bugs/N8-old-disk-honours-a-revoked-token.md) rest | A cut-off node honours a revoked token | No time. Marked |
-| [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | No time. Marked: `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip |
+| [S10](bugs/S10-forged-readings-of-clocks.md) rest | A stolen meter token is believed | A dip that the homes deny is withdrawn. The token can still hide one |
 | K39 | Some acts of a stolen token stay | No time. Marked: `apiserver.TestTagsThatAStolenTokenReplacedCanBeFoundAgain`, for the tags. Line 39 promises that names stay taken |
 | [S2](bugs/S2-a-flood-of-reads-stops-check-ins.md) rest, [S70](bugs/S70-revoked-token-kept-the-seats.md) rest | One token takes a route, or every seat | Fixed |
 | [N5](bugs/N5-homes-lock-the-operator-out.md) rest | A stranger's connections push out an operator's | Fixed for a flood from one other address. The rest is marked: `door.TestAStrangerPushesOutNoOperatorWhoHasYetToShowAToken` |

@@ -1,7 +1,8 @@
 # Placing reports
 
-**Today.** A report with a good date is in the event that the date lies in. Any other starts with a list of the dips that its bounds in time, its length and its depth fit, and the device's
+**Today.** A report with a good date is in the event that the date lies in. Any other starts with a list of the dips that its bounds in time and its length fit, and the device's
 other reports rule some out. If all that are left are in one event, it is placed. Otherwise the record says `unplaced` (`internal/core/settlement/place.go`).
+[The index](placing-index.md) has since changed what this page says of depth, of the poll, of how far a statement reads, and of closing.
 
 **The problem.** A report had one date or none, and belonged to the event within 10 s of that date. A home that rebooted twice while cut off sent no date: 1,579 saved reports in one long cut were settled
 as `missing`. After a month off line the date was 13 to 130 s out, and claimed to be exact. And [cluster time](cluster-time.md) could be wrong, which [ties](ties.md) now deal with.

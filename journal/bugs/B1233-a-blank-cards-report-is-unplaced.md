@@ -1,7 +1,7 @@
 # B1233: a blank card's report is unplaced
 
-Open for like dips that are over about 80 s apart. Fixed for nearer ones, as in the trial.
-`settler.TestABlankCardsReportIsPaidLongAfterALikeDip` is expected to fail.
+Fixed, by [the index](../placing-index.md): a report with a wide date is looked up in its home's whole history. `settler.TestABlankCardsReportIsPaidLongAfterALikeDip` passes, with up to 150 events between.
+A like dip that the home missed, or whose reports retention has deleted, still leaves it `unplaced`, which is the true answer. The rest of this page is from before that.
 
 - **Found by** a tester of promises, once, in [the trial `rescue`](../promise-check/README.md#the-run-at-03685603) with seed 211319565. It broke line 23.
 - **Symptom.** A home lost its state, answered a dip while cut off, and restarted before it reported. Its record said `unplaced`, with no energy.

@@ -1,10 +1,11 @@
 # B1493: dips keep a fast meter's error after its clock is set, with no alarm
 
-Open. No fix has been tried.
+Fixed. When the meter is set back by up to a minute, the end of the trace moves back by the step, with its open events. [More](../placing-index.md#a-meter-that-is-set).
+If a closed event is too near the end for that, dips keep the error until there has been enough calm, as below.
 
 - **Found by** a tester of the score, on five real nodes with a real agent and meter, in two runs of two.
 - **Symptom.** The meter was 50 s fast for 15 s, and was then set right. Four dips followed, with at most 40 s of calm between them. Each event was 50 s late, the last over 100 s after the correction. That breaks promise 24.
   Each statement's `clock` was `measured`. No alarm was recorded, and `prearm status` had no warning afterwards. The home's records were right. With 75 s of calm first, all four times were right.
 - **Cause.** The trace takes a clock that was set back only after calm that lasts as long as the step. A dip before then is dated by the old clock (`Meter.atTheEnd`), and the wait begins again. Nothing tells the operator that the trace's clock and the meter's differ.
 - **A possible fix.** Keeping the dip's length matters more than its date, so warn while they differ, and say so in the statement.
-- **Test.** `settlement.TestADipSoonAfterAFastMeterIsSetHasItsTrueTime` is marked.
+- **Test.** `settlement.TestADipSoonAfterAFastMeterIsSetHasItsTrueTime` and `TestDipsHaveTheirTrueTimesOnceAMeterIsSet`.

@@ -1,7 +1,7 @@
 # A faulty sensor's report was scored 20 s outside its own date
 
-Open, after an attempt failed, for a faulty sensor whose clock no other homes can date. The rest is fixed, and the schedule that showed it passes.
-`settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` is expected to fail.
+Said, since it cannot be known: [depth chooses no event](../placing-index.md#depth-and-polls), so such a record says `unplaced`, and some sound homes lose by that.
+`settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` passes. The third cause's fix has been deleted, and the rest of this page is from before that.
 
 - **Found by** reading the placements of `TestRebootSchedules/5200032`, under order 1 at d483b892.
 - **Cause.** A report's neighbours can narrow its loose date. If its shape then fits nothing, it goes to the event that holds the whole of that date. But it kept the best guess from before the narrowing, so its power was charted outside the event.
@@ -14,7 +14,7 @@ Open, after an attempt failed, for a faulty sensor whose clock no other homes ca
 - **A third cause, fixed.** That is "what remained", above. Both homes also had a well-dated report of a later dip, whose depth of 200 mHz they read as 256 and 257. So the error was known, and nothing used it.
   The same gap gave a wrong answer, which the new test found: if a deeper dip of the same length lay within the loose date, the report was paid in that one.
   - *Fix.* A report of a whole dip, with a good date and the right length, shows how far its sensor is out. If that is more than a sound one can be, the home's loosely dated reports are fitted both as read and as corrected, since the sensor may have failed in between.
-    If the two fit different events, the report is `unplaced`. ([misread.go](../../internal/core/settlement/misread.go))
+    If the two fit different events, the report is `unplaced`. 
   - *Tests.* Four of the eleven cases of `settlement.TestAWellDatedReportShowsHowFarASensorIsOut` failed before. Six of the rest hold reports that must stay unplaced, false trips among them.
   - *Gain.* In the schedule, under order 1, `unplaced` records fell from 21 of 400 to 13, and the checker's findings under `settlement` from 11 to 3. One event's energy was 4.1% short, and `energy` is now kept.
   - *Cost.* One more pass over each home's reports. A report that was placed while its sensor was still sound becomes `unplaced`, if the later error also makes it fit another event. Nothing stored or sent changes its layout.

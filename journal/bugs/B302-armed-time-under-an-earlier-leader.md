@@ -1,7 +1,7 @@
 # Armed time under an earlier leader stayed on the wrong day
 
-Open, with proof. With no live meter, armed time and contracts from before a reboot of all the nodes stay on the wrong day.
-`apiserver.TestArmedTimeFromBeforeEveryNodeRebootedMovesWhenTheClocksAreSet` is expected to fail.
+Said, since it cannot be known. With no live meter, armed time and contracts from before a reboot of all the nodes stay on the wrong day.
+Each half hour's `clock` says `wall`, and `prearm availability` gives the remedy (`apiserver.TestArmedTimeFromBeforeEveryNodeRebootedSaysWhichClockItTrusted`).
 
 - **The first case.** Fixed for shards. What is left is given last.
 - **Found by** the audit, in `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet`. At 997026c2 it fails under 5 of orders 1 to 24.

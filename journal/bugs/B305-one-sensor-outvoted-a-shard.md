@@ -1,7 +1,7 @@
 # One faulty sensor was taken to show that a recording's clock was wrong
 
-Open, after an attempt failed. Five liars can still make a shard's only honest reporter `missing`, if the recording's clock is wrong too.
-`settlement.TestFiveLiarsDoNotMakeASavedReportMissing` is expected to fail.
+Said, since it cannot be known: [the poll is gone](../placing-index.md#depth-and-polls), so the record says `unplaced`, both among liars and in the first case below.
+`settlement.TestFiveLiarsDoNotMakeASavedReportMissing` passes. The rest of this page is from before that.
 
 - **The first case.** Fixed.
 - **Found by** `TestHarshSchedules/2493584`, one of [C304](C304-five-new-schedules-fail.md)'s five.

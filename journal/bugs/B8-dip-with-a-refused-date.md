@@ -1,5 +1,7 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
+Where the homes cannot date such a dip, an alarm says so (`apiserver.TestADipThatTheMeterCouldNotDateIsAnAlarm`).
+
 Fixed, wherever most homes' reports give the dip one time.
 
 - **Found by** the review of 4872d94.

@@ -1,7 +1,7 @@
 # H724: an old card's report is paid in two closed statements
 
-Open, for one word: the report is paid once, but the missed event's record says `unplaced` and not `missing`. No fix of that was built.
-`settler.TestAnOldCardsCopyLeavesAMissedEventMissing` is expected to fail.
+Fixed, by [the index](../placing-index.md): the home's history has the first copy, so the second is in no event. `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` passes.
+The rest of this page is from before that. Closing no longer has a rule for such copies.
 
 - **Found by** a tester of homes and clients, on real processes.
 - **Symptom.** A home's card was copied while it held an undated report. That report was then saved, and its statement closed. After a restart and 52 more activations, the home missed a like dip, and the copy was put in. The missed event's record had the same report, of 2,018 J, and closing it was not refused, in two runs of two. With the home's own card it said `missing`.

@@ -1,6 +1,6 @@
 # K18: a clock that is out by the time between two like dips pays reports in the wrong one
 
-Fixed, wherever the homes' other reports can show it.
+Fixed, wherever the homes' other reports can show it. Elsewhere the statement says which clock it trusted (`apiserver.TestAStatementOfAnImportSaysWhichClockItTrusted`).
 
 - **Found by** reading the manual, which admitted it.
 - **Symptom.** A recording had two like dips a minute apart, and was a minute out. The second event paid the reports of the first, and could be closed.

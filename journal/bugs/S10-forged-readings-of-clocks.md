@@ -1,6 +1,6 @@
 # A stolen meter token's readings of the clocks could not be undone
 
-- **Status.** Mended.
+- **Status.** Mended. A dip that the token invents is [withdrawn if the homes deny it](../placing-index.md#homes-deny-a-dip). The token can still hide a dip, or invent one where no home's word reaches.
 - **Found by** the review of 4872d94.
 - **Symptom.** Forged readings turned a past event's records to `missing`, and the guide's steps left them so.
 - **Cause.** A reading names the time that it is of, and stays when samples are replaced. That is right for a meter whose wall clock was wrong, so a plain replacement cannot drop it.
@@ -12,4 +12,4 @@
 - **Attacked.** By test. Such a flood also pushed out the ties of open events, for good. Those now have half of the room, in the order that they were posted (`settlement.TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent`).
   The review's own test still fails, since it does not give `--forged`.
 - **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.
-- **The rest is marked** by `apiserver.TestAStolenMeterTokenInventsNoEvent`, for an invented dip.
+- **The invented dip** has the tests `apiserver.TestAStolenMeterTokenInventsNoEvent` and `TestAMetersDipStandsUnlessTheHomesDenyIt`.
