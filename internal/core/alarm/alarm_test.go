@@ -3,6 +3,7 @@ package alarm
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"prearm/api"
 	"prearm/protocol/unit"
@@ -96,5 +97,24 @@ func TestEveryStandingWarningIsRecordedHoweverManyStand(t *testing.T) {
 		if l.Record(w.Changes(now, nil)); now == 4000 && len(l.Alarms) != maxSightings+20 || len(w.sightings) > maxSightings+20 {
 			t.Errorf("at %d, %d alarms are recorded and %d remembered", now, len(l.Alarms), len(w.sightings))
 		}
+	}
+}
+
+// K29. The leader looks every 4 s, and finds the contract short at one look.
+func TestACriticalAlarmThatOneLookFoundIsInTheHistory(t *testing.T) {
+	var w Watcher
+	var log Log
+	for look := range time.Duration(10) {
+		now := unit.UTC(1.8e12).Add(look * 4 * time.Second)
+		var warnings []api.Warning
+		if look == 2 {
+			warnings = []api.Warning{{Code: "contract_short", Severity: api.Critical}}
+		}
+		w.Standing(now, warnings, log.Open())
+		log.Record(w.Changes(now, log.Open()))
+		w.DropEnded(now)
+	}
+	if len(log.Alarms) == 0 {
+		t.Error("the shortfall is not in the history")
 	}
 }

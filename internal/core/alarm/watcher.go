@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"prearm/api"
 	"prearm/protocol/unit"
 )
 
 const (
-	// recordAfter is how long a warning must stand to be recorded. An election is over sooner.
+	// recordAfter is how long a warning must stand to be recorded, unless it is critical.
 	recordAfter = 1500 * time.Millisecond
 	// endAfter is how long a warning must be gone for its alarm to end, so that one that flickers is one alarm.
 	endAfter = 10 * time.Second
@@ -61,6 +62,11 @@ func (w *Watcher) beginLook(now unit.UTC) {
 // over reports whether the warning has gone. It has if the clock has leapt, either way.
 func (s *sighting) over(now unit.UTC) bool { return now.Sub(s.last).Abs() > endAfter }
 
+// fleeting reports whether the warning is too slight to record. One look is enough for a critical one, which may have stood for most of two intervals.
+func (s *sighting) fleeting() bool {
+	return s.Severity < severityOf(api.Warning{Severity: api.Critical}) && s.last.Sub(s.Began) < recordAfter
+}
+
 // Changes returns what a log with the given open alarms has yet to record. An open alarm that
 // this watcher has not seen counts as seen now, since the election that made it the recorder may hide the warning.
 func (w *Watcher) Changes(now unit.UTC, open []Alarm) (changes []Alarm) {
@@ -72,7 +78,7 @@ func (w *Watcher) Changes(now unit.UTC, open []Alarm) (changes []Alarm) {
 	for _, s := range w.sightings {
 		i := slices.IndexFunc(open, func(a Alarm) bool { return a.Key == s.Key })
 		switch {
-		case i < 0 && s.last.Sub(s.Began) < recordAfter:
+		case i < 0 && s.fleeting():
 		case s.over(now):
 			s.Ended = cmp.Or(s.missed, s.last)
 			changes = append(changes, s.Alarm)
