@@ -212,8 +212,8 @@ func (p *poll) reopen(now unit.Instant, against int) {
 	*p = poll{opened: now, against: against, moments: p.moments[:0], lengths: p.lengths[:0], bands: p.bands[:0]}
 }
 
-// present counts the devices that can vote. The ledger's count includes those that have gone, until their leases end.
-func (s *Shard) present() int { return min(s.ledger.Present, s.enrolled()) }
+// present counts the devices that can vote. For a lease after an upgrade the ledger may not know all that have gone.
+func (s *Shard) present() int { return min(s.ledger.Present-s.ledger.Leavers, s.enrolled()) }
 
 // enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
 // cannot, and the rest of the fleet then decides (promise 8). They still count as many until the others' leases end,

@@ -106,26 +106,3 @@ func TestHomesAreReplacedTwoLeasesAfterARestore(t *testing.T) {
 		t.Errorf("learning: %v. The region can deliver only %.0f%%, with %d W on offer", r.Summary().Learning, w.deliverable(r), r.Summary().Offered)
 	}
 }
-
-// The others were cut off long ago, so they are enrolled and have no lease.
-func TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone(t *testing.T) {
-	if known.Bug(t, "O1431", "it is silent") {
-		return
-	}
-	w := newWorld(t, 1, static, 600)
-	r := w.regions[0]
-	for _, h := range r.homes[400:] {
-		h.dark = true
-	}
-	w.run(2 * static.Lease)
-	var gone []shard.Revoked
-	for _, h := range r.homes[20:400] {
-		gone, h.dark = append(gone, shard.Revoked{Device: h.ID}), true
-	}
-	w.commit(r, shard.Entry{Order: &shard.Order{Revoke: gone}})
-	w.run(static.Lease, func() {
-		if r.Summary().Silent {
-			t.Fatal("it is silent, though every home that it has left with a lease checks in")
-		}
-	})
-}
