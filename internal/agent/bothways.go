@@ -26,6 +26,8 @@ type sharedBattery struct {
 	devices [plan.High + 1]struct{ resumed, answersGrid atomic.Bool }
 	// tested is the command of the side whose test has the battery, or nil.
 	tested atomic.Pointer[hold]
+	// revoked says that either side's authority has ended the battery's service.
+	revoked atomic.Bool
 }
 
 // A hold is one side's last command, in true watts.
@@ -78,6 +80,17 @@ func (b batterySide) confer(d *device.Device, now unit.Instant) {
 	}
 	b.devices[b.side].resumed.Store(d.Resumed(now))
 	b.devices[b.side].answersGrid.Store(d.AnswersGrid())
+}
+
+// shareRevocation hands a battery back for good once either fleet has revoked it. The other fleet's device goes on
+// checking in, so that its reports are saved and its share is given to others at once.
+func (a *agent) shareRevocation(b batterySide, now unit.Instant) {
+	if a.revoked {
+		b.revoked.Store(true)
+	} else if !a.revokedBeside && b.revoked.Load() {
+		a.revokedBeside = true
+		a.updateEquipment(now)
+	}
 }
 
 func (b *sharedBattery) inTurn(ctx context.Context, do func() error) error {

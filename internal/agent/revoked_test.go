@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
 )
@@ -35,6 +36,25 @@ func TestARevokedHomeStopsAllControlForGood(t *testing.T) {
 		if f := h.now(); f.commands != told.commands || f.hellos != told.hellos || f.last.Number != told.last.Number {
 			t.Errorf("since it was told it has given %d commands, and sent %d hellos and %+v", f.commands-told.commands, f.hellos-told.hellos, f.last)
 		}
+	})
+}
+
+// Promise 7.
+func TestABatteryThatOneFleetHasRevokedIsCommandedByNeither(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newTwoWayHome(t, 3000)
+		h.down.set(func(f *facts) { f.noUDP, f.noHTTPS = true, true }) // the two share a cluster here, which must tell only one
+		undo := cluster.Revoke(enrolled.ID, revocation)
+		h.up.pass(lease / 4)
+		undo()
+		h.grid(rise, 5*time.Second)
+		h.up.wantDelivering(0, "in a rise, under the other fleet's plan")
+		h.down.set(func(f *facts) { f.noUDP, f.noHTTPS = false, false })
+		h.grid(calm, lease)
+		if last := h.down.now().last; last.Offer != 0 || last.Status.Reason != checkin.OptedOut {
+			t.Errorf("the other fleet is told %+v", last)
+		}
+		h.down.wantPage("GET", "/", "<h1>No longer in the fleet")
 	})
 }
 

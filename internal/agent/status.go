@@ -61,7 +61,7 @@ func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.I
 	held, expires := a.device.Plan()
 	_, followed, _ := a.device.Response()
 	switch {
-	case a.revoked:
+	case a.revoked || a.revokedBeside:
 		return Revoked, plan.Curve{}, 0
 	case a.optedOut:
 		return OptedOut, plan.Curve{}, 0
