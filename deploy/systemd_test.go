@@ -39,3 +39,10 @@ func TestAUnitLoadsTheDriversOfTheUSBPortsThatItAllows(t *testing.T) {
 		}
 	}
 }
+
+// Go lists interfaces over netlink, and a node must find the one that has its gateway's address.
+func TestTheNodesUnitLetsItListInterfaces(t *testing.T) {
+	if !regexp.MustCompile(`(?m)^RestrictAddressFamilies=.*\bAF_NETLINK\b`).MatchString(read(t, "systemd", "prearm-node.service")) {
+		t.Error("it forbids AF_NETLINK")
+	}
+}

@@ -18,6 +18,7 @@ import (
 // A returnPath is the way back to whoever sent a message.
 type returnPath struct {
 	exchange seal.Exchange
+	local    udp.Local
 	addr     netip.AddrPort
 	// web is set for an HTTPS request, and takes the answer in place of the socket.
 	// Sending nil means no answer.
@@ -34,7 +35,7 @@ func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
 	out = slices.Grow(out, 1)[:len(out)+1]
 	p := &out[len(out)-1]
 	p.Data = seal.AppendAck(p.Data[:0], to.exchange, answer)
-	p.Addr = to.addr
+	p.Addr, p.Local = to.addr, to.local
 	return out
 }
 

@@ -112,7 +112,7 @@ func (w *worker) takePackets(d *delivery) {
 			w.gateway.counts.add(Malformed, 1)
 			continue
 		}
-		from := request{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
+		from := request{returnPath: returnPath{exchange: exchange, addr: p.Addr, local: p.Local}}
 		w.arrivals = append(w.arrivals, arrival{request: from, sealed: sealed})
 	}
 	w.take(w.arrivals, d.arrived)

@@ -30,6 +30,9 @@ type socket struct {
 	inUse  sync.RWMutex  // keeps the descriptors from being reused under a call
 	sends  atomic.Uint32 // spreads senders over the sockets
 
+	// locals is nil unless a server listens on every address.
+	locals *locals
+
 	in   call
 	turn int // the next to be read
 }
@@ -42,6 +45,7 @@ type call struct {
 	}
 	data  [maxCall]unix.Iovec
 	addrs [maxCall]unix.RawSockaddrInet6
+	infos [maxCall]packetInfo
 }
 
 var calls = sync.Pool{New: func() any { return new(call) }}
@@ -50,6 +54,9 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 // bound without SO_REUSEPORT, so a port that another process has is still refused.
 func adopt(first *net.UDPConn, sockets int) (Conn, error) {
 	s := &socket{local: first.LocalAddr().(*net.UDPAddr).AddrPort()}
+	if sockets > 1 && s.local.Addr().IsUnspecified() {
+		s.locals = new(locals)
+	}
 	err := s.take(first)
 	if err == nil && sockets > 1 {
 		err = sharePort(uintptr(s.fds[0].Fd))
@@ -78,6 +85,9 @@ func (s *socket) take(c *net.UDPConn) error {
 		own, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
 		if err == nil {
 			s.fds = append(s.fds, unix.PollFd{Fd: int32(own), Events: unix.POLLIN})
+		}
+		if err == nil && s.locals != nil {
+			err = askForLocals(fd, s.local.Addr().Is4())
 		}
 		return err
 	})
@@ -128,6 +138,9 @@ func (s *socket) drain(batch []Packet) (total int, err error) {
 	batch = batch[:min(len(batch), maxCall)]
 	for i, p := range batch {
 		s.in.set(i, p.Data[:cap(p.Data)], unix.SizeofSockaddrInet6)
+		if s.locals != nil {
+			s.in.infos[i].expect(&s.in.headers[i].Msghdr)
+		}
 	}
 	for left := len(s.fds); left > 0 && total < len(batch); left-- {
 		s.turn = (s.turn + 1) % len(s.fds)
@@ -139,6 +152,9 @@ func (s *socket) drain(batch []Packet) (total int, err error) {
 	}
 	for i := range batch[:total] {
 		batch[i] = Packet{Data: batch[i].Data[:s.in.headers[i].size], Addr: addrOf(&s.in.addrs[i])}
+		if s.locals != nil {
+			batch[i].Local = s.locals.number(s.in.infos[i].addr())
+		}
 	}
 	return total, err
 }
@@ -153,6 +169,9 @@ func (s *socket) Send(batch []Packet) {
 		size := min(len(batch), maxCall)
 		for i, p := range batch[:size] {
 			c.set(i, p.Data, putAddr(&c.addrs[i], p.Addr))
+			if p.Local != 0 {
+				c.infos[i].sendFrom(&c.headers[i].Msghdr, s.locals.all()[p.Local-1])
+			}
 		}
 		switch n, errno := c.do(unix.SYS_SENDMMSG, fd, 0, size); {
 		case errno == unix.EAGAIN:

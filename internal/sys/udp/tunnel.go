@@ -2,6 +2,8 @@ package udp
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -36,34 +38,38 @@ type tunnelConn struct {
 // HeedTunnel makes conn resend the packets that a tunnel drops. A TUN or TAP interface whose reader is
 // behind drops packets and reports success, so each of those devices would have to time out and
 // resend. HeedTunnel returns conn unchanged unless such an interface has the address public, a host
-// and port. journal/packet-rate.md has the measurements.
-func HeedTunnel(conn Conn, public string) Conn {
+// and port. It does so too, with the reason, if it cannot tell. journal/packet-rate.md has the measurements.
+func HeedTunnel(conn Conn, public string) (_ Conn, untold error) {
 	marks, _ := filepath.Glob("/sys/class/net/*/tun_flags") // the pattern is well formed
 	for _, mark := range marks {
-		if dir := filepath.Dir(mark); hasAddress(filepath.Base(dir), public) {
-			if counter, err := os.Open(filepath.Join(dir, "statistics", "tx_dropped")); err == nil {
-				return &tunnelConn{Conn: conn, counter: counter}
+		dir := filepath.Dir(mark)
+		has, err := hasAddress(filepath.Base(dir), public)
+		if has {
+			var counter *os.File
+			if counter, err = os.Open(filepath.Join(dir, "statistics", "tx_dropped")); err == nil {
+				return &tunnelConn{Conn: conn, counter: counter}, nil
 			}
 		}
+		untold = errors.Join(untold, err)
 	}
-	return conn
+	return conn, untold
 }
 
-// hasAddress reports whether an interface is known to have the address of a host and port.
-func hasAddress(name, public string) bool {
+// hasAddress reports whether an interface has the address of a host and port.
+func hasAddress(name, public string) (bool, error) {
 	host, _, _ := net.SplitHostPort(public)
 	link, err := net.InterfaceByName(name)
 	if err != nil {
-		return false
+		return false, fmt.Errorf("the interface %s: %w", name, err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	wanted, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
-	addrs, _ := link.Addrs()
+	wanted, unresolved := net.DefaultResolver.LookupIP(ctx, "ip", host)
+	addrs, err := link.Addrs()
 	return slices.ContainsFunc(addrs, func(a net.Addr) bool {
 		prefix, ok := a.(*net.IPNet)
 		return ok && slices.ContainsFunc(wanted, prefix.IP.Equal)
-	})
+	}), errors.Join(unresolved, err)
 }
 
 func (h *tunnelConn) Send(batch []Packet) {

@@ -98,10 +98,14 @@ func TestDropsThatNeverEndCannotSilenceAGateway(t *testing.T) {
 
 func TestOnlyTheInterfaceWithTheAddressIsHeeded(t *testing.T) {
 	tunnel := newSlowTunnel(t)
-	if HeedTunnel(tunnel, "127.0.0.1:7401") != Conn(tunnel) {
+	if heeded, _ := HeedTunnel(tunnel, "127.0.0.1:7401"); heeded != Conn(tunnel) {
 		t.Error("the loopback was taken for a tunnel")
 	}
-	if runtime.GOOS == "linux" && (!hasAddress("lo", "localhost:7401") || hasAddress("lo", "192.0.2.1:7401")) {
+	own, _ := hasAddress("lo", "localhost:7401")
+	if other, _ := hasAddress("lo", "192.0.2.1:7401"); runtime.GOOS == "linux" && (!own || other) {
 		t.Error("lo should hold localhost, and no other address")
+	}
+	if _, err := hasAddress("unlisted0", "127.0.0.1:7401"); err == nil {
+		t.Error("an interface that cannot be asked about passes for one without the address")
 	}
 }

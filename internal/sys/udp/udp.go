@@ -12,7 +12,13 @@ import (
 type Packet struct {
 	Data []byte
 	Addr netip.AddrPort
+	// Local is the address that it came to, if its socket listens on all of them. A reply must carry the
+	// same, or it may leave from another address, and the home's router would drop it.
+	Local Local
 }
+
+// A Local is one of this machine's addresses, as one socket numbers them, and is for that socket alone. Zero leaves the choice to the system.
+type Local uint8
 
 // A Conn is a UDP socket. One goroutine at a time may receive; any may send.
 type Conn interface {
