@@ -91,7 +91,7 @@ func blankParquet(w io.Writer, stored io.Reader, forgotten Forgotten) error {
 		return errNoNames
 	}
 	var afresh bytes.Buffer
-	out, changed := parquet.NewWriter(&afresh, append(parquetOptions(), file.Schema())...), false
+	out, changed := parquet.NewWriter(&afresh, append(optionsOf(file), file.Schema())...), false
 	blanking := parquet.RowWriterFunc(func(rows []parquet.Row) (int, error) {
 		for _, row := range rows {
 			if blank, err := forgotten.of(row[device.ColumnIndex].ByteArray()); err != nil {

@@ -3,6 +3,7 @@ package settlement
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -67,9 +68,26 @@ func (c *column) read(r *wire.Reader, index int) {
 	c.values = append(c.values, v.Level(0, defined, index))
 }
 
-func parquetOptions() []parquet.WriterOption {
-	// The library would name its own version, which differs between nodes during an upgrade.
+// commonOptions are those of every file. The library would name its own version, which differs between nodes during an upgrade.
+func commonOptions() []parquet.WriterOption {
 	return []parquet.WriterOption{parquet.Compression(&parquet.Snappy), parquet.CreatedBy("prearm", "1", "1")}
+}
+
+// parquetOptions avoid two of the library's choices, which several readers lack: pages of version 2, and text whose lengths are given as differences.
+func parquetOptions() []parquet.WriterOption {
+	return append(commonOptions(), parquet.DataPageVersion(1), parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))
+}
+
+// optionsOf returns those that a stored file was written with, so that one with a blanked name stays the same from release to release.
+func optionsOf(file *parquet.File) []parquet.WriterOption {
+	for _, group := range file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			if slices.Contains(chunk.MetaData.Encoding, parquet.DeltaLengthByteArray.Encoding()) {
+				return commonOptions()
+			}
+		}
+	}
+	return parquetOptions()
 }
 
 type parquetTable struct{ out *parquet.GenericWriter[Row] }
