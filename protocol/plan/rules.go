@@ -52,7 +52,11 @@ func NewRules(trigger, full, release unit.Millihertz, manner Manner) (Rules, err
 	switch nominal, noise := NominalNear(trigger), Near-Trigger; {
 	case trigger >= nominal || full >= trigger:
 		return Rules{}, fmt.Errorf("it begins at %v and is full at %v, but homes answer only a fall below %v", trigger, full, nominal)
-	case release > nominal-noise:
+	case trigger > nominal-noise-LeastHysteresis: // no release would do
+		return Rules{}, fmt.Errorf("a trigger at %v is too shallow, and leaves no room for a release that a noisy sensor would see: use %v or less", trigger, nominal-noise-LeastHysteresis)
+	case trigger < nominal-MaxDepth+LeastSpan: // nor any full power
+		return Rules{}, fmt.Errorf("a response from %v comes too late to help, since a grid sheds load by itself at %v", trigger, nominal-MaxDepth)
+	case release > nominal-noise && trigger+MaxHysteresis >= nominal-noise:
 		return Rules{}, fmt.Errorf("a release at %v is so near to nominal that a noisy sensor might never see it: use %v or less", release, nominal-noise)
 	case release < trigger+LeastHysteresis:
 		return Rules{}, fmt.Errorf("with a release at %v, noise would split one dip into many: use %v or more", release, trigger+LeastHysteresis)
@@ -61,7 +65,7 @@ func NewRules(trigger, full, release unit.Millihertz, manner Manner) (Rules, err
 	case full > trigger-LeastSpan:
 		return Rules{}, fmt.Errorf("a line that is full at %v is too steep for a home's sensor to follow: use %v or less, or a step", full, trigger-LeastSpan)
 	case full < nominal-MaxDepth:
-		return Rules{}, fmt.Errorf("a response from %v comes too late to help, since a grid sheds load by itself at %v", trigger, nominal-MaxDepth)
+		return Rules{}, fmt.Errorf("a response from %v that is full at %v comes too late to help, since a grid sheds load by itself at %v", trigger, full, nominal-MaxDepth)
 	case manner > Timed:
 		return Rules{}, fmt.Errorf("unknown manner %d", manner)
 	}
