@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"prearm/internal/sys/textfile"
 )
 
@@ -65,7 +67,12 @@ type csvInput struct {
 	bad   []string
 	// keepsNoLines is for a file that the cluster wrote, which may have millions of rows, or none.
 	keepsNoLines bool
-	end          lastByte
+	// isRemark, unless nil, picks the rows that are to be passed over, and remarks has their lines.
+	isRemark func(row []string) bool
+	remarks  []int
+	// guess, unless nil, is given the first lines, and the header that came nearest. It may return a better one.
+	guess func(lines []string, nearest header) (header, error)
+	end   lastByte
 	header
 }
 
@@ -86,28 +93,42 @@ type header struct {
 	places           []int
 	missing, ignored []string
 	repeated         error
+	// guessed says which columns were taken for what they hold, and not for their headings.
+	guessed string
 }
 
 // readCSV passes each row to take, with its cells in the order of columns. The file's header may have them in any order.
 func readCSV(path string, columns []column, take func(cells []string) error) (*csvInput, error) {
-	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(path))) {
-		return nil, fmt.Errorf("%s is a workbook: save its sheet as CSV", path)
+	s := &csvInput{name: path}
+	return s, s.readFile(columns, take)
+}
+
+func (s *csvInput) readFile(columns []column, take func(cells []string) error) error {
+	switch strings.ToLower(filepath.Ext(s.name)) {
+	case ".xlsx", ".xls", ".ods":
+		return fmt.Errorf("%s is a workbook: save its sheet as CSV", s.name)
+	case ".zip", ".7z", ".gz":
+		return fmt.Errorf("%s is an archive: unpack it, and give the CSV file", s.name)
 	}
-	file, err := os.Open(path)
+	file, err := os.Open(s.name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	s := &csvInput{name: path}
-	return s, s.read(file, columns, take)
+	return s.read(file, columns, take)
 }
 
 func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string) error) error {
 	text := bufio.NewReader(io.TeeReader(&newlines{Reader: textfile.NewReader(r)}, &s.end))
-	if err := s.findHeader(text, columns); err != nil {
+	lines, err := firstLines(text)
+	if err == nil {
+		err = s.findHeader(lines, columns)
+	}
+	if err != nil {
 		return err
 	}
-	reader, cells := csvReader(text, s.separator), make([]string, len(columns))
+	rows := io.MultiReader(strings.NewReader(strings.Join(lines[s.line:], "")), text)
+	reader, cells := csvReader(rows, s.separator), make([]string, len(columns))
 	for len(s.bad) < maxBadLines {
 		record, err := reader.Read()
 		if parse, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -124,7 +145,9 @@ func (s *csvInput) read(r io.Reader, columns []column, take func(cells []string)
 		if err = s.pick(cells, record, columns); err == nil {
 			err = take(cells)
 		}
-		if line, _ := reader.FieldPos(0); err != nil {
+		if line, _ := reader.FieldPos(0); err != nil && s.isRemark != nil && s.isRemark(record) {
+			s.remarks = append(s.remarks, s.line+line)
+		} else if err != nil {
 			s.addBadLine(s.line+line, err.Error())
 		} else if !s.keepsNoLines {
 			s.lines = append(s.lines, s.line+line)
@@ -147,24 +170,41 @@ func blank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }
 
-// findHeader reads up to the first line that names every column. If there is none, it blames the one that came nearest.
-func (s *csvInput) findHeader(text *bufio.Reader, columns []column) error {
-	for line := 1; line <= maxHeaderLine; line++ {
-		written, err := text.ReadString('\n')
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		} else if written == "" && line == 1 {
-			return fmt.Errorf("%s is empty", s.name)
+// firstLines reads those among which the header must be.
+func firstLines(text *bufio.Reader) (lines []string, err error) {
+	for err == nil && len(lines) < maxHeaderLine {
+		var line string
+		if line, err = text.ReadString('\n'); line != "" {
+			lines = append(lines, line)
 		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return lines, err
+}
+
+// findHeader takes the first line that names every column. If there is none, it blames the one that came nearest.
+func (s *csvInput) findHeader(lines []string, columns []column) (err error) {
+	if len(lines) == 0 {
+		return fmt.Errorf("%s is empty", s.name)
+	}
+	for i, written := range lines {
 		h := parseHeader(written, columns)
-		if h.line = line; line == 1 || len(h.missing) < len(s.missing) {
+		if h.line = i + 1; i == 0 || len(h.missing) < len(s.missing) {
 			s.header = h
 		}
-		if len(h.missing) == 0 && h.repeated != nil {
-			return fmt.Errorf("%s:%d: %w", s.name, line, h.repeated)
-		} else if len(h.missing) == 0 {
-			return nil
+	}
+	if len(s.missing) == 0 && s.repeated != nil {
+		return fmt.Errorf("%s:%d: %w", s.name, s.line, s.repeated)
+	}
+	if s.guess != nil {
+		if s.header, err = s.guess(lines, s.header); err != nil {
+			return fmt.Errorf("%s:%d: %w", s.name, max(s.line, 1), err)
 		}
+	}
+	if len(s.missing) == 0 {
+		return nil
 	}
 	all := parseHeader("", columns).missing
 	return fmt.Errorf("%s:%d: there is no column %q: start the file with the header %s", s.name, s.line, s.missing[0], strings.Join(all, ","))
@@ -248,8 +288,13 @@ func (r *newlines) Read(p []byte) (int, error) {
 
 // noteIgnored tells the user of the lines and columns that were not read.
 func (s *csvInput) noteIgnored(w io.Writer) {
-	if s.line > 1 {
+	if s.guessed != "" {
+		fmt.Fprintf(w, "%s: %s, from line %d on\n", s.name, s.guessed, s.line+1)
+	} else if s.line > 1 {
 		fmt.Fprintf(w, "%s: ignoring what is above the header, which is on line %d\n", s.name, s.line)
+	}
+	if len(s.remarks) > 0 {
+		fmt.Fprintf(w, "%s: ignoring %s with no figures, from line %d on\n", s.name, english.Plural(len(s.remarks), "line", ""), s.remarks[0])
 	}
 	if len(s.ignored) > 0 {
 		fmt.Fprintf(w, "%s: ignoring the columns %q\n", s.name, s.ignored)

@@ -35,8 +35,9 @@ Recordings may come in any order, and more than once. The columns are t (RFC 333
 and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.
 Begin at least 5 s before an event, or it may have no pay factor.
 
-Files are also read as grid operators publish them: with headings such as dtm,f or
-DATE;TIME;FREQUENCY_[HZ], and with decimal commas. If the times show no zone, name it
+Files are also read as grid operators publish them: with any headings or none, with
+decimal commas, and with Unix times or times such as 20270104120000. A column that no
+heading names is known by what it holds. If the times show no zone, name it
 with --zone. Repeated rows are left out, as are those whose value is 0, blank or NaN.
 
 A recording that contradicts the trace is refused. If the meter was wrong,

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -47,8 +46,8 @@ func (f *recordingForm) addZoneFlags(cmd *cobra.Command) {
 // columns has the headings that grid operators publish under. The date and the time may be in one column or in two.
 func (f *recordingForm) columns() []column {
 	hz := headed("hz", "f", "value", "freq(uency|uence|uenz)?", "fréquence", "frekvens", "taajuus", "(.*[^mk])hz")
-	if !f.start.IsZero() {
-		return []column{headed("seconds"), hz}
+	if f.countsFromStart() {
+		return []column{headed("seconds", "t", "s", "secs?", "time(s|secs?|seconds)?"), hz}
 	}
 	const zone = "(utc|gmt|cet|local)?"
 	return []column{headed("date", "(date|datum)"+zone).ifAny(), headed("t", "(time|timestamp|datetime|dtm|starttime|zeit|uhrzeit|datumzeit|tid|aika)"+zone), hz}
@@ -69,6 +68,10 @@ func decimal(text string) (float64, error) {
 	return strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 }
 
+func isGap(cell string) bool {
+	return slices.Contains([]string{"", "-", "nan", "na", "n/a", "#n/a", "null", "none"}, strings.ToLower(cell))
+}
+
 // mayBeCut reports whether a row looks like a fall only for lack of its last digits, as when a file is copied while it is written.
 func (r row) mayBeCut(before row) bool {
 	const harmless = 0.02 // Hz
@@ -77,35 +80,18 @@ func (r row) mayBeCut(before row) bool {
 
 func (f *recordingForm) parse(cells []string) (r row, err error) {
 	hz, written := cells[len(cells)-1], strings.TrimSpace(strings.Join(cells[:len(cells)-1], " "))
-	if r.digits = len(hz); !slices.Contains([]string{"", "-", "nan", "na", "n/a", "null"}, strings.ToLower(hz)) {
+	if r.digits = len(hz); !isGap(hz) {
 		if r.Hz, err = decimal(hz); err != nil {
 			return r, fmt.Errorf("hz %q: give a number", hz)
 		}
 	}
-	if !f.start.IsZero() {
-		seconds, err := decimal(written)
-		if err != nil || !(math.Abs(seconds) < 1e9) {
-			return r, fmt.Errorf("seconds %q: give a number", written)
-		}
-		r.Time = f.start.Add(api.Seconds(seconds).Duration())
-		return r, nil
+	if f.countsFromStart() {
+		r.Time, err = f.afterStart(written)
+		return r, err
 	}
-	var zoned bool
-	switch r.Time, zoned, err = timetext.ParseLocal(written, f.order); {
-	case errors.Is(err, timetext.ErrDateOrder):
-		return r, fmt.Errorf("t %q: %w: give --dates day-first or --dates month-first", written, err)
-	case err != nil:
+	if err := f.date(&r, written); err != nil {
 		return r, fmt.Errorf("t %q: %w", written, err)
-	case zoned:
-		return r, nil
-	case f.zone == nil:
-		return r, fmt.Errorf("t %q: write it with its zone, or name that with --zone, as in --zone UTC or --zone Europe/Berlin", written)
 	}
-	moments := timetext.Moments(r.Time, f.zone)
-	if len(moments) == 0 {
-		return r, fmt.Errorf("t %q: the clocks of %v skipped that time, so check --zone", written, f.zone)
-	}
-	r.Time, r.again, r.local = moments[0], moments[len(moments)-1].Sub(moments[0]), true
 	return r, nil
 }
 
@@ -113,7 +99,11 @@ func (f *recordingForm) parse(cells []string) (r row, err error) {
 func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error) {
 	const consequence = "nothing was imported"
 	var rows []row
-	input, err := readCSV(path, f.columns(), func(cells []string) error {
+	input := &csvInput{name: path, isRemark: isRemark}
+	if !f.countsFromStart() {
+		input.guess = f.guessLayout
+	}
+	err := input.readFile(f.columns(), func(cells []string) error {
 		r, err := f.parse(cells)
 		if err == nil {
 			rows = append(rows, r)
@@ -121,7 +111,7 @@ func (f *recordingForm) read(path string, notes io.Writer) ([]api.Sample, error)
 		return err
 	})
 	switch {
-	case input != nil && slices.Contains(input.missing, "t"):
+	case slices.Contains(input.missing, "t") && !errors.Is(err, errNotCSV):
 		return nil, fmt.Errorf("%w; or for a column of seconds, give --start", err)
 	case err != nil:
 		return nil, err
