@@ -2,9 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"runtime"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/mattn/go-isatty"
 	"github.com/spf13/cobra"
 
@@ -13,6 +16,15 @@ import (
 
 // minDemoDevices gives the smallest region enough homes to choose from.
 const minDemoDevices = 1000
+
+// suitableFleet returns how many devices some cores can play, and says why if that is not the whole fleet.
+func suitableFleet(cores int, notes io.Writer) int {
+	devices := min(demo.WholeFleet, demo.DevicesPerCore*cores)
+	if devices < demo.WholeFleet {
+		fmt.Fprintf(notes, "The demo may use %s here, so it plays %d of the contract's %d devices. Give --devices for another size.\n", english.Plural(cores, "core", ""), devices, demo.WholeFleet)
+	}
+	return devices
+}
 
 func demoCommand() *cobra.Command {
 	var (
@@ -28,6 +40,9 @@ happens. On a terminal it then stays up, for you to break things from the
 console, until Ctrl-C. Otherwise it ends by itself.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if !cmd.Flags().Changed("devices") {
+				opts.Devices = suitableFleet(runtime.GOMAXPROCS(0), cmd.ErrOrStderr())
+			}
 			if opts.Devices < minDemoDevices {
 				return fmt.Errorf("--devices %d: nine regions need at least %d", opts.Devices, minDemoDevices)
 			}
@@ -43,7 +58,8 @@ console, until Ctrl-C. Otherwise it ends by itself.`,
 			return demo.Run(cmd.Context(), opts)
 		},
 	}
-	cmd.Flags().IntVar(&opts.Devices, "devices", demo.SuitableFleet(), "the size of the fleet; 240000 is the whole contract")
+	cmd.Flags().IntVar(&opts.Devices, "devices", 0,
+		fmt.Sprintf("the size of the fleet; %d is the whole contract (default: %d for each core that it may use, up to that)", demo.WholeFleet, demo.DevicesPerCore))
 	cmd.Flags().IntVar(&port, "port", 0, "the console's port on this machine (default: any that is free)")
 	// --stay leaves a fleet to try commands on. It is off so that the demo shows a dip and ends. Turn it on to explore
 	// the command line or the console. See journal/safe-defaults.md.

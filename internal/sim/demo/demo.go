@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -26,8 +25,8 @@ import (
 // WholeFleet is the number of devices that the full contract needs.
 const WholeFleet = 240_000
 
-// SuitableFleet returns a number of devices that this machine plays with ease.
-func SuitableFleet() int { return min(WholeFleet, 3000*runtime.GOMAXPROCS(0)) }
+// DevicesPerCore is how many one core plays with ease.
+const DevicesPerCore = 3000
 
 // Options say what to show.
 type Options struct {
