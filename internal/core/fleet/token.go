@@ -128,6 +128,8 @@ func (c *Config) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusa
 	case token.Unconfirmed:
 		return Token{}, refuse(Unauthenticated, "token %q is from before a restore or an accepted loss, and may have been revoked: "+
 			"if it was not, run prearm token confirm with --authority", token.Name)
+	case now >= token.Expires && i >= len(c.Tokens):
+		return Token{}, refuse(Unauthenticated, "the session of %s expired at %v: sign in again", token.Name, token.Expires)
 	case now >= token.Expires:
 		return Token{}, refuse(Unauthenticated, "token %q expired at %v, and the cluster's time is %v: if that is right, "+
 			"make another with prearm token create, which also works with --authority", token.Name, token.Expires, now)

@@ -4,16 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/danielgtaylor/huma/v2"
-	"golang.org/x/oauth2"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -25,9 +19,6 @@ import (
 // redeems the code itself, so no other node can vouch for anyone.
 
 const (
-	providerTimeout = 5 * time.Second
-	// discoveryLife is how long the provider's description of itself is kept.
-	discoveryLife = time.Minute
 	maxSignInBody = 16 << 10
 	// Anyone may try to sign in, and each try calls the provider. So a node passes on only this many.
 	signInsPerSecond = 2
@@ -101,26 +92,15 @@ func (s *Server) withoutToken(step func(context.Context, *http.Request) (any, er
 var errNoProvider = huma.Error404NotFound("people cannot sign in here: use a token, or see prearm sign-in set")
 
 func (s *Server) provider() (*fleet.Provider, error) {
-	if config := s.cfg.FleetConfig(); config != nil && config.Provider != nil {
+	switch config := s.cfg.FleetConfig(); {
+	case config == nil:
+		return nil, huma.Error503ServiceUnavailable("this node has yet to join its cluster: try another")
+	case config.Provider == nil:
+		return nil, errNoProvider
+	default:
 		return config.Provider, nil
 	}
-	return nil, errNoProvider
 }
-
-func (s *Server) discover(ctx context.Context, p *fleet.Provider) (*oidc.Provider, error) {
-	return s.discoveries.get(ctx, p.Issuer, discoveryLife, func(ctx context.Context) (*oidc.Provider, error) {
-		found, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), p.Issuer)
-		if other, ok := errors.AsType[*oidc.IssuerMismatchError](err); ok {
-			return nil, huma.Error503ServiceUnavailable(fmt.Sprintf("the sign-in provider gives its issuer as %.200q: give prearm sign-in set exactly that", other.Discovered))
-		} else if err != nil {
-			s.cfg.Log.Warn("asking the OpenID Connect provider", "error", err)
-			return nil, huma.Error503ServiceUnavailable("the sign-in provider does not answer: tokens still work")
-		}
-		return found, nil
-	})
-}
-
-var providerClient = &http.Client{Timeout: providerTimeout}
 
 // beginSignIn says where a browser is to go.
 func (s *Server) beginSignIn(ctx context.Context, _ *http.Request) (any, error) {
@@ -132,7 +112,7 @@ func (s *Server) beginSignIn(ctx context.Context, _ *http.Request) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	scope := strings.Join(append([]string{oidc.ScopeOpenID}, p.Scopes...), " ")
+	scope := strings.Join(append([]string{"openid"}, p.Scopes...), " ")
 	return map[string]string{"address": found.Endpoint().AuthURL, "client_id": p.ClientID, "scope": scope}, nil
 }
 
@@ -160,14 +140,12 @@ func (s *Server) redeem(ctx context.Context, _ topology.GroupID, in redemption) 
 	if err != nil {
 		return "", err
 	}
-	found, err := s.discover(ctx, p)
+	claims, err := s.claims(ctx, p, in)
 	if err != nil {
+		if problem(err).GetStatus() == http.StatusUnauthorized {
+			s.unauthorized.Add(1)
+		}
 		return "", err
-	}
-	claims, err := s.claims(oidc.ClientContext(ctx, providerClient), found, p.ClientID, in)
-	if err != nil {
-		s.unauthorized.Add(1)
-		return "", huma.Error401Unauthorized("the provider does not vouch for this sign-in: " + err.Error())
 	}
 	secret := api.NewSecret()
 	signIn := &fleet.SignIn{Issuer: p.Issuer, Name: fleet.SessionName(personOf(claims)), Hash: fleet.HashSecret(secret)}
@@ -178,51 +156,4 @@ func (s *Server) redeem(ctx context.Context, _ topology.GroupID, in redemption) 
 		return "", problem(err)
 	}
 	return secret, nil
-}
-
-func groupsWithRoles(p *fleet.Provider, claims map[string]any) (named []string, _ error) {
-	if claims[p.GroupsClaim] == nil {
-		return nil, huma.Error403Forbidden(fmt.Sprintf("the provider's token lists no groups: have it send the claim %q, with only the groups that have roles here if people are in many", p.GroupsClaim))
-	}
-	groups, _ := claims[p.GroupsClaim].([]any)
-	for _, group := range append(groups, claims[p.GroupsClaim]) { // some providers give a lone group as a string
-		if name, ok := group.(string); ok && p.Roles[name] != 0 && !slices.Contains(named, name) {
-			named = append(named, name)
-		}
-	}
-	return named, nil
-}
-
-// claims redeems a code, and returns the claims of its ID token once that has been verified.
-func (s *Server) claims(ctx context.Context, p *oidc.Provider, clientID string, in redemption) (claims map[string]any, _ error) {
-	config := oauth2.Config{ClientID: clientID, ClientSecret: s.cfg.ClientSecret, Endpoint: p.Endpoint(), RedirectURL: in.Redirect}
-	if config.ClientSecret == "" {
-		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	}
-	tokens, err := config.Exchange(ctx, in.Code, oauth2.VerifierOption(in.Verifier))
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
-		return nil, fmt.Errorf("it says %q", refusal.ErrorCode)
-	} else if err != nil {
-		return nil, errors.New("it does not answer")
-	}
-	raw, _ := tokens.Extra("id_token").(string)
-	token, err := p.Verifier(&oidc.Config{ClientID: clientID, Now: func() time.Time { return s.now().Time() }}).Verify(ctx, raw)
-	if err != nil {
-		return nil, err
-	}
-	if token.Nonce != in.Nonce {
-		return nil, errors.New("its answer is to another sign-in")
-	}
-	err = token.Claims(&claims)
-	return claims, err
-}
-
-// personOf names a person by their address if the provider has verified it, and otherwise by its own id for them.
-// People can often choose their other names, and so could pass for each other in the audit log.
-func personOf(claims map[string]any) string {
-	if email, _ := claims["email"].(string); email != "" && (claims["email_verified"] == true || claims["email_verified"] == "true") {
-		return email
-	}
-	subject, _ := claims["sub"].(string)
-	return subject
 }
