@@ -2,9 +2,13 @@ package apiserver
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"os"
+	"slices"
 	"testing"
+
+	"prearm/api"
 )
 
 var update = flag.Bool("update", false, "rewrite docs/openapi.json")
@@ -22,5 +26,29 @@ func TestTheCommittedDescriptionIsCurrent(t *testing.T) {
 	}
 	if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("%s is out of date (%v): run go test ./internal/node/apiserver -update", path, err)
+	}
+}
+
+func TestTheDescriptionSaysWhichChangesNeedATurnAndWhereToGetIt(t *testing.T) {
+	type parameter struct {
+		Name, In string
+		Required bool
+	}
+	var spec struct {
+		Paths map[string]map[string]struct {
+			Parameters []parameter
+			Responses  map[string]struct{ Headers map[string]parameter }
+		}
+	}
+	if text, err := New(Config{}).OpenAPI(); err != nil || json.Unmarshal(text, &spec) != nil {
+		t.Fatal("the description cannot be read:", err)
+	}
+	for path, needed := range map[string]bool{"/v1/contract/results": true, "/v1/contract/preview": false} {
+		if given := spec.Paths[path]["post"].Parameters; !slices.Contains(given, parameter{api.TurnHeader, "header", needed}) {
+			t.Errorf("POST %s takes %+v", path, given)
+		}
+	}
+	if given := spec.Paths["/healthz"]["get"].Responses["200"].Headers; !given[api.TurnHeader].Required || !given[api.NowHeader].Required {
+		t.Errorf("GET /healthz gives %+v", given)
 	}
 }
