@@ -34,6 +34,8 @@ type Region struct {
 	Curve   Levels           `json:"curve" doc:"That product's frequencies."`
 	Reserve
 
+	StoodDown bool `json:"stood_down,omitempty" doc:"An operator has taken it out of service."`
+
 	Sustain  Seconds        `json:"sustain_s,omitempty" doc:"The time for which its homes size their offers now."`
 	Lasting  []LastingOffer `json:"lasting,omitempty" doc:"How much of offered_w is known to last for each of some longer times, in order."`
 	Unstated unit.Watts     `json:"unstated_w,omitempty" doc:"The part of offered_w that is from homes which do not say how long it would last. It is not in lasting."`
@@ -114,13 +116,15 @@ func (r Region) stated(sustain time.Duration) unit.Watts {
 // A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover
 // all of them. Its other figures cover only the shards that answered.
 type Reserve struct {
-	Share      unit.Watts `json:"share_w" doc:"What the contract asks for. With the warning contract_proposed, it is the lesser of the recorded contract and the proposed one."`
+	Share      unit.Watts `json:"share_w" doc:"What the contract asks for, without stood_down_w. With the warning contract_proposed, it is the lesser of the recorded contract and the proposed one."`
 	Ordered    unit.Watts `json:"ordered_w" doc:"The share that shards are ordered to fill now. During a change it is the lesser of the old and the new."`
 	ShareLimit unit.Watts `json:"share_limit_w" doc:"The share that bounds the plans in force. During a change it is still the old one."`
 
+	StoodDownSales unit.Watts `json:"stood_down_w,omitempty" doc:"What is sold for now in regions that are stood down. The buyer is owed share_w plus this."`
+
 	Armed     unit.Watts `json:"armed_w" doc:"The floor: what is surely armed for the product that is sold. Under static, that is the floor at the trigger. A shard that was not heard adds nothing."`
 	Ceiling   unit.Watts `json:"ceiling_w" doc:"What might respond."`
-	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w, or below the recorded contract while a smaller one is proposed."`
+	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w plus stood_down_w, or below the recorded contract while a smaller one is proposed."`
 	Planned   unit.Watts `json:"planned_w" doc:"The newest plans sent, acknowledged or not."`
 	Offered   unit.Watts `json:"offered_w" doc:"What devices say they could deliver."`
 	Fallbacks unit.Watts `json:"fallbacks_w" doc:"Every enrolled device's fallback."`
@@ -147,6 +151,9 @@ type Reserve struct {
 	Unknown   int        `json:"unknown_shards" doc:"Shards that were not heard."`
 	LastKnown *LastKnown `json:"last_known,omitempty" doc:"What the unheard shards last said, if this node knows. It is in no other figure."`
 }
+
+// Sold returns what the buyer is owed. To stand a region down cancels no sale.
+func (r Reserve) Sold() unit.Watts { return r.Share + r.StoodDownSales }
 
 // A Headcount sorts devices by what the ledger knows of them.
 type Headcount struct {
@@ -251,8 +258,9 @@ func (r Region) MarshalJSON() ([]byte, error) {
 		Product contract.Product `json:"product"`
 		Curve   Levels           `json:"curve"`
 		reserveJSON
-		Sustain  Seconds        `json:"sustain_s,omitempty"`
-		Lasting  []LastingOffer `json:"lasting,omitempty"`
-		Unstated unit.Watts     `json:"unstated_w,omitempty"`
-	}{r.Name, r.Product, r.Curve, r.asSent(), r.Sustain, r.Lasting, r.Unstated})
+		StoodDown bool           `json:"stood_down,omitempty"`
+		Sustain   Seconds        `json:"sustain_s,omitempty"`
+		Lasting   []LastingOffer `json:"lasting,omitempty"`
+		Unstated  unit.Watts     `json:"unstated_w,omitempty"`
+	}{r.Name, r.Product, r.Curve, r.asSent(), r.StoodDown, r.Sustain, r.Lasting, r.Unstated})
 }

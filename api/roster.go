@@ -56,7 +56,7 @@ const MaxEdited = 1000
 // A DeviceEdit changes what the roster says of some devices.
 type DeviceEdit struct {
 	Devices  []checkin.DeviceID `json:"devices" doc:"Up to 1,000; with a rating, just one."`
-	Tags     *[]string          `json:"tags,omitempty" doc:"To replace their tags. They are kept in lower case."`
+	Tags     *[]string          `json:"tags,omitempty" doc:"To replace their tags. One that repeats another, in either case, is left out."`
 	TagsWere *[]string          `json:"tags_were,omitempty" doc:"The tags that you read. The answer is 409 if a device has been given others since."`
 	Rating   unit.Watts         `json:"rating_w,omitempty" doc:"At most the highest that the device has had."`
 }

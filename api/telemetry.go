@@ -26,7 +26,7 @@ type RegionTelemetry struct {
 	Metered     int        `json:"metered_devices" doc:"How many there were. A device that sends no telemetry is in neither baseline nor power."`
 
 	Activated    unit.Watts `json:"activated_w" doc:"The response."`
-	Estimated    bool       `json:"activated_estimated" doc:"It is scaled up from the homes that have just checked in. Otherwise it sums what each last measured."`
+	Estimated    bool       `json:"activated_estimated" doc:"A response is owed, so activated_w and power_w may be far out. They are scaled up from the homes that have just checked in, if any have. Otherwise they sum what each home last measured."`
 	ActivatedAge Seconds    `json:"activated_age_s"`
 
 	Power     unit.Watts `json:"power_w" doc:"The baseline plus the response."`

@@ -27,7 +27,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf("%.0f MW are armed, and %.0f MW are sold\n", capacity.Fleet.Armed.MW(), capacity.Fleet.Share.MW())
+	fmt.Printf("%.0f MW are armed, and %.0f MW are sold\n", capacity.Fleet.Armed.MW(), capacity.Fleet.Sold().MW())
 	// Output: 183 MW are armed, and 180 MW are sold
 }
 

@@ -25,6 +25,9 @@ func historyCommand() *cobra.Command {
 			for _, r := range history.Reserve {
 				t.row(when(r.From), megawatts(r.Share), megawatts(r.Armed), megawatts(r.ArmedLowest), megawatts(r.Offered), lowest[when(r.From)])
 			}
+			for _, gap := range history.Gaps {
+				t.line("not known for %.0f s between %s and %s, which is in no figure", gap.Unknown, when(gap.From), when(gap.To))
+			}
 		})
 	})
 	cmd.Flags().StringVar(&region, "region", "", "only this region")

@@ -73,11 +73,14 @@ func (s clusterStatus) print(t table) {
 	} else {
 		var earlier string
 		if fleet.ArmedEarlier > 0 {
-			earlier = fmt.Sprintf(", and %s MW still for an earlier product", megawatts(fleet.ArmedEarlier))
+			earlier = fmt.Sprintf(", and %s MW still for earlier terms", megawatts(fleet.ArmedEarlier))
 		}
-		t.line("%s MW armed of %s MW sold (%v)%s; %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), productsSold(s.Capacity.Product, s.Capacity.Regions), earlier, spare)
+		t.line("%s MW armed of %s MW sold (%v)%s; %s\n", megawatts(fleet.Armed), megawatts(fleet.Sold()), productsSold(s.Capacity.Product, s.Capacity.Regions), earlier, spare)
 		t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
 		for _, r := range s.Capacity.Regions {
+			if r.StoodDown {
+				r.Name += " (stood down)"
+			}
 			printReserve(t, r.Name, r.Reserve)
 		}
 		printReserve(t, "all", fleet)
@@ -101,8 +104,8 @@ func (s clusterStatus) print(t table) {
 func megawatts(w unit.Watts) string { return fmt.Sprintf("%.3f", w.MW()) }
 
 func printReserve(t table, name string, r api.Reserve) {
-	share := megawatts(r.Share)
-	if r.ShareLimit != r.Share {
+	share := megawatts(r.Sold())
+	if r.ShareLimit != r.Share && r.StoodDownSales == 0 {
 		share = megawatts(r.ShareLimit) + " -> " + share
 	}
 	lent, borrowed := megawatts(r.Lent), megawatts(r.Borrowed)

@@ -55,8 +55,11 @@ The log has every region. IEC 104 has those that are named, numbered from 1 in t
 That protocol has no authentication, so listen only on the grid operator's private link.`,
 		Args: cobra.ArbitraryArgs,
 	}, func(s session, regions []string) error {
-		if listen+dir == "" || (listen != "") != (len(regions) > 0) {
+		switch {
+		case listen+dir == "":
 			return errors.New("give --log, or --iec104 with the regions that it is to serve, or both")
+		case listen != "" && len(regions) == 0:
+			return errors.New("name the regions that --iec104 is to serve, in the order of their numbers")
 		}
 		if dir != "" {
 			if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -106,6 +109,9 @@ func telemetryExportCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "wrote %d rows; %v of the period is not in the log\n", x.Rows, x.Unlogged.Round(time.Second))
+			if x.Estimated > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "the powers in %d rows are marked as estimates, and may be far out: prearm settle --series gives an event's measured response\n", x.Estimated)
+			}
 			return nil
 		},
 	}

@@ -20,8 +20,8 @@ const (
 	timeLayout = "20060102T150405.000"
 	dayLayout  = "2006-01-02.csv"
 	day        = 24 * time.Hour
-	// columns follow the product's name in each line of a log. They are the Nordic operators'.
-	columns = "DateTime,InsAcPow,GridFreq,CalcBaseline,Cap_%[1]s,ContStatus_%[1]s,Activated_%[1]s,ResSize_%[1]s"
+	// columns follow the product's name in each line of a log. They are the Nordic operators', but for the last.
+	columns = "DateTime,InsAcPow,GridFreq,CalcBaseline,Cap_%[1]s,ContStatus_%[1]s,Activated_%[1]s,ResSize_%[1]s,Estimated"
 )
 
 // A Log is a folder with a file for each region and UTC day, and a line for each reading.
@@ -45,9 +45,14 @@ func (l Log) Add(t api.Telemetry) error {
 		if err != nil {
 			return err
 		}
+		// Homes are heard only now and then. So while any may be responding, the powers are not a measurement of this second.
+		estimated := 0
+		if r.Estimated || r.Activated != 0 || t.Hz == 0 {
+			estimated = 1
+		}
 		// A line has a mark at each end, so one that a crash has torn is known, and spoils no other.
-		_, err = fmt.Fprintf(file, "\n%s,%s,%.6f,%s,%.6f,%.6f,%d,%.6f,%.2f;", r.Product, t.Time.UTC().Format(timeLayout),
-			r.Power.MW(), hz, r.Baseline.MW(), r.Held.MW(), min(r.Held, 1), r.Activated.MW(), r.Endurance.Duration().Minutes())
+		_, err = fmt.Fprintf(file, "\n%s,%s,%.6f,%s,%.6f,%.6f,%d,%.6f,%.2f,%d;", r.Product, t.Time.UTC().Format(timeLayout),
+			r.Power.MW(), hz, r.Baseline.MW(), r.Held.MW(), min(r.Held, 1), r.Activated.MW(), r.Endurance.Duration().Minutes(), estimated)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
@@ -60,10 +65,10 @@ type Export struct {
 	Region, Product string
 	From, To        time.Time
 
-	// Rows counts those that were written, and Unlogged is the time in gaps of over maxStep.
-	Rows     int
-	Unlogged time.Duration
-	last     time.Time
+	// Rows counts those that were written, and Estimated those of them that are marked so. Unlogged is the time in gaps of over maxStep.
+	Rows, Estimated int
+	Unlogged        time.Duration
+	last            time.Time
 }
 
 const maxStep = 2 * time.Second
@@ -108,6 +113,9 @@ func (x *Export) copyDay(out io.Writer, path string) error {
 	for lines.Scan() {
 		line, whole := strings.CutSuffix(lines.Text(), ";")
 		cells := strings.Split(line, ",")
+		if len(cells) == 1+strings.Count(columns, ",") { // an earlier release did not say
+			cells = append(cells, "")
+		}
 		if !whole || len(cells) != 2+strings.Count(columns, ",") {
 			continue
 		}
@@ -120,7 +128,9 @@ func (x *Export) copyDay(out io.Writer, path string) error {
 		}
 		fmt.Fprint(out, strings.Join(cells[1:], ","), "\r\n")
 		x.pass(at)
-		x.Rows++
+		if x.Rows++; cells[len(cells)-1] == "1" {
+			x.Estimated++
+		}
 	}
 	return lines.Err()
 }

@@ -34,12 +34,42 @@ func TestAnExportShowsOnlyWhatWasLoggedWhole(t *testing.T) {
 	}
 	var got strings.Builder
 	x := Export{Region: "SE3", Product: "nordic-ffr", From: midnight.Add(-time.Second), To: midnight.Add(5 * time.Second)}
-	const want = "DateTime,InsAcPow,GridFreq,CalcBaseline,Cap_Ffr,ContStatus_Ffr,Activated_Ffr,ResSize_Ffr\r\n" +
-		"20300109T235959.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50\r\n" +
-		"20300110T000000.000,-0.500000,49.750,-1.500000,0.000000,0,0.000000,0.00\r\n" +
-		"20300110T000004.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50\r\n"
+	const want = "DateTime,InsAcPow,GridFreq,CalcBaseline,Cap_Ffr,ContStatus_Ffr,Activated_Ffr,ResSize_Ffr,Estimated\r\n" +
+		"20300109T235959.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50,1\r\n" +
+		"20300110T000000.000,-0.500000,49.750,-1.500000,0.000000,0,0.000000,0.00,1\r\n" +
+		"20300110T000004.000,-0.500000,49.750,-1.500000,2.000000,1,1.000000,1.50,1\r\n"
 	if err := x.Write(&got, log); err != nil || got.String() != want || x.Unlogged != 4*time.Second {
 		t.Errorf("%v, with %v unlogged:\n%s", err, x.Unlogged, &got)
+	}
+}
+
+func TestAnExportMarksThePowersThatAreNotMeasured(t *testing.T) {
+	log := Log(t.TempDir())
+	const earlierRelease = "\nnordic-ffr,20300110T000000.000,0.1,50.000,0.1,2.0,1,0.0,1.50;"
+	if err := os.WriteFile(log.path("SE3", midnight), []byte(earlierRelease), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for i, edit := range []func(*api.Telemetry){
+		func(*api.Telemetry) {},
+		func(r *api.Telemetry) { r.Regions[0].Estimated = true }, // in a dip, before any home is heard
+		func(r *api.Telemetry) { r.Regions[0].Activated = 3476 }, // after it, until all have been
+		func(r *api.Telemetry) { r.Hz = 0 },
+	} {
+		r := reading(1+i, "nordic-ffr", true)
+		r.Regions[0].Activated = 0
+		if edit(&r); log.Add(r) != nil {
+			t.Fatal("cannot log")
+		}
+	}
+	var got strings.Builder
+	x := Export{Region: "SE3", Product: "nordic-ffr", From: midnight, To: midnight.Add(time.Minute)}
+	err := x.Write(&got, log)
+	var marks []string
+	for _, line := range strings.Fields(got.String()) {
+		marks = append(marks, line[strings.LastIndex(line, ",")+1:])
+	}
+	if err != nil || !slices.Equal(marks, []string{"Estimated", "", "0", "1", "1", "1"}) || x.Estimated != 3 {
+		t.Errorf("%v, with %d estimates:\n%s", err, x.Estimated, &got)
 	}
 }
 

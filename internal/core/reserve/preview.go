@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"prearm/api"
@@ -22,8 +23,39 @@ func Preview(old, next contract.Schedule, now unit.UTC, c *api.Capacity, zone *t
 			p.Warnings = append(p.Warnings, w)
 		}
 	}
+	p.Warnings = append(p.Warnings, renewalWarnings(old.At(now), next.At(now), c)...)
 	return p
 }
+
+// renewalWarnings tells of the regions whose present plans would not meet the new terms, and so would leave the floor at once.
+func renewalWarnings(before, after contract.Contract, c *api.Capacity) (w health.Warnings) {
+	var regions []string
+	for _, r := range c.Regions {
+		was, will := before.TermsOf(r.Name), after.TermsOf(r.Name)
+		if before.Shares[r.Name] > 0 && after.Shares[r.Name] > 0 && (will.Sustain > was.Sustain || will.Product != was.Product) {
+			regions = append(regions, r.Name)
+		}
+	}
+	if len(regions) > 0 {
+		w.Add("plans_outdated", api.Notice, "", "Make the change while nothing is sold, if the buyer allows no gap.",
+			"The plans in %s were made for another product or a shorter sustain time. Until their homes have taken new ones, which takes at least one check-in period of %v s, less than is sold may count as armed.",
+			strings.Join(regions, ", "), before.CheckIn.Seconds())
+	}
+	return w
+}
+
+// EndedWarnings tells of the blocks that are over. To set a contract leaves those out.
+func EndedWarnings(blocks []api.Block, now unit.UTC, zone *time.Location) (w health.Warnings) {
+	for _, b := range blocks {
+		if unit.FromTime(b.To) <= now {
+			w.Add("block_ended", api.Notice, "", "Check its date. To correct the books after a restore, use prearm contract declare.",
+				"The block that ends at %s is in the past, so it cannot be booked.", b.To.In(zone).Format(minuteFormat))
+		}
+	}
+	return w
+}
+
+const minuteFormat = "2006-01-02 15:04 MST"
 
 func periodsOf(changes []Resale, margin time.Duration, c *api.Capacity) []api.PeriodChange {
 	periods := []api.PeriodChange{}
@@ -121,7 +153,7 @@ func fillWarnings(periods []api.PeriodChange, zone *time.Location) []api.Warning
 	for _, period := range periods {
 		when := "in the standing contract"
 		if !period.From.IsZero() {
-			when = "from " + period.From.In(zone).Format("2006-01-02 15:04 MST")
+			when = "from " + period.From.In(zone).Format(minuteFormat)
 		}
 		for _, r := range period.Regions {
 			switch {

@@ -30,7 +30,7 @@ func (r *Reading) mayBeLearning(config *fleet.Config) bool {
 // Read sums the shards' readings, which were asked for at began. A shard that did not answer adds nothing to the floor (promise 2).
 func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.Now) api.Capacity {
 	c := capacityOf(config.ShownAt(now), readings, began)
-	c.Warnings = append(c.Warnings, orderedWarnings(config, began)...)
+	c.Warnings = append(c.Warnings, testWarnings(config, began)...)
 	if config.Proposal != nil {
 		showProposal(&c, config.At(now), readings, began)
 	}
@@ -45,6 +45,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 	for _, name := range regions {
 		sold := rollout.Due.ProductOf(name)
 		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, regions, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		region.StoodDown = slices.Contains(config.Schedule.StoodDown, name)
 		addLasting(&region, readings)
 		c.Regions = append(c.Regions, region)
 	}
@@ -66,7 +67,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
 		}
 	}
-	c.Warnings = reserveWarnings(&c, readings, rollout.Ordered.Lease)
+	c.Warnings = reserveWarnings(&c, readings, &rollout)
 	return c
 }
 
@@ -100,6 +101,7 @@ func reserve(config *fleet.Config, regions []string, readings []Reading, now uni
 			sum.Ordered += rollout.Ordered.Shares[name]
 			sum.ShareLimit += rollout.Limit[name]
 			sum.BorrowLimit += rollout.BorrowLimit(name)
+			sum.StoodDownSales += stoodDownSale(config, name, now)
 		}
 	}
 	for i := range readings {
@@ -118,7 +120,7 @@ func reserve(config *fleet.Config, regions []string, readings []Reading, now uni
 	if sum.LoansUnknown = slices.ContainsFunc(readings, func(r Reading) bool { return in(r.Region) && r.mayBeLearning(config) }); sum.LoansUnknown {
 		sum.Lent, sum.Borrowed = 0, 0
 	}
-	sum.Shortfall = max(sum.Share-sum.Armed, 0)
+	sum.Shortfall = max(sum.Sold()-sum.Armed, 0)
 	return sum
 }
 

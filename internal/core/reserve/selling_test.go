@@ -1,12 +1,15 @@
 package reserve
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/health"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -20,6 +23,13 @@ func TestTheTelemetryOfACutOffRegionIsNotWhole(t *testing.T) {
 		if got := Telemetry("north", contract.Contract{}, settlement.Owing{}, readings, 1); got.Whole == silent {
 			t.Errorf("that it is silent is %v, and it shows %+v", silent, got)
 		}
+	}
+}
+
+func TestTelemetryInADipIsAnEstimateBeforeAnyHomeIsHeard(t *testing.T) {
+	owing := settlement.Owing{Event: 1, Crossing: onTheHour, At: onTheHour, Owed: map[string]unit.Watts{"north": 1000}}
+	if got := Telemetry("north", contract.Contract{}, owing, []Reading{{Region: "north", Heard: true}}, onTheHour); !got.Estimated {
+		t.Errorf("it shows %+v", got)
 	}
 }
 
@@ -48,21 +58,61 @@ func TestAChangeOfProductIsAnAlarmOnlyIfItIsShortOrSlow(t *testing.T) {
 func TestAForecastGoesByWhatCouldBeSold(t *testing.T) {
 	var m Minutes
 	c := api.Capacity{Time: time.Unix(1_800_000_000, 0), Regions: []api.Region{{Name: "north", Reserve: api.Reserve{Offered: 5000, Unsellable: 2000}}}}
-	m.Add(&c, contract.Schedule{})
+	m.Add(&c)
 	c.Time = c.Time.Add(time.Minute)
-	if got := m.Add(&c, contract.Schedule{}).Reserve[fleet.OffersOf("north", "static")].Lowest; got != 3000 {
+	if got := m.Add(&c).Reserve[fleet.OffersOf("north", "static")].Lowest; got != 3000 {
 		t.Errorf("%d W could be sold", got)
+	}
+}
+
+// withTheNorthStoodDown reads a fleet whose coast holds 103% of its share.
+func withTheNorthStoodDown(north, coast unit.Watts) api.Capacity {
+	schedule := contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": north, "coast": coast}}, StoodDown: []string{"north"}}
+	due := schedule.At(onTheHour)
+	config := &fleet.Config{
+		Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "coast", Shards: []shard.ID{2}}}},
+		Schedule: schedule, Rollout: fleet.Rollout{Due: due, Ordered: due},
+	}
+	floor := coast.Percent(103)
+	return capacityOf(config, []Reading{
+		{Region: "north", Heard: true, Summary: shard.Summary{Shard: 1, Enrolled: 10, Leased: 10, Assignment: config.Assignment(1)}},
+		{Region: "coast", Heard: true, Summary: shard.Summary{Shard: 2, Enrolled: 10, Leased: 10, Assignment: config.Assignment(2), Floor: shard.Profile{0: floor, plan.Deepest: floor}}},
+	}, onTheHour)
+}
+
+func TestWhatAStoodDownRegionHasSoldIsStillOwed(t *testing.T) {
+	for north, want := range map[unit.Watts][]string{
+		220_000: {"critical contract_short", "warning stood_down"},
+		1000:    {"warning stood_down"},
+		0:       {"notice stood_down"},
+	} {
+		c := withTheNorthStoodDown(north, 400_000)
+		var got []string
+		for _, w := range c.Warnings {
+			got = append(got, w.Severity+" "+w.Code)
+		}
+		if f := c.Fleet; !slices.Equal(got, want) || f.Sold() != 400_000+north || f.Shortfall != max(north-12_000, 0) || !c.Regions[0].StoodDown || c.Regions[0].Shortfall != north {
+			t.Errorf("with %d W stood down, the warnings are %q, and the reserve %+v", north, got, f)
+		}
+	}
+}
+
+// K58. Nothing can know what a load draws while its home is not heard, and the floor goes by plans.
+func TestTheAlarmOfACutOffRegionSaysThatItsLoadsMayDrawLess(t *testing.T) {
+	var w health.Warnings
+	warnOfRegion(&w, api.Region{Name: "north", Reserve: api.Reserve{Share: 1000, Ordered: 1000, Armed: 1020, Silent: 1, Devices: api.Headcount{Enrolled: 10, Leased: 10}}})
+	const words = "What they have armed is counted until their leases end, though their heaters and chargers may have come to draw less."
+	if len(w) != 1 || w[0].Code != "region_silent" || w[0].Severity != api.Critical || !strings.Contains(w[0].Message, words) {
+		t.Errorf("the warnings are %+v", w)
 	}
 }
 
 func TestTheHistoryKeepsWhatAStoodDownRegionHasSold(t *testing.T) {
 	var m Minutes
-	schedule := contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": 4000, "coast": 300}}, StoodDown: []string{"north"}}
-	coast := api.Reserve{Share: 300}
-	c := api.Capacity{Time: time.Unix(1_800_000_000, 0), Fleet: coast, Regions: []api.Region{{Name: "north"}, {Name: "coast", Reserve: coast}}}
-	m.Add(&c, schedule)
+	c := withTheNorthStoodDown(4000, 300)
+	m.Add(&c)
 	c.Time = c.Time.Add(time.Minute)
-	minute := m.Add(&c, schedule)
+	minute := m.Add(&c)
 	for region, want := range map[string]int64{"": 4300, "north": 4000, "coast": 300} {
 		if got := minute.Reserve[region].Mean(1); got != want {
 			t.Errorf("%q sold %d W, want %d", region, got, want)

@@ -31,8 +31,9 @@ func Telemetry(region string, sold contract.Contract, owing settlement.Owing, re
 	endurance := terms.Sustain
 	if owing.Owed[region] > 0 && now.Sub(owing.At) <= staleAfter {
 		endurance = max(endurance-now.Sub(owing.Crossing), 0)
+		t.Estimated = true // even with no sample, since most homes last checked in before the dip
 		if e := estimate(owing, sold, readings, now); e != nil {
-			t.Activated, t.ActivatedAge, t.Estimated = e.Delivered, e.Age, true
+			t.Activated, t.ActivatedAge = e.Delivered, e.Age
 		}
 	}
 	side := terms.Product.Side

@@ -19,25 +19,26 @@ const (
 	coveredPercent = 97
 	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
 	overduePercent = 20
-	// turnPatience is how long homes may take to turn to another product, before the contract is short. PrearmContractShort waits as long.
+	// turnPatience is how long homes may take to take another product or a longer sustain time, before the contract is short. PrearmContractShort waits as long.
 	turnPatience = time.Minute
 	// proposalPatience is how long a proposal may wait to be recorded. It outlasts an election or two.
 	proposalPatience = 10 * time.Second
 )
 
-func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) []api.Warning {
+func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout) []api.Warning {
 	w := health.Warnings{}
 	switch f := c.Fleet; {
-	case f.Armed >= f.Share.Percent(coveredPercent):
-	case f.Armed+f.ArmedEarlier >= f.Share.Percent(coveredPercent) && c.Change != nil && c.Time.Sub(c.Change.Since) < turnPatience:
-		w.Add("contract_short", api.Notice, "", "Nothing: each home takes the new product at its next check-in.",
-			"The product is changing. Of %.3f MW sold, %.3f MW is armed for the new one, and %.3f MW still for the earlier.", f.Share.MW(), f.Armed.MW(), f.ArmedEarlier.MW())
+	case f.Armed >= f.Sold().Percent(coveredPercent):
+	case f.Armed+f.ArmedEarlier >= f.Sold().Percent(coveredPercent) && rollout.Since != 0 && c.Time.Sub(rollout.Since.Time()) < turnPatience:
+		w.Add("contract_short", api.Notice, "", "Nothing: each home takes the new terms at its next check-in.",
+			"The product or its sustain time is changing. Of %.3f MW sold, %.3f MW is armed for the new terms, and %.3f MW still for the earlier.", f.Sold().MW(), f.Armed.MW(), f.ArmedEarlier.MW())
 	default:
 		w.Add("contract_short", api.Critical, "",
 			"The regions' warnings give the cause. If it will last, lower the contract and tell the buyer.",
-			"%.3f MW is surely armed, of %.3f MW sold.", f.Armed.MW(), f.Share.MW())
+			"%.3f MW is surely armed, of %.3f MW sold.", f.Armed.MW(), f.Sold().MW())
 	}
 	for _, r := range c.Regions {
+		warnOfStandDown(&w, r)
 		warnOfRegion(&w, r)
 		if r.Fallbacks > max(r.Share, r.ShareLimit).Percent(contract.FallbackPercent) {
 			w.Add("fallbacks_too_large", api.Notice, r.Name,
@@ -50,7 +51,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, lease time.Duration) [
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
-		if c.Time.Sub(c.Change.Since) > 2*lease {
+		if c.Time.Sub(c.Change.Since) > 2*rollout.Ordered.Lease {
 			severity = api.Degraded
 			remedy = "Bring back those shards or their devices, or wait for their responses to end. Until then, shares grow only by what those responses leave."
 		}
@@ -96,7 +97,8 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 	case r.Silent > 0:
 		w.Add("region_silent", api.Critical, r.Name,
 			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
-			"Homes in %s are cut off: %d of its shards cannot hear them, or cannot be heard.", r.Name, r.Silent)
+			"Homes in %s are cut off: %d of its shards cannot hear them, or cannot be heard. "+
+				"What they have armed is counted until their leases end, though their heaters and chargers may have come to draw less.", r.Name, r.Silent)
 	case d.Fallback*100 > d.Enrolled*health.FallbackPercent:
 		w.Add("devices_on_fallback", api.Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",
@@ -181,6 +183,6 @@ func showProposal(c *api.Capacity, sold *fleet.Config, readings []Reading, now u
 	w := health.Warnings(c.Warnings)
 	w.Add("contract_proposed", severity, "", remedy,
 		"Shards keep within a proposed contract, of %.3f MW now, that this node has not seen recorded. The last that it saw recorded has %.3f MW.",
-		c.Fleet.Share.MW(), recorded.Fleet.Share.MW())
+		c.Fleet.Sold().MW(), recorded.Fleet.Sold().MW())
 	c.Warnings = w.WorstFirst()
 }

@@ -10,7 +10,7 @@ import (
 // garbage collector reads none of it, and a node can afford to collect often: see journal/node-memory.md.
 type label struct {
 	name, program string
-	tags          string // in lower case, with spaces between them
+	tags          string // with spaces between them
 }
 
 // A membership is a [Member] as the roster keeps it, without its name.

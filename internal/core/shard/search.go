@@ -221,7 +221,7 @@ func (f *Found) list(q *Search, position int, device func() Device) {
 
 func (s *Shard) matches(position int, text string, mayBeID bool) bool {
 	m, l := &s.roster.members[position], &s.roster.labels[position]
-	if strings.Contains(l.tags, text) || strings.Contains(strings.ToLower(l.name), text) || strings.Contains(strings.ToLower(l.program), text) {
+	if strings.Contains(strings.ToLower(l.tags), text) || strings.Contains(strings.ToLower(l.name), text) || strings.Contains(strings.ToLower(l.program), text) {
 		return true
 	}
 	if !mayBeID {

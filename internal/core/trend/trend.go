@@ -35,6 +35,8 @@ type Bucket struct {
 	Sums     [3]int64
 	// Lowest and Highest are of the first quantity.
 	Lowest, Highest int64
+	// Known is for how many of the bucket's milliseconds its readings stand, in a trend that keeps count of that.
+	Known int64 `json:",omitempty"`
 }
 
 // Reading returns a bucket with one reading.
@@ -46,12 +48,22 @@ func Reading[Q ~int32 | ~int64](at unit.UTC, first Q, others ...Q) Bucket {
 	return b
 }
 
+// Times returns a bucket in which each reading counts n times.
+func (b Bucket) Times(n int64) Bucket {
+	b.Readings *= n
+	for i := range b.Sums {
+		b.Sums[i] *= n
+	}
+	return b
+}
+
 // Plus returns a bucket with the readings of both.
 func (b Bucket) Plus(o Bucket) Bucket {
 	if b.Readings == 0 {
 		return o
 	}
 	b.Readings += o.Readings
+	b.Known += o.Known
 	for i, sum := range o.Sums {
 		b.Sums[i] += sum
 	}
@@ -108,6 +120,9 @@ func (q Query) tier() (n int) {
 // Step returns the length of the buckets.
 func (q Query) Step() time.Duration { return tiers[q.tier()].Step }
 
+// StepOf returns the start of the bucket that holds a time.
+func (q Query) StepOf(at unit.UTC) unit.UTC { return tiers[q.tier()].start(at) }
+
 // Read returns a copy of the buckets that a query asks for.
 func (t Trend) Read(q Query) []Bucket {
 	n := q.tier()
@@ -130,6 +145,12 @@ func (t Trend) MarshalText() ([]byte, error) {
 			return wire.Int(wire.Int(b, bucket.Mean(0)-bucket.Lowest), bucket.Highest-bucket.Mean(0))
 		})
 	}
+	for _, buckets := range t {
+		var last int64
+		for _, bucket := range buckets {
+			b, last = wire.Int(b, bucket.Known-last), bucket.Known
+		}
+	}
 	return wire.Text(b), nil
 }
 
@@ -137,9 +158,6 @@ func (t Trend) MarshalText() ([]byte, error) {
 func (t *Trend) UnmarshalText(text []byte) error {
 	return wire.ReadText(text, func(r *wire.Reader) {
 		for n := range t {
-			if n == quarters && !r.More() { // the previous format had none
-				return
-			}
 			var last unit.UTC
 			t[n] = wire.ReadList(r, func(r *wire.Reader) Bucket {
 				last += unit.UTC(r.Int() * tiers[n].Step.Milliseconds())
@@ -148,6 +166,16 @@ func (t *Trend) UnmarshalText(text []byte) error {
 				b.Highest = b.Mean(0) + r.Int()
 				return b
 			})
+		}
+		counted := r.More() // the previous format took each bucket's readings to stand for all of it
+		for n, buckets := range t {
+			var last int64
+			for i := range buckets {
+				if buckets[i].Known = tiers[n].Step.Milliseconds(); counted {
+					last += r.Int()
+					buckets[i].Known = last
+				}
+			}
 		}
 	})
 }

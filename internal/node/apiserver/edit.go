@@ -97,14 +97,24 @@ func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit shard.Ed
 	}
 	for _, id := range in.Devices {
 		d := seen[id]
-		if repeat := edit.Retag && d.Tags == edit.Tags; !repeat && d.Tags != storedTags(*in.TagsWere) {
+		if repeat := edit.Retag && d.Tags == edit.Tags; !repeat && storedTags(tagsOf(d.Tags)) != storedTags(*in.TagsWere) {
 			return nil, conflict("the tags of %q have changed since you read them, and are now %q: start again from those", d.Name, d.Tags)
 		}
 	}
 	return progress, nil
 }
 
-func storedTags(tags []string) string { return strings.ToLower(strings.Join(tags, " ")) }
+// storedTags keeps each tag as it was first written. A search ignores case, so two that differ only in that are one.
+func storedTags(tags []string) string {
+	var kept []string
+	seen := make(map[string]bool)
+	for _, tag := range tags {
+		if lower := strings.ToLower(tag); !seen[lower] {
+			kept, seen[lower] = append(kept, tag), true
+		}
+	}
+	return strings.Join(kept, " ")
+}
 
 // checkRating gives the reason why a shard would pass over a new rating, or why it would not be true.
 func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit shard.Edit) error {

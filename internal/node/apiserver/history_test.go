@@ -39,7 +39,7 @@ func TestAPreviewWarnsOfOversellingAndChangesNothing(t *testing.T) {
 		c.Sustain = 1200
 		c.Blocks = []api.Block{{From: from, To: from.Add(time.Hour), Shares: map[string]unit.Watts{"coast": 12 * unit.Kilowatt}}}
 		p := must(w.PreviewContract(w.ctx, c))
-		if !slices.Equal(codes(p.Warnings), []string{"cannot_fill coast"}) || len(p.Periods) != 1 || !slices.Equal(p.Terms, []string{"The sustain time changes from 900 s to 1200 s."}) {
+		if !slices.Equal(codes(p.Warnings), []string{"cannot_fill coast", "plans_outdated"}) || len(p.Periods) != 1 || !slices.Equal(p.Terms, []string{"The sustain time changes from 900 s to 1200 s."}) {
 			w.Errorf("the preview is %+v", p)
 		}
 		if after := must(w.Contract(w.ctx)).Contract; after.BasedOn != before.BasedOn {

@@ -169,7 +169,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 	m.flag("contract_changing", "Whether a change of contract is waiting for shards to shrink.", c.Change != nil)
 	for _, r := range c.Regions {
 		gauge := func(name, help string, value float64) { m.gauge("region_"+name, help, value, "region", r.Name) }
-		gauge("share_watts", "What the contract asks of the region.", float64(r.Share))
+		gauge("share_watts", "What the contract asks of the region, even while it is stood down.", float64(r.Sold()))
 		gauge("share_limit_watts", "The share that bounds its plans in force; the old one during a change.", float64(r.ShareLimit))
 		gauge("floor_watts", "What is surely armed. A shard that was not heard adds nothing.", float64(r.Armed))
 		if !r.LoansUnknown {

@@ -35,6 +35,9 @@ func (s *Server) previewContract(ctx context.Context, in *body[api.Contract]) (*
 		return nil, err
 	}
 	zone, _ := time.LoadLocation(config.TimeZone) // it was checked when it was set
+	zone = cmp.Or(zone, time.UTC)
 	capacity, err := s.tick(ctx)
-	return reply(reserve.Preview(config.Schedule, next, now, &capacity, cmp.Or(zone, time.UTC)), err)
+	p := reserve.Preview(config.Schedule, next, now, &capacity, zone)
+	p.Warnings = append(p.Warnings, reserve.EndedWarnings(in.Body.Blocks, now, zone)...)
+	return reply(p, err)
 }

@@ -33,7 +33,7 @@ func (s *Server) Record(ctx context.Context) {
 		}
 		s.alarms(&v)
 		if leader == s.cfg.Self && v.log != nil {
-			s.recordSeen(ctx, v.log.Alarms, minutes.Add(&v.capacity, config.Schedule))
+			s.recordSeen(ctx, v.log.Alarms, minutes.Add(&v.capacity))
 		}
 	}
 }

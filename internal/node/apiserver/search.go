@@ -19,7 +19,7 @@ import (
 type deviceQuery struct {
 	Region   string    `query:"region"`
 	Name     string    `query:"name" doc:"The whole name. It is found at once, and the filters below are not used."`
-	Search   string    `query:"search" maxLength:"64" doc:"Part of a name, of a tag or of a program, or six or more digits of an id, in either case."`
+	Search   string    `query:"search" maxLength:"128" doc:"Part of a name, of a tag or of a program, or six or more digits of an id, in either case."`
 	State    string    `query:"state" doc:"As in a Device."`
 	Cause    string    `query:"cause" doc:"As in a Device."`
 	Unproved bool      `query:"unproved" doc:"Only the devices with reports_unproved."`

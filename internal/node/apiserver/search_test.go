@@ -9,6 +9,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -245,5 +246,48 @@ func TestAHomeThatMovesBetweenTwoPagesIsListedOnce(t *testing.T) {
 		if there := w.names(client.DeviceFilter{Region: "coast", Limit: 1}); len(there) != 3 {
 			w.Errorf("its new region lists %v", there)
 		}
+	})
+}
+
+// O311. Homes from the coast are in the north's first shard. Between two pages it splits, and they leave and come back.
+// A home only ever has one shard in a region, so they keep their places.
+func TestAHomeFromAnotherRegionIsListedOnceThoughItsRegionSplits(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.homes("north", 1)
+		guests := w.homes("coast", 3)
+		for _, h := range guests {
+			w.move(h, "north")
+		}
+		filter := client.DeviceFilter{Region: "north", Limit: 2}
+		var names []string
+		for more := true; more; more = filter.After != "" {
+			page := must(w.Devices(w.ctx, filter))
+			for _, d := range page.Devices {
+				names = append(names, d.Name)
+			}
+			if filter.After == "" {
+				w.homes("north", 12)
+				w.awaitSplit(2)
+				for _, h := range guests {
+					w.move(h, "coast")
+					w.move(h, "north")
+				}
+			}
+			filter.After = page.Next
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "coast") })
+		if slices.Sort(names); !slices.Equal(names, []string{"coast-0", "coast-1", "coast-2"}) {
+			w.Errorf("the pages list %v", names)
+		}
+		for _, limit := range []int{1, 5, 12, 13, 100} {
+			all := w.names(client.DeviceFilter{Region: "north", Limit: limit})
+			if slices.Sort(all); len(all) != 15 || len(slices.Compact(all)) != 15 {
+				w.Errorf("pages of %d list %v", limit, all)
+			}
+		}
+	}, func(spec *bootstrap.Spec) {
+		pilot(spec)
+		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: "coast", MW: pilotShare.MW()})
 	})
 }

@@ -60,7 +60,7 @@ func (d *demo) tellArmed(ctx context.Context, word string) error {
 		return err
 	}
 	fleet := capacity.Fleet
-	d.say("%s: %.2f MW against a contract of %.2f MW, shared among %s homes.", word, fleet.Armed.MW(), fleet.Share.MW(), count(fleet.Devices.Armed))
+	d.say("%s: %.2f MW against a contract of %.2f MW, shared among %s homes.", word, fleet.Armed.MW(), fleet.Sold().MW(), count(fleet.Devices.Armed))
 	return nil
 }
 
