@@ -8,9 +8,8 @@ const deeds = new Set();
 export function action(label, outcome, run, attributes = {}) {
   const button = el("button", { ...attributes, onclick: press }, label);
 
-  async function press(click) {
-    // The second half of a double click may land on a button that the first half brought under the pointer.
-    if (button.ariaBusy || click.detail > 1) return;
+  async function press() {
+    if (button.ariaBusy) return;
     button.ariaBusy = "true";
     outcome.textContent = "";
     const deed = { label, outcome, result: undefined };

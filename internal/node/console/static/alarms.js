@@ -6,6 +6,7 @@ import { date, show } from "./feed.js";
 import { count, duration, plural } from "./format.js";
 import { dateTime, timeOfDay } from "./time.js";
 import { seconds } from "./watch.js";
+import { reworded } from "./wording.js";
 
 const TONES = { critical: "alarm", warning: "warning", notice: "quiet" };
 const HISTORY_SHOWN = 500;
@@ -43,7 +44,7 @@ export function alarmBar(node, context) {
     if (unknown) return fill(body, el("b", "Alarms are not known"), el("span", alarms.value && `The last word of them is ${duration(alarms.age)} old.`));
     fill(body, first && [
       el("b", first.severity === "critical" ? "Critical" : "Warning"),
-      el("span.message", first.message), el("span", since(first, context.watch.now)),
+      el("span.message", reworded(first.message)), el("span", since(first, context.watch.now)),
       acknowledgement(first, context, outcome),
       el("a", { href: "#/alarms" }, standing.length > 1 ? `${count(standing.length - 1)} more` : "What to do"),
     ]);
@@ -63,7 +64,7 @@ export function attentionPanel({ alarms }) {
     const calm = alarms.old ? el("p.stale", "Not known.") : el("p.quiet", "Nothing.");
     fill(body, all.length === 0 ? calm : el("ul", kinds.map(([first, ...rest]) =>
       el(`li.${TONES[first.severity]}`,
-        el("p", first.message, rest.length > 0 && ` And ${rest.length} more like it.`),
+        el("p", reworded(first.message), rest.length > 0 && ` And ${rest.length} more like it.`),
         el("p.remedy", first.remedy)))));
   }
   return { node, update };
@@ -77,13 +78,13 @@ export function alarmsPage(context) {
   const panels = [panel(".warnings", "Standing now", "", outcome, standing), panel("", "History", "", past)];
 
   const item = (alarm) => el(`li.${TONES[alarm.severity]}`,
-    el("p", alarm.message), el("p.remedy", alarm.remedy),
+    el("p", reworded(alarm.message)), el("p.remedy", alarm.remedy),
     el("p.note.buttons", el("span", `${alarm.severity}, ${since(alarm, watch.now)}`), el("code", alarm.code), acknowledgement(alarm, context, outcome)));
   const row = (alarm) => [
     dateTime(alarm.began),
     alarm.ended ? duration(seconds(alarm.ended) - seconds(alarm.began)) : el("b", "open"),
     el(`span.${TONES[alarm.severity]}`, alarm.severity),
-    el("td.words.wrapped", alarm.message),
+    el("td.words.wrapped", reworded(alarm.message)),
     alarm.acknowledged_by ? acknowledged(alarm) : el("span.quiet", "–"),
   ];
 

@@ -1,4 +1,5 @@
 // Calls to the node that served this page or, once that has died, to another. The token lives as long as the tab.
+import { reworded } from "./wording.js";
 
 const TOKEN = "prearm.token";
 const ENDED = "prearm.ended";
@@ -10,13 +11,14 @@ let others = [];
 let moving;
 
 export function knowNodes(addresses) {
-  others = addresses.map((address) => `https://${address}/`);
+  others = addresses.map((address) => new URL(`https://${address}/`)).map((node) => (node.origin === location.origin ? "" : node.href));
 }
 
-// moveOn makes the first node to answer the one in use, unless that one still does. It sends no
-// token, so that only the node which is chosen sees it.
+// answers sends no token, so that only the node which is chosen sees that.
+const answers = (node) => fetch(`${node}healthz`, { cache: "no-store", signal: AbortSignal.timeout(1000 * PROBE_SECONDS) }).then(() => node);
+
+// moveOn makes the first node to answer the one in use, unless that one still does.
 async function moveOn() {
-  const answers = (node) => fetch(`${node}healthz`, { cache: "no-store", signal: AbortSignal.timeout(1000 * PROBE_SECONDS) }).then(() => node);
   base = await answers(base).catch(() => Promise.any(others.map(answers))).catch(() => base);
 }
 
@@ -29,18 +31,23 @@ export const session = {
     sessionStorage.removeItem(ENDED);
     return new Error(why ?? "");
   },
-  end(why = "") {
-    if (session.held()) sessionStorage.setItem(ENDED, why);
+  // end prefers this page's own node for the sign-in form, since only a page from there can read why.
+  async end(why = "") {
+    if (document.body.hidden) return;
+    document.body.hidden = true;
+    sessionStorage.setItem(ENDED, why);
     sessionStorage.removeItem(TOKEN);
-    if (base) location.assign(base + location.hash);
+    const node = base && (await answers("").catch(() => base));
+    if (node) location.assign(node + location.hash);
     else location.reload();
   },
 };
 
-// A Problem is a refusal in the API's words, or, with no status, silence.
+// A Problem is a refusal or, with no status, silence. Its detail is in the API's own words.
 export class Problem extends Error {
-  constructor(message, status) {
-    super(message);
+  constructor(detail, status) {
+    super(reworded(detail));
+    this.detail = detail;
     this.status = status;
   }
 }
@@ -68,7 +75,7 @@ async function fetchInLane(url, options) {
   })));
 }
 
-async function send(method, path, seconds, { body = undefined, headers = {}, unwanted = undefined, mayWait = false } = {}) {
+async function send(method, path, seconds, { body = undefined, headers = {}, unwanted = undefined, mayWait = false, asks = method === "GET" } = {}) {
   const ofAnyNode = path.startsWith("v1/") || path === "healthz";
   const token = sessionStorage.getItem(TOKEN);
   if (/[^ -~]/.test(token)) {
@@ -85,7 +92,7 @@ async function send(method, path, seconds, { body = undefined, headers = {}, unw
     });
   } catch {
     if (ofAnyNode && !unwanted?.aborted) moving ??= moveOn().finally(() => (moving = undefined));
-    throw new Problem(method === "GET" ? "This node does not answer." : "This node did not answer. Look whether the change was made, and if not try again.");
+    throw new Problem(asks ? "This node does not answer." : "This node did not answer. Look whether the change was made, and if not try again.");
   }
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
@@ -110,7 +117,7 @@ export async function poll(path) {
 
 // ask puts a question that has a body, and changes nothing.
 export async function ask(path, body) {
-  return (await send("POST", path, 30, { body })).json();
+  return (await send("POST", path, 30, { body, asks: true })).json();
 }
 
 // press presses one of the demo's buttons, which must work with every node down.

@@ -10,6 +10,7 @@ import { covering, plot } from "./plot.js";
 import { onOffer } from "./reserve.js";
 import { ahead, fromInput, minute, toInput, zone } from "./time.js";
 import { seconds } from "./watch.js";
+import { reworded } from "./wording.js";
 
 const HOUR = 3600;
 const DAY = 24 * HOUR;
@@ -21,6 +22,9 @@ const sharesIn = (contract, block) => ({ ...contract.shares_w, ...block?.shares_
 const productIn = (sale, region) => sale.products?.[region] ?? sale.product;
 const productsIn = (contract, sale) => productNames(regionsOf(contract).map((region) => productIn(sale, region) ?? productIn(contract, region)));
 const regionsOf = (contract) => Object.keys(contract.shares_w);
+// regionsIn names those to which a block gives a share, or another product than their standing one.
+const regionsIn = (contract, block) => regionsOf(contract).filter((name) =>
+  Object.hasOwn(block.shares_w ?? {}, name) || !sameProduct(productIn(block, name) ?? productIn(contract, name), productIn(contract, name)));
 
 /** The market's midnight so many days after a time. @param {number} now @param {number} days */
 function midnight(now, days) {
@@ -64,8 +68,12 @@ export function contractPage({ watch, user, follow }) {
     if (booked.length === 0) return el("p.quiet", "None: the standing contract applies.");
     const power = exactScale(booked.map((block) => total(sharesIn(contract, block))));
     const cancel = (block) => el("button", { "data-block": `${block.from} of ${contract.based_on}`, onclick: () => cancelBlock(status, block, watch.capacity.value) }, "Cancel…");
-    return table(["From", "<To", "<Product", power.unit, ""], booked.map((block) =>
-      [minute(block.from), minute(block.to), productsIn(contract, block), power.text(total(sharesIn(contract, block))), may ? cancel(block) : ""]));
+    const sales = (block) => regionsIn(contract, block).map((name) => {
+      const watts = sharesIn(contract, block)[name];
+      return el("div", `${name}: ${exactScale([watts]).full(watts)} of ${productName(productIn(block, name) ?? productIn(contract, name))}`);
+    });
+    return table(["From", "<To", "<Regions", `Fleet, ${power.unit}`, ""], booked.map((block) =>
+      [minute(block.from), minute(block.to), el("td.words.wrapped", regionsIn(contract, block).length ? sales(block) : "all, as they stand"), power.text(total(sharesIn(contract, block))), may ? cancel(block) : ""]));
   }
 
   function update() {
@@ -178,8 +186,8 @@ async function preview(status, closeForm, contract) {
   const { terms, periods, warnings } = await ask("v1/contract/preview", contract);
   const changes = terms.length + periods.length > 0;
   dialog("What would change", el("div.stack", { id: "preview" },
-    warnings.map((warning) => el("p.warning", warning.message)),
-    !changes && el("p", "Nothing."),
+    warnings.map((warning) => el("p.warning", reworded(warning.message))),
+    !changes && el("p", "Nothing would change."),
     terms.map((term) => el("p", term)),
     periods.map((period) => [el("h2", period.from ? `${minute(period.from)} to ${minute(period.to)}` : "Standing"), changeTable(period.regions)]),
   ), changes && {

@@ -3,7 +3,7 @@ import { action } from "./action.js";
 import { el } from "./dom.js";
 
 // dialog shows a title and a body. With a deed, {label, run}, it has a button
-// that closes it once run has succeeded, and shows the failure otherwise.
+// that closes it once run has succeeded, and shows the failure otherwise. Enter in a field presses it.
 // If the deed stays, closing the dialog is left to run, which is given a way to.
 export function dialog(title, body, deed) {
   const outcome = el("p.alarm", { role: "alert" });
@@ -11,7 +11,8 @@ export function dialog(title, body, deed) {
     await deed.run(() => node.close());
     if (!deed.stays) node.close();
   }, { class: `primary ${deed.stays ? "onward" : "confirm"}` });
-  const node = el("dialog", { onclose: () => node.remove() },
+  const submit = (key) => key.key === "Enter" && !key.isComposing && !key.repeat && key.target.matches("input") && confirm && (key.preventDefault(), confirm.click());
+  const node = el("dialog", { onclose: () => node.remove(), onkeydown: submit },
     el("div.panel", el("h1", title), body, outcome,
       el("div.buttons", confirm, el("button", { class: "dismiss", onclick: () => node.close() }, deed ? "Go back" : "Close"))));
   document.body.append(node);

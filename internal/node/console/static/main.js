@@ -11,7 +11,7 @@ import { booksPage } from "./books.js";
 import { contractPage } from "./contract.js";
 import { demoControls } from "./demo.js";
 import { devicePage } from "./device.js";
-import { el, fill } from "./dom.js";
+import { el, fill, panel } from "./dom.js";
 import { eventPage, eventsPage } from "./events.js";
 import { Feed } from "./feed.js";
 import { duration } from "./format.js";
@@ -48,20 +48,22 @@ async function showLogin(error) {
 }
 
 // A new session takes a moment to reach every node, so its first refusals are not believed.
-async function signIn(patience = 0) {
+async function signIn(patience = undefined) {
   try {
     const user = await glance("v1/whoami");
     if (user.role === "meter") throw new Problem("That is a meter's token, which may read nothing here.", 401);
     open(user);
   } catch (error) {
+    if (!byID("console").hidden) return;
     if (patience > 0) return setTimeout(signIn, 300, patience - 1);
-    showLogin(error);
+    showLogin(patience === 0 && error.status === 401 ? new Error("The provider vouched for you, but this node has not heard of your session, and may be cut off. Try another node.") : error);
     // A wall display finds its way back by itself after the node restarts.
     if (error.status !== 401) retry = setTimeout(signIn, 2000);
   }
 }
 
 function open(user) {
+  if (!byID("console").hidden) return; // two tries may have been on their way
   byID("login").hidden = true;
   byID("console").hidden = false;
   const watch = new Watch();
@@ -76,7 +78,12 @@ function open(user) {
     const signal = leavePage();
     const [pattern, make] = routes.find(([pattern]) => pattern.test(location.hash));
     const follow = (ask, seconds) => new Feed(ask, seconds, signal);
-    page = make({ watch, user, follow, argument: location.hash.match(pattern)[1] });
+    try {
+      page = make({ watch, user, follow, argument: location.hash.match(pattern)[1] });
+    } catch (error) {
+      if (!(error instanceof Problem)) throw error;
+      page = { node: el("div", panel("", "This page cannot be shown", "", el("p.alarm", { role: "alert" }, error.message))), update() {} };
+    }
     document.querySelector("main").replaceChildren(page.node);
     for (const link of document.querySelector("nav").querySelectorAll("a")) {
       link.ariaCurrent = link.hash.split("/")[1] === (location.hash.split(/[/?]/)[1] ?? "") ? "page" : null;
@@ -124,6 +131,14 @@ function agreesToSwitch() {
 
 let retry;
 
+// A double click is one action. Its second half may land on a button that the first half brought under the pointer.
+addEventListener("click", (click) => {
+  if (click.detail < 2 || !(click.target instanceof Element) || !click.target.closest("button")) return;
+  click.preventDefault();
+  click.stopPropagation();
+}, { capture: true });
+// A page that the browser kept for its Back button would show the figures of a session that has ended.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 byID("leave").addEventListener("click", () => session.end());
 byID("provider").addEventListener("click", () => beginSignIn().catch(showLogin));
 byID("login").addEventListener("submit", (event) => {
@@ -143,7 +158,7 @@ await document.fonts.load("1rem Inter"); // plots are drawn in it
 try {
   const secret = await finishSignIn();
   if (secret) session.begin(secret);
-  if (session.held()) signIn(secret ? 10 : 0);
+  if (session.held()) signIn(secret ? 10 : undefined);
   else showLogin(session.whyEnded());
 } catch (error) {
   showLogin(error);

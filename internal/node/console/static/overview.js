@@ -7,7 +7,7 @@ import { recentEventsPanel } from "./events.js";
 import { date } from "./feed.js";
 import { duration, fixed, UNKNOWN } from "./format.js";
 import { covering, plot } from "./plot.js";
-import { regionsPanel, unheard, verdictPanel } from "./reserve.js";
+import { regionsPanel, sold, unheard, verdictPanel } from "./reserve.js";
 import { responsePanel, running } from "./response.js";
 import { columns, WINDOW } from "./watch.js";
 
@@ -52,7 +52,7 @@ function frequencyPanel(watch) {
   return { node, update };
 }
 
-const ofContract = (fleet, watts) => (fleet.share_w ? (100 * watts) / fleet.share_w : null);
+const ofContract = (fleet, watts) => (sold(fleet) ? (100 * watts) / sold(fleet) : null);
 const percentAxis = (low, high) => ({ text: (part) => `${fixed(part, 1)}%`, range: covering(low, high) });
 
 function trendPanel(watch) {
@@ -97,7 +97,7 @@ function curvePanel({ capacity }) {
     const hz = frequencies(regions.map((region) => region.curve));
     const line = (known, watts) => hz.map((f) => (known ? ofContract(fleet, regions.reduce((sum, region) => sum + watts(region, f), 0)) : null));
     curve.draw([hz,
-      line(true, (region, f) => region.share_w * owedAt(region.curve, f)),
+      line(true, (region, f) => sold(region) * owedAt(region.curve, f)),
       line(!fleet.unknown_shards, (region, f) => powerAt(region.ceiling_curve_w, region.curve, f)),
       line(!unheard(fleet), (region, f) => powerAt(region.armed_curve_w, region.curve, f))]);
   }

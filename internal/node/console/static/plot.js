@@ -40,7 +40,7 @@ export function plot({ title, lines, x, y, sync = undefined, onSelect = undefine
     chart = new uPlot({
       width: box.clientWidth,
       height: box.clientHeight,
-      padding: [rem() / 2, rem(), 0, 0],
+      padding: [rem() / 2, 1.75 * rem(), 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, sync: sync && { key: sync }, drag: { setScale: !onSelect } },
       scales: { x: { time: false, dir: x.reversed ? -1 : 1, ...ranged(x) }, y: ranged(y) },

@@ -16,15 +16,20 @@ export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.device
 // What could fill no share is not on offer.
 export const onOffer = (reserve) => reserve && reserve.offered_w - (reserve.unsellable_w ?? 0);
 
+// To stand a region down takes its share away, and cancels no sale.
+export const sold = (reserve) => reserve && reserve.share_w + (reserve.stood_down_w ?? 0);
+
 // judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
 // covered, though never short, while some of it is unheard.
-function judge({ armed_w, armed_earlier_w = 0, share_w, lent_w, unknown_shards }) {
-  if (share_w === 0) return { word: "None owed", tone: "quiet" };
-  if (armed_w >= share_w) return { word: "Covered", tone: "" };
+function judge(reserve) {
+  const { armed_w, armed_earlier_w = 0, lent_w, unknown_shards } = reserve;
+  const owed = sold(reserve);
+  if (owed === 0) return { word: "None owed", tone: "quiet" };
+  if (armed_w >= owed) return { word: "Covered", tone: "" };
   if (unknown_shards > 0) return { word: "Not known", tone: "stale" };
-  if (armed_earlier_w > 0 && armed_w + armed_earlier_w >= ENOUGH * share_w) return { word: "Changing", tone: "warning" };
-  if (armed_w >= ENOUGH * share_w) return { word: "Just short", tone: "warning" };
-  return { word: "Short", tone: armed_w + lent_w >= ENOUGH * share_w ? "warning" : "alarm" };
+  if (armed_earlier_w > 0 && armed_w + armed_earlier_w >= ENOUGH * owed) return { word: "Changing", tone: "warning" };
+  if (armed_w >= ENOUGH * owed) return { word: "Just short", tone: "warning" };
+  return { word: "Short", tone: armed_w + lent_w >= ENOUGH * owed ? "warning" : "alarm" };
 }
 
 // verdict judges the fleet, whose loans are to itself and so cover nothing.
@@ -35,12 +40,12 @@ export function verdict(capacity) {
 
 // gauge draws the floor solid and the ceiling behind it, against a mark at the share.
 function gauge(reserve, tone, fullScale = FULL_SCALE) {
-  const width = (w) => `${Math.min(100, (100 * w) / (reserve.share_w || reserve.offered_w || 1) / fullScale).toFixed(1)}%`;
+  const width = (w) => `${Math.min(100, (100 * w) / (sold(reserve) || reserve.offered_w || 1) / fullScale).toFixed(1)}%`;
   return el(`div.gauge.${tone}`, { "aria-hidden": "true" },
-    reserve.unknown_shards > 0 && el("i.unheard", { style: { width: width(reserve.share_w) } }),
+    reserve.unknown_shards > 0 && el("i.unheard", { style: { width: width(sold(reserve)) } }),
     el("i.ceiling", { style: { width: width(reserve.ceiling_w) } }),
     el("i.floor", { style: { width: width(reserve.armed_w) } }),
-    el("i.share", { style: { width: width(reserve.share_w) } }));
+    el("i.share", { style: { width: width(sold(reserve)) } }));
 }
 
 // heard writes one of a reserve's sums: as it is, as a lower bound, or as unknown.
@@ -61,17 +66,18 @@ export function verdictPanel({ capacity, cluster }, givesWay) {
 
   function draw({ fleet }) {
     const { word, tone } = verdict(capacity);
-    const power = powerScale(fleet.share_w || fleet.offered_w);
+    const power = powerScale(sold(fleet) || fleet.offered_w);
     const { enrolled, armed, fallback } = fleet.devices;
     return [
-      el(`div.headline.${fleet.share_w > 0 ? "" : "idle"}`,
+      el(`div.headline.${sold(fleet) > 0 ? "" : "idle"}`,
         el(`strong.${tone}`, { id: "verdict" }, word),
         el(`span.${tone}`, { id: "armed" }, heard(fleet, power.text(fleet.armed_w)), el("small", ` ${power.unit} armed`))),
       gauge(fleet, tone, 1.1),
-      el("p.note", lastKnown(fleet, power) ?? (fleet.share_w > 0 && `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`),
-        fleet.armed_earlier_w > 0 && ` (${power.full(fleet.armed_earlier_w)} more is still on an earlier product)`),
+      el("p.note", lastKnown(fleet, power) ?? (sold(fleet) > 0 && `${percent(fleet.armed_w, sold(fleet))} of the contract is surely armed`),
+        fleet.armed_earlier_w > 0 && ` (${power.full(fleet.armed_earlier_w)} more is still on earlier terms)`,
+        fleet.stood_down_w > 0 && el("span.warning", `; ${power.full(fleet.stood_down_w)} of it is stood down`)),
       figures([
-        ["Contract", power.text(fleet.share_w), power.unit],
+        ["Contract", power.text(sold(fleet)), power.unit],
         ["Ceiling", heard(fleet, power.text(fleet.ceiling_w)), power.unit],
         ["On offer", heard(fleet, power.text(onOffer(fleet))), power.unit],
         ["Devices armed", heard(fleet, count(armed)), fleet.unknown_shards ? "" : `of ${count(enrolled)}`],
@@ -109,11 +115,11 @@ export function regionsPanel({ capacity }) {
     const { enrolled, armed, fallback, pending, responding } = region.devices;
     const devices = (n, tone = "") => el(`td.${n ? tone : "quiet"}`, heard(region, count(n)));
     return [
-      [el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name), silent && el("small.alarm", " silent"),
+      [el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name), silent && el("small.alarm", " silent"), region.stood_down && el("small.warning", " stood down"),
         productName(region.product) !== productName(capacity.value.product) && el("small", ` ${productName(region.product)}`)],
       gauge(region, tone),
-      region.share_w > 0 ? el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))) : el("td.quiet", "none owed"),
-      power.text(region.share_w),
+      sold(region) > 0 ? el(`td.lead.${tone}`, heard(region, percent(region.armed_w, sold(region)))) : el("td.quiet", "none owed"),
+      power.text(sold(region)),
       heard(region, power.text(region.armed_w)),
       heard(region, power.text(region.ceiling_w)),
       loanCell(region, power),
@@ -122,7 +128,7 @@ export function regionsPanel({ capacity }) {
   }
 
   function update() {
-    const power = powerScale(Math.max(...(capacity.value?.regions.map((r) => r.share_w) ?? [0])));
+    const power = powerScale(Math.max(...(capacity.value?.regions.map(sold) ?? [0])));
     date(node, capacity, `power in ${power.unit}`);
     show(body, capacity, ({ regions }) => table(
       ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", `Told of a ${rises() ? "rise" : "dip"}`],

@@ -2,12 +2,12 @@
 import { el, figures, fill, panel } from "./dom.js";
 import { date } from "./feed.js";
 import { count, fixed, percent, powerScale, UNKNOWN } from "./format.js";
-import { verdict } from "./reserve.js";
+import { sold, verdict } from "./reserve.js";
 
 // running returns the response if there is one, and it is fresh.
 export const running = ({ response }) => (!response.old && response.value.event ? response.value : undefined);
 
-const scale = ({ capacity }, response) => powerScale(capacity.value?.fleet.share_w || response.owed_w);
+const scale = ({ capacity }, response) => powerScale(sold(capacity.value?.fleet) || response.owed_w);
 const delivered = ({ estimate }, power) => (estimate ? `≈ ${power.text(estimate.delivered_w)}` : UNKNOWN);
 
 // basis says what an estimate rests on, and how old that is.
@@ -35,7 +35,7 @@ export function responsePanel(watch) {
     if (!response) return;
     const { estimate, owed_w } = response;
     const [power, fleet, { word, tone }] = [scale(watch, response), watch.capacity.value?.fleet, verdict(watch.capacity)];
-    const width = (w) => `${Math.min(100, (100 * w) / (fleet?.share_w || 1) / 1.1).toFixed(1)}%`;
+    const width = (w) => `${Math.min(100, (100 * w) / (sold(fleet) || 1) / 1.1).toFixed(1)}%`;
     date(node, watch.response, `event ${response.event}`);
     fill(body,
       el("div.headline",

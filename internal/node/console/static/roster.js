@@ -25,11 +25,12 @@ export function rosterPage({ watch, follow, argument }) {
     history.replaceState(null, "", `#/devices?${query}`);
     body.scrollTop = 0;
     roster.refresh();
+    update(); // which takes away the buttons that go by the last answer
   }
 
   let typing;
   const search = el("input", {
-    id: "search", type: "search", maxlength: 64, placeholder: "Part of a name, id, tag or program", "aria-label": "Search", value: query.get("search"),
+    id: "search", type: "search", maxlength: 128, placeholder: "Part of a name, id, tag or program", "aria-label": "Search", value: query.get("search"),
     oninput() {
       clearTimeout(typing);
       typing = setTimeout(() => search.isConnected && change({ search: search.value.trim() }), TYPING_PAUSE);

@@ -11,6 +11,7 @@ export const offersSignIn = () => glance("sign-in", 10).then(() => true, (error)
 
 // beginSignIn leaves this page for the provider's.
 export async function beginSignIn() {
+  if (!isSecureContext) throw new Error("A browser can sign in only from a page that came over HTTPS.");
   const { address, client_id, scope } = await glance("sign-in", 10);
   const pending = { verifier: random(), nonce: random(), state: random(), redirect_uri: `${location.origin}/`, hash: location.hash };
   const challenge = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(pending.verifier));
@@ -26,13 +27,14 @@ export async function beginSignIn() {
 // finishSignIn returns the session's secret, if the provider has just sent the browser back.
 export async function finishSignIn() {
   const answer = new URLSearchParams(location.search);
-  if (!answer.has("state")) return undefined;
+  if (!["state", "code", "error"].some((name) => answer.has(name))) return undefined;
   const { state, hash, ...pending } = JSON.parse(sessionStorage.getItem(PENDING)) ?? {};
   sessionStorage.removeItem(PENDING);
   // A page that was chosen while the console loaded comes before the one from which the sign-in began.
   history.replaceState(null, "", `/${location.hash.startsWith("#/") ? location.hash : hash ?? ""}`);
   // Anyone can send a link with a code of their own.
-  if (answer.get("state") !== state) throw new Error("That sign-in did not begin in this tab.");
-  if (!answer.has("code")) throw new Error(`The provider says: ${answer.get("error_description") ?? answer.get("error")}`);
+  if (!state || (answer.has("state") && answer.get("state") !== state)) throw new Error("That sign-in did not begin in this tab, or not at this address.");
+  if (!answer.has("error") && !(answer.has("state") && answer.has("code"))) throw new Error("The provider sent this page back without a code and its state.");
+  if (answer.has("error")) throw new Error(`The provider says: ${answer.get("error_description") ?? answer.get("error")}`);
   return (await ask("sign-in", { ...pending, code: answer.get("code") })).secret;
 }
