@@ -54,6 +54,8 @@ func TestARecordingIsReadAsItIsPublishedOrItsFaultNamed(t *testing.T) {
 		{"t,hz\n2024-06-04 12:00:00:000,50\n2024-06-04 12:00:01:000,49.613", "--zone UTC", right},
 		{"seconds;Frequenz\n1717502400;50\n1717502401;49.613", "--start 1970-01-01T00:00:00Z", right},
 		{"1717502400000,50\n1717502401000,49.613", "--zone Asia/Tokyo", right},
+		{"1.717.502.400.000;50\n1 717 502 401;49,613", "", right},
+		{"When,Reading,Note\n2024-06-04T12:00:00Z,50,\"two\nlines\"\n2024-06-04T12:00:01Z,49.613,", "", right},
 		{"time,value\n1717502400.0,50\n1717502401000000000,49.613", "", right},
 		{"seconds,hz\n1717502400,50", "--start 2024-06-04", "a Unix time, so leave out --start"},
 		{"t,hz\n12,50", "", "for seconds since some moment, give --start"},

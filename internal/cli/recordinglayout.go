@@ -54,7 +54,10 @@ type sampleTable struct {
 // of that shape round it, and the line above them as their header, if that can be one.
 func findTable(lines []string) (t sampleTable) {
 	split := func(i int) []string {
-		cells, _ := csvReader(strings.NewReader(lines[i]), t.separator).Read() // a line that cannot be read has none
+		cells, err := csvReader(strings.NewReader(lines[i]), t.separator).Read()
+		if err != nil {
+			return nil
+		}
 		for j := range cells {
 			cells[j] = strings.TrimSpace(cells[j])
 		}
@@ -79,7 +82,7 @@ func findTable(lines []string) (t sampleTable) {
 				t.headings = make([]string, len(row))
 				for above := t.line - 1; above >= 0; above-- {
 					if cells := split(above); len(cells) == len(row) && isRemark(cells) && !blank(cells) {
-						t.headings = cells
+						t.headings, t.line = cells, above+1
 						break
 					}
 				}

@@ -33,7 +33,13 @@ func (f *recordingForm) afterStart(written string) (time.Time, error) {
 // unixForm matches seconds, milliseconds, microseconds or nanoseconds since 1970, in the years 2001 to 2096. Their lengths tell them apart.
 var unixForm = regexp.MustCompile(`^([1-3]\d{9})((?:\d{3}){0,3})(?:[.,](\d+))?$`)
 
+// grouped matches a long number as a spreadsheet shows it, with a mark between its thousands.
+var grouped = regexp.MustCompile(`^\d(?:[.,'\pZ]\d{3}){3,6}$`)
+
 func unixTime(written string) (time.Time, bool) {
+	if grouped.MatchString(written) {
+		written = punctuation.ReplaceAllString(written, "")
+	}
 	parts := unixForm.FindStringSubmatch(written)
 	if parts == nil {
 		return time.Time{}, false
