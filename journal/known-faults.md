@@ -70,14 +70,14 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Open. It breaks line 57, and [five replicas cannot rule it out](endorsements.md). One try, with a device planted in a leader's state alone, did not show it |
 | [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
-| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed, but for a split between two pages of one region's list, which has no test. A stale node's old region was tried, and not shown |
+| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed. A split between two pages changes no home's place. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | Attempt failed: the node cannot know whether the borrower has heard. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
-| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. For the alarms, an attempt failed. Marked: `alarm.TestAnAlarmThatWasShownIsInTheHistory` |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. A critical alarm is recorded from one look |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | A stated limit: [five replicas cannot outlast two failures and a liar](endorsements.md). Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
@@ -133,7 +133,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time. Marked: `planner.TestALenderWaitsForNoLargeLoadOfItsBorrower`, in the planner alone |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
-| K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans |
+| K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans. The alarm `region_silent` says so: `reserve.TestTheAlarmOfACutOffRegionSaysThatItsLoadsMayDrawLess` |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet whose loads have no sum within the tolerance |
 | K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and loads under droop. For those, no time. Marked |

@@ -10,5 +10,8 @@ Fixed.
 - **Wrong guess.** Our first fix mended only filtered lists. Its reader saw that the call which had failed had no filter.
 - **A second case.** A home that moved between two pages of a filtered list was on both, or on neither, since the cursor is a shard and a position. A tester of suspected faults showed that on real processes.
   A filtered list now has each home at the place of its enrolment, as the whole list does. The shard that serves it is first asked whether it matches (`apiserver.TestAHomeThatMovesBetweenTwoPagesIsListedOnce`).
-  That costs one more call to each shard that has had a move. In the list of one region, a home from another is still placed by its present shard, so it can be listed twice if that region splits just then.
+  That costs one more call to each shard that has had a move.
+- **A third case, which does not exist.** In the list of one region, a home from another is placed by its present shard. We wrote that a split could then list it twice, and built the remedy: such homes came last, in order of id, under a cursor of their own.
+  Its test passed without it. A split moves no home, and `State.move` sends one that has been in a region back to the same shard, where it has its old position. So a home only ever has one place in a region's list.
+  The remedy was taken out, and is kept as [a patch](../../experiments/variants/strangers-by-id.patch), for the day that homes move inside a region. The test stays (`apiserver.TestAHomeFromAnotherRegionIsListedOnceThoughItsRegionSplits`).
 - **Attacked** on real nodes. Through seven rounds of random moves, revocations and erased names, paged lists with and without a region agreed with the whole list. No split was played, nor a shard that was away.
