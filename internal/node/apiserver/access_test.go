@@ -31,6 +31,12 @@ func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 		if len(spec.Paths) < 25 {
 			w.Fatalf("the description has only %d paths", len(spec.Paths))
 		}
+		for _, probe := range []string{"/healthz", "/readyz"} {
+			if resp, _ := w.request(http.MethodGet, probe, "", nil); resp.StatusCode != http.StatusOK || len(spec.Paths[probe]) != 1 {
+				w.Errorf("%s, with no token: %s, and it is described as %v", probe, resp.Status, spec.Paths[probe])
+			}
+			delete(spec.Paths, probe)
+		}
 		for pattern, methods := range spec.Paths {
 			for method, op := range methods {
 				method, path := strings.ToUpper(method), regexp.MustCompile(`{\w+}`).ReplaceAllString(pattern, "1")

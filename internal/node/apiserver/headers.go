@@ -27,18 +27,19 @@ func (r route) headers() []*huma.Param {
 // describeProbes adds the routes that need no token, and so are not served through huma.
 func describeProbes(to *huma.OpenAPI) {
 	text := map[string]*huma.MediaType{"text/plain": {}}
+	anyone := []map[string][]string{{}}
 	header := func(description string) *huma.Param {
 		return &huma.Param{Description: description, Required: true, Schema: &huma.Schema{Type: huma.TypeString}}
 	}
 	to.AddOperation(&huma.Operation{
-		OperationID: "get-health", Method: "GET", Path: "/healthz", Summary: "See that the node is up, and get the headers that a change needs",
+		OperationID: "get-health", Method: "GET", Path: "/healthz", Security: anyone, Summary: "See that the node is up, and get the headers that a change needs",
 		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: text, Headers: map[string]*huma.Param{
 			api.TurnHeader: header("To send back with a change."),
 			api.NowHeader:  header("The id of the node's monotonic clock, a space, and its nanoseconds."),
 		}}},
 	})
 	to.AddOperation(&huma.Operation{
-		OperationID: "get-readiness", Method: "GET", Path: "/readyz", Summary: "See whether the node has caught up",
+		OperationID: "get-readiness", Method: "GET", Path: "/readyz", Security: anyone, Summary: "See whether the node has caught up",
 		Responses: map[string]*huma.Response{"200": {Description: "Ready", Content: text}, "503": {Description: "Not ready", Content: text}},
 	})
 }

@@ -27,7 +27,7 @@ func TestNoReadOfAnOldDiskIsAnsweredButWhyItWaits(t *testing.T) {
 		w.start(1)
 		w.start(2)
 		time.Sleep(10 * time.Second)
-		open := []string{"/v1/cluster", "/v1/clock", "/metrics"}
+		open := []string{"/v1/cluster", "/v1/clock", "/metrics", "/healthz"}
 		toAuthority := append([]string{"/v1/capacity", "/v1/capacity/stream", "/v1/whoami"}, open...)
 		var asking sync.WaitGroup
 		for pattern, methods := range spec.Paths {
