@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"prearm/api/topology"
@@ -37,11 +38,22 @@ type Decision struct {
 	AcceptLoss bool      `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
 	Members    []int     `json:"members,omitzero" doc:"The ids of the cluster's nodes. With accept_loss, a node whose disk is empty takes its fleet config from any two of them. Such a node refuses a decision that names none."`
 	Time       time.Time `json:"time" doc:"The cluster's time, which names the decision: send each node the same."`
+	Stolen     []int     `json:"stolen,omitempty" doc:"The ids of nodes whose theft the loss may forget. They count as stopped, and are refused until this node restarts, so replace them at once."`
+}
+
+// PossibleGap says what a decision can lose that no node can see, if anything.
+func (d Decision) PossibleGap() string {
+	if len(d.Stopped) == 0 || d.AcceptLoss {
+		return ""
+	}
+	return fmt.Sprintf("there is a possible gap: a disk that was put back from an older copy cannot be seen to be old, and if %d or more of the running nodes' disks were, "+
+		"confirmed changes and saved reports may be lost", max(3-len(d.Stopped), 1))
 }
 
 // DecisionResult lists the nodes that heard a Decision.
 type DecisionResult struct {
-	Nodes []string `json:"nodes"`
+	Nodes       []string `json:"nodes"`
+	PossibleGap string   `json:"possible_gap,omitempty" doc:"What the decision can lose that no node can see."`
 }
 
 // BackupFinished returns the text of the audit log's entry for the backup with the given digest.

@@ -42,8 +42,10 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult
 	if d.AcceptLoss {
 		d.Members = c.undisputedMembers(ctx, cluster)
 	}
+	d.Members = slices.DeleteFunc(d.Members, func(id int) bool { return slices.Contains(d.Stolen, id) })
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n api.Node) bool { return slices.Contains(d.Stolen, n.ID) })
 	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
-	var told api.DecisionResult
+	told := api.DecisionResult{PossibleGap: d.PossibleGap()}
 	for i, n := range cluster.Nodes {
 		if n.Reachable && failures[i] == nil {
 			told.Nodes = append(told.Nodes, n.Name)

@@ -103,7 +103,7 @@ func (c *auditCopy) catchUp() error {
 			return nil
 		}
 		for _, entry := range page {
-			entry.AbsentAt = c.checked
+			entry.AbsentAt, entry.CopiedAt = c.checked, time.Now().UTC()
 			if err := lines.Encode(entry); err != nil {
 				return err
 			}

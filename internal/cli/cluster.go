@@ -223,6 +223,7 @@ the serial. Stop the other restore's nodes first: homes never believe them again
 
 func decideCommand() *cobra.Command {
 	var d api.Decision
+	var audit string
 	cmd := &cobra.Command{
 		Use:   "decide --stopped NAME",
 		Short: "Tell nodes that are waiting for another to go on without it",
@@ -246,13 +247,20 @@ If three machines are gone with their identities, see prearm recover.`,
 	// --accept-loss brings back a group that has lost most of its disks. It is off because saved reports may be lost by
 	// it. Turn it on only when those disks are gone for good. See journal/disasters.md.
 	cmd.Flags().BoolVar(&d.AcceptLoss, "accept-loss", false, "go on from the best disk left, even if saved reports are lost")
+	cmd.Flags().StringVar(&audit, "audit", "", "shut out any node that this `FILE`, from prearm audit copy, shows as stolen")
 	return byAuthority(cmd, func(s session, _ []string) error {
-		told, err := s.Decide(s.ctx, d)
+		told, err := s.decide(d, audit)
 		if err != nil {
 			return err
 		}
 		return s.show(told, func(t table) {
 			t.line("Told %s. See prearm status for whether anything still waits.", strings.Join(told.Nodes, ", "))
+			if told.PossibleGap != "" {
+				t.line("Note that %s. If so, run prearm device confirm --audit, and check the statements since.", told.PossibleGap)
+			}
+			if d.AcceptLoss && audit == "" {
+				t.line("With no --audit, a node whose theft was lost is a member again, until prearm device confirm --audit shuts it out.")
+			}
 			if d.AcceptLoss {
 				t.line("If status then says roster_unconfirmed, run prearm device confirm. If your token is refused too, the fleet group has lost entries: first name the tokens in prearm token confirm, beginning with the meter's.")
 			}

@@ -304,11 +304,18 @@ func describeBaseline(a api.Activation) string {
 }
 
 func deviceRevokeCommand() *cobra.Command {
-	return onDevice(&cobra.Command{
-		Use: "revoke NAME|ID", Short: "Shut a device out for good", Annotations: authorityOnly(),
-	}, func(s session, d api.Device) error {
+	var since timeFlag
+	cmd := &cobra.Command{Use: "revoke NAME|ID", Short: "Shut a device out for good", Annotations: authorityOnly()}
+	cmd.Flags().Var(&since, "since", "when it was first revoked, if a restore or an accepted loss has forgotten that")
+	return onDevice(cmd, func(s session, d api.Device) error {
+		revoke := s.Revoke
+		if err := since.toMarket(s.marketZone); err != nil {
+			return err
+		} else if !since.IsZero() {
+			revoke = func(ctx context.Context, id checkin.DeviceID) error { return s.RevokeAgain(ctx, id, false, since.Time) }
+		}
 		next := "at its next check-in it is told, and hands its equipment back for good"
-		if err := s.Revoke(s.ctx, d.ID); errors.Is(err, client.ErrUntold) {
+		if err := revoke(s.ctx, d.ID); errors.Is(err, client.ErrUntold) {
 			next = err.Error()
 		} else if err != nil {
 			return err

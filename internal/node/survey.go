@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/cluster/rpc"
@@ -105,6 +106,13 @@ func (n *Node) Decide(d multiraft.Decision, note fleetserver.Note) error {
 	}
 	n.host.Decide(d)
 	return nil
+}
+
+// ShutOut refuses some nodes until this one restarts, whatever its fleet config says.
+func (n *Node) ShutOut(stolen []topology.NodeID) {
+	for _, id := range stolen {
+		n.mesh.SetPeers([]topology.Node{{ID: id, State: topology.Removed}})
+	}
 }
 
 // loadNotes does not keep a node from starting for the sake of a line that others hold too.

@@ -30,6 +30,8 @@ type Annals struct {
 	Unfiled []Fact `json:",omitempty"`
 	// Erasable are the latest facts with tags or reports, whole. A page is never changed, so it has none of those.
 	Erasable []Fact `json:",omitempty"`
+	// Itineraries have the moves that were read from a copy of the audit log.
+	Itineraries Itineraries `json:",omitempty"`
 }
 
 // Add notes a fact. Tags that the shard has erased are erased here too.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"prearm/internal/core/annals"
 )
 
 // A restore or an accepted loss forgets revocations, and nothing in the cluster can tell which. So no older token
@@ -15,6 +17,8 @@ type Confirmation struct {
 	Tokens []string `json:",omitempty"`
 	// Roster says that every device whose revocation was forgotten has been revoked again.
 	Roster bool `json:",omitempty"`
+	// Moves are those in a copy of the audit log. Any that have been forgotten are made again.
+	Moves []annals.Move `json:",omitempty"`
 	// PlansEnd says how long the plans that were forgotten can still last.
 	PlansEnd *PlansEnd `json:",omitempty"`
 }
@@ -69,6 +73,9 @@ func (s *State) confirm(c *Confirmation) (string, *Refusal) {
 			next.Rollout.Revision++
 			confirmed = append(confirmed, fmt.Sprintf("that the plans from before epoch %d end within %v", end.Epoch, end.Within))
 		}
+	}
+	if legs := s.recallMoves(c.Moves); legs > 0 {
+		confirmed = append(confirmed, fmt.Sprintf("%s from a copy of this log", counted(legs, "forgotten move")))
 	}
 	if confirmed == nil {
 		return "", nil

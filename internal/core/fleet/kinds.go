@@ -14,7 +14,7 @@ var kinds = []anyKind{
 	kind[Extension]{under: "Extend", config: true, aboutFor: (*Extension).subject, do: plainly((*State).extend)},
 	kind[Retirement]{under: "Retire", config: true, about: "regions/", do: plainly((*State).retire)},
 	kind[Move]{under: "Move", config: true, about: "moves/", do: plainly((*State).move)},
-	kind[Rerouting]{under: "Reroute", do: func(s *State, x *Rerouting, c *Command) (string, *Refusal) { return "", s.reroute(x, c) }},
+	kind[Rerouting]{under: "Reroute", do: (*State).reroute},
 	kind[Division]{under: "Divide", do: func(s *State, x *Division, c *Command) (string, *Refusal) {
 		s.divide(x, s.now(c))
 		return "", nil

@@ -47,17 +47,12 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	}
 	var changed []topology.Route
 	for _, id := range m.Devices {
-		r := t.Routes.Of(id)
-		if _, exists := t.RegionOf(r.At); !exists || slices.Contains(region.Shards, cmp.Or(r.To, r.At)) {
+		if s.sendsItself(id, m.Region) {
 			continue
 		}
-		if been := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }); been >= 0 {
-			r.To = r.Shards[been]
-		} else {
-			r.To = region.Open()[uint64(id)%uint64(len(region.Open()))]
-			r.Shards = append(slices.Clip(r.Shards), r.To)
+		if r, moves := s.Config.routeTo(region, id); moves {
+			changed = append(changed, r)
 		}
-		changed = append(changed, r)
 	}
 	if changed == nil {
 		return "", nil
@@ -71,9 +66,19 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil
 }
 
-// changesRegions reports whether some device is on its way to another region.
-func (c *Config) changesRegions() bool {
-	return slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool { return r.To != 0 && c.inTwoRegions(r.At, r.To) })
+// routeTo returns the route that sends a device to a region. It reports false if the device is bound there already, or cannot go.
+func (c *Config) routeTo(region topology.Region, id checkin.DeviceID) (_ topology.Route, moves bool) {
+	r := c.Topology.Routes.Of(id)
+	if _, exists := c.Topology.RegionOf(r.At); !exists || region.Retired || len(region.Shards) == 0 || slices.Contains(region.Shards, cmp.Or(r.To, r.At)) {
+		return r, false
+	}
+	if been := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }); been >= 0 {
+		r.To = r.Shards[been]
+	} else {
+		r.To = region.Open()[uint64(id)%uint64(len(region.Open()))]
+		r.Shards = append(slices.Clip(r.Shards), r.To)
+	}
+	return r, true
 }
 
 func (c *Config) inTwoRegions(one, other shard.ID) bool {
@@ -118,16 +123,17 @@ func (c *Config) doubtRoutes() {
 	}
 }
 
-func (s *State) reroute(x *Rerouting, c *Command) *Refusal {
+func (s *State) reroute(x *Rerouting, c *Command) (string, *Refusal) {
 	if x.Since != s.Config.Rerouted {
-		return refuse(Stale, "devices have been moved meanwhile")
+		return "", refuse(Stale, "devices have been moved meanwhile")
 	}
 	if refusal := s.order(&Ordering{Orders: x.Orders}, c); refusal != nil || x.Routes == nil {
-		return refusal
+		return "", refusal
 	}
+	arrivals := s.arrivals(x.Routes)
 	s.Config = s.Config.next()
 	s.Config.setRoutes(s.Config.Topology.Routes.With(x.Routes...))
-	return nil
+	return arrivals, nil
 }
 
 // misses reports whether an order could fail to reach a device that it names, because that has left its shard.

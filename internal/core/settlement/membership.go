@@ -125,9 +125,13 @@ func gapsAround(e Event, gaps []shard.Gap, times *timeline.Map) (around eventGap
 
 // hide reports whether a device's enrolment or revocation may repeat a forgotten one, from either side of the event.
 func (a eventGaps) hide(m *shard.Member) bool {
-	changedAfter := func(g shard.Gap) bool { return m.Index > g.After || m.RevokedIndex > g.After && !m.RevokedInGap }
 	enrolledAfter := func(g shard.Gap) bool { return m.Index > g.After }
 	// One that came with a credential was first enrolled in some gap, which may be one after the event.
 	heldSinceBefore := m.Earliest != checkin.Moment{} && m.Enrolled <= a.end
-	return slices.ContainsFunc(a.meeting, changedAfter) || heldSinceBefore && slices.ContainsFunc(a.later, enrolledAfter)
+	return a.hideRevocation(m) || slices.ContainsFunc(a.meeting, enrolledAfter) || heldSinceBefore && slices.ContainsFunc(a.later, enrolledAfter)
+}
+
+// hideRevocation reports whether a device was revoked after a gap that may meet the event, with no date from within that.
+func (a eventGaps) hideRevocation(m *shard.Member) bool {
+	return !m.RevokedInGap && slices.ContainsFunc(a.meeting, func(g shard.Gap) bool { return m.RevokedIndex > g.After })
 }

@@ -31,17 +31,17 @@ type visit struct {
 	shard.Stay
 	in     *shard.Extract
 	member *shard.Member
-	// later says that it surely began after the event, so the rating that it brought may have been raised since.
+	// later says that it surely began after the event, so the rating that it brought may have been raised since. A repeated move may bring a repeated raise.
 	later bool
 	// began is Since on the trace, and left, unless zero, is when the shard let the device go.
 	began, left unit.UTC
 	// times dates the shard's timestamps, and gaps are those of its gaps that may meet the event.
 	times *timeline.Map
 	gaps  []shard.Gap
-	// again says that the device had been in its shard before.
-	again bool
 	// perhaps says that the event may have fallen in it, for all that is known of some forgotten moves.
 	perhaps bool
+	// stranded says that the device had left by the event's end, and was revoked before that move could be made again.
+	stranded bool
 }
 
 // DropStays takes some devices' stays out of the answers to a query for movers.
@@ -131,10 +131,11 @@ func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]vis
 		for _, s := range x.Stays {
 			// The shard that enrolled a device gives it a record, unless that shard is read here too, or is away.
 			if first := s.Device.Shard(); members[s.Device] != nil && (r.IsJoint(first) || r.isAway(first)) {
-				began := locate(s)
+				began, gone := locate(s), left[shard.Stay{Device: s.Device, Moves: s.Moves}]
 				visits[s.Device] = append(visits[s.Device], visit{
-					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End,
-					began: began.Best, left: left[shard.Stay{Device: s.Device, Moves: s.Moves}], times: times, gaps: gaps,
+					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End && !slices.ContainsFunc(gaps, func(g shard.Gap) bool { return g.After < s.Index }),
+					began: began.Best, left: gone, times: times, gaps: gaps,
+					stranded: gone != 0 && gone <= r.Event.End && members[s.Device].Revoked != 0 && len(gaps) > 0,
 				})
 			}
 		}
@@ -218,6 +219,9 @@ func (m *Movers) Post(f *Folded, regionOf func(shard.ID) string) *Folded {
 			record.postings = append(record.postings, p)
 			if v.perhaps && p.region != regionOf(m.own) && !slices.Contains(record.perhapsIn, p.region) {
 				record.perhapsIn = append(record.perhapsIn, p.region)
+			}
+			if v.stranded && j == len(m.visits[record.ID])-1 {
+				record.perhapsIn = append(record.perhapsIn, "")
 			}
 		}
 	}

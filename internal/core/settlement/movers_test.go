@@ -110,9 +110,6 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 		inDoubt bool
 		under   *contract.Product // that of its plan, unless that says nothing
 	}{
-		"it had not moved":                {[]shard.ID{1}, 1, false, nil},
-		"it had moved":                    {[]shard.ID{1, 2}, 2, false, nil},
-		"it had moved, and a leader fell": {[]shard.ID{2, forgotten}, 2, false, nil},
 		"a leader fell, or else it moved": {[]shard.ID{1, forgotten}, 1, true, nil},
 		"its plan is of the new product":  {[]shard.ID{forgotten}, 2, false, &contract.Droop},
 		"its plan is of the old product":  {[]shard.ID{1, forgotten}, 1, false, &contract.Static},
@@ -157,7 +154,7 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 	}
 }
 
-// B1213 and O1041. The home was moved after a restore, which may repeat a move from before the dip. Both regions sold one product.
+// B1213, B1481 and O1041. The home was moved after a restore, with no date, which may repeat a move from before the dip. Both regions sold one product.
 func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 	const forgotten = 99
 	restored := theDip.End.Add(time.Hour)
@@ -170,7 +167,7 @@ func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 	}{
 		"its report's era is forgotten": {forgotten, []string{"north", "coast"}, 1, 5000},
 		"it has no report":              {0, []string{"north", "coast"}, 1, 0},
-		"its report names its shard":    {first, []string{"north", "coast"}, 0, 0},
+		"its report's era is known":     {first, []string{"north", "coast"}, 1, 5000},
 		"both shards are one region's":  {forgotten, []string{"north", "north"}, 0, 0},
 	} {
 		r, extracts := jointRevision(), moveOf(restored.Add(time.Minute))
@@ -210,64 +207,6 @@ func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 	}
 }
 
-// No era ends with the gap, since the same machines lead after the restore.
-func TestOnlyADateThatWasHeardInTheGapShowsAForgottenMove(t *testing.T) {
-	restored := theDip.End.Add(time.Hour)
-	const near, far = 20 * time.Millisecond, time.Minute
-	for name, c := range map[string]struct {
-		heard       []shard.ID
-		uncertainty time.Duration // of the last; the others have far
-		owner       shard.ID
-		sure        bool
-	}{
-		"it had moved, and was sent again to its old shard": {[]shard.ID{1, 2, 1}, far, 2, true},
-		"it had moved, and was sent again to its new shard": {[]shard.ID{1, 2}, near, 2, true},
-		"its new shard may only have dated it since":        {[]shard.ID{1, 2}, 2 * far, 1, false},
-		"it may have, but that date is the more precise":    {[]shard.ID{1, 2}, far / 2, 2, false},
-	} {
-		extracts := moveOf(restored.Add(time.Minute))
-		for i := range extracts {
-			era := extracts[i].Timeline.Era()
-			extracts[i].Gaps = []shard.Gap{{After: 5, From: checkin.Moment{Era: era, Time: theDip.Start.Add(-time.Hour)}, To: checkin.Moment{Era: era, Time: restored}}}
-		}
-		var dates []checkin.Date
-		for _, id := range c.heard {
-			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}, Uncertainty: far})
-		}
-		last := len(dates) - 1
-		dating := checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]}
-		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{Number: 1, Crossing: theDip.Crossing, Dating: dating}}}
-		if visits := jointRevision().GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || visits[2-c.owner].perhaps == c.sure {
-			t.Errorf("%s: its shard has the visits %+v", name, visits)
-		}
-	}
-}
-
-// B1481. The same backup was restored twice, so the first restore's dates are not the last. Era 99 is forgotten.
-func TestADateFromAnEarlierRestoreDoesNotShowThatAHomeHadMoved(t *testing.T) {
-	const near, far = 20 * time.Millisecond, time.Minute
-	for name, c := range map[string]struct {
-		heard       []checkin.Era
-		uncertainty []time.Duration
-		owner       shard.ID
-		sure        bool
-	}{
-		"it moved after the dip":               {[]checkin.Era{1, 2}, []time.Duration{near, far}, 1, false},
-		"it moved after a leader had fallen":   {[]checkin.Era{99, 1, 2}, []time.Duration{near, far, far}, 1, false},
-		"it moved before, and went back":       {[]checkin.Era{1, 2, 1}, []time.Duration{far, near, far}, 2, false},
-		"it moved before, and stayed":          {[]checkin.Era{1, 2, 1, 2}, []time.Duration{far, near, far, far}, 2, true},
-		"it moved just before, on a slow line": {[]checkin.Era{1, 2}, []time.Duration{near, 3 * near / 2}, 2, false},
-	} {
-		extracts := afterARestore(c.heard...)
-		for i, u := range c.uncertainty {
-			extracts[0].Reports[0].Report.Dating.Others[i].Uncertainty = u
-		}
-		if visits := jointRevision().GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || visits[2-c.owner].perhaps == c.sure {
-			t.Errorf("%s: shard %d has %d of its visits, or is wrong to be sure or unsure", name, c.owner, len(visits))
-		}
-	}
-}
-
 // The event is in the time that a restore forgot. That repeats each revocation in the shard that the home had left.
 func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testing.T) {
 	const mover = 1<<48 | 7
@@ -298,47 +237,6 @@ func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testin
 	}
 }
 
-// B1212. The home came to the second shard before the backup, and is moved back after the restore. Its report still has a date from its first stay.
-func TestADateFromAnEarlierStayDoesNotShowThatAHomeHadGoneBack(t *testing.T) {
-	restored := theDip.End.Add(time.Second)
-	for name, c := range map[string]struct {
-		heard       []shard.ID
-		uncertainty time.Duration // of the last; the others have a second
-		under       *contract.Product
-		owner       shard.ID
-		sure        bool
-	}{
-		"its last date is the more precise":      {[]shard.ID{1, 2}, 500 * time.Millisecond, nil, 2, false},
-		"its last date is the less precise":      {[]shard.ID{1, 2}, time.Minute, nil, 1, false},
-		"its plan is of the second's product":    {[]shard.ID{1, 2}, time.Minute, &contract.Droop, 2, true},
-		"it had gone back, and was sent to both": {[]shard.ID{2, 1, 2}, time.Minute, nil, 1, true},
-	} {
-		r, extracts := jointRevision(), moveOf(theDip.Start.Add(-2*time.Hour))
-		extracts[0].Stays = append(extracts[0].Stays, shard.Stay{Device: traveller, Index: 9, Moves: 2, Since: restored.Add(time.Second)})
-		for i := range extracts {
-			era := extracts[i].Timeline.Era()
-			extracts[i].Gaps = []shard.Gap{{After: 8, From: checkin.Moment{Era: era, Time: theDip.Start.Add(-time.Hour)}, To: checkin.Moment{Era: era, Time: restored}}}
-		}
-		var dates []checkin.Date
-		for _, id := range c.heard {
-			dates = append(dates, checkin.Date{Moment: checkin.Moment{Era: extracts[id-1].Timeline.Era(), Time: theDip.Crossing}, Uncertainty: time.Second})
-		}
-		last := len(dates) - 1
-		report := checkin.Report{
-			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
-			Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: dates[last].Era, Uncertainty: c.uncertainty, Others: dates[:last]},
-		}
-		if c.under != nil {
-			report.Curve.Shape, r.JointProducts = c.under.Shape, map[shard.ID]contract.Product{1: contract.Static, 2: *c.under}
-		}
-		extracts[1].Reports = []shard.Filed{{Index: 9, Device: traveller, Report: report}}
-		visits := r.GatherMovers(c.owner, extracts).visits[traveller]
-		if len(visits) != 3 || slices.ContainsFunc(visits, func(v visit) bool { return v.perhaps }) == c.sure {
-			t.Errorf("%s: its shard has the visits %+v", name, visits)
-		}
-	}
-}
-
 // afterARestore returns a move that was made after a restore, which has forgotten the dip. The home's report has dates by some eras, of which 1 and 2 stand for its shards' last before that.
 func afterARestore(heard ...checkin.Era) []shard.Extract {
 	restored := theDip.End.Add(time.Hour)
@@ -357,47 +255,27 @@ func afterARestore(heard ...checkin.Era) []shard.Extract {
 	return extracts
 }
 
-// B1340. The raise was repeated after the move, so only the second shard has it.
-func TestAMoverHasTheRatingOfTheShardThatARepeatedMoveMayHaveTakenItTo(t *testing.T) {
+// B1371 and B1340. The raise was repeated after the move, so only the second shard has it.
+func TestAReplayedMoveGoesByItsFirstDate(t *testing.T) {
 	for name, c := range map[string]struct {
-		heard  []checkin.Era
-		owner  shard.ID
-		rating unit.Watts
-	}{
-		"it had moved":      {[]checkin.Era{1, 2}, 2, 6000},
-		"it may have moved": {[]checkin.Era{1, 99}, 1, 6000},
-		"it had not moved":  {[]checkin.Era{1}, 1, 3000},
-	} {
-		r, extracts := jointRevision(), afterARestore(c.heard...)
-		extracts[1].Members[0].Rating = 6000
-		if found := r.GatherMovers(c.owner, extracts).Extracts; len(found) != 1 || found[0].Members[0].Rating != c.rating {
-			t.Errorf("%s: it is in %+v", name, found)
-		}
-	}
-}
-
-// B1343 and B1213. The home's report has era 99, which is forgotten.
-func TestHomesThatNeverMovedShowWhoseAForgottenEraWas(t *testing.T) {
-	for name, c := range map[string]struct {
-		stayers map[shard.ID][]checkin.Era // the era in the report of each
+		first   unit.UTC
 		owner   shard.ID
+		inDoubt bool
 	}{
-		"its new shard had no other homes": {map[shard.ID][]checkin.Era{1: {77, 77, 77}}, 2},
-		"its new shard had a new leader":   {map[shard.ID][]checkin.Era{1: {77, 77, 77}, 2: {99, 99, 99}}, 2},
-		"its old shard had a new leader":   {map[shard.ID][]checkin.Era{1: {99, 99, 99}}, 1},
-		"a few of its old shard's lie":     {map[shard.ID][]checkin.Era{1: {99, 99, 77}}, 1},
-		"its old shard has no other homes": {nil, 1},
+		"it had moved":     {theDip.Start.Add(-time.Minute), 2, false},
+		"it moved later":   {theDip.End.Add(time.Minute), 1, false},
+		"no copy dates it": {0, 1, true},
 	} {
 		r, extracts := jointRevision(), afterARestore(1, 99)
-		for id, eras := range c.stayers {
-			var reports []shard.Filed
-			for i, era := range eras {
-				reports = append(reports, shard.Filed{Device: checkin.DeviceID(i + 1), Report: checkin.Report{Crossing: theDip.Crossing, Dating: checkin.Dating{Era: era}}})
-			}
-			r.NoteJointEras(id, reports)
+		extracts[1].Members[0].Rating = 6000
+		extracts[1].Stays[0].Since = cmp.Or(c.first, extracts[1].Stays[0].Since)
+		movers := r.GatherMovers(c.owner, extracts)
+		if len(movers.Extracts) != 1 || movers.Extracts[0].Members[0].Rating != 6000 {
+			t.Fatalf("%s: it is in %+v", name, movers.Extracts)
 		}
-		if visits := r.GatherMovers(c.owner, extracts).visits[traveller]; len(visits) != 2 || !visits[2-c.owner].perhaps {
-			t.Errorf("%s: its shard has the visits %+v", name, visits)
+		records := movers.Post(r.Fold(movers.Extracts[0]), func(id shard.ID) string { return fmt.Sprint(id) }).Records
+		if row := new(Sheet).Rows(r, "north", records, 0)[0]; (row.Caveats == "region_unknown") != c.inDoubt {
+			t.Errorf("%s: its caveats are %q", name, row.Caveats)
 		}
 	}
 }

@@ -50,6 +50,9 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	if len(r.Reports) == 0 {
 		return words
 	}
+	if r.revocationUndated {
+		words = append(words, "revocation_undated")
+	}
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.EarlyEnd }) {
 		words = append(words, "cut_short")
 	}

@@ -114,7 +114,8 @@ type ExtractWriter struct {
 func (s *Shard) BeginExtract(q Query) Extract {
 	x := Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q), Gaps: s.gapsBefore(q.Through)}
 	if q.Movers {
-		x.Stays, x.Departures = staysThrough(s.roster.stays, q.Through), staysThrough(s.allDepartures(), q.Through)
+		x.Stays, x.Departures = s.staysAsOf(q.Through), staysThrough(s.allDepartures(), q.Through)
+		x.Reports = s.remembered(q.Remembered, x.Journeys())
 		movers := x.Movers()
 		x.Members = slices.DeleteFunc(x.Members, func(m Member) bool { return !movers[m.ID] })
 	} else if s.roster.stays != nil && q.Device == 0 {
@@ -135,6 +136,10 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	w.data = make([]byte, 0, len(x.Members)*homeBytes)
 	w.data = wire.List(x.Timeline.AppendLearnt(x.Timeline.Append(wire.Uint(w.data, x.Through))), x.Members, appendCorrected)
 	w.data = wire.List(wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay), x.Departures, appendStay)
+	for _, r := range x.Reports {
+		f := frame{index: r.Index, device: r.Device, report: r.Report.Append(nil)}
+		w.data, w.reports = f.append(w.data), w.reports+1
+	}
 	return w
 }
 
@@ -280,7 +285,7 @@ func (m *Member) correct(times *timeline.Map, through uint64, gaps []Gap) {
 		m.RevokedIndex = 0
 		return
 	}
-	m.RevokedInGap = revokedInGap(gaps, m.RevokedIndex, m.Revoked)
+	m.RevokedInGap = datedInGap(gaps, m.RevokedIndex, m.Revoked)
 	m.Revoked = times.Locate(revoked).To
 	m.RevokedAhead = revoked.Time - m.Revoked
 }

@@ -124,6 +124,11 @@ func (s *Shard) undoChanges(members []Member, first int, q *Query) {
 			members[i].Rating = raise.from
 		}
 	}
+	s.undoRedatings(q.Through, false, func(position int, date unit.UTC) {
+		if i := position - first; 0 <= i && i < len(members) {
+			members[i].Revoked = date
+		}
+	})
 	for _, back := range s.roster.comebacks {
 		if i := back.position - first; 0 <= i && i < len(members) && back.index > q.Through {
 			members[i].Earliest = checkin.Moment{}

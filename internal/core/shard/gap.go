@@ -38,8 +38,8 @@ func (s *Shard) dateOf(o *Order) unit.UTC {
 	return min(max(o.Obeyed, last.From.Time+2), last.To.Time-1)
 }
 
-// revokedInGap reports whether a revocation, in the given entry, has the date of a forgotten one that it repeats.
-func revokedInGap(gaps []Gap, index uint64, at unit.UTC) bool {
+// datedInGap reports whether a change, in the given entry, has the date of a forgotten one that it repeats.
+func datedInGap(gaps []Gap, index uint64, at unit.UTC) bool {
 	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.After < index && g.holds(at) })
 }
 

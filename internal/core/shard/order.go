@@ -40,6 +40,8 @@ type Order struct {
 	Suspension Suspension `json:",omitzero"`
 	Transfer   *Transfer  `json:",omitempty"`
 	Edit       *Edit      `json:",omitempty"`
+	// Arrivals date some moves that repeat forgotten ones.
+	Arrivals []Arrival `json:",omitempty"`
 	// Past is the first order of a shard that joins its region after a restore or an accepted loss.
 	Past   Past     `json:",omitempty"`
 	Resave Resaving `json:",omitempty"`
@@ -144,6 +146,8 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		s.edit(o.Edit)
 	case o.Transfer != nil:
 		s.transfer(o.Transfer, s.dateOf(o))
+	case len(o.Arrivals) > 0:
+		s.dateArrivals(o.Arrivals)
 	case len(o.Past) > 0:
 		s.takePast(o.Past)
 	case len(o.Resave) > 0:
@@ -170,6 +174,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	b = wire.Uint(wire.List(wire.Uint(o.Repeats.Append(o.Place.Append(b)), o.Obeyed), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.List(wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown), o.Former, wire.Fixed)
 	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
+	b = wire.List(b, o.Arrivals, appendArrival)
 
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
@@ -184,6 +189,7 @@ func readOrder(r *wire.Reader) *Order {
 	r.Flags(&o.Disown)
 	o.Former = wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })
 	o.Transfer, o.Past, o.Resave = readTransfer(r), wire.ReadList(r, readRange), append(Resaving(nil), r.Bytes()...)
+	o.Arrivals = wire.ReadList(r, readArrival)
 
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)

@@ -116,7 +116,7 @@ func (s *Shard) hasSaved(position int, r *checkin.Report) bool {
 // holds reports whether a request's report is saved for good. One that was saved again with a forgotten clock's date is
 // not, if its home can date it by a present one: the meter may never be known to have read the old clock (promise 10).
 func (s *Shard) holds(c *contact, q *checkin.Request, r *checkin.Report) bool {
-	if !c.filing.holds(&s.stubs, r, cmp.Or(q.Nonce, c.nonce)) || s.onlyDoubted(c, r, func(saved datedStub) bool { return saved.covers(r) }) {
+	if !s.surelySaved(c, r, cmp.Or(q.Nonce, c.nonce)) {
 		return false
 	}
 	if !s.timeline.HasLearnt() || !s.awaitsDate(q, r) && !s.datedNow(r) {
@@ -124,6 +124,11 @@ func (s *Shard) holds(c *contact, q *checkin.Request, r *checkin.Report) bool {
 	}
 	saved := slices.DeleteFunc(c.filing.namesakes(&s.stubs, r), func(saved datedStub) bool { return saved.stub != stubOf(r) })
 	return len(saved) == 0 || !s.timeline.Learnt(saved[len(saved)-1].date.Era)
+}
+
+// surelySaved reports whether a report is remembered, and not only by stubs that are doubted.
+func (s *Shard) surelySaved(c *contact, r *checkin.Report, boot checkin.Nonce) bool {
+	return c.filing.holds(&s.stubs, r, boot) && !s.onlyDoubted(c, r, func(saved datedStub) bool { return saved.covers(r) })
 }
 
 func (s *Shard) datedNow(r *checkin.Report) bool { return !Vague(r) && s.timeline.Has(r.Dating.Era) }

@@ -14,7 +14,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake/handshaketest"
 	"prearm/protocol/plan"
@@ -102,15 +101,24 @@ func TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog(t *testing.T) {
 	})
 }
 
+// K93. The thief runs on, with an empty disk, and the decision takes the copy of the audit log.
 func TestAStolenNodeIsNoMemberOnceALossIsAccepted(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "K93", "the stolen node is") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		w.copyEarly()
 		must(w.loadAuthority().Admit(w.ctx, w.authority, api.JoinRequest{Site: topology.Site{Name: "n1"}, Replaces: "n1", Stolen: true}, vfs.NewMem(), folder))
-		w.goOnFromEarly()
+		thefts := bootstrap.TheftsIn(must(w.At(1).Audit(w.ctx, 0)))
+		w.copyDisks("lost", 1, 2, 3, 4, 5)
+		w.startFrom("early", 1, 2, 3, 4, 5)
+		time.Sleep(5 * time.Second)
+		honest := w.authority.At(3)
+		stolen := w.loadAuthority().StolenAmong(must(honest.Cluster(w.ctx)).Nodes, thefts)
+		must(honest.Decide(w.ctx, api.Decision{AcceptLoss: true, Stolen: stolen}))
+		time.Sleep(10 * time.Second)
+		if epoch := w.nodes[2].FleetConfig().Epoch; epoch < 2 || w.nodes[1].FleetConfig() != nil || must(honest.Cluster(w.ctx)).Nodes[0].Reachable {
+			w.Errorf("in epoch %d, the stolen node has rejoined", epoch)
+		}
+		must(w.loadAuthority().RepeatTheft(w.ctx, honest, thefts[0]))
 		if stolen, _ := w.nodes[2].FleetConfig().Topology.Node(1); stolen.State != topology.Removed {
 			w.Errorf("the stolen node is %s", stolen.State)
 		}

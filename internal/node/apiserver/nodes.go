@@ -28,6 +28,8 @@ type NodeAdmin interface {
 	Cluster() string
 	// Decide passes a decision to this node's seats. The note enters the audit log once there is a quorum.
 	Decide(d multiraft.Decision, note fleetserver.Note) error
+	// ShutOut refuses some nodes until this one restarts.
+	ShutOut(stolen []topology.NodeID)
 	// TakeSurvivorsConfig returns once a node with an empty disk has a fleet config from two of the members.
 	TakeSurvivorsConfig(ctx context.Context, members []topology.NodeID) error
 	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
@@ -169,12 +171,14 @@ func (s *Server) checkHandedOver(ctx context.Context, t topology.Topology, name 
 }
 
 func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.DecisionResult], error) {
+	stolen := each(in.Body.Stolen, func(id int) topology.NodeID { return topology.NodeID(id) })
+	s.cfg.Admin.ShutOut(stolen) // first, so that none can offer a config
 	if s.cfg.FleetConfig() == nil {
 		if err := s.fillEmptyDisk(ctx, in.Body); err != nil {
 			return nil, err
 		}
 	}
-	t, d := s.cfg.FleetConfig().Topology, multiraft.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
+	t, d := s.cfg.FleetConfig().Topology, multiraft.Decision{Stopped: stolen, AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
 	for _, name := range in.Body.Stopped {
 		n, err := t.Named(name)
 		if err != nil {
@@ -191,12 +195,13 @@ func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	err := s.cfg.Admin.Decide(d, fleetserver.Note{
-		ID: uint64(d.Time), Actor: caller(ctx).Name,
-		Text: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
-	})
+	text, gap := fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss), in.Body.PossibleGap()
+	if gap != "" {
+		text += "; " + gap
+	}
+	err := s.cfg.Admin.Decide(d, fleetserver.Note{ID: uint64(d.Time), Actor: caller(ctx).Name, Text: text})
 	self, _ := t.Node(s.cfg.Self)
-	return reply(api.DecisionResult{Nodes: []string{self.Name}}, err)
+	return reply(api.DecisionResult{Nodes: []string{self.Name}, PossibleGap: gap}, err)
 }
 
 // fillEmptyDisk gets this node a fleet config though fewer than three offer one. Its groups then need the loss accepted too.

@@ -19,6 +19,9 @@ import (
 	"prearm/protocol/unit"
 )
 
+// obeyedWithin is how much later than the audit log a shard may date a revocation, and not be taken to have had only a repeat.
+const obeyedWithin = 2 * time.Second
+
 // vetsAtOnce is how many of a request's revocations are checked at once.
 const vetsAtOnce = 32
 
@@ -48,7 +51,7 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 	vetting.SetLimit(vetsAtOnce)
 	for i, r := range in.Devices {
 		vetting.Go(func() (err error) {
-			due[i], err = s.vetRevocation(ctx, r, members[r.Device], in.Disown)
+			due[i], err = s.vetRevocation(ctx, r, members[r.Device], in.Disown, since)
 			return err
 		})
 	}
@@ -86,11 +89,11 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 	for _, id := range slices.Sorted(maps.Keys(byShard)) {
 		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: byShard[id]})
 	}
-	return s.order(ctx, changeID(ctx, x.Note, config.Epoch), x) // in a new epoch, the shards may have lost the first try
+	return s.order(ctx, changeID(ctx, x.Note, config.Epoch, since), x) // in a new epoch, the shards may have lost the first try
 }
 
 // vetRevocation returns what to order, or the zero Revoked if the device is as it should be.
-func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Member, disown bool) (shard.Revoked, error) {
+func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Member, disown bool, since time.Time) (shard.Revoked, error) {
 	due := shard.Revoked{Device: r.Device}
 	if r.Signature != "" {
 		var signed handshake.Revocation
@@ -100,7 +103,7 @@ func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Me
 		due.Signature = (*shard.Revocation)(&signed)
 	}
 	switch {
-	case m.Revoked == 0 || disown:
+	case m.Revoked == 0 || disown, !since.IsZero() && m.Revoked.Time().Sub(since) > obeyedWithin:
 		return due, nil
 	case due.Signature != nil:
 		if d, err := s.device(ctx, r.Device); !d.RevocationSigned {

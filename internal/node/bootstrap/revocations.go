@@ -9,8 +9,10 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/annals"
 	"prearm/internal/core/fleet"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // A Revocation is a device's, as the audit log records it.
@@ -66,4 +68,18 @@ func (b *Backup) RepeatRevocations(audit []api.AuditEntry) ([]Revocation, error)
 		}
 	}
 	return later, nil
+}
+
+// MovesIn returns the moves that an audit log records, oldest first.
+func MovesIn(audit []api.AuditEntry) (moves []api.PastMove) {
+	var reader annals.Reader
+	for _, e := range audit {
+		if e.Actor == fleet.AuthorityActor || e.Actor == fleet.ClusterActor {
+			reader.Read(unit.FromTime(e.Time), e.Action)
+		}
+	}
+	for _, m := range reader.Moves() {
+		moves = append(moves, api.PastMove{Devices: m.Devices, Region: m.Region, Time: m.At.Time(), Arrived: m.Dated})
+	}
+	return moves
 }

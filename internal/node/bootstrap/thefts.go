@@ -64,8 +64,18 @@ func (a Authority) RestoredAfterTheft(keys api.Keys, audit []api.AuditEntry) (bo
 }
 
 // is reports whether a node is the stolen one, and not a later one with its name.
-func (t Theft) is(n *directory.Node) bool {
-	return n != nil && uint64(n.ID) < t.lastNode && !slices.Contains(t.listed, uint64(n.ID))
+func (t Theft) is(n *directory.Node) bool { return n != nil && t.has(uint64(n.ID)) }
+
+func (t Theft) has(id uint64) bool { return id < t.lastNode && !slices.Contains(t.listed, id) }
+
+// StolenAmong returns the ids of those of a cluster's nodes that an audit log shows as stolen.
+func (a Authority) StolenAmong(nodes []api.Node, thefts []Theft) (stolen []int) {
+	for _, n := range nodes {
+		if slices.ContainsFunc(thefts, func(t Theft) bool { return t.serial >= a.Founded && t.Stolen == n.Name && t.has(uint64(n.ID)) }) {
+			stolen = append(stolen, n.ID)
+		}
+	}
+	return stolen
 }
 
 // RepeatTheft shuts a stolen node out again, and tells homes, if an accepted loss has forgotten either (promise 9).

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,17 +21,11 @@ import (
 func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut) (left []settlement.Cut) {
 	routed := s.FleetConfig().Topology.Routes.Shards()
 	var asking sync.WaitGroup
-	var mu sync.Mutex
 	for i := range cuts {
 		if cut := &cuts[i]; slices.Contains(routed, cut.Shard) {
 			asking.Go(func() {
 				x, _ := s.ExtractPage(ctx, cut.Shard, timelineQuery) // Through stays zero if it fails
-				if cut.Through = x.Through; r.IsForgottenIn(&x) {
-					reports := s.stayersReports(ctx, r, *cut)
-					mu.Lock()
-					defer mu.Unlock()
-					r.NoteJointEras(cut.Shard, reports)
-				}
+				cut.Through = x.Through
 			})
 		}
 	}
@@ -51,14 +46,6 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 		}
 	}
 	return left
-}
-
-// stayersReports returns a page of a shard's reports of an event, less those of movers. They only sharpen a guess, so a failure gives none.
-func (s *Settler) stayersReports(ctx context.Context, r *settlement.Revision, cut settlement.Cut) []shard.Filed {
-	q, routes := queryFor(r, cut), s.FleetConfig().Topology.Routes
-	q.NoMembers, q.NoParts = true, true
-	x, _ := s.ExtractPage(ctx, cut.Shard, q)
-	return slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return len(routes.Of(f.Device).Shards) > 1 })
 }
 
 // timelineQuery asks for only the end of a shard's log, and its timeline.
@@ -111,7 +98,7 @@ func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visi
 		if len(x.Reports) > 0 {
 			var e *shard.Elsewhere
 			if e, failure = elsewhere(); failure == nil {
-				e.Prune(x)
+				failure = s.prune(ctx, e, id, x)
 			}
 		}
 		if failure == nil {
@@ -127,10 +114,44 @@ func (s *Settler) KeepStanding(ctx context.Context, x *shard.Extract, q shard.Qu
 		return nil
 	}
 	e, err := s.elsewhere(ctx, x.Shard, q)
-	if err == nil {
-		e.Prune(x)
+	if err != nil {
+		return err
 	}
-	return err
+	return s.prune(ctx, e, x.Shard, x)
+}
+
+const (
+	// exportMargin allows for a report that is dated by a wrong clock.
+	exportMargin = 26 * time.Hour
+	// askedAtOnce bounds one question about reports, to about 200 kB.
+	askedAtOnce = 2000
+)
+
+// prune is [shard.Elsewhere.Prune], once the other shards have said which of the movers' reports they may have exported.
+func (s *Settler) prune(ctx context.Context, e *shard.Elsewhere, own shard.ID, x *shard.Extract) error {
+	config, asked := s.FleetConfig(), make(map[shard.ID][]shard.Filed)
+	for i := 0; i < len(x.Reports) && config.Retention.Before != 0 && config.Epoch > 1; i++ {
+		if f := x.Reports[i]; f.Report.Crossing < config.Retention.Before.Add(exportMargin) {
+			for _, id := range config.Topology.Routes.Of(f.Device).Shards {
+				if id != own {
+					asked[id] = append(asked[id], f)
+				}
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(asked)) {
+		for some := range slices.Chunk(asked[id], askedAtOnce) {
+			q := timelineQuery
+			q.Movers, q.Remembered = true, shard.Question(some)
+			page, err := s.ExtractPage(ctx, id, q)
+			if err != nil {
+				return err
+			}
+			e.Add(id, &page)
+		}
+	}
+	e.Prune(x)
+	return nil
 }
 
 func (s *Settler) elsewhere(ctx context.Context, own shard.ID, q shard.Query) (*shard.Elsewhere, error) {

@@ -1,0 +1,127 @@
+package annals
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// A Move is one that a copy of the audit log records.
+type Move struct {
+	Devices []checkin.DeviceID
+	Leg
+}
+
+// A Leg is one device's part in a move.
+type Leg struct {
+	Region string
+	// At is when it arrived, if Dated says that this is known. Otherwise it only puts the legs in order.
+	At    unit.UTC
+	Dated bool `json:",omitempty"`
+}
+
+// An audit entry is text, and copies of old ones must stay readable, so this wording is fixed.
+var (
+	moveBegun = regexp.MustCompile(`^began to move [^"]* to region "([^"]+)": \[([0-9a-f ]+)\]$`)
+	arrival   = regexp.MustCompile(`^region "([^"]+)" took in \[([0-9a-f ]+)\](?: as of (\d+)|( perhaps again))?$`)
+)
+
+// Arrived returns the audit log's words for the end of a move. Its At is zero, unless it repeats one that has a date.
+// It is not Dated if it may repeat one whose date is lost.
+func (m Move) Arrived() string {
+	text := fmt.Sprintf("region %q took in %v", m.Region, m.Devices)
+	switch {
+	case !m.Dated:
+		return text + " perhaps again"
+	case m.At != 0:
+		return fmt.Sprintf("%s as of %d", text, int64(m.At))
+	}
+	return text
+}
+
+// A Reader finds the moves in a copy of the audit log.
+type Reader struct {
+	moves []Move
+	// open has the place of each move that has begun, and has not been seen to end.
+	open map[checkin.DeviceID]int
+}
+
+// Read takes the next entry by the authority or the cluster.
+func (r *Reader) Read(at unit.UTC, action string) {
+	if r.open == nil {
+		r.open = make(map[checkin.DeviceID]int)
+	}
+	if parts := moveBegun.FindStringSubmatch(action); parts != nil {
+		r.moves = append(r.moves, Move{devicesIn(parts[2]), Leg{Region: parts[1], At: at}})
+		for _, id := range r.moves[len(r.moves)-1].Devices {
+			r.open[id] = len(r.moves) - 1
+		}
+	}
+	for one := range strings.SplitSeq(action, "; ") {
+		parts := arrival.FindStringSubmatch(one)
+		if parts == nil {
+			return
+		}
+		first, _ := strconv.ParseInt(parts[3], 10, 64) // zero if there is none
+		m := Move{devicesIn(parts[2]), Leg{parts[1], cmp.Or(unit.UTC(first), at), parts[4] == ""}}
+		for _, id := range m.Devices {
+			if i, begun := r.open[id]; begun {
+				r.moves[i].Devices = slices.DeleteFunc(r.moves[i].Devices, func(other checkin.DeviceID) bool { return other == id })
+				delete(r.open, id)
+			}
+		}
+		r.moves = append(r.moves, m)
+	}
+}
+
+// Moves returns them in order. One whose end the copy lacks has no date: a home can take an hour to give up its share.
+func (r *Reader) Moves() []Move {
+	return slices.DeleteFunc(slices.Clone(r.moves), func(m Move) bool { return len(m.Devices) == 0 })
+}
+
+func devicesIn(list string) (devices []checkin.DeviceID) {
+	for word := range strings.FieldsSeq(list) {
+		var id checkin.DeviceID
+		if id.UnmarshalText([]byte(word)) == nil {
+			devices = append(devices, id)
+		}
+	}
+	return devices
+}
+
+// An Itinerary has the forgotten moves that one device has yet to make again.
+type Itinerary struct {
+	Legs []Leg `json:",omitempty"`
+	// Begun says that it has been sent on the first.
+	Begun bool `json:",omitempty"`
+	// Through is the time of the last that it was given. So a copy can be read twice.
+	Through unit.UTC
+}
+
+// Itineraries are by device.
+type Itineraries map[checkin.DeviceID]Itinerary
+
+// Add gives a move to those of its devices that have not had it, and returns how many those are.
+func (all Itineraries) Add(m Move) (added int) {
+	for _, id := range m.Devices {
+		if own := all[id]; own.Through < m.At {
+			all[id] = Itinerary{append(own.Legs, m.Leg), own.Begun, m.At}
+			added++
+		}
+	}
+	return added
+}
+
+// Unfinished returns, in order, the devices that have a leg left.
+func (all Itineraries) Unfinished() []checkin.DeviceID {
+	left := slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(id checkin.DeviceID) bool { return len(all[id].Legs) == 0 })
+	slices.Sort(left)
+	return left
+}

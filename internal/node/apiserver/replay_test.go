@@ -1,0 +1,213 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+)
+
+// A forgottenDip is one that came after a backup.
+type forgottenDip struct {
+	*world
+	backup   bytes.Buffer
+	from     time.Time
+	crossing time.Time
+	trace    api.Trace
+	reports  map[*home]checkin.Report
+}
+
+func (w *world) backUpBeforeADip() *forgottenDip {
+	f := &forgottenDip{world: w, from: time.Now().Add(-time.Second), reports: map[*home]checkin.Report{}}
+	w.ok(w.Backup(w.ctx, &f.backup))
+	time.Sleep(10 * time.Second)
+	return f
+}
+
+func (f *forgottenDip) strike(homes []*home) {
+	time.Sleep(10 * time.Second)
+	f.crossing, f.trace = f.dip(), must(f.Frequency(f.ctx))
+	for _, h := range homes {
+		f.reports[h] = h.report(1, f.crossing)
+	}
+	time.Sleep(10 * time.Second)
+}
+
+// goBack restores the backup, and gives the cluster all but the changes to its rosters. It returns the event.
+func (f *forgottenDip) goBack() uint64 {
+	f.restore(f.backup.Bytes())
+	time.Sleep(10 * time.Second)
+	f.confirm()
+	must(f.authority.SetContract(f.ctx, must(f.Contract(f.ctx)).Contract))
+	f.ok(f.authority.DeclareSale(f.ctx, api.Declaration{From: f.from, To: time.Now(), Product: contract.Static, Share: 2 * share, Sustain: 900, Reason: "the old log"}))
+	f.ok(f.authority.ImportMeter(f.ctx, f.trace.Samples))
+	return must(f.authority.Events(f.ctx))[0].ID
+}
+
+// records settles an event, and returns some of its records' cells by the devices' names, and the whole file.
+func (w *world) records(event uint64, columns ...string) (map[string]string, string) {
+	var file strings.Builder
+	w.ok(w.Export(w.ctx, event, must(w.Settle(w.ctx, event)).Revision, client.RecordsCSV, &file))
+	rows, cells := must(csv.NewReader(strings.NewReader(file.String())).ReadAll()), map[string]string{}
+	for _, row := range rows[1:] {
+		var own []string
+		for _, column := range columns {
+			own = append(own, row[slices.Index(rows[0], column)])
+		}
+		cells[row[slices.Index(rows[0], "name")]] = strings.TrimSpace(strings.Join(own, " "))
+	}
+	return cells, file.String()
+}
+
+// B1371, B1213 and B1481. One home moves before the dip, one after it, and one goes and comes back round it. The same backup is restored twice.
+func TestForgottenMovesAreReplayedUnderTheirDates(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()[:3]
+		early, late, visitor := homes[0], homes[1], homes[2]
+		f := w.backUpBeforeADip()
+		w.move(early, "coast")
+		w.move(visitor, "coast")
+		f.strike(homes)
+		w.move(late, "coast")
+		w.move(visitor, "north")
+		moves := bootstrap.MovesIn(must(w.Audit(w.ctx, 0)))
+
+		for _, byHandFirst := range []bool{true, false} {
+			event := f.goBack()
+			for _, h := range homes {
+				w.checkIn(h, f.reports[h])
+			}
+			check := func(want map[*home]string) string {
+				w.Helper()
+				time.Sleep(2 * time.Second)
+				for _, h := range homes {
+					if must(w.Device(w.ctx, h.ID)).MovingTo != "" {
+						w.checkIn(h) // it gives up its share
+					}
+				}
+				w.await("the homes have arrived", func() bool { return len(must(w.Moves(w.ctx))) == 0 })
+				time.Sleep(time.Second)
+				got, file := w.records(event, "region", "caveats")
+				for h, cells := range want {
+					if got[h.Name] != cells {
+						w.Errorf("the record of %s says %q, want %q", h.Name, got[h.Name], cells)
+					}
+				}
+				return file
+			}
+			var first string
+			if byHandFirst {
+				w.ok(w.authority.Move(w.ctx, []checkin.DeviceID{early.ID}, "coast"))
+				first = check(map[*home]string{early: "north region_unknown"})
+			}
+			for range 2 { // the second time, nothing moves
+				w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Moves: moves}))
+				check(map[*home]string{early: "coast", late: "north", visitor: "coast"})
+				for h, want := range map[*home]string{early: "coast", late: "coast", visitor: "north"} {
+					if d := must(w.Device(w.ctx, h.ID)); d.Region != want {
+						w.Errorf("%s ends in %s", h.Name, d.Region)
+					}
+				}
+			}
+			if n := w.audited("forgotten move"); n != 1 {
+				w.Errorf("the moves were replayed %d times", n)
+			}
+			if byHandFirst {
+				w.sameFile(event, 1, first)
+			} else if again := bootstrap.MovesIn(must(w.Audit(w.ctx, 0))); len(again) != len(moves) ||
+				slices.ContainsFunc(again, func(m api.PastMove) bool { return !m.Arrived || m.Time.After(moves[len(moves)-1].Time) }) {
+				w.Errorf("the new log has the moves %+v, and the old %+v", again, moves)
+			}
+		}
+	})
+}
+
+func (w *world) sameFile(event uint64, revision int, want string) {
+	w.Helper()
+	var file strings.Builder
+	if w.ok(w.Export(w.ctx, event, revision, client.RecordsCSV, &file)); file.String() != want {
+		w.Errorf("revision %d has changed from\n%s\nto\n%s", revision, want, &file)
+	}
+}
+
+// B1341, B9 and B71. Two homes had been revoked before the dip. One has resent its report, and the other has none.
+func TestAHomeThatIsRevokedAgainByHandKeepsItsFirstDate(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		heard, silent := homes[0], homes[1]
+		f, first := w.backUpBeforeADip(), time.Now()
+		f.strike(homes)
+		event := f.goBack()
+		w.checkIn(heard, f.reports[heard])
+		w.ok(w.authority.Revoke(w.ctx, heard.ID))
+		w.ok(w.authority.Revoke(w.ctx, silent.ID))
+		enrolled := w.homes("coast", 4)[3]
+		got, file := w.records(event, "status", "caveats")
+		if !strings.HasSuffix(got[heard.Name], " revocation_undated") || got[silent.Name] != "membership_unknown" || got[enrolled.Name] != "membership_unknown" {
+			w.Errorf("with no dates, the records say %q", got)
+		}
+		if n := must(w.Settle(w.ctx, event)).MembershipUnknown; n != 2 {
+			w.Errorf("the statement says that %d memberships are unknown", n)
+		}
+
+		w.ok(w.authority.RevokeAgain(w.ctx, heard.ID, false, first))
+		w.ok(w.authority.RevokeAgain(w.ctx, silent.ID, false, first))
+		w.restartAfter(time.Second, 0)
+		if got, _ := w.records(event, "status"); got[heard.Name]+got[silent.Name] != "" || must(w.Settle(w.ctx, event)).Energy != 0 {
+			w.Errorf("with their first dates, the records say %q", got)
+		}
+		w.sameFile(event, 1, file)
+	})
+}
+
+// N400.
+func TestADecisionThatCountsOnTheOtherDisksSaysThatThereIsAPossibleGap(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.stop(1, 2, 3, 4, 5)
+		w.start(1)
+		w.start(2)
+		w.start(3)
+		time.Sleep(5 * time.Second)
+		told := must(w.authority.Decide(w.ctx, api.Decision{Stopped: []string{"n4", "n5"}}))
+		time.Sleep(10 * time.Second)
+		const words = "there is a possible gap: a disk that was put back from an older copy cannot be seen to be old, and if 1 or more"
+		if !strings.Contains(told.PossibleGap, words) || w.audited(words) != 1 {
+			w.Errorf("the answer says %q, and the audit log says so %d times", told.PossibleGap, w.audited(words))
+		}
+	})
+}
+
+// One home was moved before the dip, and the other after it. Both were then revoked, so neither can be moved again.
+func TestARevokedHomesForgottenMovePutsItsRegionInDoubt(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()[:2]
+		f := w.backUpBeforeADip()
+		w.move(homes[0], "coast")
+		f.strike(homes)
+		w.move(homes[1], "coast")
+		moves, revoked := bootstrap.MovesIn(must(w.Audit(w.ctx, 0))), time.Now()
+		time.Sleep(5 * time.Second)
+		event := f.goBack()
+		for _, h := range homes {
+			w.checkIn(h, f.reports[h])
+			w.ok(w.authority.RevokeAgain(w.ctx, h.ID, false, revoked))
+		}
+		w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Moves: moves}))
+		time.Sleep(5 * time.Second)
+		if got, _ := w.records(event, "region", "caveats"); got[homes[0].Name] != "north region_unknown" || got[homes[1].Name] != "north" {
+			w.Errorf("the records say %q", got)
+		}
+	})
+}
