@@ -12,7 +12,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 |---|---|---|
 | **Lost data** | | |
 | [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | [Attempt failed](endorsements.md). Marked |
-| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, for the last 40,000 |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed |
 | [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
 | [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
@@ -100,7 +100,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [O53](bugs/O53-one-key-spelt-twice.md) rest | A key plus a point of low order is another key | Fixed |
 | K42 | Some ports, pages and disks are unprotected | Exempt: lines 76 and 83, and nothing promises the rest |
 | K43 | `forget` leaves names in copies, and releases are unsigned | No time. Marked: `apiserver.TestAForgottenHomesNameIsNotServedFromTheAuditLog`, for the audit log |
-| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss lets a stolen node back in | Fixed, by `device confirm --audit` |
+| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss lets a stolen node back in | Fixed, by `cluster decide --audit` |
 | K94 | A stolen node stops a test, or uses a widening | No time. Marked: `device.TestAStolenNodeCannotStopATest`, for the stop |
 | **Crashes, hangs and stuck groups** | | |
 | K44 | A fleet that is enrolling never re-arms | Fixed, as [N350](bugs/N350-a-joining-fleet-kept-the-links-full.md) |

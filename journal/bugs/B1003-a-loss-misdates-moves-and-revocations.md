@@ -1,6 +1,8 @@
 # B1003: a loss in one shard misdates moves and revocations
 
-Fixed in the books. Open in the seconds before the repeats come: the shard still answers a revoked home, and reads.
+Fixed. The fleet config lists the latest revocations, and a leader keeps those homes from a shard that lacks them: see [the annals](../annals.md). The test is now `apiserver.TestAHomeWhoseRevocationWasLostGetsNoPlan`, with the fleet group away. The rest of this page is from before that.
+
+*Then:* Fixed in the books. Open in the seconds before the repeats come: the shard still answers a revoked home, and reads.
 
 - **Found by** a tester of the cluster and the reserve, on nine real nodes at 1b2866d4.
 - **Symptom.** Six homes were moved to coast, and four of its own were revoked, before a dip. Coast's shard then lost that time. A new revision booked all six under north. All four revoked homes, which had gone on following their fallbacks, had their reports saved, and 444 J was paid. With nothing forgotten, neither happened.

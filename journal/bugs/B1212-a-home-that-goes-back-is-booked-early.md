@@ -1,6 +1,8 @@
 # B1212: a home that goes back after a restore is booked as if it had gone before
 
-Fixed. It came with [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md)'s fix, and was never released.
+Fixed. A move is replayed from the audit log under its first date, and the guess by eras is gone, with its tests: see [the annals](../annals.md). With no date the record says `region_unknown`, unless its plan names the product (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`, `settlement.TestAReplayedMoveGoesByItsFirstDate`). The rest of this page is from before that.
+
+*Then:* Fixed. It came with [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md)'s fix, and was never released.
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** 40 homes were moved from a region of `static` to one of `droop`, and a backup was taken. A dip had a pay factor of 1 in both. The backup was restored 20 s later, and only then were the homes moved back.

@@ -1,6 +1,8 @@
 # B1213: a change of leader hides a forgotten move, and nothing says so
 
-Fixed, as far as can be known: the statement says whose region is in doubt. It was the part of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md) that its page gave as a cost.
+Fixed. A move is replayed from the audit log under its first date, and the guess by eras is gone, with its tests: see [the annals](../annals.md). With no date the record says `region_unknown`, unless its plan names the product (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`, `settlement.TestAReplayedMoveGoesByItsFirstDate`). The rest of this page is from before that.
+
+*Then:* Fixed, as far as can be known: the statement says whose region is in doubt. It was the part of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md) that its page gave as a cost.
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** Three regions sold `static`. After a backup each node was restarted in turn, homes were moved, and there was a dip. The backup was restored, and the moves were repeated.

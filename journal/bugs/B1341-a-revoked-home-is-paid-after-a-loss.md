@@ -1,6 +1,8 @@
 # B1341: after a loss, revoked homes are paid for later dips
 
-Fixed.
+Fixed, also for a home that was first revoked again by hand: the earliest date in the forgotten time wins. With no date, its record says `revocation_undated`. See [the annals](../annals.md), and `apiserver.TestAHomeThatIsRevokedAgainByHandKeepsItsFirstDate`. The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by** a tester of the operator's tools, on five real nodes.
 - **Symptom.** Ten homes were revoked 30 s before a dip, and went on following their fallbacks. The three disks that had the revocations were lost. After `cluster decide` or `recover`, and `device confirm --audit`, the ten had records with 3.2 kJ, and the statement closed.

@@ -1,6 +1,8 @@
 # B1343: homes that moved to a forgotten region are booked under their old one
 
-Fixed.
+Fixed. A move is replayed from the audit log under its first date, and the guess by eras is gone, with its tests: see [the annals](../annals.md). With no date the record says `region_unknown`, unless its plan names the product (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`, `settlement.TestAReplayedMoveGoesByItsFirstDate`). The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by** a tester of the operator's tools, on five real nodes.
 - **Symptom.** After a backup a region was added, and 30 homes were moved to it. They gave 211 kJ of 350 in a dip. After a restore, with both steps repeated, all 30 were under their old region, and the statement showed no doubt.

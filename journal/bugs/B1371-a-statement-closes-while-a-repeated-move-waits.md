@@ -1,6 +1,8 @@
 # B1371: a statement closes while a repeated move waits
 
-Fixed.
+Fixed. `device confirm --audit` replays forgotten moves under their first dates, and no statement of that time closes before it: see [the annals](../annals.md), and `apiserver.TestForgottenMovesAreReplayedUnderTheirDates`. The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by** a tester of [O1041](O1041-a-forgotten-move-costs-two-regions-their-pay.md)'s fix, by reading. It did not show in four runs on real nodes, where the moves finished first.
 - **Symptom.** After a restore, a forgotten move was made again, and had yet to finish. The statement of an event in the forgotten time had those homes under their old region, with no doubt, and closed with no question.

@@ -1,6 +1,8 @@
 # B1480: a revision from before a repeated move has finished can be closed after it
 
-Fixed.
+Fixed, now as [B1520](B1520-a-revision-from-before-a-repeated-change-closes.md) is. The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by** a tester of [B1371](B1371-a-statement-closes-while-a-repeated-move-waits.md)'s fix, on five real nodes, in two runs of two.
 - **Symptom.** After a restore, a forgotten move of 20 homes was made again, and the event was settled while it waited. Closing was refused. Once the homes had arrived, the same revision closed with no question.

@@ -1,6 +1,8 @@
 # B1481: after a second restore, a move that followed the dip is booked before it
 
-Fixed, as far as can be known: such a record has its likeliest region, and says that it is in doubt.
+Fixed. A move is replayed from the audit log under its first date, and the guess by eras is gone, with its tests: see [the annals](../annals.md). With no date the record says `region_unknown`, unless its plan names the product (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`, `settlement.TestAReplayedMoveGoesByItsFirstDate`). The rest of this page is from before that.
+
+*Then:* Fixed, as far as can be known: such a record has its likeliest region, and says that it is in doubt.
 
 - **Found by** a tester of [B1213](B1213-a-change-of-leader-hides-a-forgotten-move.md)'s fix, on five real nodes, in four runs of four.
 - **Symptom.** Twelve homes were moved after a dip. A backup from before it was restored, and the move was repeated. Both steps were then taken again.

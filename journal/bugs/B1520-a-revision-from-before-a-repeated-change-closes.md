@@ -1,6 +1,8 @@
 # B1520: a revision from before a repeated revocation or rating can be closed after it
 
-Open. No fix has been tried.
+Fixed. If a roster or a clock has been corrected since a revision was begun, closing settles again and compares digests: see [the annals](../annals.md). Its test has lost its mark. The rest of this page is from before that.
+
+*Then:* Open. No fix has been tried.
 
 - **Found by** a tester of [B1480](B1480-a-revision-from-before-a-repeated-move-closes.md)'s fix, on five real nodes. It is older than that fix.
 - **Symptom.** After a restore or an accepted loss, an event of the forgotten time was settled. A forgotten change was then repeated, and that revision was closed by its number, with no question.

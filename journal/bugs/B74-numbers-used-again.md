@@ -1,5 +1,7 @@
 # Events' and revisions' numbers were used again after a restore
 
+Fixed. After a restore a revision's name ends in its digest, and it can be read and closed by that name (`apiserver.TestAForgottenRevisionsNameClosesNoOther`). Its number is only its place in the list. The rest of this page is from before that.
+
 - **Status.** Fixed. After a restore or a loss, a revision's name, and its files' names, end in a hash of when and from what it was made. Its number is still its place. See [forgotten time](../forgotten-time.md). The rest of this page is from before that.
 - **Earlier status.** Mended for events. Open for the revisions of an event that the backup has.
 - **Found by** reading, after a tester of the operator's tools saw a forgotten revision's series served for a new one.

@@ -1,6 +1,8 @@
 # K1: a shard's loss undid revocations, suspensions and enrolments
 
-Fixed for the latest orders, and open for older ones.
+Fixed. Every order is kept on disk, in [the annals](../annals.md) (`fleet.TestAShardThatHasLostEntriesIsGivenEveryOrderAgain`). Only tags and salvaged reports still have a bound, so that they can be erased. The rest of this page is from before that.
+
+*Then:* Fixed for the latest orders, and open for older ones.
 
 - **Found by.** Known from reading, and then shown on real processes by a tester of suspected bugs.
 - **Symptom.** A loss was accepted in one shard. A revoked and a suspended device were armed again, and a new one was gone, though the fleet group had lost nothing.

@@ -1,6 +1,8 @@
 # K93: an accepted loss let a stolen node back in
 
-Fixed from `device confirm` on. No fix exists for the time before.
+Fixed where a copy of the audit log exists: `cluster decide --audit` has the nodes refuse the thief before they go on, and then replaces it. With no copy the proof below holds, and the command says so. The test has lost its mark. The rest of this page is from before that.
+
+*Then:* Fixed from `device confirm` on. No fix exists for the time before.
 
 - **Found by.** Known from reading, and then shown on real processes by a tester of suspected bugs.
 - **Symptom.** The stolen node rejoined and was refilled, though `device confirm` had been given the audit log with its replacement.

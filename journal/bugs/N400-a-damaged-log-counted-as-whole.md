@@ -1,6 +1,8 @@
 # N400: a damaged log counted as a whole disk
 
-Fixed.
+Fixed. An old disk that is whole cannot be seen, so a decision with `--stopped` says that there is a possible gap, in its answer and in the audit log (`apiserver.TestADecisionThatCountsOnTheOtherDisksSaysThatThereIsAPossibleGap`). The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by** a tester of replication and storage, on real processes.
 - **Symptom.** Three nodes confirmed 20 enrolments and a revocation, and were killed. One bit of the third's log flipped, and the operator declared the other two stopped.

@@ -1,6 +1,8 @@
 # O1040: after a restore, a moved home's reports are listed twice
 
-Fixed, but for reports that were exported and deleted. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
+Fixed. A reader asks a mover's earlier shards which of its old reports they remember, and skips those: see [the annals](../annals.md). The copy is still stored, until the next export. The test has lost its mark. The rest of this page is from before that.
+
+*Then:* Fixed, but for reports that were exported and deleted. It came with the fix of [O701](O701-a-movers-resent-report-is-dropped.md).
 
 - **Found by** a tester of that fix, on five real nodes, in two runs of two.
 - **Symptom.** Ten homes were moved after a dip whose statement was closed. A backup was then restored, and nothing was lost. `prearm device show` had that dip twice for each, and `prearm strays` listed all ten paid reports as `late_or_paid`.

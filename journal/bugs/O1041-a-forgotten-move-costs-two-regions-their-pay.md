@@ -1,6 +1,8 @@
 # O1041: a move that a restore forgot costs two regions their pay
 
-Fixed. Where nothing shows a home's region, its record says so.
+Fixed. A move is replayed from the audit log under its first date, and the guess by eras is gone, with its tests: see [the annals](../annals.md). With no date the record says `region_unknown`, unless its plan names the product (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`, `settlement.TestAReplayedMoveGoesByItsFirstDate`). The rest of this page is from before that.
+
+*Then:* Fixed. Where nothing shows a home's region, its record says so.
 
 - **Found by** a tester of the operator's tools, on five real nodes, in two runs of two.
 - **Symptom.** After a backup, 40 homes were moved from a region of `static` to one of `droop`. A dip then had a pay factor of 1 in both. The backup was restored, the sale declared, the move repeated and the recording imported, as the guides say.

@@ -1,6 +1,8 @@
 # O573: a shard's loss revived a mover whose name had been erased
 
-Fixed.
+Fixed, with what was left too: [the annals](../annals.md) keep every parcel and every enrolment. The rest of this page is from before that.
+
+*Then:* Fixed.
 
 - **Found by.** A tester of the fixes to restores and losses, on real processes.
 - **Symptom.** A home was moved, revoked and forgotten, and its new shard then lost those entries. The home came back with no name, and was given plans, until `device confirm --audit`.

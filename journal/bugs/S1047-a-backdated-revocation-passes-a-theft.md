@@ -1,6 +1,8 @@
 # S1047: a forged revocation that is backdated passes `--stolen-since`
 
-Fixed for a copy that `prearm audit copy --follow` kept. Open for any other, where no fix is possible.
+Fixed for a copy that followed the log. For any other it cannot be known, and that is said: a copy notes when it got each entry, and `--stolen-since` names as unvouched each revocation that it may have got from the thief (`cli.TestARestoreSaysWhichRevocationsAThiefMayHaveBackdated`). The rest of this page is from before that.
+
+*Then:* Fixed for a copy that `prearm audit copy --follow` kept. Open for any other, where no fix is possible.
 
 - **Found by** a tester of [S754](S754-confirm-repeats-revocations-from-after-a-theft.md)'s fix, on real processes, in two runs of two. As there, the entry was appended to a copy of the audit log. No node served it.
 - **Symptom.** The forged entry was dated one second before the theft, and after the log's last true entry. `prearm restore --stolen-since` carried it out, and the home was revoked for good. Dated one second after the theft, it was only named.
