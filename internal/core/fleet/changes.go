@@ -169,8 +169,6 @@ type Close struct {
 	AcceptGap string `json:",omitempty"`
 	// Shelved is as in [Revise].
 	Shelved []byte `json:",omitempty"`
-	// movesHomes is [State.movesHomes], which the log fills in.
-	movesHomes bool
 }
 
 // Reopen undoes a [Close].

@@ -43,11 +43,11 @@ func TestAStatementWithManyUnplacedRecordsIsClosedOnlyForAReason(t *testing.T) {
 			g.must(Command{Change: &Revise{Revision: *r}})
 
 			closing := *g.closing(1, 1)
-			if _, refusal := g.close(closing, g.Config); (refusal != nil) != c.refused || g.Meter.Event(1).Closed == c.refused {
+			if _, refusal := g.close(closing, g.Config.Epoch, false); (refusal != nil) != c.refused || g.Meter.Event(1).Closed == c.refused {
 				t.Fatalf("with no reason, closing gives %v", refusal)
 			}
 			closing.AcceptGap = "no better recording"
-			action, refusal := g.close(closing, g.Config)
+			action, refusal := g.close(closing, g.Config.Epoch, false)
 			if refusal != nil || strings.HasSuffix(action, "records are unplaced (no better recording)") != c.refused {
 				t.Errorf("with a reason, closing gives %q, %v", action, refusal)
 			}
