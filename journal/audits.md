@@ -56,7 +56,7 @@ Drawn schedules now demand 97% and re-arming within 30 s, which the earlier audi
 | selling 2874759 | 16.6 kW short for 9 s | passes |
 | growth 2874712, product 2874754 | Up to 1.5 kW short for 10 ms | pass |
 
-Only the first was traced. The audit's goroutines ran freely, so a pass under one order does not show that a fault is gone.
+All eleven are now kept, and those that still fail are traced and [marked](../internal/sim/virtual/marks_test.go). Only the first was traced then. The audit's goroutines ran freely, so a pass under one order does not show that a fault is gone.
 
 ## The audit at c63c2ebc
 

@@ -11,7 +11,7 @@ import (
 // This file judges the 97% rule in a run with any faults. No server can end a response, and promise 5 counts it, so
 // running responses can force a shortfall. That must be reported, and be no larger or longer than they force.
 
-func (f *fleet) checkShortfalls() (tally Tally) {
+func (f *fleet) checkShortfalls(s *Summary) {
 	var outages, disturbed [][]span
 	leaderless := f.withoutMajority()
 	for i := range f.Regions {
@@ -21,9 +21,8 @@ func (f *fleet) checkShortfalls() (tally Tally) {
 		disturbed = append(disturbed, slices.Concat(f.excused(i), outages[i]))
 	}
 	for i := range f.Regions {
-		f.checkShortfallsOf(i, outages[i], disturbed, &tally)
+		f.checkShortfallsOf(i, outages[i], disturbed, s)
 	}
-	return tally
 }
 
 // withoutMajority returns when three nodes were down at once, each with a lease to take shares back, but at most 30 s.
@@ -138,7 +137,8 @@ func (f *fleet) emptied(region int) span {
 }
 
 // checkShortfallsOf counts one unbroken stretch as one breach. disturbed is by region.
-func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tally *Tally) {
+func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, s *Summary) {
+	tally := &s.Shortfalls
 	found, lent, name := f.findings.regions[i], f.heldByBorrowers(i), f.Regions[i].Name
 	excused, unplanned, emptied := f.excused(i), f.forcedByOutages(i, outages), f.emptied(i)
 	short := make([]float64, f.totals.ticks)
@@ -170,10 +170,11 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, tal
 		breaches[len(breaches)-1].last = tick
 	}
 	for _, b := range breaches {
-		tally.breaks(func() string {
-			return fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W and faults force %.0f W, and up to %.0f W until %s",
-				seconds(f.totals.time(b.first)), name, short[b.first], b.held, b.faults, slices.Max(short[b.first:b.last+1]), seconds(f.totals.time(b.last)))
-		})
+		from, to, most := f.totals.time(b.first), f.totals.time(b.last), slices.Max(short[b.first:b.last+1])
+		text := fmt.Sprintf("at %s %s was %.0f W short, where running responses hold %.0f W and faults force %.0f W, and up to %.0f W until %s",
+			seconds(from), name, short[b.first], b.held, b.faults, most, seconds(to))
+		s.Unforced = append(s.Unforced, Shortfall{name, from.Seconds(), to.Seconds(), most, text})
+		tally.breaks(func() string { return text })
 	}
 	for _, call := range f.answers(span{0, f.Duration}) {
 		from, to := f.totals.tick(call.from), f.totals.tick(call.to)

@@ -15,6 +15,8 @@ type Summary struct {
 	// Shortfalls is broken where a region fell under that by more, or for longer, than running responses
 	// forced, or where the API did not show it.
 	Shortfalls Tally `json:"shortfalls"`
+	// Unforced has every breach of the first kind.
+	Unforced []Shortfall `json:"-"`
 
 	ActMS   Spread   `json:"act_ms"`
 	Storms  []Storm  `json:"storms"`
@@ -83,6 +85,15 @@ type Promises struct {
 	Contained  Tally `json:"contained"`
 	Envelope   Tally `json:"envelope"`
 	Energy     Tally `json:"energy"`
+}
+
+// A Shortfall is an unbroken time in which a region was shorter than anything forced.
+type Shortfall struct {
+	Region     string
+	FromS, ToS float64
+	// MostW is the furthest that it was under 97% of its share, less one device.
+	MostW float64
+	Text  string
 }
 
 // A Tally counts the cases of one promise, with the first few broken ones.

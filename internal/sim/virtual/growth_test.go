@@ -44,8 +44,10 @@ func (o outcome) demandArmedAt(t *testing.T, when time.Duration, sold scenario.S
 	step := min(int(when.Seconds()/o.Series.StepS), len(o.Series.Hz)-1)
 	for i, r := range o.Regions {
 		reported, deliverable := o.Series.Regions[i].Reported[step], o.Series.Regions[i].Deliverable[step]
-		o.demand(t, min(reported, deliverable) >= (0.97-r.DeviceRating-r.LiarsRating)*sold.Shares[r.Name].MW(),
-			"not recovered at %v: %s is reported at %v MW, and could deliver %v", when, r.Name, reported, deliverable)
+		if lacks := (0.97-r.DeviceRating-r.LiarsRating)*sold.Shares[r.Name].MW() - min(reported, deliverable); lacks > 0 {
+			o.lapsed(t, lapse{unarmed, r.Name, when.Seconds(), when.Seconds(), lacks * 1e6},
+				"not recovered at %v: %s is reported at %v MW, and could deliver %v", when, r.Name, reported, deliverable)
+		}
 	}
 }
 

@@ -4,16 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/sim/chaos"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
 
 func TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V805", "north was") {
-		return
-	}
+	mark{bug: "V805", regions: []string{"north"}, from: 0, to: 90, most: 11_000}.place(t)
 	playSeeds(t, 8, `name: unsteady-after-dip, duration: 90s, contract: {lease: 12s, sustain: 1m},
 		fleet: {mix: {battery: 0.1, ev_charger: 0.9}, unsteady: {share: 1}},
 		regions: [{name: north, devices: 160, mw: 0.11}],
@@ -22,9 +19,7 @@ func TestARegionOfUnsteadyLoadsKeepsItsReserveAfterALongDip(t *testing.T) {
 
 func TestARegionKeepsItsReserveThoughLoadsThatAreOffAreRerated(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V802", "north was") {
-		return
-	}
+	mark{bug: "V802", regions: []string{"north"}, from: 16, to: 38, most: 7400}.place(t)
 	play(t, parsed(t, `{name: rerated-while-off, seed: 5, duration: 70s, contract: {lease: 24s}, fleet: {mix: {battery: 0.1, water_heater: 0.9}},
 		regions: [{name: north, devices: 50, mw: 0.035}],
 		frequency: {points: [[0s, 50], [3s, 50], [4s, 49.7], [14s, 49.7], [15s, 50]]}}`),
@@ -33,9 +28,7 @@ func TestARegionKeepsItsReserveThoughLoadsThatAreOffAreRerated(t *testing.T) {
 
 func TestASwapUnderAShortLeaseKeepsBothReserves(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V1070", "south was") {
-		return
-	}
+	mark{bug: "V1070", regions: []string{"north", "south"}, from: 9, to: 12, most: 15_000}.place(t)
 	playSeeds(t, 3, `name: hurried-swap, duration: 22s, contract: {lease: 12s}, fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}},
 		regions: [{name: north, devices: 400, mw: 0.06, product: droop}, {name: south, devices: 400, mw: 0.06, product: nordic-fcr-d-up}],
 		amendments: [{at: 5s, products: {north: nordic-fcr-d-up, south: droop}}]`)
@@ -53,9 +46,7 @@ func TestSilentHomesAreReplacedThoughALineRestsNearItsTrigger(t *testing.T) {
 // The nodes that are cut off hold the south's and the west's shards, whose shares the others take over.
 func TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V1190", "west was") {
-		return
-	}
+	mark{bug: "V1190", regions: []string{"south", "west"}, from: 85.9, to: 98, most: 30_000}.place(t)
 	play(t, parsed(t, `{name: dip-as-a-takeover-ends, seed: 33, duration: 150s, cluster: {nodes: 9, zones: 3}, contract: {lease: 12s, cover_percent: 100},
 		regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}, {name: east, devices: 90, mw: 0.05}, {name: west, devices: 90, mw: 0.05}],
 		frequency: {points: [[0s, 50], [74s, 50], [74.5s, 49.6], [81s, 49.6], [81.5s, 50]]},
@@ -64,9 +55,7 @@ func TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded(t *testing.T) {
 
 func TestAHomeThatRestartsJustBeforeALongDipHasAPlanSoon(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V1191", "with no fault in force") {
-		return
-	}
+	mark{bug: "V1191", kind: waited, from: 9, to: 12, most: 65}.place(t)
 	play(t, parsed(t, `{name: restart-before-a-long-dip, seed: 26, duration: 130s, contract: {lease: 24s},
 		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-fcr-d-up-static}],
 		frequency: {points: [[0s, 50], [3s, 50], [4s, 49.6], [9s, 49.6], [9.5s, 50], [14s, 50], [15s, 49.6], [18s, 49.6], [18.5s, 49.875], [70s, 49.875], [71s, 50]]},
@@ -75,9 +64,7 @@ func TestAHomeThatRestartsJustBeforeALongDipHasAPlanSoon(t *testing.T) {
 
 func TestUnsteadyLoadsFillARegionUnderDroop(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V1192", "north was") {
-		return
-	}
+	mark{bug: "V1192", regions: []string{"north"}, from: 0, to: 20, most: 15_000}.place(t)
 	playSeeds(t, 24, `name: unsteady-under-droop, duration: 20s, contract: {product: droop, lease: 2m},
 		fleet: {mix: {battery: 0.2, water_heater: 0.3, ev_charger: 0.5}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 300, mw: 0.21}]`)
@@ -97,9 +84,7 @@ func TestADipBesideACutOffRegionsFallbacksIsPaidInFull(t *testing.T) {
 // The first loads to be heard draw far under their ratings, and fill the ceiling. Each must go before another can have its room.
 func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "V1381", "north was") {
-		return
-	}
+	mark{bug: "V1381", regions: []string{"north"}, from: 0, to: 8, most: 11_000}.place(t)
 	playSeeds(t, 24, `name: unsteady-from-the-start, duration: 8s, contract: {lease: 2m},
 		fleet: {mix: {battery: 0.1, water_heater: 0.3, ev_charger: 0.6}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-ffr}], network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}`)
@@ -116,22 +101,4 @@ func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
 		regions: [{name: north, devices: 90, mw: 0.05}, {name: south, devices: 90, mw: 0.05}, {name: east, devices: 90, mw: 0.05}, {name: west, devices: 90, mw: 0.05}],
 		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.935], [115s, 49.935], [116s, 50]]},
 		faults: [{at: 30s, do: kill, node: [1, 3, 4, 5], for: 85s}]}`), crash, at(105*time.Second), armedInAll(180_000))
-}
-
-func TestARegionIsWholeAfterABlockThatEndsInADip(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "V1511", "south was") {
-		return
-	}
-	play(t, parsed(t, blockSchedule(2874700)), powerLoss).demandTimelyRecovery(t)
-}
-
-func TestNoHomeWaitsForAPlanOnceTheFaultsOfASaleAreOver(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "V1512", "with no fault in force") {
-		return
-	}
-	play(t, chaos.WithSelling(drawFaults(2874750)), drawDeath(2874750)).demandTimelyRecovery(t)
 }

@@ -48,6 +48,9 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if m, ok := markedSchedules[t.Name()]; ok {
+				m.place(t)
+			}
 			test(t, seed)
 		})
 	}

@@ -34,7 +34,7 @@ func FailureExpected() bool { return os.Getenv(expecting) != "" }
 // To see the failure itself, set PREARM_KNOWN to the test's name.
 func Bug(t *testing.T, name, symptom string) (played bool) {
 	t.Helper()
-	if os.Getenv(playing) == t.Name() {
+	if InEarnest(t) {
 		return false
 	}
 	output, err := alone(t).CombinedOutput()
@@ -45,6 +45,9 @@ func Bug(t *testing.T, name, symptom string) (played bool) {
 	}
 	return true
 }
+
+// InEarnest reports whether t is to be played without its mark.
+func InEarnest(t *testing.T) bool { return os.Getenv(playing) == t.Name() }
 
 func alone(t *testing.T) *exec.Cmd {
 	levels := strings.Split(t.Name(), "/")

@@ -1,0 +1,26 @@
+name: block-2874700
+seed: 2874700
+duration: 2m30s
+cluster: {nodes: 10}
+contract: {product: static, lease: 12s, sustain: 15m0s, cover_percent: 100}
+regions:
+  - {name: north, devices: 100, mw: 0.06}
+  - {name: south, devices: 70, mw: 0.04}
+fleet:
+  mix: {battery: 0.4, water_heater: 0.35, ev_charger: 0.25}
+  drift: 0.15
+  noise_hz: 0.005
+  chatty: {share: 0.0, factor: 1}
+  clock: {skew: 0s, drift_ppm: 0.0}
+network: {rtt: 0s, rtt_p99: 0s, loss: 0.0, duplicate: 0.0}
+frequency:
+  points: [[0s, 50.0], [59s, 50.0], [59.5s, 49.6], [1m18s, 49.6], [1m18.5s, 50.0]]
+faults:
+  - {at: 36s, do: kill, node: [0, 1, 2], for: 31s}
+amendments:
+  - at: 50s
+    for: 19s
+    product: static
+    mw:
+      north: 0.07
+      south: 0.04
