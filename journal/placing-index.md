@@ -66,7 +66,7 @@ A stay that runs into a hole is no graze, since the meter may have died as frequ
 ## A meter that is set
 
 The trace took a clock that was set back only after as much calm as the step ([B1493](bugs/B1493-a-corrected-meter-stays-late.md)). A meter can be at most a minute fast before its posts are refused, so that was the only silent case.
-Now the last five minutes of its run move back by the step, over the hole that its leap left or over calm. Open events move too and keep their ids, but only if cluster time shows that the old clock was in the future.
+Now the last five minutes of its run move back by the step, over the hole that its leap left or over calm. Open events move too and keep their ids, but only if the step undoes a leap, and cluster time shows that the old clock was in the future.
 If cluster time sides with the old clock, nothing moves: it is the step that is wrong.
 
 A warning alone was the other option. It would have left each date wrong until an import.
@@ -97,4 +97,5 @@ And no program must keep the file: without it a device does just as before.
 
 - That B1233 needed only a wider read. The revision could then not be replayed once retention had deleted that history.
 - That closing could drop its filter and compare with every closed statement. After a restore that is every statement of the earlier epoch, for ever. It now asks whether the shard lost what that one read.
+- That cluster time was evidence enough to move an event. In `TestRebootSchedules/9601013` three nodes and then the meter went 20 s slow, and three true events were moved. That schedule found it.
 - A test gave the meter's "now" as the last of all times, and the difference overflowed a `Duration`. That moved an event which should have stayed.

@@ -35,13 +35,18 @@ func (m *Meter) setBackFor(p post) (s setBack, found bool) {
 	if !shownFast && (posted >= now.Add(-MaxAhead) || !last.sameSensor) {
 		return s, false
 	}
-	// It lands on calm, which it replaces. A stay moves only if cluster time shows that it was dated in the future.
+	// It lands on calm, which it replaces. Most nodes' clocks can be as wrong as the step, so a stay moves only if the step also undoes a leap.
+	undoes := false
+	if n := len(runs); n > 1 {
+		before := m.viewOf(runs[n-2], p)
+		undoes = before.known && before.ahead.Sub(0).Abs() <= alike
+	}
 	room := by + calmToStep
 	near := Span{s.span.From.Add(-room), s.span.To}
 	stays := slices.Concat(meeting(m.Events, near), meeting(m.NearMisses, near))
 	slices.SortFunc(stays, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 	for _, stay := range stays {
-		if stay.Start < s.span.From || stay.Closed || !shownFast {
+		if stay.Start < s.span.From || stay.Closed || !shownFast || !undoes {
 			s.span.From = max(s.span.From, stay.End.Add(room))
 		}
 	}

@@ -63,3 +63,14 @@ func TestSettingAMeterMovesNoClosedEvent(t *testing.T) {
 		t.Errorf("the events are %+v", m.Events)
 	}
 }
+
+// The meter was right. It goes 20 s slow just after two dips, and so has cluster time.
+func TestAStepThatUndoesNoLeapMovesNoEvent(t *testing.T) {
+	var m Meter
+	_ = m.AddLive(boot(1), corners(1, 50, 30, 50, 30.05, 49.6, 36, 49.6, 36.05, 50, 50, 50, 50.05, 49.6, 56, 49.6, 56.05, 50, 58, 50).sampled(Tick), nil, at(38))
+	before := slices.Clone(m.Events)
+	_ = m.AddLive(timeline.RunID{Boot: 1, Stepped: -20_000}, calmFrom(38.5, 40), nil, at(40))
+	if len(before) != 2 || !slices.Equal(m.Events, before) {
+		t.Errorf("the events were %+v, and are %+v", before, m.Events)
+	}
+}
