@@ -32,7 +32,7 @@ Only the last was built. The figures for the others are arithmetic.
 
 A report is *wide* if its own date spans over ten minutes. That depends on no reader. Any other report has all of its options inside the ten minutes that a reader takes on each side, so the window is as good as the history.
 
-For the homes with a wide report, one more query reads all that they saved over those reports' dates, among all the events of that time. Strays put such reports off, and list them from the history.
+For the homes with a wide report, one more query reads all that they saved over those reports' dates, among all the events of that time. Strays put such reports off, and list them from the history. So they do any loose report of a home that has moved, whose history is in several shards: we first forgot that, and a paid report was listed.
 A statement compares the two answers, and keeps a *finding* for each home where they differ: the reports that come in, those that go out, and whether the record is `unplaced`.
 A replay uses the findings and reads no history, so the revision keeps its bytes after retention has deleted that.
 

@@ -1,7 +1,7 @@
 # B1060: paid reports are listed as strays if two shards share an era
 
 - **Status.** Fixed. An offset now names its shard, and strays read [the index](../placing-index.md) as statements do, so what is given as left below is mended too (`settlement.TestAnEraThatShardsShareDatesAReportAsItsStatementDid`).
-  Only a home that moved can still be listed by its other shard's offset.
+  A home that has moved is placed with its other shards' reports (`apiserver.TestABlankCardsReportIsInOneEventForEveryReader`), but by the offsets of the shard that saved the report, if that has any.
 - **Found by** a developer, when [endorsed replies](../endorsements.md) reshuffled reboot schedule 4100081. It then failed under 4 orders of 12.
 - **How it showed.** Reports that were in an event's records were also listed by `prearm strays`, as fitting several events. The statement was right.
 - **Cause.** An era names a leader's clock, so two shards with one leader share it. Each solves for its own offset, and the revision holds both. `Placer.narrowed` used an offset only if just one applied.

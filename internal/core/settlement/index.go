@@ -28,12 +28,13 @@ type Doubts struct {
 	Span  Span
 }
 
-// Note takes in a report if only its home's history can place it, and reports whether that is so.
-func (d *Doubts) Note(p *Placement) bool {
-	if p.wide {
+// Note takes in a report if only its home's history can place it, and reports whether that is so. That of a home
+// which has moved is in several shards, so one shard's window places only its good dates.
+func (d *Doubts) Note(p *Placement, moved bool) (doubted bool) {
+	if doubted = p.wide || moved && p.date.loose && p.Report.Merged == 0; doubted {
 		d.add(p.Device, p.date.Span)
 	}
-	return p.wide
+	return doubted
 }
 
 func (d *Doubts) add(home checkin.DeviceID, when Span) {

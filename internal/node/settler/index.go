@@ -90,7 +90,8 @@ func savedAs(f *shard.Filed) savedReport {
 
 // Placements visits, once each, the reports in a shard that are of a span or may be: one device's, or with zero, all.
 func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span, around settlement.Surroundings, visit func(Placed)) error {
-	partners := s.FleetConfig().Topology.Routes.Partners(id)
+	routes := s.FleetConfig().Topology.Routes
+	partners := routes.Partners(id)
 	place := func(x *shard.Extract, take func(*settlement.Placement) bool) {
 		placer, reports := settlement.NewPlacer(around, x), settlement.ByDevice(x)
 		for _, home := range slices.Sorted(maps.Keys(reports)) {
@@ -107,7 +108,7 @@ func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.Devi
 	around.Offsets = around.Offsets.For(id, partners)
 	err := s.eachStretch(ctx, id, shard.Query{Device: only, NoMembers: true, NoParts: true, Clocks: around.Clocks}, span, func(x *shard.Extract, part settlement.Span) {
 		place(x, func(p *settlement.Placement) bool {
-			if doubts.Note(p) {
+			if doubts.Note(p, len(partners) > 0 && len(routes.Of(p.Device).Shards) > 1) {
 				put[savedAs(p.Filed)] = true
 				return false
 			}
@@ -123,7 +124,40 @@ func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.Devi
 	}
 	whole.Offsets = whole.Offsets.For(id, partners).UpdatedBy(around.Offsets)
 	around, q.Device = whole, only
-	return s.Standing(ctx, id, q, func(x *shard.Extract) { place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] }) })
+	return s.joinedHistories(ctx, id, q, func(x *shard.Extract) { place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] }) })
+}
+
+// joinedHistories is [Settler.Standing] for some homes, with the reports that their other shards have saved.
+func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+	routes, asked := s.FleetConfig().Topology.Routes, q
+	before, after := map[checkin.DeviceID][]shard.Filed{}, map[checkin.DeviceID][]shard.Filed{}
+	for _, other := range routes.Partners(id) {
+		asked.Homes = slices.DeleteFunc(slices.Clone(q.Homes), func(home checkin.DeviceID) bool { return !slices.Contains(routes.Of(home).Shards, other) })
+		if other == id || len(asked.Homes) == 0 {
+			continue
+		}
+		err := s.Standing(ctx, other, asked, func(x *shard.Extract) {
+			for _, f := range x.Reports {
+				side := after
+				if route := routes.Of(f.Device).Shards; slices.Index(route, other) < slices.Index(route, id) {
+					side = before
+				}
+				f.Index, f.Report = 0, shard.CopyOf(&f.Report) // its index is of another log
+				side[f.Device] = append(side[f.Device], f)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.Standing(ctx, id, q, func(x *shard.Extract) {
+		var earlier, later []shard.Filed
+		for home := range settlement.ByDevice(x) {
+			earlier, later = append(earlier, before[home]...), append(later, after[home]...)
+		}
+		x.Reports = slices.Concat(earlier, x.Reports, later)
+		visit(x)
+	})
 }
 
 // eachStretch visits the answer to a query for each part of a span. A year of a shard's reports would not fit in memory, so it
