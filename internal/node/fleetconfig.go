@@ -235,7 +235,7 @@ func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*signedOffer) {
 }
 
 // assignment returns what is asked of a shard now, by the fleet config and its schedule.
-func (n *Node) assignment(id shard.ID) shard.Assignment {
+func (n *Node) assignment(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) shard.Assignment {
 	clocks := n.mesh.Clocks()
-	return n.fleetConfig.Load().AssignmentAt(id, fleet.NowBy(clocks.Cluster, clocks.MeterHeld))
+	return n.fleetConfig.Load().AssignmentBeside(id, fleet.NowBy(clocks.Cluster, clocks.MeterHeld), lastKnown)
 }

@@ -131,7 +131,9 @@ func TestATurnToASmallerShareStaysBetweenTheTwoContracts(t *testing.T) {
 			w.run(10 * time.Second) // the shares are still uneven
 			old := plan.Curve{Watts: r.assignment.Share, Shape: c.from.Shape}
 			next := plan.Curve{Watts: old.Watts.Percent(c.percent), Shape: c.to.Shape}
-			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product, o.Share, o.Leeway = c.to, next.Watts, old.Watts-next.Watts })
+			w.reorder(r, func(o *shard.Assignment) {
+				o.Terms.Product, o.Share, o.Former, o.Coming = c.to, next.Watts, old.Watts, next.Watts
+			})
 			var under, over unit.Watts
 			w.run(2*static.CheckIn, func() {
 				for f := plan.Trigger - 25; f > plan.Full-50; f -= 25 {

@@ -45,7 +45,7 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 			return nil
 		}
 		c.Change = &fleet.Founding{Config: *held}
-	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), config.ProposalLapsed(clocks.Cluster):
+	case config.Behind(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), config.ProposalLapsed(clocks.Cluster):
 		c.Change = &fleet.Advance{}
 	case config.Rollout.AwaitsShards() && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
 		if step := s.nextStep(ctx, config); step != nil {

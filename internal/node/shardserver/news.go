@@ -86,6 +86,9 @@ func (s *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
 	return b.Summary, ok
 }
 
+// assignment returns what is asked of a shard now.
+func (s *Server) assignment(id shard.ID) shard.Assignment { return s.cfg.Assignment(id, s.LastKnown) }
+
 // DropNews forgets what has been heard of a shard, whose number has gone to a new one.
 func (s *Server) DropNews(id shard.ID) {
 	s.news.mu.Lock()
@@ -154,8 +157,9 @@ func (n *news) dropRemoved(t topology.Topology) {
 // neighbours returns what one shard needs to know of the others: of all that have been heard, of its lenders, and of those that have lapsed.
 func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment, lapses ...standby.Lapse) (all []shard.Neighbour) {
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	ids := slices.Collect(maps.Keys(n.heard))
+	bulletins := maps.Clone(n.heard) // since an assignment may depend on the news
+	n.mu.Unlock()
+	ids := slices.Collect(maps.Keys(bulletins))
 	for _, loan := range own.Loans {
 		if loan.Outstanding() > 0 {
 			ids = append(ids, loan.Lender)
@@ -169,7 +173,7 @@ func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(
 		if id == own.Shard {
 			continue
 		}
-		b, heard := n.heard[id]
+		b, heard := bulletins[id]
 		if heard && now.Sub(b.stamped) <= newsTimeout {
 			all = append(all, b.NewsFor(own.Shard))
 			continue
@@ -205,7 +209,7 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 		p.neighboursSentAt = now
 		own.Shard = p.id // even before its first summary
 		if fleet.trades(&own.Summary) || len(e.Standby.Lapses) > 0 {
-			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.cfg.Assignment, e.Standby.Lapses...)
+			e.Neighbours = p.server.news.neighbours(&own.Summary, now, p.server.assignment, e.Standby.Lapses...)
 		} else {
 			e.Neighbours = fleet.others(&own.Summary)
 		}

@@ -55,7 +55,7 @@ func (p *proposer) resting(ctx context.Context) *shard.Summary {
 	if term, _ := p.group.Leading(); term != last.term || now.Sub(last.ended) >= longestRest || !cfg.Host.Quorate(topology.GroupID(p.id)) {
 		return nil
 	}
-	if cfg.Assignment(p.id).Supersedes(last.summary.Assignment) || p.server.news.overview(now).wakes(last.summary) {
+	if p.server.assignment(p.id).Supersedes(last.summary.Assignment) || p.server.news.overview(now).wakes(last.summary) {
 		return nil
 	}
 	var still bool // Raft may have told it of a loss

@@ -37,7 +37,7 @@ type Config struct {
 	Dir  string
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
-	Assignment func(shard.ID) shard.Assignment
+	Assignment func(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) shard.Assignment
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build

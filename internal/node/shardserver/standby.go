@@ -115,7 +115,7 @@ func (s *Server) serveWitness(_ context.Context, from topology.NodeID, q notices
 	t, reply := s.cfg.Topology(), standby.Reply{Heard: make(map[shard.ID]uint64)}
 	var lastTheft uint64
 	if ids := t.Shards(); len(ids) > 0 {
-		lastTheft = s.cfg.Assignment(ids[0]).LastTheft
+		lastTheft = s.assignment(ids[0]).LastTheft
 	}
 	w := &s.witnessing
 	w.mu.Lock()
@@ -157,7 +157,7 @@ func (s *Server) rolls() (nodes []topology.NodeID, takers map[contract.Product][
 	}
 	takers = make(map[contract.Product][]standby.Taker)
 	for _, id := range t.Shards() {
-		a := s.cfg.Assignment(id)
+		a := s.assignment(id)
 		takers[a.Terms.Product] = append(takers[a.Terms.Product], standby.Taker{Shard: id, Most: a.Share.Percent(a.Cover)})
 	}
 	return nodes, takers

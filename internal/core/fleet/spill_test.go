@@ -1,0 +1,36 @@
+package fleet
+
+import (
+	"testing"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Both regions had 10,000 W. The coast's shard is in a dip, and says what its responses take.
+func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
+	for name, c := range map[string]struct {
+		north, coast, excess, spill unit.Watts
+		want                        unit.Watts
+	}{
+		"with no spill":                       {14_000, 6000, 3000, 0, 11_000},
+		"with one":                            {14_000, 6000, 3000, 200, 10_800},
+		"once the coast's ceiling has shrunk": {14_000, 6000, 0, 200, 13_800},
+		"no further than its 97% allows":      {14_000, 6000, 0, 2000, 13_452},
+		"under a larger earlier contract":     {12_000, 6000, 0, 200, 12_000},
+	} {
+		g := founded(t)
+		g.amend(soldApart(contract.Static, 10_000, contract.Static, 10_000))
+		g.stepWithout()
+		g.amend(soldApart(contract.Static, c.north, contract.Static, c.coast))
+		coast := shard.Summary{
+			Shard: 3, Assignment: g.Config.Assignment(3), Shrunk: c.excess == 0, Excess: c.excess, Responding: 1, Spill: shard.Spill{Plans: c.spill},
+		}
+		summaries := []shard.Summary{{Shard: 1, Assignment: g.Config.Assignment(1), Shrunk: true}, {Shard: 2, Assignment: g.Config.Assignment(2), Shrunk: true}, coast}
+		g.must(Command{Change: g.Config.NextStep(summaries)})
+		if got := g.Config.Rollout.Ordered.Shares["north"]; got != c.want {
+			t.Errorf("%s: the north is ordered %d W, want %d W", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package planner
+
+import (
+	"prearm/internal/core/handover"
+	"prearm/internal/core/ledger"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// The buyer meters all that the homes give: by their plans, by responses that are still running, and by the fallbacks of
+// those whose leases have ended. So that sum is what must keep within the tolerance, at whatever depth a dip ends.
+// The ceiling only bounds it. See journal/tolerance.md.
+
+// Tolerated returns the most that a dip may get for a budget, and be paid in full.
+func Tolerated(p contract.Product, budget unit.Watts) unit.Watts {
+	_, over := p.Tolerance()
+	return budget.Percent(whole + over)
+}
+
+// leastAim is the percentage of its target that a shard still plans for beside fallbacks. It cannot know that those
+// homes have power, and must keep 97% without them.
+const leastAim = 99
+
+// RoomForFallbacks returns the most of them for which plans of a budget make way.
+func RoomForFallbacks(budget unit.Watts) unit.Watts { return budget.Percent(Aim - leastAim) }
+
+// besideSpill lowers a mark by [Budget.Spill]. Plans come to rest anywhere between the marks, so those also close in on the aim.
+func (b Budget) besideSpill(percent int) unit.Watts {
+	mark, aim, perMille := b.markAlone(percent), b.markAlone(Aim), b.Target/1000
+	spill := b.Spill - max(0, Tolerated(b.Product, b.Target)-b.Target.Percent(high))
+	if spill <= 0 {
+		return mark
+	}
+	lowered := max(min(aim, b.markAlone(high)-2*perMille)-spill, min(aim, b.Target.Percent(leastAim)))
+	if percent == high {
+		return min(mark, lowered+max(2*perMille, mark-aim-spill))
+	}
+	return min(mark, lowered-perMille*unit.Watts(Aim-percent))
+}
+
+// A Change is a shard's share before and after a change of product.
+type Change struct {
+	From, To unit.Watts
+	// Target is what the budget's will be once the change is over.
+	Target unit.Watts
+}
+
+// Scale returns the watts of the new contract that stand for some of the earlier one's.
+func (c Change) Scale(earlier unit.Watts) unit.Watts {
+	return earlier*(c.To/c.From) + handover.Portion(earlier, c.To%c.From, c.From)
+}
+
+// turnsByDepth reports whether the earlier product's curves still keep the shard's watts from meaning what the new share
+// does. Going by watts, a dip could then get less than either contract asks at its depth, or more.
+func (d *decision) turnsByDepth() bool {
+	o, c := d.others, d.Change
+	switch {
+	case c.From == 0, d.Limit == 0, d.Kept > 0, d.a.Holding.Watts > 0:
+		return false
+	case c.To <= c.From && d.Product.Shape == plan.Line && o.Foreign() == 0: // a line is nowhere over the step with the same rules
+		return false
+	case d.a.Frozen:
+		return o.Leftovers(d.Product) > 0 && (c.To > c.From || o.Ceiling.Total-o.Headroom+d.keep.Watts > d.mark(high))
+	default: // after a dip, the loads that are still off must be given plans for the share to be covered
+		return o.Holding == 0 && o.PlannedEarlier(d.Product) > 0 && (c.To > c.From || o.Planned.Total+d.keep.Watts > d.mark(high))
+	}
+}
+
+// byDepth returns a home's share meanwhile. The new product gains the same part of its share as the earlier one has lost of
+// its own, so a dip of any depth gets something between the two contracts.
+func (d *decision) byDepth() unit.Watts {
+	given, keep, target := d.givenByOthers(), d.keep.Watts, d.Change.Target
+	gap := max(0, target.Percent(Aim)-given)
+	switch {
+	case d.Product.Granted(d.keep) && given+keep >= target.Percent(low) && (d.a.Frozen || given+keep <= target.Percent(high)):
+		return keep
+	case !d.a.Switched:
+		return min(d.a.Offer, gap)
+	case 2*gap >= d.a.Offer && (!d.a.Frozen || given+d.a.Offer <= Tolerated(d.Product, target)):
+		return d.a.Offer
+	default:
+		return 0
+	}
+}
+
+// givenByOthers returns what the other homes would give, in watts of the new contract. In a dip that is all that they have
+// in force, since a response outlasts its plan.
+func (d *decision) givenByOthers() unit.Watts {
+	o := d.others
+	if !d.a.Frozen {
+		return d.weigh(&o.Planned, o.PlannedEarlier(d.Product))
+	}
+	earlier := o.Ceiling.Line + o.Foreign()
+	for _, step := range o.Ceiling.Steps[1:] {
+		earlier += step
+	}
+	if d.Product.Shape == plan.Line {
+		earlier = o.Ceiling.Steps[0]
+	}
+	return handover.Portion(d.weigh(&o.Ceiling, min(earlier, o.Ceiling.Total)), o.Ceiling.Total-o.Headroom, o.Ceiling.Total)
+}
+
+// weigh returns a sum, with the part that is of the earlier product scaled to the new share. A step on a line that
+// shrinks cannot be scaled. It counts if a dip reaches it before the line meets the new share, where the contracts leave no play.
+func (d *decision) weigh(sum *ledger.Sum, earlier unit.Watts) unit.Watts {
+	c, watts := d.Change, sum.Total-earlier
+	for level := plan.Level(1); level <= plan.Deepest && d.Product.Shape == plan.Step && c.To < c.From; level++ {
+		earlier -= sum.Steps[level]
+		if c.From*unit.Watts(level) <= c.To*unit.Watts(plan.Deepest) {
+			watts += sum.Steps[level]
+		}
+	}
+	return watts + c.Scale(max(0, earlier))
+}
+
+// owed returns what the plans must come to before homes with spare power are left in peace.
+func (d *decision) owed() unit.Watts {
+	switch owed := d.Target - d.displaced(); {
+	case d.turnsByDepth(): // each home that turns brings the next part of the share
+		return 0
+	case d.Spill > 0:
+		return min(owed, d.mark(whole))
+	default:
+		return owed
+	}
+}
