@@ -131,6 +131,9 @@ type Reserve struct {
 	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
 	Overdue   unit.Watts `json:"overdue_w" doc:"The part of the ceiling that is with devices which have missed two check-ins."`
 
+	Lapsed      unit.Watts `json:"lapsed_w,omitempty" doc:"The part of exposed_w whose devices have had a plan, and whose leases have ended. Plans leave room for it in the buyer's tolerance, down to 99% of the share."`
+	AssumedIdle unit.Watts `json:"assumed_idle_w,omitempty" doc:"The last plans of silent devices, which have left ceiling_w because other homes saw no dip. If the silent ones saw one, they may be giving this too."`
+
 	ArmedEarlier   unit.Watts `json:"armed_earlier_w,omitempty" doc:"During a change of product, or to a longer sustain time, what is surely armed by earlier plans. It is no part of armed_w."`
 	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty" doc:"The part of offered_w that is not from batteries."`
 	Unsellable     unit.Watts `json:"unsellable_w,omitempty" doc:"The part of offered_w that is from loads too far under their ratings. Each takes its rating in the ceiling, so a share over the rest would be armed to under 97%."`
@@ -143,6 +146,7 @@ type Reserve struct {
 	BorrowLimit unit.Watts `json:"borrow_limit_w" doc:"The most that the contract lets it cover for other regions."`
 
 	LoansUnknown bool `json:"loans_unknown,omitempty" doc:"The loans were forgotten in a new epoch, and plans that rest on them may still be in force."`
+	LoansAtMost  bool `json:"loans_at_most,omitempty" doc:"One of its loans is unknown, so lent_w and borrowed_w are only the most that they can be."`
 
 	Devices Headcount `json:"devices"`
 	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`
@@ -195,6 +199,7 @@ type Loan struct {
 	Lender   string     `json:"lender" doc:"The region that cannot fill its share."`
 	Borrower string     `json:"borrower" doc:"The region that covers for it."`
 	Watts    unit.Watts `json:"w" doc:"The larger of the two sides' accounts."`
+	Unknown  bool       `json:"unknown,omitempty" doc:"The borrower's cover has shrunk, and it has not said how much of this it took before that. Then w is only the most that it can have."`
 }
 
 // A Change is a new contract that is being rolled out. Shares that fall are lowered first. Shares that

@@ -109,7 +109,7 @@ func printReserve(t table, name string, r api.Reserve) {
 		share = megawatts(r.ShareLimit) + " -> " + share
 	}
 	lent, borrowed := megawatts(r.Lent), megawatts(r.Borrowed)
-	if r.LoansUnknown {
+	if r.LoansUnknown || r.LoansAtMost {
 		lent, borrowed = "?", "?"
 	}
 	if r.Unknown == 0 {

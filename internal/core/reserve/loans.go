@@ -34,7 +34,7 @@ func covers(config *fleet.Config, readings []Reading) map[shard.ID]unit.Watts {
 // its limit, and to the borrowing shard's cover.
 func loans(config *fleet.Config, readings []Reading) []api.Loan {
 	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
-	cover := covers(config, readings)
+	cover, held := covers(config, readings), make(map[shard.ID]unit.Watts)
 	publish := func(loan shard.Loan, watts unit.Watts) {
 		lender, _ := config.Topology.RegionOf(loan.Lender)
 		borrower, _ := config.Topology.RegionOf(loan.Borrower)
@@ -42,6 +42,7 @@ func loans(config *fleet.Config, readings []Reading) []api.Loan {
 			regions[api.Loan{Lender: lender.Name, Borrower: borrower.Name}] += watts
 			borrowed[borrower.Name] += watts
 			cover[loan.Borrower] -= watts
+			held[loan.Borrower] += watts
 		}
 	}
 	taken := make(map[[2]shard.ID]unit.Watts)
@@ -61,17 +62,23 @@ func loans(config *fleet.Config, readings []Reading) []api.Loan {
 			}
 		}
 	}
+	// An offer that only an earlier cover has room for was taken or not, by which the borrower heard of first.
+	unknown := make(map[string]bool)
 	for _, loan := range offered {
 		borrower, _ := config.Topology.RegionOf(loan.Borrower)
 		room := min(config.Rollout.BorrowLimit(borrower.Name)-borrowed[borrower.Name], cover[loan.Borrower])
-		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
+		watts := min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}])
+		publish(loan, watts)
+		if ordered := config.Assignment(loan.Borrower); watts > 0 && config.Rollout.Shrinking && held[loan.Borrower] > ordered.Share.Percent(ordered.Cover) {
+			unknown[borrower.Name] = true
+		}
 	}
 	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b api.Loan) int {
 		return cmp.Or(cmp.Compare(a.Lender, b.Lender), cmp.Compare(a.Borrower, b.Borrower))
 	})
 	published := make([]api.Loan, len(sorted))
 	for i, l := range sorted {
-		published[i] = api.Loan{Lender: l.Lender, Borrower: l.Borrower, Watts: regions[l]}
+		published[i] = api.Loan{Lender: l.Lender, Borrower: l.Borrower, Watts: regions[l], Unknown: unknown[l.Borrower]}
 	}
 	return published
 }

@@ -116,7 +116,9 @@ func reserve(config *fleet.Config, regions []string, readings []Reading, now uni
 		if in(loan.Borrower) {
 			sum.Borrowed += loan.Watts
 		}
+		sum.LoansAtMost = sum.LoansAtMost || loan.Unknown && (in(loan.Lender) || in(loan.Borrower))
 	}
+	sum.AssumedIdle += takenOver(readings, in)
 	if sum.LoansUnknown = slices.ContainsFunc(readings, func(r Reading) bool { return in(r.Region) && r.mayBeLearning(config) }); sum.LoansUnknown {
 		sum.Lent, sum.Borrowed = 0, 0
 	}
@@ -151,6 +153,8 @@ func addReading(sum *api.Reserve, r *Reading, terms contract.Terms, now unit.UTC
 	sum.Unsellable += r.Unsellable
 	sum.Fallbacks += r.Fallbacks
 	sum.Exposed += r.Exposed
+	sum.Lapsed += r.Spill.Fallbacks
+	sum.AssumedIdle += r.AssumedIdle
 	sum.Overdue += r.Overdue
 	sum.Reports += r.Reports
 	if r.CutOff() {

@@ -48,6 +48,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	}
 	warnOfWithheld(&w, c.Regions, readings)
 	warnOfCaptives(&w, c.Regions, readings)
+	warnOfDoubts(&w, c)
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
@@ -117,7 +118,7 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 		w.Add("region_arming", api.Notice, r.Name, "Nothing, unless it outlasts a lease: devices take up shares as they check in.",
 			"%s has armed %.3f MW of %.3f MW, and has power to spare.", r.Name, r.Armed.MW(), r.Ordered.MW())
 	}
-	if r.Lent > 0 {
+	if r.Lent > 0 && !r.LoansAtMost {
 		w.Add("region_covered", api.Notice, r.Name, "Nothing: it takes its share back when it can fill it.",
 			"Other regions have taken on %.3f MW of the share of %s.", r.Lent.MW(), r.Name)
 	}

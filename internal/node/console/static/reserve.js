@@ -138,14 +138,16 @@ export function regionsPanel({ capacity }) {
   return { node, update };
 }
 
-function loanCell({ borrowed_w, lent_w, unknown_shards, loans_unknown }, power) {
-  if (loans_unknown) return el("td.stale", UNKNOWN);
+function loanCell({ borrowed_w, lent_w, unknown_shards, loans_unknown, loans_at_most }, power) {
+  if (loans_unknown || loans_at_most) return el("td.stale", UNKNOWN);
   const net = borrowed_w - lent_w;
   if (net === 0) return unknown_shards ? el("td.stale", UNKNOWN) : el("td.quiet", "–");
   return el(`td.${unknown_shards ? "stale" : "warning"}`, `${net > 0 ? "+" : "−"}${power.text(Math.abs(net))}`);
 }
 
 function describeLoans({ loans, fleet }, power) {
+  const unknown = loans.find((loan) => loan.unknown);
+  if (unknown) return `The loans are unknown until ${unknown.borrower} says how much it took before its share shrank.`;
   if (fleet.loans_unknown) return "The loans are unknown until the plans have been relearned.";
   const lenders = [...new Set(loans.map((loan) => loan.lender))];
   if (lenders.length === 0) return fleet.unknown_shards ? "No loan is known of." : "No loans: no region covers for another.";

@@ -1,0 +1,57 @@
+package reserve
+
+import (
+	"slices"
+
+	"prearm/api"
+	"prearm/internal/core/handover"
+	"prearm/internal/core/health"
+	"prearm/internal/core/planner"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Nobody can tell what homes behind a cut are giving, or what a shard has done since its summary. This file says so.
+
+// takenOver returns how much of the shares of a region's unheard shards others have armed. Those shards' plans are assumed idle too.
+func takenOver(readings []Reading, in func(region string) bool) (watts unit.Watts) {
+	unheard := make(map[shard.ID]bool)
+	for i := range readings {
+		unheard[readings[i].Shard] = !readings[i].Heard && in(readings[i].Region)
+	}
+	for i := range readings {
+		for _, loan := range readings[i].Loans {
+			if loan.Borrower == readings[i].Shard && unheard[loan.Lender] && !unheard[loan.Borrower] {
+				watts += loan.Outstanding()
+			}
+		}
+	}
+	return watts
+}
+
+// warnOfDoubts speaks of silent homes only once they are more than shards keep room for.
+func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
+	exposed, sold := make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts)
+	for _, r := range c.Regions {
+		if r.AssumedIdle > max(r.Share, r.ShareLimit).Percent(handover.SensorPercent) {
+			w.Add("assumed_idle", api.Notice, r.Name, "Nothing: it ends once those homes are heard, or a sustain time after their leases.",
+				"Silent homes in %s held plans for %.3f MW, and are assumed idle because other homes saw no dip. If they saw one, the fleet may be giving that much more than its ceiling.",
+				r.Name, r.AssumedIdle.MW())
+		}
+		if slices.ContainsFunc(c.Loans, func(l api.Loan) bool { return l.Unknown && l.Borrower == r.Name }) {
+			w.Add("loan_unknown", api.Notice, r.Name, "Nothing: it is known once that region's shards have answered for the new contract.",
+				"What %s covers for others is unknown: it may have taken up to %.3f MW before it heard that its cover had shrunk.", r.Name, r.Borrowed.MW())
+		}
+		exposed[r.Product], sold[r.Product] = exposed[r.Product]+r.Lapsed, sold[r.Product]+r.Share
+	}
+	for _, r := range c.Regions {
+		share := sold[r.Product]
+		room := planner.Tolerated(r.Product, share) - share.Percent(planner.Aim) + planner.RoomForFallbacks(share)
+		if r.Lapsed > 0 && share > 0 && exposed[r.Product] > room && r.Armed+r.Lent+r.Lapsed > planner.Tolerated(r.Product, r.Share) {
+			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A smaller fallback_percent avoids it.",
+				"Homes in %s whose leases have ended would add %.3f MW to a dip, if they have power. Plans cannot make that much room, so the dip might not be paid in full.",
+				r.Name, r.Lapsed.MW())
+		}
+	}
+}
