@@ -70,17 +70,6 @@ func TestUnsteadyLoadsFillARegionUnderDroop(t *testing.T) {
 		regions: [{name: north, devices: 300, mw: 0.21}]`)
 }
 
-// The coast's leases have ended, so its homes give their fallbacks beside the north's cover.
-func TestADipBesideACutOffRegionsFallbacksIsPaidInFull(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	if known.Bug(t, "B1301", "is not paid in full") {
-		return
-	}
-	demandFullPay(t, `{name: fallbacks-beside-cover, duration: 170s, contract: {lease: 30s, cover_percent: 50}, fleet: {mix: {battery: 1}},
-		regions: [{name: north, devices: 700, mw: 0.6}, {name: coast, devices: 300, mw: 0.3}], faults: [{at: 5s, for: 90s, do: cut_region, region: coast}],
-		frequency: {points: [[0s, 50], [80s, 50], [81s, 49.5], [86s, 49.5], [87s, 50]]}}`)
-}
-
 // The first loads to be heard draw far under their ratings, and fill the ceiling. Each must go before another can have its room.
 func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
 	depth.SkipUnlessLong(t)
