@@ -48,11 +48,14 @@ func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
 	}
 }
 
-// Heaters and cars can take no plan of this product, and a second dip keeps them off.
-func TestARegionIsWholeAsItTurnsToBatteriesAloneWhileItsLoadsAreOff(t *testing.T) {
+// Heaters and cars can take no plan of this product, and a second dip keeps them off. Promise 5 leaves the batteries only the rest of the limit.
+func TestARegionThatTurnsToBatteriesAloneIsShortOnlyByItsLoadsThatAreOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	turnToBatteries(t, 0.1).demandWholeRegions(t)
+	o := turnToBatteries(t, 0.1)
+	o.demandTimelyRecovery(t)
+	west := o.Regions[1]
+	o.demand(t, west.DeliverableMin >= 0.97-west.DeviceRating, "the west could deliver only %v of its share", west.DeliverableMin)
 }
 
 // Promise 5. The room that the east gives up is the west's.
