@@ -214,8 +214,8 @@ func TestNoShardTakesByItselfWhatAnotherMayBeDelivering(t *testing.T) {
 				turns++
 			}
 			largest := g.Config.Schedule.At(hour(i + 1)).Shares["coast"]
-			if last := cutOff.Assignment(3); last.Terms.Product == a.Terms.Product && a.Share <= last.Share {
-				// It gains nothing, and no change has finished without it. C1080 is the stricter reading.
+			if last := cutOff.AssignmentAt(3, Now{Cluster: hour(i)}); last.Terms.Product == a.Terms.Product && a.Share <= last.Share {
+				// It gains nothing, and no change has finished without it.
 				largest = max(largest, byForm(cutOff.Rollout.Ordered)[formOf(a.Terms.Product)])
 			}
 			for j := i; j >= 0; j-- {
