@@ -32,7 +32,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K8 | Old plans last a lease from a change's confirmation | No time. Marked: `shard.TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened` |
 | K9 | Fallbacks pass 20% until homes hear of a smaller share | Exempt: that promise's own words |
 | [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
-| K10 | Over 2% of cut-off sensors fail, or few homes see a dip | Open, and it breaks promise 5. Not played |
+| K10 | Over 2% of cut-off sensors fail, or few homes see a dip | No fix exists. The warning `assumed_idle` gives the watts: `virtual.TestThePlansOfCutOffHomesAreSaidToBeAssumedIdle` |
 | [C263](bugs/C263-a-response-began-unheard-beneath-another.md) rest | A report that is not yet proved is not counted | Fixed |
 | [C8](bugs/C8-block-begun-by-wrong-clocks.md) rest | Wrong clocks start a block at the wrong time | Nothing can know it. The status says that there is no live meter, which a test demands |
 | K11 | Load returns faster than 2.5% a second | No time. Marked: `device.TestLoadComesBackNoFasterThanPromisedUnderDroop` |
@@ -73,7 +73,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed. A split between two pages changes no home's place. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |
-| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | Attempt failed: the node cannot know whether the borrower has heard. Marked: `reserve.TestNoOfferIsPublishedOverASmallerCoverThoughTheBorrowersSummaryIsOld` |
+| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No fix exists. The loan is shown as unknown: `reserve.TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown` |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |

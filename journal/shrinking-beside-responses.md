@@ -26,6 +26,8 @@ We saw none of that. With 47% of the contract on loan as a dip began, the lender
 
 ## When the responding homes cannot hold the share at all
 
+This room is now given only to valid plans, and to responses up to their recent peak: see [the tolerance](tolerance.md#responses-beside-a-new-product).
+
 The promise check then turned a region to half its share of a product for batteries alone, just after a dip. Its heaters and cars were still off, could take no plan, and filled the new ceiling. A second dip kept them off, and it was short for over a minute.
 
 Promise 5 lets such responses stand beside the new limit, up to the old one. So a shard's ceiling leaves out the curves of an earlier product, as far as its share was cut. The new product's own curves keep to the new limit.

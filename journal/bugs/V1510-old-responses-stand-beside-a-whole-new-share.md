@@ -1,6 +1,6 @@
 # V1510: old responses stand beside a whole new share for too long
 
-Open, after an attempt failed.
+Fixed: responses now give room only up to their peak of the last few seconds. A region that turns to batteries alone is short meanwhile, and reports it. See [the tolerance](../tolerance.md).
 
 - **Found by** `TestProductSchedules/2874766`, in an audit at 1a9a2174. It needs no fault, and shows under most orders. It was not played on real processes.
 - **Symptom.** A region turned to 63 kW of `nordic-ffr` as a dip began, and back to 35 kW of FCR-D half a minute later. Its batteries took the whole new share, while loads with about 15 kW were still off.
@@ -9,4 +9,4 @@ Open, after an attempt failed.
   The checker now counts the responses at their peak of the last 50 s, and loads that return slowly outlast that.
 - **What failed.** Giving that room only to plans, and none to responses. The schedule then passes under 16 orders of 16. But `TestARegionIsWholeAsItTurnsToBatteriesAloneWhileItsLoadsAreOff` falls to 76%, since no battery may have a share until the loads are back.
   Both promises could hold for 50 s if the shard kept that peak. After that, one of them must give way. We did not build it.
-- **Test.** `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` is marked.
+- **Test.** `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn`.

@@ -1,0 +1,82 @@
+# Keeping within the buyer's tolerance while power changes hands
+
+**The problem.** Every way of moving power was bounded by the ceiling of 105%, which is a promise. The buyer pays in full only up to 103%, and meters everything: plans, responses that outlast their plans, and the fallbacks of homes whose leases have ended.
+Each kind of change had been given its own patch for that, and testers on real nodes found the cases between the patches:
+[B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md), [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md), [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) and [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md).
+
+**The rule.** What a dip would get, from all three, stays within the tolerance at the depth where the contracts leave least play. The ceiling still decides what is safe to pass on. The tolerance decides how much of that is filled.
+
+A shard's *spill* is what a dip would get from it beyond the tolerance of the budget that it has kept. Whoever gains its budget leaves room for that.
+
+| who gains | how it leaves room | how far |
+|---|---|---|
+| a region that grows | the fleet group orders it less (`fleet/spill.go`) | 3.9% of its share and of what it waits for. More would take it under the 97% that promise 5 leaves it |
+| a borrower or a taker | the lender's news has the spill, and the borrower's marks come down (`shard/spill.go`) | to 99% of its target |
+| the shard's own connected homes | the same marks | the same |
+| a home that checks in during a dip | it is raised only within the tolerance, counting all that is in force | a load may still go to the ceiling, if no product is changing |
+| the next product | it gains the part of its share that the earlier one has lost of its own (`planner/tolerance.go`) | a larger share waits so for at most two check-in periods |
+
+## What each part gains
+
+These are single plays in virtual time, of 300 to 800 homes, with one dip of 12 s at the depth where the contracts meet. The dip was moved through the change, and the table has the worst.
+Errors are parts of the share that was then sold, as the score had them before it took the tolerance from the larger contract. Over 3% lost pay.
+
+| case | the part that mends it | dips | before | after |
+|---|---|---|---|---|
+| 80 kW of 200 move between two regions | growth leaves room | 6 | 3.4% | 2.1% |
+| 100 kW move from a region of 400 to one of 40 | the same | 3 | 4.6% | 2.8% |
+| 30% of a region's homes are cut off, and have lapsed | the shard's own marks | 1 | 3.5% | 1.0% |
+| 600 kW of `droop` turn to 200 of `static`, with heaters | by depth in a dip too | 5 | 5.9% | 2.3% |
+| 150 kW of `static` turn to 450 of `droop` | by depth for a larger share too | 5 | 16.4% | 1.3% |
+| 450 kW of `droop` turn to 150 of `static`, with 37 kW lent | by depth beside a loan | 4 | 34.6% | 11.5% |
+| the same | and the loan goes back early | 4 | | paid in full |
+| one region turns from 300 kW to 100, and another from 150 to 200 | by depth, with growth into the earlier contract's room | 5 | 16.7% | 6.8% |
+
+The turn to a larger line had not been reported. It is B1500's mirror image, and was found by playing it.
+
+## Wrong guesses
+
+- **B1501 was put down to how steps are counted.** That count was already by depth. But it applied only to homes at rest. A heater with a deep step is frozen and idle in a dip, so it went by watts, kept its share as a static plan, and responded at once.
+- **Counting a loan at face value in a turn.** A borrower returned nothing until its watts were under its *new* share, which is at the very end. The lender's new plans stood at its small ceiling for four seconds. The borrower's earlier plans now rest on its earlier share, where the fleet group has said that no share is to grow.
+- **Lowering only the aim.** Plans are cut only until they are under the high mark, and then stay there. So the marks must close in as well.
+- **Turning by depth for every pair of products.** From `static` to a smaller `droop` with loads, a dip could then get 3.9 kW less than either tolerance, in a shard of 1.5 MW. A line is nowhere over its own step, so that pair still goes by watts.
+
+## Options that lost
+
+Only the first two were built.
+
+| option | why not |
+|---|---|
+| The lender keeps its fallbacks back from the loan | Each of several lenders keeps back its own, and the fleet ends under its share: see B1301 |
+| No room at all for an earlier product's responses | See below |
+| Each shard works out the whole fleet's spill from its neighbours' news | A growing region can get its order before the news, and a response cannot be taken back. The fleet group reads the spill and orders the growth in one step |
+| Count every home with no sure plan as on its fallback | Homes that were enrolled and never installed would lower every fleet's aim for good. Only those that have had a plan count |
+| Replace the rollout with accounts of room by product | A model of that sagged to 92% in one change of a hundred, and a dip in a turn still got a mix |
+
+## Responses beside a new product
+
+[V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) is the same count, against the ceiling. A region's limit is the greater of its new one and its old responses, and the shard had allowed their sum.
+
+| room beside the ceiling for an earlier product's responses | V1510's 16 seeds | a turn to a longer product, 16 seeds | a turn to batteries alone |
+|---|---|---|---|
+| up to the larger contract, as before | over the limit | whole | whole |
+| none | kept | one fell to 93.9% | 75.8% |
+| up to their peak of the last 4 to 8 s: **chosen** | kept | whole | 77.3% |
+
+The last column cannot be mended: the loads can take no plan, and are most of the limit. The region falls short by them, and reports it.
+
+## A share that comes back unheard
+
+In [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) a shard that had missed a whole block went back to its share, beside the responses of a region that had been stood down meanwhile.
+That page says that one of three things must go, since a shard cannot tell a dead fleet group from a cut. But it can ask the region that it would add to. If every other region's shards still have its own revision when the rise is due, none has acted on a stand-down.
+
+So the share comes back on that evidence, and otherwise waits for the fleet group, as a reported shortfall. The fleet group now begins a change for a block that it has missed whole, so that the question does not stay open.
+
+Counting the rise as held in the fleet group's own sums does not help. It already counts an unheard shard at its old share, and a stand-down orders no growth that it could withhold.
+
+## What is left
+
+- **A large region passes a share to a far smaller one in a dip.** Take 1,000 kW that falls to 975, and 100 kW that rises to 125. The first gives 1,020 kW, which is under 105% of its new share, so promise 5 lets the second lack nothing of its 97%. That is 1,141 kW of 1,100. No rule keeps both the promise and the pay, and the promise comes first.
+- **Fallbacks of over 4% of the contract.** The homes may be dark, so plans stay at 99%. The warning `fallbacks_beside_plans` says so.
+- **Regions that turn in opposite directions, at different speeds.** Each stays between its own two contracts, but their sum need not stay between the fleet's. A shard of under 400 homes asks them more often, and in the last row above it had turned 33% when the other had turned 20%. Pacing each turn by the clock might mend that, and was not built.
+- **A turn with both a loan and a growing region.** The loan then goes back late, as in the row with 11.5%. Returning it early would let the fleet group count the same room twice.
