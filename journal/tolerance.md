@@ -38,6 +38,7 @@ The turn to a larger line had not been reported. It is B1500's mirror image, and
 
 - **B1501 was put down to how steps are counted.** That count was already by depth. But it applied only to homes at rest. A heater with a deep step is frozen and idle in a dip, so it went by watts, kept its share as a static plan, and responded at once.
 - **Counting a loan at face value in a turn.** A borrower returned nothing until its watts were under its *new* share, which is at the very end. The lender's new plans stood at its small ceiling for four seconds. The borrower's earlier plans now rest on its earlier share, where the fleet group has said that no share is to grow.
+- **Working out the spill from the newest plans.** A plan that is cut as a dip begins still responds in full, and one play in three got 103.3%. A margin of half a percent did not mend that. The spill now counts all that may be in force.
 - **Lowering only the aim.** Plans are cut only until they are under the high mark, and then stay there. So the marks must close in as well.
 - **Turning by depth for every pair of products.** From `static` to a smaller `droop` with loads, a dip could then get 3.9 kW less than either tolerance, in a shard of 1.5 MW. A line is nowhere over its own step, so that pair still goes by watts.
 

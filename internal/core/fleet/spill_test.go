@@ -14,7 +14,7 @@ func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
 		north, coast, excess, spill unit.Watts
 		want                        unit.Watts
 	}{
-		"with no spill":                       {14_000, 6000, 3000, 0, 11_000},
+		"with no spill":                       {14_000, 6000, 3000, -100, 11_000},
 		"with one":                            {14_000, 6000, 3000, 200, 10_800},
 		"once the coast's ceiling has shrunk": {14_000, 6000, 0, 200, 13_800},
 		"no further than its 97% allows":      {14_000, 6000, 0, 2000, 13_452},
@@ -31,6 +31,23 @@ func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
 		g.must(Command{Change: g.Config.NextStep(summaries)})
 		if got := g.Config.Rollout.Ordered.Shares["north"]; got != c.want {
 			t.Errorf("%s: the north is ordered %d W, want %d W", name, got, c.want)
+		}
+	}
+}
+
+// The north turns from 10,000 W to 4,000 W, and its old plans still take 3,000 W more. The coast is to grow from 2,000 W to 4,000 W.
+func TestARegionGrowsBesideAnEarlierProductsPlansWithinTheirContract(t *testing.T) {
+	for product, want := range map[contract.Product]unit.Watts{contract.Droop: 4000, contract.Static: 2000} {
+		g := founded(t)
+		g.amend(soldApart(product, 10_000, product, 2000))
+		g.stepWithout()
+		g.amend(soldApart(contract.Static, 4000, contract.Static, 4000))
+		north := shard.Summary{Shard: 1, Assignment: g.Config.Assignment(1), Excess: 3000, OwnExcess: 3000}
+		if product == contract.Droop {
+			north.OwnExcess, north.Leftovers = 0, 5000
+		}
+		if _, coast := g.stepWithout(north); coast != want {
+			t.Errorf("after %v the coast is ordered %d W, want %d W", product, coast, want)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func readSpill(r *wire.Reader) Spill {
 
 func (s *Shard) spill() Spill {
 	l := &s.ledger
-	given := l.Planned.Total + l.UnplannedResponses - l.Stuck
+	given := l.Ceiling.Total - l.Headroom - l.Stuck // a home may be responding by a plan that has been cut
 	return Spill{Plans: given - planner.Tolerated(s.assignment.Terms.Product, max(s.held(), s.needs())), Fallbacks: l.Lapsed}
 }
 
