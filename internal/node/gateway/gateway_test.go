@@ -138,7 +138,7 @@ func (s socket) Receive(batch []udp.Packet, _ time.Duration) (n int, err error) 
 	for ; n == 0 || len(s.in) > 0 && n < len(batch); n++ {
 		select {
 		case p := <-s.in:
-			batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr}
+			batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr, Local: p.Local}
 		case <-s.closed:
 			return 0, net.ErrClosed
 		}
@@ -148,7 +148,7 @@ func (s socket) Receive(batch []udp.Packet, _ time.Duration) (n int, err error) 
 
 func (s socket) Send(batch []udp.Packet) {
 	for _, p := range batch {
-		s.out <- udp.Packet{Data: bytes.Clone(p.Data), Addr: p.Addr}
+		s.out <- udp.Packet{Data: bytes.Clone(p.Data), Addr: p.Addr, Local: p.Local}
 	}
 }
 
@@ -213,6 +213,15 @@ func (p *bench) counted(o gateway.Outcome, want uint64) {
 	if got := p.Stats()[o]; got != want {
 		p.t.Errorf("%d packets %v, want %d", got, o, want)
 	}
+}
+
+func TestAReplyLeavesFromTheAddressThatWasAsked(t *testing.T) {
+	withGateway(t, func(p *bench) {
+		p.in <- udp.Packet{Data: seal.AppendPost(nil, seal.Exchange{}, sealed(home, checkin.Request{Number: 1}).sealed), Addr: there, Local: 2}
+		if reply := <-p.out; reply.Addr != there || reply.Local != 2 {
+			t.Errorf("it goes to %v, from address %d", reply.Addr, reply.Local)
+		}
+	})
 }
 
 func TestCopiesCostTheShardNothing(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/storm"
+	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
 )
 
@@ -105,5 +106,18 @@ func TestAFewSlowTrainsDoNotOverruleThePeers(t *testing.T) {
 	}
 	if got := p.Machine().Packets; got != 560 {
 		t.Errorf("a machine that is always slow is taken for one of %d", got)
+	}
+}
+
+// Peers echo only the addresses that they know, and a node that listens on every address has others.
+func TestAProberSendsFromTheAddressThatItsPeersUse(t *testing.T) {
+	peer := netip.MustParseAddrPort("127.0.0.2:7400")
+	p := &Prober{peers: []netip.AddrPort{peer}}
+	ask := make([]byte, packetSize)
+	ask[0] = kindAsk
+	p.receive(udp.Packet{Data: ask, Addr: peer, Local: 2}, 0)
+	p.receive(udp.Packet{Data: ask, Addr: netip.MustParseAddrPort("127.0.0.9:7400"), Local: 3}, 0)
+	if p.ask(peer, 1, 0); len(p.out) != 2 || p.out[0].Local != 2 || p.out[1].Local != 2 {
+		t.Errorf("it sends %+v", p.out)
 	}
 }
