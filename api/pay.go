@@ -46,6 +46,7 @@ type RegionHour struct {
 	Delivered *int64    `json:"delivered_mj" doc:"In millijoules: the energy in the statements of the events that began in the hour. Null until those are settled."`
 	Factor    *float64  `json:"pay_factor" doc:"The least of those of the events in the hour for which the region had sold anything, or gave cover; 1 with none. Null if one has none."`
 	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold at the time, here or in a region that it covered for, times the factor. Each product has the factor of its own events."`
+	Estimated bool      `json:"estimated,omitempty" doc:"As disowned_estimated in a half hour's availability: more may have been held."`
 }
 
 // A MonthEvent names the revision of an event's statement that a Month was made from.
@@ -68,4 +69,5 @@ type Holder struct {
 	Held      int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
 	Payable   *int64           `json:"payable_ws,omitempty" doc:"As much of that as was payable, by the sale and the pay factor at each look. Earlier versions leave it out."`
 	Undecided int64            `json:"undecided_ws" doc:"As much of it as lies in hours whose pay is not known."`
+	Estimated bool             `json:"estimated,omitempty" doc:"Some of it is paid at the mean of several hours, since the books do not say in which it was held."`
 }

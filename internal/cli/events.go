@@ -224,6 +224,9 @@ func availabilityCommand() *cobra.Command {
 				if h.Disowned > 0 {
 					t.line("The mean from %s leaves out %s MW, the most that disowned devices can have held.", when(h.From), megawatts(h.Disowned))
 				}
+				if h.DisownedEstimated {
+					t.line("That is estimated: %s.", tooMuchDisowned)
+				}
 			}
 		})
 	})

@@ -34,12 +34,19 @@ Settle the month's events first. A figure that cannot be known is left empty.`,
 		if err != nil {
 			return err
 		}
+		var homes map[string]pay.Homes
 		if out != "" {
-			if err := s.writeMonth(&m, args[0], out); err != nil {
+			if homes, err = s.homesOf(&m, args[0]); err != nil {
+				return err
+			}
+			if err := s.writeMonth(&m, homes, args[0], out); err != nil {
 				return err
 			}
 		}
-		return s.show(m, func(t table) { printMonth(t, &m) })
+		return s.show(m, func(t table) {
+			printMonth(t, &m)
+			printDoubts(t, &m, homes)
+		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for MONTH-hours.csv and MONTH-homes.csv")
 	return cmd
@@ -84,12 +91,38 @@ func printMonth(t table, m *api.Month) {
 	}
 }
 
-func (s session) writeMonth(m *api.Month, month, dir string) error {
-	zone, err := time.LoadLocation(m.TimeZone)
-	if err != nil {
-		return err
+// printDoubts says why figures are unknown or estimated.
+func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
+	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Sold == nil }); i >= 0 {
+		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region", when(m.Hours[i].From))
 	}
-	homes, err := s.homesOf(m, month)
+	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
+		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)
+	}
+	estimated := 0
+	for _, region := range homes {
+		for _, h := range region {
+			if h.Estimated {
+				estimated++
+			}
+		}
+	}
+	if estimated > 0 {
+		t.line("\npay is estimated for %d of the homes, at the mean of several hours, since the books do not say in which they held power", estimated)
+	}
+}
+
+const tooMuchDisowned = "a disowned device moved under a release that did not record when it left, so too much may be left out"
+
+func caveat(estimated bool) string {
+	if estimated {
+		return "estimated"
+	}
+	return ""
+}
+
+func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir string) error {
+	zone, err := time.LoadLocation(m.TimeZone)
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
@@ -102,13 +135,13 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 		})
 	}
 	return errors.Join(write("-hours.csv", func(row func(...string)) {
-		row("from", "region", "product", "sold_wh", "held_wh", "pay_factor", "payable_wh", "delivered_j")
+		row("from", "region", "product", "sold_wh", "held_wh", "pay_factor", "payable_wh", "delivered_j", "caveat")
 		for _, h := range m.Hours {
 			row(h.From.In(zone).Format(time.RFC3339), h.Region, strings.Join(h.Products, " "), scaled(h.Sold, 1, 0, ""), fmt.Sprint(h.Held),
-				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""))
+				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""), caveat(h.Estimated))
 		}
 	}), write("-homes.csv", func(row func(...string)) {
-		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j", "undecided_wh")
+		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j", "undecided_wh", "caveat")
 		for _, sum := range m.Regions {
 			region := sum.Region
 			homes[region].Divide(m.Hours, region, func(h pay.Home, part pay.Sums) {
@@ -116,7 +149,7 @@ func (s session) writeMonth(m *api.Month, month, dir string) error {
 				if h.ID == 0 {
 					device = ""
 				}
-				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""), scaled(part.Undecided, 1, 0, ""))
+				row(device, h.Name, region, scaled(part.Held, 1, 0, ""), scaled(part.Payable, 1, 0, ""), scaled(part.Delivered, 1000, 3, ""), scaled(part.Undecided, 1, 0, ""), caveat(h.Estimated))
 			})
 		}
 	}))

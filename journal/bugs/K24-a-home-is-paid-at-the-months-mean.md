@@ -1,6 +1,6 @@
 # K24: a home is paid at the month's mean, whichever hours it held
 
-Fixed, for the time since the upgrade. Earlier versions kept one figure for each home and month, so theirs cannot be mended.
+Fixed, for the time since the upgrade. Earlier versions kept one figure for each home and month, so theirs cannot be mended. Such a home is now marked `estimated`, in the API, in `homes.csv` and by the command.
 
 - **Found by** a tester of suspected faults.
 - **Symptom.** Eight homes held the share only in an hour that earned nothing. They were paid 304 Wh of the 713 that others earned in the next.
@@ -10,4 +10,5 @@ Fixed, for the time since the upgrade. Earlier versions kept one figure for each
 - **Tests.** `apiserver.TestAHomeIsPaidOnlyForTheHoursInWhichItHeldPower`, `shard.TestALargeShardKeepsEachSaleApartInAFewBytesAHome` and `apiserver.TestPayIsAPlainSumOverSalesLoansMovesExclusionsExportsAndZones`.
 - **Cost.** Under 3 bytes of history for each home and sale in an hour. Listing homes needs every shard. A large shard keeps nothing finer than a sale, so if a clock is corrected later, or the market moves to a zone with other minutes, a tally is paid at the mean of the two hours that it then meets.
 - **Attacked.** On real processes, no home's tally fell through the end of an hour, an upgrade, a refill of each disk in turn, exports, a restore from two increments, or an accepted loss. A shard of 36,000 homes was listed in 0.5 s, and alike after a restore.
-- **Marked test.** `pay.TestAnEarlierVersionsHomeIsPaidOnlyForItsOwnHours` shows what is left.
+- **What is called estimated.** An earlier version's tally, if the rate varied at all within it. Any other, if the rate strayed by over 5% on average: looks 20 s apart alone move that by about 1%.
+  `shard.TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates` and `cli.TestPayAndAvailabilitySayWhatIsEstimatedOrUnknown` show it.

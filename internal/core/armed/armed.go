@@ -28,6 +28,8 @@ type Figures struct {
 	Lowest unit.Watts `json:",omitempty"`
 	// Disowned was taken off the mean, for devices that were never the fleet's.
 	Disowned unit.Watts `json:",omitempty"`
+	// Estimated says that this may be too much, since nothing recorded when one of them left.
+	Estimated bool `json:",omitempty"`
 	Basis
 }
 

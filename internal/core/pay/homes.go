@@ -38,14 +38,15 @@ type Home struct {
 	Seen, Delivered int64
 	// Payable and Undecided are parts of Seen, as in [api.Holder].
 	Payable, Undecided int64
+	Estimated          bool
 }
 
 // HomeOf returns a home as the API lists it.
 func HomeOf(h api.Holder) Home {
 	if h.Payable == nil { // the cluster has yet to be upgraded, and has one weight for the month
-		h.Payable, h.Undecided = &h.Held, h.Held
+		h.Payable, h.Undecided, h.Estimated = &h.Held, h.Held, true
 	}
-	return Home{ID: h.ID, Name: h.Name, Seen: h.Held, Payable: *h.Payable, Undecided: h.Undecided}
+	return Home{ID: h.ID, Name: h.Name, Seen: h.Held, Payable: *h.Payable, Undecided: h.Undecided, Estimated: h.Estimated}
 }
 
 // Homes are a region's.
@@ -54,7 +55,7 @@ type Homes map[checkin.DeviceID]Home
 // Add adds to a home's figures. The first name that it is given stays.
 func (hs Homes) Add(more Home) {
 	h := hs[more.ID]
-	hs[more.ID] = Home{more.ID, cmp.Or(h.Name, more.Name), h.Seen + more.Seen, h.Delivered + more.Delivered, h.Payable + more.Payable, h.Undecided + more.Undecided}
+	hs[more.ID] = Home{more.ID, cmp.Or(h.Name, more.Name), h.Seen + more.Seen, h.Delivered + more.Delivered, h.Payable + more.Payable, h.Undecided + more.Undecided, h.Estimated || more.Estimated}
 }
 
 // Divide visits each home, in order of name, with its part of a region's month. The parts add up to the region's sums exactly.

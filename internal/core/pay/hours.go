@@ -72,6 +72,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 		default:
 			rate.Payable = int64(math.Round(float64(s.counted[region]) * *k))
 		}
+		row.Estimated = row.Estimated || slices.Contains(s.estimated, region)
 		row.Factor = least(row.Factor, factors[product])
 		sold, held, payable = sold+s.sold(name), held+rate.Held, payable+rate.Payable
 	}

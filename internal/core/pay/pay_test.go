@@ -175,3 +175,13 @@ func TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded(t *testing.T) {
 		t.Errorf("%d Wh are payable, want 500", *hour.Payable)
 	}
 }
+
+func TestAnHourIsEstimatedIfAFloorInItIs(t *testing.T) {
+	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: minute(30), WattMillis: 1}, {From: minute(90), Estimated: true}}}
+	regions := []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south"}}
+	for i, h := range Month(settlement.Span{From: start, To: minute(180)}, regions, &fleet.Month{}, floors).Hours {
+		if h.Estimated != (i == 2) {
+			t.Errorf("row %d is %+v", i, h)
+		}
+	}
+}

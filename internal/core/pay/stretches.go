@@ -19,6 +19,8 @@ type stretch struct {
 	sale sales.Stretch
 	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
 	held, counted []int64
+	// estimated are the regions that may have held more: see [shard.PeriodFloor.Estimated].
+	estimated []int
 }
 
 // stretches follow each other with no gap.
@@ -41,13 +43,13 @@ func stretchesOf(span settlement.Span, regions []topology.Region, sold []sales.S
 		if len(sold) > 0 {
 			to = min(to, sold[0].From)
 		}
-		all = append(all, stretch{settlement.Span{From: from, To: to}, sale, make([]int64, len(regions)), make([]int64, len(regions))})
+		all = append(all, stretch{settlement.Span{From: from, To: to}, sale, make([]int64, len(regions)), make([]int64, len(regions)), nil})
 	}
 	for i, region := range regions {
 		for _, id := range region.Shards {
 			for _, floor := range floors[id] {
 				for _, part := range partsOf(floor) {
-					all.place(part, i, region.Name)
+					all.place(part, i, region.Name, floor.Estimated)
 				}
 			}
 		}
@@ -84,7 +86,7 @@ func partsOf(floor shard.PeriodFloor) []shard.FloorPart {
 
 // place adds a part of a floor to the stretches that it meets. If the floor varied within it, then it is taken to have
 // followed the region's sales, as far as its highest allows.
-func (all stretches) place(part shard.FloorPart, region int, name string) {
+func (all stretches) place(part shard.FloorPart, region int, name string, estimated bool) {
 	met := all[sort.Search(len(all), func(i int) bool { return all[i].To > part.From }):]
 	met = met[:sort.Search(len(met), func(i int) bool { return met[i].From >= part.To })]
 	sold, room := make([]int64, len(met)), make([]int64, len(met))
@@ -98,7 +100,9 @@ func (all stretches) place(part shard.FloorPart, region int, name string) {
 	within := min(part.WattMillis, total(sold))
 	sold, room = apportion(within, sold), apportion(part.WattMillis-within, room)
 	for i := range met {
-		met[i].held[region] += sold[i] + room[i]
+		if met[i].held[region] += sold[i] + room[i]; estimated {
+			met[i].estimated = append(met[i].estimated, region)
+		}
 	}
 }
 

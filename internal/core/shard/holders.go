@@ -24,19 +24,25 @@ type Rate struct {
 type Rates []Rate
 
 // A worth is some of what was held, with its parts that are payable and undecided.
-type worth struct{ held, payable, undecided float64 }
+type worth struct {
+	held, payable, undecided float64
+	// swing is how far the rate strayed from its mean, on average. Nothing says when a home held its part of that time.
+	swing float64
+}
+
+// mostSwing is as far as the looks at an hour's edges move it. The pay of a tally that swings further is estimated.
+const mostSwing = 0.05
 
 // worthOf returns what a watt-second counts for, if it was held between two times.
 func (rates Rates) worthOf(from, to unit.UTC) worth {
+	rates = rates[sort.Search(len(rates), func(i int) bool { return rates[i].To > from }):]
+	rates = rates[:sort.Search(len(rates), func(i int) bool { return rates[i].From >= to })]
+	common := func(r Rate) float64 { return float64(min(r.To, to) - max(r.From, from)) }
 	var sum worth
 	var inside float64
-	for _, r := range rates[sort.Search(len(rates), func(i int) bool { return rates[i].To > from }):] {
-		if r.From >= to {
-			break
-		}
-		common := float64(min(r.To, to) - max(r.From, from))
-		part := common / float64(r.To-r.From)
-		inside += common / float64(to-from)
+	for _, r := range rates {
+		part := common(r) / float64(r.To-r.From)
+		inside += common(r) / float64(to-from)
 		sum.held += part * float64(r.Held)
 		sum.payable += part * float64(r.Payable)
 		if r.Undecided {
@@ -46,7 +52,10 @@ func (rates Rates) worthOf(from, to unit.UTC) worth {
 	if sum.held <= 0 {
 		return worth{}
 	}
-	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held}
+	for _, r := range rates {
+		sum.swing += common(r) / float64(r.To-r.From) * math.Abs(float64(r.Payable)-float64(r.Held)*sum.payable/sum.held)
+	}
+	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held, sum.swing / sum.held}
 }
 
 // A HeldQuery asks for a page of homes, from a position in the roster on.
@@ -62,6 +71,8 @@ type Holder struct {
 	ID                         checkin.DeviceID
 	Name                       string
 	Joules, Payable, Undecided int64
+	// Estimated says that some of it is paid at the mean of several rates.
+	Estimated bool `json:",omitempty"`
 }
 
 // Holders answer a HeldQuery. Next, unless zero, is the From of the next page.
@@ -119,9 +130,12 @@ func (h *HeldSum) add(ts tallies) {
 			to = from + t.to.Time - t.from.Time
 		}
 		w := h.query.Rates.worthOf(from, max(to, from+1))
+		if w.swing <= mostSwing && !t.undated || w.swing < 1e-6 {
+			w.swing = 0
+		}
 		for i, joules := range t.joules(len(h.worths)) {
 			sum, j := &h.worths[i], float64(joules)
-			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided}
+			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided, sum.swing + j*w.swing}
 		}
 	}
 }
@@ -136,7 +150,7 @@ func (s *Shard) Holders(sum *HeldSum) (page Holders) {
 			break
 		}
 		if m, w := &s.roster.members[i], sum.worths[i]; whole(w.held) > 0 && m.DisownedIndex == 0 {
-			page.Homes = append(page.Homes, Holder{m.ID, s.roster.labels[i].name, whole(w.held), whole(w.payable), whole(w.undecided)})
+			page.Homes = append(page.Homes, Holder{m.ID, s.roster.labels[i].name, whole(w.held), whole(w.payable), whole(w.undecided), w.swing > 0})
 		}
 	}
 	return page

@@ -5,35 +5,11 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/core/timeline"
 	"prearm/internal/sys/known"
-	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
-
-// Line 240. The home left ten minutes before it was disowned.
-func TestDisowningAHomeThatMovedBeforeTheUpgradeTakesOffOnlyItsVisit(t *testing.T) {
-	if known.Bug(t, "B402", "too much is taken off") {
-		return
-	}
-	left := func(upgrade func(*shard.Shard)) (wattMillis int64) {
-		w := armed(t, 1, static, 60)
-		r, mover := w.regions[0], w.putFirst(func(h *home) bool { return h.plan.Curve.Watts > 0 })
-		w.release(r, 1)
-		upgrade(r.Shard)
-		w.run(10 * time.Minute)
-		w.commit(r, shard.Entry{Order: &shard.Order{Former: []checkin.DeviceID{mover.ID}}})
-		for _, period := range r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}) {
-			wattMillis += period.WattMillis
-		}
-		return wattMillis
-	}
-	if got, want := left((*shard.Shard).ForgetDepartures), left(func(*shard.Shard) {}); got < want {
-		t.Errorf("too much is taken off: %d watt-milliseconds are left, want %d", got, want)
-	}
-}
 
 // Promise 5. No home is cut off.
 func TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -76,6 +77,33 @@ func TestTalliesAreNoReportsAndOutlastThem(t *testing.T) {
 	for days, want := range map[int64]bool{1: false, 427: false, 440: true} {
 		if got := indexed(b, Expiry{Dated: Minute(newYear) + days*24*60}.Minutes()); got != want {
 			t.Errorf("with the next %d days exported, expired is %v", days, got)
+		}
+	}
+}
+
+// The second hour earned a tenth less than the first, and the third nothing.
+func TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates(t *testing.T) {
+	hour := func(n float64) unit.UTC { return newYear.Add(time.Duration(n * float64(time.Hour))) }
+	var rates Rates
+	for i, payable := range []int64{1000, 900, 0, 0} {
+		rates = append(rates, Rate{From: hour(float64(i)), To: hour(float64(i + 1)), Held: 1000, Payable: payable})
+	}
+	for name, c := range map[string]struct {
+		from, to           float64
+		undated, estimated bool
+	}{
+		"an earlier version's month":      {0, 4, true, true},
+		"one whose rates differ a little": {0, 1.1, true, true},
+		"one of a single rate":            {2, 4, true, false},
+		"an hour, by looks 20 s apart":    {1.005, 2.005, false, false},
+		"an hour whose clock was wrong":   {1.5, 2.5, false, true},
+	} {
+		sum := HeldSum{query: HeldQuery{Rates: rates}, times: new(timeline.Timeline).Map(timeline.Evidence{TrustWall: true}), worths: make([]worth, 1)}
+		sum.add(tallies{{from: checkin.Moment{Time: hour(c.from)}, to: checkin.Moment{Time: hour(c.to)}, undated: c.undated, packed: []byte{100}}})
+		s := New(1)
+		s.contacts, s.roster.members, s.roster.labels = make([]contact, 1), make([]membership, 1), make([]label, 1)
+		if homes := s.Holders(&sum).Homes; len(homes) != 1 || homes[0].Estimated != c.estimated {
+			t.Errorf("%s: the homes are %+v", name, homes)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	q.Rates, q.Clocks = reckoning.Rates[region.Name], clocks
 	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
 	page := api.HoldersPage{Homes: each(found.Homes, func(h shard.Holder) api.Holder {
-		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: &h.Payable, Undecided: h.Undecided}
+		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: &h.Payable, Undecided: h.Undecided, Estimated: h.Estimated}
 	})}
 	if found.Next == 0 {
 		place++

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"prearm/api/client"
+	"prearm/internal/sys/command"
+)
+
+// operatorOfAStandIn has a server that gives one answer to each path.
+func operatorOfAStandIn(t *testing.T, answers map[string]string) operator {
+	t.Chdir(t.TempDir())
+	node := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, answers[r.URL.Path]) }))
+	t.Cleanup(node.Close)
+	o, ca := operator{T: t}, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw})
+	o.ok(client.Profile{Nodes: []string{node.Listener.Addr().String()}, CA: string(ca)}.Save("profile.json"))
+	t.Setenv("PREARM_PROFILE", "profile.json")
+	return o
+}
+
+func TestPayAndAvailabilitySayWhatIsEstimatedOrUnknown(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/months/2030-01": `{"time_zone": "UTC", "regions": [{"region": "north"}], "hours": [
+			{"from": "2030-01-01T00:00:00Z", "region": "north", "sold_wh": 2, "held_wh": 2, "payable_wh": 2, "estimated": true},
+			{"from": "2030-01-01T01:00:00Z", "region": "north", "held_wh": 0}]}`,
+		"/v1/months/2030-01/homes": `{"homes": [
+			{"id": "0001000000000001", "name": "old", "held_ws": 3600, "payable_ws": 3600, "estimated": true},
+			{"id": "0001000000000002", "name": "new", "held_ws": 3600, "payable_ws": 3600}]}`,
+		"/v1/months/2030-01/energy.csv": "device,name,region,energy_j\n",
+		"/v1/availability":              `[{"from": "2030-01-01T00:00:00Z", "disowned_mean_w": 1000, "disowned_estimated": true}]`,
+	})
+	o.types("pay 2030-01 --out .", command.ExitOK, "pay is estimated for 1 of the homes", "what was held is estimated", "do not say what each region sold", "contract declare --region")
+	for file, want := range map[string]string{"2030-01-homes.csv": "old,north,1,1,,0,estimated\n", "2030-01-hours.csv": "north,,2,2,,2,,estimated\n"} {
+		if got := o.reads(file); !strings.Contains(got, want) || strings.Count(got, "estimated") != 1 {
+			t.Errorf("%s has\n%s", file, got)
+		}
+	}
+	o.types("availability", command.ExitOK, "That is estimated")
+}
