@@ -48,7 +48,7 @@ type boot struct {
 	earlier          plan.Curve
 	earlierEnds      unit.Instant
 	mustEnd, longest unit.Instant
-	sustained        unit.Instant
+	began, sustained unit.Instant
 	delivering       unit.Watts
 	awaitsFresh      bool
 	slowestTrip      time.Duration
@@ -147,7 +147,7 @@ func (w *onlooker) receive(a *checkin.Reply) {
 		switch b := &w.boot; {
 		case p != a.Plan || a.Number != w.newest || p.Version <= before.Version:
 			w.t.Fatalf("went from %+v to %+v on %+v (promise 3)", before, p, a)
-		case b.answered && asksMore(p.Curve, b.following):
+		case b.answered && asksMore(p.Curve, b.following) && (b.delivering > 0 || !w.outlasted(p)):
 			w.t.Fatalf("took %v in place of %v, with which it has answered", p.Curve, b.following)
 		default:
 			b.held, b.expires, b.awaitsFresh = p, w.firstSent[a.Number].Add(p.Lease), false
@@ -235,7 +235,9 @@ func (w *onlooker) checkResponse() {
 	}
 	b.activated = w.Activated()
 	if version, _ := w.Answer(); b.answered && (!w.Answered() || version != b.version) {
-		w.checkRest()
+		if version == b.version || !w.outlasted(b.held) {
+			w.checkRest()
+		}
 		b.answered = false
 	}
 	if version, curve, ok := w.Response(); ok && b.activated && !b.answered && !w.response.released {
@@ -252,7 +254,7 @@ func (w *onlooker) checkResponse() {
 		}
 		p, _ := w.Plan()
 		b.answered, b.version, b.following, b.mustEnd = true, version, curve, w.now.Add(p.Sustain+plan.ReturnWindow)
-		b.longest = b.mustEnd
+		b.began, b.longest = w.now, b.mustEnd
 		if b.sustained = w.now.Add(p.Sustain); w.response.sustained != b.sustained {
 			w.t.Fatalf("its sustain time is over at %v, not %v", w.response.sustained, b.sustained)
 		}
@@ -267,6 +269,11 @@ func (w *onlooker) checkResponse() {
 	default:
 		b.delivering = setpoint
 	}
+}
+
+// outlasted reports whether the last response has served its time, and would not have under a plan.
+func (w *onlooker) outlasted(p plan.Plan) bool {
+	return w.boot.sustained <= w.now && w.now < w.boot.began.Add(p.Sustain)
 }
 
 // checkRest judges a response that ends before its activation.
