@@ -93,3 +93,16 @@ func TestATestYieldsAtOnce(t *testing.T) {
 		t.Errorf("told to stop, it asks %+v", r.request)
 	}
 }
+
+// The home has no share when the signal crosses, and is then given one that the test does not allow.
+func TestAReportOfATestNamesAPlanThatWasTooLargeForIt(t *testing.T) {
+	r, reply := testedRig(authority, func(*warrant.Test) {})
+	for _, watts := range []unit.Watts{0, 901} {
+		r.run(4*time.Second, plan.Nominal)
+		r.tell(0, checkin.Reply{Plan: planOf(r.plan.Version+1, reply.Plan.Curve.WithWatts(watts)), Next: time.Second})
+	}
+	r.run(20*time.Second, plan.Nominal)
+	if reports := r.stored().Reports; len(reports) != 1 || reports[0].Peak() != 0 || reports[0].Curve.Watts != 901 || reports[0].Version != r.plan.Version {
+		t.Errorf("it reports %+v", reports)
+	}
+}

@@ -103,3 +103,55 @@ func TestTelemetryHasNoDrawThatWasNotMeasured(t *testing.T) {
 		}
 	}
 }
+
+// The response to a plan for 30 s has ended, and frequency stays under the trigger.
+func TestAResponseThatHasServedItsTimeIsFollowedOnlyUnderALongerPlan(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	offer := func(watts unit.Watts, sustain time.Duration) bool {
+		for !r.exchange.open {
+			r.run(SamplePeriod, r.meter.frequency)
+		}
+		p := planOf(r.plan.Version+1, plan.Curve{Watts: watts})
+		p.Sustain = sustain
+		r.tell(0, checkin.Reply{Plan: p, Next: time.Second})
+		return r.plan == p
+	}
+	r.run(time.Second, plan.Nominal)
+	offer(1000, 30*time.Second)
+	const low, served = 49_600, 31*time.Second + plan.ReturnWindow
+	if r.run(served, low); r.Setpoint() != 0 || offer(1000, 30*time.Second) || !offer(0, 15*time.Minute) {
+		t.Fatalf("it gives %d W, and holds %+v", r.Setpoint(), r.plan)
+	}
+	if r.run(100*time.Millisecond, low); r.request.Answered() || r.request.Offer == 0 {
+		t.Fatalf("told of a longer sustain time, it says %+v", r.request)
+	}
+	if offer(1000, 30*time.Second) {
+		t.Fatal("it takes the short plan again, by which a server could have it stop and start for ever")
+	}
+	offer(2000, 15*time.Minute)
+	if r.run(100*time.Millisecond, low); r.Setpoint() != 2000 {
+		t.Fatalf("it gives %d W under %+v", r.Setpoint(), r.plan)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	if reports := r.stored().Reports; len(reports) != 1 || reports[0].Curve.Watts != 1000 || reports[0].Peak() != 2000 {
+		t.Errorf("it reports %+v", reports)
+	}
+}
+
+func TestALongerPlanThatIsHeldTakesOverFromAResponseWithNoGap(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	for i, sustain := range []time.Duration{30 * time.Second, 15 * time.Minute} {
+		p := planOf(plan.Version(i+1), plan.Curve{Watts: 1000})
+		p.Sustain = sustain
+		r.tell(0, checkin.Reply{Plan: p, Next: time.Second})
+		r.run(2*time.Second, 49_600)
+	}
+	for range 110 * time.Second / SamplePeriod {
+		if r.now = r.now.Add(SamplePeriod); r.Sample(r.now, 49_600) != 1000 {
+			t.Fatalf("it lets go at %v", r.now)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 # B1495: a change from a short product to a long one, in a long dip, loses all the pay
 
-Open. No fix has been tried.
+Fixed: a home whose response has served its time answers afresh under a plan that outlasts it. Firmware that does not do so falls short, and the score says so.
 
 - **Found by** a tester of the score, on five real nodes with simulated batteries and no fault, in two runs of two.
 - **Symptom.** A region gave all of its `nordic-ffr` in a dip of 130 s. After 50 s it turned to as much `static`, under a lease of 20 s. From a lease later the score asked for the whole share, while the response went on falling to nothing. The pay factor was 0, for the first product too. With no change it was 1.
 - **Cause,** by reading. `Chart.bandFor` asks for the whole new duty from a lease after the change, but the fleet gives no second response in one activation. The series is true: nothing was given.
-  It is not decided whether the homes should respond again, or the score excuse them, as it does for a longer sustain time.
-- **Test.** `virtual.TestADipThatOutlastsATimedProductIsPaidInFull` is marked.
+- **Not chosen.** The score could excuse the fleet, as it does for a longer sustain time of one product. But the buyer of `static` would then pay in full for nothing, at 49.45 Hz.
+- **Fix.** `Device.reopen`. The home learns of the longer time from any plan, even one of no watts, says that it is unanswered, and is planned like any other. No server changed. Homes end at their own moments, over 75 s, so each is replaced within a check-in and the fleet stays in its band.
+- **A trap.** If being told of a longer time simply ended the answer, a thief could follow that with a short plan, and have a fleet stop and start every 105 s. So the home takes only plans that outlast its last response. Each must then be about twice as long as the last.
+- **Tests.** `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `device.TestAResponseThatHasServedItsTimeIsFollowedOnlyUnderALongerPlan` and `device.TestALongerPlanThatIsHeldTakesOverFromAResponseWithNoGap`.

@@ -9,6 +9,6 @@ Fixed.
 - **Also.** `PUT` and `DELETE /v1/test` ignored `Prearm-Change`, so an order that was sent again revived a stopped test. Both take effect once.
 - **Not chosen.** Reports alone miss a stop in a signal's last rest, of which homes report nothing. Demanding every home would let one unplugged home of thousands void a test.
 - **Cost.** The log reads a region's real reports too, and has some 70 bytes more for each home.
-- **Left.** A report names only its first plan. So a home that had no share, and is granted one over `--most-kw` in mid-activation, counts as having played badly.
+- **What that left, and is now fixed too.** A report named only its first plan. So a home that was granted a share over `--most-kw` in mid-activation counted as having played badly. The report of a test now names such a plan: `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`. A line in each report for each response would have said the same, for more bytes in every storm.
 - **Tests.** `virtual.TestATestThatWasNotPlayedThroughDoesNotCount`, `virtual.TestATestThatWasPlayedThroughHasWhatItsHomesGave`, `apiserver.TestATestsOrderOrStopThatIsSentAgainUndoesNoLaterOne`.
 - **Attacked.** On real nodes, a test was still filed after the region had been stood down: [O910](O910-a-stood-down-test-is-filed.md).

@@ -11,9 +11,6 @@ import (
 func TestADipThatOutlastsATimedProductIsPaidInFull(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "B1495", "nordic-ffr is not paid in full") {
-		return
-	}
 	demandFullPay(t, `{name: after-a-timed-product, duration: 200s, contract: {product: nordic-ffr, lease: 20s}, fleet: {mix: {battery: 1}},
 		regions: [{name: north, devices: 150, mw: 0.1}],
 		frequency: {points: [[0s, 50], [20s, 50], [21s, 49.45], [151s, 49.45], [152s, 50]]},
