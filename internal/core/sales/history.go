@@ -19,17 +19,34 @@ type History struct {
 	Dates     []unit.UTC
 	declared  []Stretch
 	forgotten []contract.Period
+	// lanes numbers each kind by its region and lot, in order of those.
+	lanes     []int
+	laneCount int
 }
 
 // History dates the entries, and keeps them in the order of the log. In a forgotten period, the rows are only assumed.
 func (l *Ledger) History(date func(checkin.Moment) unit.UTC, forgotten []contract.Period) History {
-	h := History{l, make([]unit.UTC, len(l.Entries)), l.Declared, forgotten}
+	h := History{ledger: l, Dates: make([]unit.UTC, len(l.Entries)), declared: l.Declared, forgotten: forgotten}
+	h.lanes, h.laneCount = lanesOf(l.Kinds)
 	latest := unit.LastUTC
 	for i, e := range slices.Backward(l.Entries) {
 		latest = min(latest, date(e.Moment))
 		h.Dates[i] = latest
 	}
 	return h
+}
+
+func lanesOf(kinds []Sale) (lanes []int, count int) {
+	lanes, sorted := make([]int, len(kinds)), make([]*Sale, len(kinds))
+	for i := range kinds {
+		sorted[i] = &kinds[i]
+	}
+	slices.SortFunc(sorted, (*Sale).compare)
+	sorted = slices.CompactFunc(sorted, func(a, b *Sale) bool { return a.compare(b) == 0 })
+	for i := range kinds {
+		lanes[i], _ = slices.BinarySearchFunc(sorted, &kinds[i], (*Sale).compare)
+	}
+	return lanes, len(sorted)
 }
 
 // Logged returns the history without its declarations. That is what homes were told.
@@ -58,13 +75,14 @@ func (h History) Between(from, to unit.UTC) iter.Seq[Stretch] {
 // stretches is Between, as the log has them.
 func (h History) stretches(from, to unit.UTC) iter.Seq[Stretch] {
 	return func(yield func(Stretch) bool) {
-		waiting, edges := h.rowsBetween(from, to)
-		var running []Row
+		waiting, edges := h.runsBetween(from, to)
+		var running []run
 		for i, t := range edges[:len(edges)-1] {
 			for ; len(waiting) > 0 && waiting[0].From <= t; waiting = waiting[1:] {
 				running = append(running, waiting[0])
 			}
-			running = slices.DeleteFunc(running, func(r Row) bool { return r.To <= t })
+			running = slices.DeleteFunc(running, func(r run) bool { return r.To <= t })
+			slices.SortFunc(running, func(a, b run) int { return cmp.Compare(a.rank, b.rank) })
 			if !yield(h.logged(contract.Period{From: t, To: edges[i+1]}, running)) {
 				return
 			}
@@ -72,24 +90,32 @@ func (h History) stretches(from, to unit.UTC) iter.Seq[Stretch] {
 	}
 }
 
-// rowsBetween returns the rows that count between two times, each with the period in which it does, in order of that.
-// It also returns those times, and each between them at which anything may change. A standing row's Ended is made negative.
-func (h History) rowsBetween(from, to unit.UTC) (rows []Row, edges []unit.UTC) {
+// A run is some rows that lie together in the ledger, and count for the same period.
+type run struct {
+	contract.Period
+	rows []Row
+	// rank puts a block over a standing sale, and over another block that was ended sooner.
+	rank int
+}
+
+// runsBetween returns those between two times, in order of their starts. It also returns those times, and each between them at which anything may change.
+func (h History) runsBetween(from, to unit.UTC) (runs []run, edges []unit.UTC) {
 	edges = append([]unit.UTC{from, to}, h.Dates[h.entriesBy(from):h.entriesBy(to)]...)
-	for _, list := range []Rows{h.ledger.Ended, h.ledger.Open} {
-		for _, r := range list {
-			if !r.standing() && (r.To <= from || r.From >= to) {
-				continue
+	for _, rest := range []Rows{h.ledger.Ended, h.ledger.Open} {
+		for len(rest) > 0 {
+			r, n := &rest[0], 1
+			for n < len(rest) && rest[n].Period == r.Period && rest[n].Made == r.Made && rest[n].Ended == r.Ended {
+				n++
 			}
-			ends := to
+			next := run{r.Period, rest[:n], r.Ended}
+			if rest = rest[n:]; r.standing() {
+				next.To, next.rank = to, 0
+			}
 			if r.Ended != open {
-				ends = min(ends, h.Dates[r.Ended])
+				next.To = min(next.To, h.Dates[r.Ended])
 			}
-			if r.standing() {
-				r.To, r.Ended = ends, -1
-			}
-			if r.From, r.To = max(r.From, h.Dates[r.Made], from), min(r.To, ends); r.From < r.To {
-				rows, edges = append(rows, r), append(edges, r.From, r.To)
+			if next.From, next.To = max(next.From, h.Dates[r.Made], from), min(next.To, to); next.From < next.To {
+				runs, edges = append(runs, next), append(edges, next.From, next.To)
 			}
 		}
 	}
@@ -101,8 +127,8 @@ func (h History) rowsBetween(from, to unit.UTC) (rows []Row, edges []unit.UTC) {
 	}
 	edges = slices.DeleteFunc(edges, func(t unit.UTC) bool { return t < from || t > to })
 	slices.Sort(edges)
-	slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.From, b.From) })
-	return rows, slices.Compact(edges)
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.From, b.From) })
+	return runs, slices.Compact(edges)
 }
 
 // entriesBy counts the entries that were made by t.
@@ -110,21 +136,23 @@ func (h History) entriesBy(t unit.UTC) int {
 	return sort.Search(len(h.Dates), func(i int) bool { return h.Dates[i] > t })
 }
 
-// logged returns the stretch of some rows. Of those for one region and lot, a block's counts, and of two such the one that was kept longer.
-func (h History) logged(p contract.Period, rows []Row) Stretch {
-	s, kinds := Stretch{Period: p}, h.ledger.Kinds
+// logged returns the stretch of some runs, which are in order of rank. The last row for each region and lot counts.
+func (h History) logged(p contract.Period, runs []run) Stretch {
+	s := Stretch{Period: p}
 	if n := h.entriesBy(p.From); n > 0 {
 		e := &h.ledger.Entries[n-1]
 		s.Product, s.Lease, s.Sustain = e.Product, e.Lease, e.Sustain
 	}
-	slices.SortFunc(rows, func(a, b Row) int {
-		return cmp.Or(kinds[a.Kind].compare(&kinds[b.Kind]), cmp.Compare(b.Ended, a.Ended))
-	})
-	for i, r := range rows {
-		if sale := kinds[r.Kind]; i == 0 || sale.compare(&kinds[rows[i-1].Kind]) != 0 {
-			sale.Watts, sale.Price.Hundredths = r.Watts, r.Price
-			s.Sales = append(s.Sales, sale)
+	counts := make([]*Row, h.laneCount)
+	for _, run := range runs {
+		for i := range run.rows {
+			counts[h.lanes[run.rows[i].Kind]] = &run.rows[i]
 		}
+	}
+	counts = slices.DeleteFunc(counts, func(r *Row) bool { return r == nil })
+	s.Sales = slices.Grow(s.Sales, len(counts))
+	for _, r := range counts {
+		s.Sales = append(s.Sales, h.ledger.saleOf(r))
 	}
 	if len(s.Sales) > 1 && !s.ByRegion() {
 		s.Sales = s.Sales[1:] // a block that names its regions, over a standing total

@@ -18,8 +18,9 @@ const MaxDeclared = 20_000
 // Rows name their entries and not their times, since a clock that dated an entry may prove to have been wrong.
 type Ledger struct {
 	Entries []Entry `json:",omitempty"`
-	// Kinds are the rows' sales, each once, with no watts and no price.
+	// Kinds are the rows' sales, each once, with no watts and no price. Ended rows have only the first Fixed of them.
 	Kinds []Sale `json:",omitempty"`
+	Fixed int    `json:",omitempty"`
 	// Open are the rows of the present schedule, and Ended all the others.
 	Open, Ended Rows `json:",omitempty"`
 	// Declared are the authority's word on some true times. Each overrides the rows, and the declarations before it.
@@ -33,24 +34,26 @@ type Entry struct {
 	Lease, Sustain time.Duration
 }
 
-// A Row is a sale. It counts from the entry Made until the entry Ended, and only within its period.
+// A Row is a sale. It counts from the entry Made until the entry Ended.
 type Row struct {
-	line
-	Made, Ended int
-}
-
-// A line is what a row sells. Within its period, that takes the place of a standing one, whose period is zero.
-type line struct {
+	// Period is a block's, within which the row takes the place of the standing one. That has the zero Period.
 	contract.Period
-	Kind  int
-	Watts unit.Watts
-	Price int64
+	Kind        int
+	Watts       unit.Watts
+	Price       int64
+	Made, Ended int
 }
 
 // open is the Ended of a row that no entry has ended.
 const open = math.MaxInt32
 
-func (l line) standing() bool { return l.To == 0 }
+func (r *Row) standing() bool { return r.To == 0 }
+
+func (l *Ledger) saleOf(r *Row) Sale {
+	sale := l.Kinds[r.Kind]
+	sale.Watts, sale.Price.Hundredths = r.Watts, r.Price
+	return sale
+}
 
 // Rows are stored in a few bytes each, since a fleet that bids by the hour adds a row for each region and hour.
 type Rows []Row
@@ -95,61 +98,80 @@ func (l *Ledger) Set(schedule contract.Schedule, at checkin.Moment, latest unit.
 // Record is Set, for blocks that have been laid over the standing contract. One that is dropped before it has begun,
 // even by the time latest, leaves no row.
 func (l *Ledger) Record(standing contract.Contract, blocks []Block, at checkin.Moment, latest unit.UTC) (changed bool) {
-	next, entry := len(l.Entries), Entry{at, standing.Product, standing.Lease, standing.Sustain}
-	lines := l.linesOf(standing, blocks)
-	fresh := make(map[line]bool, len(lines))
-	for _, line := range lines {
-		fresh[line] = true
+	next, wanted := len(l.Entries), linesOf(standing, blocks)
+	fresh := make(map[line]bool, len(wanted))
+	for _, w := range wanted {
+		fresh[w] = true
 	}
-	ended := false
-	l.Open = slices.DeleteFunc(l.Open, func(r Row) bool {
-		if fresh[r.line] {
-			delete(fresh, r.line)
-			return false
+	var kept, ended []madeLine
+	for i := range l.Open {
+		r := &l.Open[i]
+		if was := (line{r.Period, l.saleOf(r)}); fresh[was] {
+			kept, fresh[was] = append(kept, madeLine{was, r.Made}), false
+			continue
+		} else if r.standing() || r.From <= latest {
+			ended = append(ended, madeLine{was, r.Made})
 		}
-		if r.Ended = next; r.standing() || r.From <= latest {
-			l.Ended = append(l.Ended, r)
-		}
-		ended, changed = true, changed || r.standing() || r.To > at.Time
-		return true
-	})
-	for _, line := range lines {
-		if fresh[line] {
-			l.Open, changed = append(l.Open, Row{line, next, open}), true
+		changed = changed || r.standing() || r.To > at.Time
+	}
+	dropped := len(kept) < len(l.Open)
+	for _, w := range wanted {
+		if fresh[w] {
+			kept, changed = append(kept, madeLine{w, next}), true
 		}
 	}
-	if changed = changed || next == 0 || l.Entries[next-1].Lease != entry.Lease || l.Entries[next-1].Sustain != entry.Sustain; changed || ended {
-		l.Entries = append(l.Entries, entry)
+	if changed = changed || next == 0 || l.Entries[next-1].Lease != standing.Lease || l.Entries[next-1].Sustain != standing.Sustain; changed || dropped {
+		l.Entries, l.Kinds = append(l.Entries, Entry{at, standing.Product, standing.Lease, standing.Sustain}), l.Kinds[:l.Fixed:l.Fixed]
+		l.Ended = l.appendRows(l.Ended, ended, next)
+		l.Fixed = len(l.Kinds)
+		l.Open = l.appendRows(nil, kept, open)
 	}
 	return changed
 }
 
+// A line is what a row sells, and a madeLine has its entry too.
+type (
+	line struct {
+		period contract.Period
+		sale   Sale
+	}
+	madeLine struct {
+		line
+		made int
+	}
+)
+
 // linesOf returns a line for each standing sale, and for each of a block's that differs from that.
-func (l *Ledger) linesOf(standing contract.Contract, blocks []Block) (lines []line) {
-	kinds, stands := make(map[Sale]int, len(l.Kinds)), make(map[Sale]bool)
-	for i, kind := range l.Kinds {
-		kinds[kind] = i
-	}
-	add := func(period contract.Period, sale Sale) {
-		kind := sale
-		kind.Watts, kind.Price.Hundredths = 0, 0
-		if _, known := kinds[kind]; !known {
-			kinds[kind], l.Kinds = len(l.Kinds), append(l.Kinds, kind)
-		}
-		lines = append(lines, line{period, kinds[kind], sale.Watts, sale.Price.Hundredths})
-	}
+func linesOf(standing contract.Contract, blocks []Block) (lines []line) {
+	stands := make(map[Sale]bool)
 	for _, sale := range Of(standing) {
-		stands[sale] = true
-		add(contract.Period{}, sale)
+		lines, stands[sale] = append(lines, line{sale: sale}), true
 	}
 	for _, b := range blocks {
 		for _, sale := range Of(b.Contract) {
 			if !stands[sale] {
-				add(b.Period, sale)
+				lines = append(lines, line{b.Period, sale})
 			}
 		}
 	}
 	return lines
+}
+
+// appendRows appends the rows of some lines, and adds the kinds that are new.
+func (l *Ledger) appendRows(rows Rows, lines []madeLine, ended int) Rows {
+	kinds := make(map[Sale]int, len(l.Kinds))
+	for i, kind := range l.Kinds {
+		kinds[kind] = i
+	}
+	for _, line := range lines {
+		kind := line.sale
+		kind.Watts, kind.Price.Hundredths = 0, 0
+		if _, known := kinds[kind]; !known {
+			kinds[kind], l.Kinds = len(l.Kinds), append(l.Kinds, kind)
+		}
+		rows = append(rows, Row{line.period, kinds[kind], line.sale.Watts, line.sale.Price.Hundredths, line.made, ended})
+	}
+	return rows
 }
 
 // Adopt records a schedule from outside the log, whose contract has been due since a moment. When it was set is
