@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"sort"
 	"time"
 
 	"prearm/protocol/plan"
@@ -63,6 +64,8 @@ func (ws Watches) stays(run Trace) []Event {
 			lastStart := s.At
 			if i+1 < len(run) && run[i+1].Frequency > w.TimedAt {
 				lastStart = run.passing(i+1, w.TimedAt)
+			} else if ended := func(ms int) bool { return ws.inForce(s.At+unit.UTC(ms)).Timed < w.Timed }; i+1 < len(run) && ended(int(run[i+1].At-s.At)) {
+				lastStart += unit.UTC(sort.Search(int(run[i+1].At-s.At), ended)) // the last such plan ended between the samples
 			}
 			stay.Timed, timedUntil = true, max(timedUntil, lastStart.Add(w.Timed))
 		}

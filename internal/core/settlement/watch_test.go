@@ -29,7 +29,7 @@ func TestAnEventOutlastsEveryTimedResponseThatCanHaveBegunInIt(t *testing.T) {
 		"it is sold throughout":           {Watches{watch(ffr, 0)}, 140_500},
 		"it is first sold in the dip":     {Watches{watch(ffr, 105)}, 140_500},
 		"its hour has just ended":         {Watches{watch(ffr, 0), watch(static, 95)}, 140_500},
-		"its last plans end in the dip":   {Watches{watch(ffr, 0), watch(static, 85)}, 134_000},
+		"its last plans end in the dip":   {Watches{watch(ffr, 0), watch(static, 85)}, 135_000},
 		"its plans ended before that dip": {Watches{watch(ffr, 0), watch(static, 80)}, 110_750},
 	} {
 		if stays := c.watches.stays(trace); len(stays) != 1 || stays[0].End != c.end {
