@@ -417,7 +417,8 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			// With no packets it marks a response's own release or its rest, so the next crossing is a new one.
 			rested := open != nil && asked == 0 && w.mayHaveRested(open.curve, now)
-			if open == nil || !open.started || eye.failed == never && !rested && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
+			afresh := open != nil && now < held.expires && w.mayAnswerAfresh(held, grants[open.version], region, now-answeredAt)
+			if open == nil || !open.started || eye.failed == never && !rested && !afresh && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
 				fail("manner", "released a response too soon")
 				break
 			}
@@ -427,6 +428,9 @@ func (w *world) replay(records []record, host hostFile) {
 			letGoOf = open.curve.form()
 			open.started, open.excused, open.kept, open.letGo, onSince = false, false, span{}, now, now
 			open.version, open.curve = held.version, held.curve
+			if afresh && asked > 0 { // the next response has taken over, so its setpoint need not rise
+				open.started, answering = true, false
+			}
 		case power:
 			if f[0] > rating {
 				fail("envelope", "asks for more than its rating")

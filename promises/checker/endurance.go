@@ -27,6 +27,13 @@ func (w *world) enduranceOf(g grant, region int) (least, most int64) {
 	return slices.Min(own), slices.Max(own)
 }
 
+// mayAnswerAfresh reports whether a response of some age has served the time of its own plan, and would not have under the next.
+func (w *world) mayAnswerAfresh(next, own grant, region int, age int64) bool {
+	served, _ := w.enduranceOf(own, region)
+	_, longer := w.enduranceOf(next, region)
+	return next.version != own.version && served < longer && served-served/1000-second <= age && age < longer+longer/1000+second
+}
+
 // backBy returns when load must be back from a response, however long its dip lasts, and however many follow.
 // The device counts that time on its own clock.
 func backBy(began, endurance, driftPPM int64) int64 {

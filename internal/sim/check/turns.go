@@ -8,7 +8,7 @@ import (
 )
 
 // A turn is the part of an activation in which the device responds at most once. That is the whole of it, unless
-// the response is of a product whose release lies under the fleet's, or comes to rest. The next turn begins then.
+// the response is of a product whose release lies under the fleet's, comes to rest, or is outlasted by a later plan. The next turn begins then.
 type turn struct {
 	span                    // to is forever while it runs
 	responded time.Duration // when it reached its own threshold, or forever
@@ -64,7 +64,7 @@ func (d *device) released() {
 	t := d.turn()
 	low := d.lowBeforeRelease()
 	early := low < rulesOf(t.answer).releaseHz-d.margin
-	if early && !d.mayHaveRested() {
+	if early && !d.mayHaveRested() && !d.mayAnswerAfresh() {
 		d.breaks(&d.findings.Act, now.from, "released its response within a second of %.3f Hz", low)
 	} else if t.isTimed() && now.asked > 0 && now.from < t.responded+t.leastSustain-t.timedSlack() {
 		// One that the owner's limits have stopped has no time to run. checkManner judges any other stop.
@@ -81,6 +81,15 @@ func (d *device) released() {
 	d.turn().switches = switches
 	d.takeUp(version, next)
 	now.settled = now.from
+}
+
+// mayAnswerAfresh reports whether the response has served its time, and the device holds a plan under which it would not have.
+func (d *device) mayAnswerAfresh() bool {
+	t := d.turn()
+	age := d.now.from - t.responded
+	_, longer := d.sustains(d.now.planVersion)
+	return d.now.leased && d.now.planVersion != d.now.version && longer > t.leastSustain &&
+		age >= t.leastSustain-t.leastSustain/clockError-actWithin && age < longer+longer/clockError+actWithin
 }
 
 // A response that gives nothing is over once frequency has been above its threshold for a time between these.

@@ -1,10 +1,13 @@
 package check
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"prearm/internal/sim/history"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // Beside FCR-D, an activation lasts while frequency rests at 49.9 Hz. One home's own product releases it, and it then
@@ -41,6 +44,29 @@ func TestLaterDipsDoNotKeepLoadOffPastItsSustainTime(t *testing.T) {
 		h.arm(curve, 120)
 		h.facts["ended"], h.facts["restored"] = fact{c.released, (*history.Lane).Released}, power(c.back, 0)
 		if got := s.judge(t).Promises.Owner; (got.Broken > 0) != c.late {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+// One home's response is of a product that lasts for 3 s or 30 s. After 5 s of the dip it says that this is over, and begins another.
+func TestOnlyAResponseThatHasServedItsTimeIsFollowedUnderALongerPlan(t *testing.T) {
+	for name, c := range map[string]struct {
+		endurance float64
+		longer    bool
+		broken    bool
+	}{"it has, and holds one": {3, true, false}, "it has not": {30, true, true}, "it holds none": {3, false, true}} {
+		s := faultless()
+		s.run.Products = []history.Product{{Trigger: 49.8, Release: 49.85, Manner: "timed", Endurance: c.endurance}}
+		h, timed := s.homes[0], kilowatt
+		timed.Rules, _ = plan.NewRules(49_800, 49_500, 49_850, plan.Timed)
+		h.arm(timed, 120)
+		if c.longer {
+			s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{100_000}}}
+			h.facts["asks"], h.facts["longer grant"], h.facts["longer plan"] = sent(13, 9, 10), got(13.1, granting(9, 11, kilowatt, 120)), holds(13.101, 11, kilowatt)
+		}
+		h.facts["released"] = fact{16.1, (*history.Lane).Released}
+		if got := s.judge(t).Promises.Act; strings.Contains(fmt.Sprint(got), "released") != c.broken {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
