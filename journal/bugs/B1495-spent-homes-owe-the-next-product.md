@@ -8,4 +8,6 @@ Fixed: a home whose response has served its time answers afresh under a plan tha
 - **Not chosen.** The score could excuse the fleet, as it does for a longer sustain time of one product. But the buyer of `static` would then pay in full for nothing, at 49.45 Hz.
 - **Fix.** `Device.reopen`. The home learns of the longer time from any plan, even one of no watts, says that it is unanswered, and is planned like any other. No server changed. Homes end at their own moments, over 75 s, so each is replaced within a check-in and the fleet stays in its band.
 - **A trap.** If being told of a longer time simply ended the answer, a thief could follow that with a short plan, and have a fleet stop and start every 105 s. So the home takes only plans that outlast its last response. Each must then be about twice as long as the last.
+- **What the checker then found.** A battery that was asked again while it was still letting go took the fleet to 105.8%, so it now waits until it is seen to resume. A hand-back of no length made a record doubt its baseline, so a longer plan that is already held takes over with none.
+  And an event ended up to 2 s before the response to its last timed plan could, since that plan was taken to end at a sample.
 - **Tests.** `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `device.TestAResponseThatHasServedItsTimeIsFollowedOnlyUnderALongerPlan` and `device.TestALongerPlanThatIsHeldTakesOverFromAResponseWithNoGap`.

@@ -8,7 +8,6 @@ import (
 	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
 )
 
 // Promise 5. No home is cut off.
