@@ -1,0 +1,157 @@
+package admission
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Sizes is how many sizes of load are told apart: four for each doubling, from 512 W to 16 kW.
+const Sizes = 22
+
+// Size returns that of equipment which offers so many watts. A battery has the smallest, since it can give any part of them.
+func Size(kind checkin.Kind, offer unit.Watts) int {
+	if !kind.Switched() || offer < 512 {
+		return 0
+	}
+	high := bits.Len64(uint64(offer)) - 1
+	return min(1+4*(high-9)+int(offer>>(high-2)&3), Sizes-1)
+}
+
+// A Group is some homes of one kind and [Size].
+type Group struct {
+	Kind    checkin.Kind
+	Homes   int
+	Offered unit.Watts
+}
+
+// step returns what each of the group's loads sheds.
+func (g Group) step() unit.Watts { return max(g.Offered/unit.Watts(max(g.Homes, 1)), 1) }
+
+// A Pool is what a region's homes offer, whether or not its present product admits them.
+type Pool []Group
+
+// Plus returns the two pools as one.
+func (pool Pool) Plus(other Pool) Pool {
+	pool = slices.Clone(pool)
+	for _, g := range other {
+		i := slices.IndexFunc(pool, func(h Group) bool { return h.Kind == g.Kind && Size(h.Kind, h.step()) == Size(g.Kind, g.step()) })
+		if i < 0 {
+			i, pool = len(pool), append(pool, Group{Kind: g.Kind})
+		}
+		pool[i].Homes, pool[i].Offered = pool[i].Homes+g.Homes, pool[i].Offered+g.Offered
+	}
+	return pool
+}
+
+// Of returns the sum of the groups of one kind.
+func (pool Pool) Of(kind checkin.Kind) Group {
+	sum := Group{Kind: kind}
+	for _, g := range pool {
+		if g.Kind == kind {
+			sum.Homes, sum.Offered = sum.Homes+g.Homes, sum.Offered+g.Offered
+		}
+	}
+	return sum
+}
+
+// Loads returns what the loads offer that a product admits.
+func (pool Pool) Loads(p contract.Product) (sum unit.Watts) {
+	for _, g := range pool.loads(p) {
+		sum += g.Offered
+	}
+	return sum
+}
+
+// loads returns their groups, from the smallest step up.
+func (pool Pool) loads(p contract.Product) Pool {
+	loads := slices.DeleteFunc(slices.Clone(pool), func(g Group) bool { return !g.Kind.Switched() || !Admits(p, g.Kind) })
+	slices.SortFunc(loads, func(a, b Group) int { return cmp.Compare(a.step(), b.step()) })
+	return loads
+}
+
+// LeastSpread is the fewest batteries over which a long timed product may be spread. Owners opt out of 4.6% of them in
+// half an hour. With fewer, chance alone would take the 8% that loses pay in over one response of a hundred.
+const LeastSpread = 200
+
+// TooFew reports whether a product must be spread over more batteries than the pool has.
+func (pool Pool) TooFew(p contract.Product) bool {
+	load := Typical(checkin.WaterHeater)
+	load.Switched = false // whatever the definition says of loads, it is their dropping out that shows how long the product is
+	return Judge(p, load) == Fleeting && pool.Of(checkin.Battery).Homes < LeastSpread
+}
+
+// LargestStep returns the most that one load may shed on a product's line. The ceiling keeps the loads' staircase under
+// the line, so just before a step it lacks all of that step.
+func LargestStep(p contract.Product, share unit.Watts) unit.Watts {
+	under, _ := p.Tolerance()
+	if Follows(p) { // loads that come back late take the other half of the tolerance
+		return share.Percent(under) / 2
+	}
+	return share.Percent(under)
+}
+
+// LoadsPart returns the percentage of a product's share that loads may hold. On a line that follows frequency, one that
+// is shed a second time stays off for 3.6 s. Loads alone were then 15% over the line, on a recovery of 11 mHz a second.
+func LoadsPart(p contract.Product) int {
+	const secondWait, overAlone = 3600 * time.Millisecond, 15
+	if _, over := p.Tolerance(); Follows(p) && secondWait > p.FullWithin()-lagUnder {
+		return min(100*over/overAlone, 100)
+	}
+	return 100
+}
+
+// Fit returns the largest share, up to the one given, that the pool can keep within a product's tolerance at every depth.
+func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
+	if pool.TooFew(p) {
+		return 0
+	}
+	batteries, loads := pool.Of(checkin.Battery).Offered, pool.loads(p)
+	if part := unit.Watts(LoadsPart(p)); part < 100 {
+		share = min(share, 100*batteries/(100-part))
+	}
+	best, finer := min(share, batteries), batteries
+	for _, g := range loads {
+		finer += g.Offered
+		most := min(share, finer)
+		largest := batteries + most.Percent(contract.TolerancePercent) // batteries fill what a step leaves
+		if p.Shape == plan.Line {
+			largest = LargestStep(p, most)
+		}
+		if g.step() <= largest {
+			best = most
+		}
+	}
+	if p.Shape == plan.Step {
+		best = max(best, loads.wholeSteps(share, batteries))
+	}
+	return best
+}
+
+// wholeSteps is Fit for loads that are too large to fill just any gap. They make a share if all that fit in it are needed,
+// or are alike. Among any others, the first to check in could leave a gap that none of the rest fits.
+func (pool Pool) wholeSteps(share, batteries unit.Watts) unit.Watts {
+	var sum, least, largest unit.Watts
+	for _, g := range pool {
+		if g.step() <= share {
+			sum, least, largest = sum+g.Offered, cmp.Or(least, g.step()), g.step()
+		}
+	}
+	switch {
+	case sum <= share:
+	case largest <= least.Percent(100+contract.TolerancePercent):
+		sum = share / largest * least
+	default:
+		return pool.wholeSteps(largest-1, batteries)
+	}
+	if sum+batteries >= share.Percent(100-contract.TolerancePercent) {
+		return share
+	}
+	return sum + batteries
+}
