@@ -9,6 +9,7 @@ import (
 
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
+	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -108,6 +109,9 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 		for i := range applicants {
 			kind, name := []checkin.Kind{0, 0, 1, 1, 2}[i%5], fmt.Sprint("home-", i)
 			applicants[i] = shard.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
+			if admission.Judge(terms.Product, admission.Typical(kind)) == admission.Slow {
+				applicants[i].Kind = checkin.WaterHeater // so that a line has large steps too
+			}
 		}
 		for _, m := range w.commit(r, shard.Entry{Order: &shard.Order{Enroll: applicants}}).Enrolled {
 			h := &home{Member: m, next: w.now + w.upTo(time.Second), ppm: w.newClock().ppm}

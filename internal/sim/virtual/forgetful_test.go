@@ -71,10 +71,10 @@ func TestASmallStaircaseRecoversBesideTwoFalseResponses(t *testing.T) {
 	if known.Bug(t, "C171", "not recovered: north is reported at") {
 		return
 	}
-	playFalseResponses(t, "droop", ", mix: {battery: 0, water_heater: 0.75, ev_charger: 0.25}")
+	playFalseResponses(t, "nordic-fcr-d-up-static", ", mix: {battery: 0, water_heater: 0.75, ev_charger: 0.25}")
 }
 
-// A line goes to cars last.
+// Under droop the cars hold no share, so their false responses are their fallbacks.
 func TestASmallDroopRegionRecoversBesideTwoCarsWithFaultySensors(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()

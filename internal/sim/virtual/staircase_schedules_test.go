@@ -28,8 +28,7 @@ var droopSeeds = map[string][]uint64{
 	"slow":      {5, 10, 11, 18},
 }
 
-// A line goes to batteries first, and in the usual mix they carry nearly all of it. So these tests are played
-// again with half as many.
+// In the usual mix, batteries carry four fifths of a line. So these tests are played again with heaters on half of it.
 func TestStaircaseSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for name, test := range map[string]func(*testing.T){
@@ -54,7 +53,7 @@ func TestStaircaseSchedules(t *testing.T) {
 	}
 }
 
-// needStaircase gives loads the place of half the batteries, in a case of that test.
+// needStaircase gives heaters the place of the cars and of many batteries, in a case of that test.
 func needStaircase(t *testing.T, s *scenario.Scenario) {
 	if !strings.HasPrefix(t.Name(), staircaseTests) {
 		return
@@ -62,5 +61,5 @@ func needStaircase(t *testing.T, s *scenario.Scenario) {
 	if !slices.Contains(s.Products(), contract.Droop) || s.Fleet.Mix != scenario.Default().Fleet.Mix {
 		t.Fatal("it sells no droop, or has a mix of its own")
 	}
-	s.Fleet.Mix = scenario.Mix{Battery: 0.2, WaterHeater: 0.5, EVCharger: 0.3}
+	s.Fleet.Mix = scenario.Mix{Battery: 0.25, WaterHeater: 0.75}
 }
