@@ -22,7 +22,7 @@ func selling(p contract.Product) contract.Terms {
 // holding returns the request of a home that holds a plan.
 func holding(number checkin.Number, p plan.Plan) checkin.Request {
 	q := checkin.Request{Number: number, Offer: 2000, Version: p.Version, Curve: p.Curve, Left: p.Lease / 2}
-	q.Telemetry.Given = true
+	q.Telemetry.Given, q.OwnRelease = true, true
 	return q
 }
 
@@ -115,7 +115,7 @@ func TestAHomeKeepsItsShareIfAnEarlierWideningAllowsIt(t *testing.T) {
 		w.reorder(w.regions[0], func(o *shard.Assignment) {
 			o.Widening = shard.Widening{Signed: "latest", Issued: 3000, Enough: 2000, Needed: true, Sustain: 15 * time.Minute}
 		})
-		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000, Telemetry: checkin.Telemetry{Given: true, Widened: widened}})
+		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000, OwnRelease: true, Telemetry: checkin.Telemetry{Given: true, Widened: widened}})
 		if a.Plan.Curve.Watts > 0 != serves || a.Plan.Sustain == 30*time.Second != serves || a.Widening != "latest" {
 			t.Errorf("with the widening of %d it got %+v", widened, a)
 		}

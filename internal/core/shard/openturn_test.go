@@ -60,7 +60,7 @@ func TestASplitRegionTurnsToAProductForBatteriesWithNoGap(t *testing.T) {
 	for i, r := range w.regions {
 		offering(r, 5000*unit.Watts(i), 100*(1-i))
 		for _, h := range r.homes {
-			h.speaks = func(q *checkin.Request) { q.Telemetry.Given = true }
+			h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.OwnRelease = true, true }
 		}
 	}
 	config, divide := dividingConfig(t, w, tick)

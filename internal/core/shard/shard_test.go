@@ -257,7 +257,7 @@ func BenchmarkStorm(b *testing.B) {
 					for _, h := range r.homes {
 						h.sequence++
 						q := checkin.Request{Number: checkin.NewNumber(1, h.sequence), AckOnly: ack, Offer: h.offer, Curve: h.plan.Curve, Left: time.Minute}
-						q.Telemetry = checkin.Telemetry{Given: !ack, Draw: h.offer}
+						q.Telemetry, q.OwnRelease = checkin.Telemetry{Given: !ack, Draw: h.offer}, true
 						if ack {
 							h.plan.Version++
 						} else {

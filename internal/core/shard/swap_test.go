@@ -64,7 +64,7 @@ func TestHomesThatCannotServeANewProductLeaveAsOthersTakeOver(t *testing.T) {
 		offering(r, c.battery, c.loads)
 		for i, h := range r.homes {
 			if i%15 < 2 || c.loads > 0 {
-				h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.Telemetry.Widened = true, 1 }
+				h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.OwnRelease, q.Telemetry.Widened = true, true, 1 }
 			}
 		}
 		w.run(time.Minute)

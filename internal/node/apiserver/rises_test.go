@@ -19,11 +19,11 @@ func TestAFleetThatAnswersRisesShowsTrueFrequenciesAndPowers(t *testing.T) {
 		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		h := w.homes("coast", 1)[0]
 		says := checkin.Telemetry{Given: true, Draw: 700, Delivered: 100} // it would give 800 W, and gives 700
-		if p := w.exchange(h, checkin.Request{Telemetry: says}).Plan; h.Envelope.Side != plan.High || p.Curve.Watts > 0 {
+		if p := w.exchange(h, checkin.Request{OwnRelease: true, Telemetry: says}).Plan; h.Envelope.Side != plan.High || p.Curve.Watts > 0 {
 			w.Errorf("with the envelope %+v, a home that does not mirror is granted %+v", h.Envelope, p)
 		}
 		says.Side = plan.High
-		h.plan = w.exchange(h, checkin.Request{Telemetry: says}).Plan
+		h.plan = w.exchange(h, checkin.Request{OwnRelease: true, Telemetry: says}).Plan
 		if c := must(w.Capacity(w.ctx)).Regions[1].Curve; h.plan.Curve.Watts == 0 || c != (api.Levels{Trigger: 50.1, Full: 50.5, Release: 50.05}) {
 			w.Errorf("it is granted %+v, of %+v", h.plan, c)
 		}

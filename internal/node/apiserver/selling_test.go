@@ -67,11 +67,11 @@ func TestAHomeThatKnowsOnlyTheFirstTwoProductsGetsNoShareOfAnother(t *testing.T)
 		}
 
 		updated, says := homes[len(homes)-1], checkin.Telemetry{Given: true, Draw: 700, Delivered: 100}
-		if reply := w.exchange(updated, checkin.Request{Telemetry: says}); reply.Widening == "" || reply.Plan.Curve.Watts > 0 {
+		if reply := w.exchange(updated, checkin.Request{OwnRelease: true, Telemetry: says}); reply.Widening == "" || reply.Plan.Curve.Watts > 0 {
 			w.Errorf("a home that lacks the widening is told %+v", reply)
 		}
 		says.Widened = unit.FromTime(must(w.Envelope(w.ctx)).Widened)
-		if p := w.exchange(updated, checkin.Request{Telemetry: says}).Plan; p.Curve.Watts == 0 || !contract.NordicFFR.Has(p.Curve) || p.Sustain != 30*time.Second {
+		if p := w.exchange(updated, checkin.Request{OwnRelease: true, Telemetry: says}).Plan; p.Curve.Watts == 0 || !contract.NordicFFR.Has(p.Curve) || p.Sustain != 30*time.Second {
 			w.Errorf("with the widening it is granted %+v", p)
 		}
 		if coast := must(w.Telemetry(w.ctx)).Regions[1]; !coast.Whole || coast.Metered != 1 || coast.Power != -700 || coast.Baseline != -800 || coast.Activated != 100 {
@@ -84,7 +84,7 @@ func TestARegionsOfferForALongerSaleIsWhatItsHomesSayWouldLast(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		homes := w.armedFleet()
 		w.exchange(homes[len(homes)-1], checkin.Request{
-			Telemetry: checkin.Telemetry{Given: true}, Stamina: checkin.Stamina{Given: true, Percent: [...]uint8{100, 90, 50, 0}},
+			OwnRelease: true, Telemetry: checkin.Telemetry{Given: true}, Stamina: checkin.Stamina{Given: true, Percent: [...]uint8{100, 90, 50, 0}},
 		})
 		c := must(w.Contract(w.ctx)).Contract
 		coast := must(w.Capacity(w.ctx)).Regions[1]
