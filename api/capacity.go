@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -39,6 +40,8 @@ type Region struct {
 	Sustain  Seconds        `json:"sustain_s,omitempty" doc:"The time for which its homes size their offers now."`
 	Lasting  []LastingOffer `json:"lasting,omitempty" doc:"How much of offered_w is known to last for each of some longer times, in order."`
 	Unstated unit.Watts     `json:"unstated_w,omitempty" doc:"The part of offered_w that is from homes which do not say how long it would last. It is not in lasting."`
+
+	Equipment []EquipmentGroup `json:"equipment,omitempty" doc:"What its homes offer, by kind and size. It includes those whose equipment cannot serve its product, and so is not in offered_w."`
 }
 
 // A LastingOffer is the part of a region's offer that would be left under a sustain time.
@@ -65,14 +68,18 @@ func (r Region) Outlasted(t contract.Terms) bool {
 // devices' offers are not summed apart, so each is taken to be the region's mean.
 func (r Region) OfferUnder(t contract.Terms) unit.Watts {
 	p := t.Product
+	loads := r.admittedLoads(p)
+	// Of the loads that the product turns away, any may be among those that last.
 	suited := func(all, byLoads unit.Watts) unit.Watts {
-		if p.BatteriesOnly {
+		if admission.BatteriesOnly(p) {
 			return all - byLoads
 		}
-		return max(all-r.Unsellable, 0)
+		return max(all-min(byLoads, max(r.OfferedByLoads-loads, 0))-r.Unsellable, 0)
 	}
-	offered := suited(r.Offered, r.OfferedByLoads)
-	if d := r.Devices; d.Basic > 0 && r.Product.Basic() && !p.Basic() {
+	offered := suited(r.Offered, r.OfferedByLoads) + max(loads-r.OfferedByLoads, 0)
+	if d := r.Devices; r.LosesOldAgents(p) {
+		offered = max(offered-r.Unstated, 0) // no old agent says how long it lasts
+	} else if d.Basic > 0 && r.Product.Basic() && !p.Basic() {
 		offered = offered * unit.Watts(d.Leased-d.Basic) / unit.Watts(max(d.Leased, 1))
 	}
 	if !r.Outlasted(t) {
@@ -84,6 +91,12 @@ func (r Region) OfferUnder(t contract.Terms) unit.Watts {
 		lasts += suited(r.Lasting[i].Offered, r.Lasting[i].OfferedByLoads)
 	}
 	return min(offered, lasts)
+}
+
+// LosesOldAgents reports whether the region counts on agents that could not serve a product.
+func (r Region) LosesOldAgents(p contract.Product) bool {
+	band := r.Product.Rules.Band()
+	return r.Devices.OldAgents > 0 && admission.OldAgentServes(r.Product, band) && !admission.OldAgentServes(p, max(band, p.Rules.Band()))
 }
 
 // OfferUnderLongerLease is OfferUnder, if the lease grows by a margin. A battery may feed its house until its lease ends,
@@ -170,6 +183,7 @@ type Headcount struct {
 	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
 	Suspended  int `json:"suspended"`
 	Basic      int `json:"basic,omitempty" doc:"Leased, and have sent no telemetry. They follow only the basic protocol, and so serve only static and droop."`
+	OldAgents  int `json:"old_agents,omitempty" doc:"Leased, and run an agent of release 0.1.0. They serve only static, and only while the envelope allows no shallower product."`
 }
 
 // LastKnown holds the last figures from shards that did not answer. They are not added to the current ones.
@@ -267,5 +281,7 @@ func (r Region) MarshalJSON() ([]byte, error) {
 		Sustain   Seconds        `json:"sustain_s,omitempty"`
 		Lasting   []LastingOffer `json:"lasting,omitempty"`
 		Unstated  unit.Watts     `json:"unstated_w,omitempty"`
-	}{r.Name, r.Product, r.Curve, r.asSent(), r.StoodDown, r.Sustain, r.Lasting, r.Unstated})
+
+		Equipment []EquipmentGroup `json:"equipment,omitempty"`
+	}{r.Name, r.Product, r.Curve, r.asSent(), r.StoodDown, r.Sustain, r.Lasting, r.Unstated, r.Equipment})
 }

@@ -173,7 +173,7 @@ type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
 	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
-	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,controlled,settling,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited" doc:"Why it adds nothing to the offer, if it does not."`
+	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,controlled,settling,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited,old_agent" doc:"Why it adds nothing to the offer, if it does not."`
 	Why      string    `json:"why,omitempty" doc:"The cause, in words."`
 	Program  string    `json:"program,omitempty" doc:"The software that it says it runs, with its version."`
 	Tags     []string  `json:"tags,omitempty" doc:"The operator's own, to search by."`

@@ -38,6 +38,7 @@ var CauseWords = map[string]string{
 	"false_response":  "sees a dip that is not there",
 	"suspended":       "suspended by an operator",
 	"unsuited":        "cannot serve this product",
+	"old_agent":       "its agent must be upgraded for this product",
 }
 
 // CauseWordsOn is CauseWords, in a fleet of the given side.

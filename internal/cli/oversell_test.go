@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestASaleIsCheckedIfItIsLargerOrFewerHomesCanServeIt(t *testing.T) {
 		{booked(0, to), booked(100, to), 1},
 		{booked(500, to), booked(400, to), 0},
 	} {
-		if got := raises(c.before, c.next, 0); len(got) != c.checked {
+		if got := slices.DeleteFunc(raises(c.before, c.next, 0), func(a askedSale) bool { return a.easier != nil }); len(got) != c.checked {
 			t.Errorf("case %d: %+v is checked", i, got)
 		}
 	}

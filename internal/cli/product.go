@@ -113,16 +113,24 @@ Upgrade the homes' agents before you allow such a product.`,
 	widen.Flags().DurationVar(&sustain, "sustain", 0, "the sustain time to allow, for products that have no endurance of their own")
 	// --despite-old-agents lets a few upgraded homes sell a shallower product. It is off because only they can then show that the
 	// grid is calm, and a silent home's share waits for that. Turn it on once hundreds are upgraded. See journal/the-manual.md.
-	widen.Flags().BoolVar(&despiteOldAgents, "despite-old-agents", false, "widen it even if most homes would not see the shallower dips")
+	widen.Flags().BoolVar(&despiteOldAgents, "despite-old-agents", false, "widen it even if most homes would not see the shallower dips, or a share needs old agents")
 	return command.Group("envelope", "See and widen what servers may ask of homes", show, widen)
 }
 
-// refuseOldAgents returns an error if most homes cannot take a widening that makes shallower dips count.
+// refuseOldAgents returns an error if a widening that makes shallower dips count is one that most homes cannot take, or
+// would shut out homes that a share needs.
 func (s session) refuseOldAgents(p contract.Product) error {
 	c, err := s.Capacity(s.ctx)
 	if d := c.Fleet.Devices; d.Basic*2 > d.Leased {
 		return fmt.Errorf("nothing was widened: %d of %d homes would not see the shallow dips of %v, and so could not show that there is none. "+
 			"A silent home's share could then be held for the whole sustain time. Upgrade their agents first, or add --despite-old-agents", d.Basic, d.Leased, p)
+	}
+	for _, r := range c.Regions {
+		if left := r.Offered - r.Unstated; r.Devices.OldAgents > 0 && r.Unstated > 0 && left < r.Share {
+			return fmt.Errorf("nothing was widened: %d homes in %s run an agent of release 0.1.0, which gets no share once %v is allowed. "+
+				"The rest are known to offer %s MW, of a share of %s MW. Upgrade those agents first, or add --despite-old-agents",
+				r.Devices.OldAgents, r.Name, p, megawatts(left), megawatts(r.Share))
+		}
 	}
 	return err
 }

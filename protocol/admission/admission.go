@@ -85,9 +85,3 @@ func Admits(p contract.Product, kind checkin.Kind) bool { return Judge(p, Typica
 func BatteriesOnly(p contract.Product) bool {
 	return !Admits(p, checkin.WaterHeater) && !Admits(p, checkin.EVCharger)
 }
-
-// Narrower reports whether a product turns away a kind of equipment that another admits.
-func Narrower(p, than contract.Product) bool {
-	lost := func(kind checkin.Kind) bool { return Admits(than, kind) && !Admits(p, kind) }
-	return lost(checkin.WaterHeater) || lost(checkin.EVCharger)
-}

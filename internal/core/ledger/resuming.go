@@ -26,9 +26,6 @@ func (l *Ledger) resuming(a *Account, q *checkin.Request, holding plan.Curve) (p
 	return plan.Curve{}, 0
 }
 
-// IsCar reports whether the device is a load that takes seconds to resume.
-func (a *Account) IsCar() bool { return a.Switched && a.kind == checkin.EVCharger }
-
 func (a *Account) resumes() bool { return a.Holding.Watts == 0 && a.unstated.Watts > 0 }
 
 func (a *Account) resumesBy() unit.Instant { return a.holdingAt.Add(resumeTime) }

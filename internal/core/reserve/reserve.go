@@ -47,6 +47,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 		region := api.Region{Name: name, Product: sold, Curve: api.LevelsOf(sold.Side, sold.Shape, sold.Rules), Reserve: reserve(config, regions, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		region.StoodDown = slices.Contains(config.Schedule.StoodDown, name)
 		addLasting(&region, readings)
+		addEquipment(&region, readings)
 		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
@@ -172,5 +173,6 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 	h.Responding += s.Responding
 	h.Suspect += s.Suspects
 	h.Suspended += s.Suspended
+	h.OldAgents += s.Metered.OldAgents
 	h.Basic += max(s.Leased-s.Metered.Homes, 0)
 }

@@ -40,6 +40,8 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	for _, r := range c.Regions {
 		warnOfStandDown(&w, r)
 		warnOfRegion(&w, r)
+		warnOfMisfit(&w, r)
+		warnOfOldAgents(&w, r, readings)
 		if r.Fallbacks > max(r.Share, r.ShareLimit).Percent(contract.FallbackPercent) {
 			w.Add("fallbacks_too_large", api.Notice, r.Name,
 				"Nothing: each home takes a smaller one with its next plan. If it lasts, revoke the homes that are gone, and upgrade those whose programs keep their first.",
@@ -109,7 +111,7 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 			"%.3f MW in %s is with devices that have missed two check-ins. If they have lost power, it is not there.", r.Overdue.MW(), r.Name)
 	case short && r.Offered < r.Ordered:
 		w.Add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",
-			"The devices in %s can deliver %.3f MW, of a share of %.3f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
+			"The devices in %s can deliver %.3f MW, of a share of %.3f MW%s.", r.Name, r.Offered.MW(), r.Ordered.MW(), strings.Join(append([]string{""}, TurnedAway(r, r.Product)...), "; "))
 	case short && r.Offered-r.Unsellable < r.Ordered:
 		w.Add("region_exhausted", api.Degraded, r.Name, "Enrol batteries, or loads with ratings nearer to what they draw, or lower its share.",
 			"Loads in %s draw so far under their ratings that it can fill only %.3f MW, of a share of %.3f MW. With more plans a dip could get over %d%%.",

@@ -51,10 +51,7 @@ func (s *Shard) watchDevice(q *checkin.Request, sent plan.Curve) {
 	switch o := &s.assignment; {
 	case sent.Watts > 0 && sent.Rules.Band() > o.Terms.Product.Rules.Band():
 		s.watchPlans(o.Band) // not the curve's own: after a restore a device can name any, and so lengthen the list
-	case q.OwnRelease:
-	case q.Telemetry.Given:
-		s.watchPlans(o.Band) // its responses last as long as its activations
-	case !q.AckOnly:
+	case !q.OwnRelease && !q.Telemetry.Given && !q.AckOnly: // it has the basic protocol
 		s.watchPlans(plan.UsualBand)
 	}
 }

@@ -58,8 +58,6 @@ func TestCalmIsEvidenceOnlyOfTheBandInWhichItWasSeen(t *testing.T) {
 		"as can those that know only the fleet's":            {high, watching(wide), bandOnly, true},
 		"basic devices see every dip of static":              {contract.Static, basic, basic, true},
 		"calm over its release is enough":                    {contract.Static, watching(0), watching(0), true},
-		"unless the home responds until the fleet's":         {contract.Static, bandOnly, watching(0), false},
-		"for which calm in the fleet's band is necessary":    {contract.Static, bandOnly, watching(wide), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, r := firstHomeLeaves(t, c.sold, c.silent, c.voters)

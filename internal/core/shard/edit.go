@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/timeline"
+	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -20,11 +21,13 @@ type about struct {
 	unsuited bool
 	// unproved says that a new report has come in its name, and that no request with reports has been proved since.
 	unproved bool
+	// oldAgent says that its last whole request was an [admission.OldAgent]'s.
+	oldAgent bool
 }
 
 func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 	if !q.AckOnly {
-		a.unsuited = !mayServe
+		a.unsuited, a.oldAgent = !mayServe, admission.OldAgent(q)
 	}
 	if !q.HasReports() { // a request with reports has no status
 		a.reason = q.Status.Reason
@@ -35,13 +38,13 @@ func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 }
 
 func (a *about) append(b []byte, l *label) []byte {
-	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), l.program), l.tags), a.unsuited, a.unproved)
+	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), l.program), l.tags), a.unsuited, a.unproved, a.oldAgent)
 }
 
 func readAbout(r *wire.Reader, l *label) about {
 	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating)))}
 	l.program, l.tags = string(r.Bytes()), string(r.Bytes())
-	r.Flags(&a.unsuited, &a.unproved)
+	r.Flags(&a.unsuited, &a.unproved, &a.oldAgent)
 	return a
 }
 

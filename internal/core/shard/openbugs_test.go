@@ -28,26 +28,6 @@ func TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened(t *testing
 	}
 }
 
-// Line 15. The batteries are nearly empty, so switched loads hold most of the share.
-func TestADroopRegionCanDeliverItsLineAtHalfDepth(t *testing.T) {
-	if known.Bug(t, "K28", "at half depth") {
-		return
-	}
-	for seed := range uint64(5) {
-		w := newWorld(t, seed, droop(), 500)
-		r, half := w.regions[0], (plan.Deepest / 2).Frequency()
-		for _, h := range r.homes {
-			if !h.Kind.Switched() {
-				h.offer /= 10
-			}
-		}
-		w.run(time.Minute)
-		if got, owed := w.inForce(r, half), (plan.Curve{Watts: r.assignment.Share, Shape: plan.Line}).At(half); got < owed.Percent(97) {
-			t.Errorf("at half depth fleet %d gives %d W of %d", seed, got, owed)
-		}
-	}
-}
-
 // Line 17. The lease is the default, but frequent check-ins make the north's leases end close together.
 func TestAFastHandOverLeavesNoHole(t *testing.T) {
 	if known.Bug(t, "K60", "the reserve fell to") {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/core/ledger"
+	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -61,15 +62,43 @@ func (s *Shard) sustain(c plan.Curve) time.Duration {
 	return cmp.Or(c.Rules.Endurance(), s.assignment.Terms.Sustain)
 }
 
-// mayServe reports whether a device can hold a share of the shard's product. If not, its offer counts as zero.
-func (s *Shard) mayServe(q *checkin.Request, a *ledger.Account) bool {
+// A fitness is how far a home can serve the shard's product.
+type fitness uint8
+
+const (
+	// outdated is a home whose agent would answer the product wrongly.
+	outdated fitness = iota
+	// unfit is one whose program or envelope rules the product out.
+	unfit
+	// turnedAway is one whose equipment does.
+	turnedAway
+	// giving is one that is only too slow, and still has a share or a response. It gives that up as others take it over.
+	giving
+	fit
+)
+
+func (s *Shard) fitnessOf(q *checkin.Request, c *contact, a *ledger.Account) fitness {
+	switch flaw := admission.Judge(s.assignment.Terms.Product, admission.Typical(a.Kind())); {
+	case admission.OldAgent(q) && s.assignment.ShutsOutOldAgents():
+		return outdated
+	case !s.speaks(q, a, c.about.oldAgent && s.assignment.ShutsOutOldAgents()):
+		return unfit
+	case flaw == 0:
+		return fit
+	case flaw == admission.Slow && q.Curve.Watts+q.Holding.Watts > 0:
+		return giving
+	default:
+		return turnedAway
+	}
+}
+
+// speaks reports whether a device's program and envelope allow the shard's product.
+func (s *Shard) speaks(q *checkin.Request, a *ledger.Account, oldAgent bool) bool {
 	switch product := &s.assignment.Terms.Product; {
-	case product.BatteriesOnly && a.Switched:
-		return false
+	case q.AckOnly && (oldAgent || !product.Basic() || s.assignment.Widening.Needed):
+		return a.Offer > 0 // it has no telemetry, so the last request's verdict stands
 	case product.Basic() && !s.assignment.Widening.Needed:
 		return true
-	case q.AckOnly: // it has no telemetry, so the last request's verdict stands
-		return a.Offer > 0
 	default:
 		return q.Telemetry.Given && q.Telemetry.Side == product.Side && !s.refusesTerms(q)
 	}
@@ -83,7 +112,11 @@ func (s *Shard) addWarrants(reply *checkin.Reply) {
 	if s.lacksWidening(&s.request) {
 		reply.Widening = string(s.assignment.Widening.Signed)
 	}
-	s.tellOfTest(reply)
+	if admission.OldAgent(&s.request) { // it would report the test's power in a real dip that ended it (promise 10)
+		reply.StopTest = s.request.Telemetry.Test != 0
+	} else {
+		s.tellOfTest(reply)
+	}
 }
 
 // withoutWarrants leaves out the bytes that only homes need, since summaries go to every node, many times a second.
@@ -114,7 +147,7 @@ func (s *Shard) endLoansAcrossProducts(neighbours []Neighbour) {
 // FloorUnder returns the floor by the levels of some terms' product. It is empty if the shard counts plans that would not meet those terms.
 func (m *Summary) FloorUnder(sold contract.Terms) Profile {
 	own := &m.Assignment.Terms
-	if own.Product.GrantedRules() != sold.Product.GrantedRules() || own.Sustain < sold.Sustain || sold.Product.BatteriesOnly && !own.Product.BatteriesOnly {
+	if own.Product.GrantedRules() != sold.Product.GrantedRules() || own.Sustain < sold.Sustain || admission.BatteriesOnly(sold.Product) && !admission.BatteriesOnly(own.Product) {
 		return Profile{}
 	}
 	return m.Floor

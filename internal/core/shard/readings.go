@@ -12,7 +12,9 @@ import (
 type Metered struct {
 	_ struct{} `cbor:",toarray"`
 
-	Homes           int
+	Homes int
+	// OldAgents counts those that run one.
+	OldAgents       int
 	Draw, Delivered unit.Watts
 	// Unplanned is the part of Delivered that comes from responses whose plans have since been cut. No floor has it.
 	Unplanned unit.Watts
@@ -32,9 +34,13 @@ type reading struct {
 	offer    int32
 	percent  [len(checkin.LongSustains)]uint8
 	switched bool
+	oldAgent bool // a copy of the contact's
 }
 
 func (m *Metered) addOffer(r *reading, sign unit.Watts) {
+	if r.oldAgent {
+		m.OldAgents += int(sign)
+	}
 	m.Stated += sign * unit.Watts(r.offer)
 	for i, percent := range r.percent {
 		lasting := sign * (unit.Watts(r.offer) * unit.Watts(percent) / 100)
@@ -75,7 +81,8 @@ func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts)
 	if !t.Given {
 		return
 	}
-	r := reading{draw: int32(min(max(t.Draw, -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second()}
+	about := &s.contacts[position].about
+	r := reading{draw: int32(min(max(measuredDraw(q, about), -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second(), oldAgent: about.oldAgent}
 	a := s.ledger.Account(position)
 	if q.Stamina.Given && a.Offer > 0 {
 		r.offer, r.percent, r.switched = int32(a.Offer), q.Stamina.Percent, a.Switched
@@ -111,7 +118,9 @@ func (s *Shard) readSelling(r *wire.Reader) {
 	s.readLooks(r)
 	s.readings = readings{each: make([]reading, r.UpTo(uint64(len(s.contacts))))}
 	for i := range s.readings.each {
-		s.readings.set(i, readReading(r))
+		read := readReading(r)
+		read.oldAgent = read.at != 0 && s.contacts[i].about.oldAgent
+		s.readings.set(i, read)
 	}
 }
 

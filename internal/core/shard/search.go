@@ -43,12 +43,13 @@ const (
 	CauseFalseResponse
 	CauseSuspended
 	CauseUnsuited
+	CauseOldAgent
 )
 
 // CauseNames are the API's words for the causes.
 var CauseNames = [...]string{
 	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit", "controlled", "settling",
-	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited",
+	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited", "old_agent",
 }
 
 // standing returns a member's state and, if it is not revoked and adds nothing to the offer, the cause.
@@ -80,6 +81,8 @@ func (s *Shard) standing(position int) (State, Cause) {
 		return state, 0
 	case a.FalseResponse:
 		return state, CauseFalseResponse
+	case c.about.unsuited && c.about.oldAgent && s.assignment.ShutsOutOldAgents():
+		return state, CauseOldAgent
 	case c.about.unsuited:
 		return state, CauseUnsuited
 	case c.about.reason == 0:

@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/contract"
 )
 
-// A line goes to batteries first. In these tests they are weak, so that loads hold half of it.
+// In these tests the batteries are weak, so that loads must hold half of the line.
 
 func TestAStaircaseHoldsThroughDrift(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/planner"
+	"prearm/protocol/admission"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -79,7 +80,7 @@ func (s *Shard) swapIsLate() bool {
 
 // replacesLoads reports whether switched loads have yet to leave their shares to batteries. The more room those have, the faster that goes.
 func (s *Shard) replacesLoads() bool {
-	return s.assignment.Terms.Product.BatteriesOnly && s.ledger.PlannedSwitched > 0 && s.assignment.Kept == 0 && s.ledger.Holding == 0
+	return admission.BatteriesOnly(s.assignment.Terms.Product) && s.ledger.PlannedSwitched > 0 && s.assignment.Kept == 0 && s.ledger.Holding == 0
 }
 
 // keepsEarlier reports whether a curve is of a product that the shard is leaving in a swap.

@@ -27,7 +27,8 @@ func (w *world) armedFleet() []*home {
 	w.await("the fleet is armed", func() bool {
 		w.live(homes, time.Second)
 		c := must(w.Capacity(w.ctx))
-		return len(c.Warnings) == 0 && c.Fleet.Armed >= 2*share
+		unnamed := func(w api.Warning) bool { return w.Code == "agents_unknown" } // these homes name no program
+		return len(slices.DeleteFunc(c.Warnings, unnamed)) == 0 && c.Fleet.Armed >= 2*share
 	})
 	return homes
 }

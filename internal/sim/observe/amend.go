@@ -8,6 +8,7 @@ import (
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/admission"
 	"prearm/protocol/contract"
 )
 
@@ -103,7 +104,7 @@ func definitions(s *scenario.Scenario, sale scenario.Sale) (all []history.Produc
 	}
 	for _, r := range s.Regions {
 		d := sale.Products[r.Name].Definition()
-		all = append(all, history.Product{Trigger: d.Trigger, Full: d.Full, Release: d.Release, Manner: d.Manner, Endurance: d.Endurance, BatteriesOnly: d.BatteriesOnly})
+		all = append(all, history.Product{Trigger: d.Trigger, Full: d.Full, Release: d.Release, Manner: d.Manner, Endurance: d.Endurance, BatteriesOnly: admission.BatteriesOnly(sale.Products[r.Name])})
 	}
 	return all
 }

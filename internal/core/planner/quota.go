@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"prearm/protocol/admission"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A product may admit loads to only a part of its share. They take turns at half of that part, and fill the other half
+// only where batteries cannot. No sale needs more, but if offers fall, covering the target comes first.
+
+// quota returns how much of the target the loads take turns at.
+func (d *decision) quota() unit.Watts {
+	part := admission.LoadsPart(d.Product)
+	if part == whole || !d.follows() {
+		return 2 * d.Target
+	}
+	return d.Target.Percent(part) / 2
+}
+
+// withinQuota takes the share from a load that is beyond the quota, if batteries can do without it.
+func (d *decision) withinQuota(want unit.Watts) unit.Watts {
+	o := d.others
+	if want == 0 || !d.a.Switched || !d.atRest() {
+		return want
+	}
+	if d.inTheWay() && d.mayLeaveGap() {
+		return 0
+	}
+	if o.PlannedSwitched+want <= d.quota() {
+		return want
+	}
+	batteries := o.Fillable - o.OfferedSwitched
+	if d.newcomer() || batteries+o.PlannedSwitched >= d.mark(Aim) && d.mayStandBy(batteries-(o.Planned.Total-o.PlannedSwitched)) {
+		return 0
+	}
+	return want
+}
+
+// mayStandBy reports whether the target is covered without the load, or soon will be by batteries with so much to spare.
+func (d *decision) mayStandBy(spare unit.Watts) bool {
+	switch gap := d.Target - d.others.Floor.Total; {
+	case gap <= 0:
+		return true
+	case d.keep.Watts > 0: // the surplus is too small for a large load to leave by
+		return d.others.Floor.Total+d.keep.Watts >= d.mark(low) && gap <= d.Target.Percent(contract.TolerancePercent-1)
+	default: // steep steps can leave batteries no room
+		return spare > soonFills*gap && d.roomForBatteries() >= gap
+	}
+}
+
+// The rest is about loads whose steps are too large for their line. No sale counts on one, so it gets a share only
+// where more was sold, or offers have fallen.
+
+// coarse reports whether a step is one of those. A load that is still off has its room already.
+func (d *decision) coarse(watts unit.Watts) bool {
+	return (d.eases() || d.follows()) && watts > admission.LargestStep(d.Product, d.Target) && d.a.Holding.Watts == 0
+}
+
+// fine returns what the equipment offers that is not too large.
+func (d *decision) fine() unit.Watts {
+	return d.others.OfferedUpTo(min(admission.LargestStep(d.Product, d.Target), d.a.Offer*3/4))
+}
+
+// lastResort reports whether such a load is needed for a gap: the rest offer too little, or responses leave them no room.
+func (d *decision) lastResort() bool {
+	o := d.others
+	gap := d.mark(whole) - o.Planned.Total
+	blocked := o.UnplannedResponses > 0 && (d.a.Recalled || d.roomForBatteries() < gap)
+	return gap > 0 && !d.newcomer() && (d.fine() < d.mark(coveredAt) || blocked)
+}
+
+// inTheWay reports whether a load has such a step and is not needed, as after the share has shrunk. The rest have its
+// room only once it has gone, so it is asked back until no other gap is open.
+func (d *decision) inTheWay() bool {
+	return d.a.Switched && d.coarse(d.keep.Watts) && d.atRest() && d.Limit > 0 && d.others.UnplannedResponses == 0 && d.fine() >= d.Target
+}
+
+// mayLeaveGap reports whether the shard would be short by that load alone, or can come no nearer to that beside it.
+func (d *decision) mayLeaveGap() bool {
+	gap := d.mark(whole) - d.others.Floor.Total - d.keep.Watts
+	return gap <= 0 || gap <= d.Target.Percent(whole-coveredAt) && d.roomForBatteries() < gap
+}

@@ -1,0 +1,85 @@
+package reserve
+
+import (
+	"fmt"
+
+	"prearm/api"
+	"prearm/internal/core/health"
+	"prearm/protocol/admission"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// addEquipment lists what the homes of a region's shards offer, by kind and size.
+func addEquipment(region *api.Region, readings []Reading) {
+	var pool admission.Pool
+	for i := range readings {
+		if r := &readings[i]; r.Region == region.Name && r.Heard {
+			pool = pool.Plus(r.Pool)
+		}
+	}
+	for _, g := range pool {
+		region.Equipment = append(region.Equipment, api.EquipmentGroup(g))
+	}
+}
+
+// TurnedAway says what a region's homes offer that a product does not admit, in a clause for each kind of equipment.
+func TurnedAway(r api.Region, p contract.Product) (clauses []string) {
+	for kind, name := range []string{checkin.WaterHeater: "heaters", checkin.EVCharger: "cars"} {
+		flaw, offered := admission.Judge(p, admission.Typical(checkin.Kind(kind))), r.Pool().Of(checkin.Kind(kind)).Offered
+		if flaw != 0 && offered > 0 {
+			clauses = append(clauses, fmt.Sprintf("%s offer %.3f MW more, and cannot serve %v: %v", name, offered.MW(), p, flaw))
+		}
+	}
+	return clauses
+}
+
+// Misfit says why a region's equipment could not keep a share within the buyer's tolerance, though it offers enough, and
+// what it could. It is empty if the share fits.
+func Misfit(r api.Region, p contract.Product, share unit.Watts) string {
+	fit, why := r.Fit(p, share), "its loads switch only whole, and do not add up to that"
+	switch {
+	case fit == share:
+		return ""
+	case r.Pool().TooFew(p):
+		why = fmt.Sprintf("no home that stops can be replaced, so it takes %d batteries, and %d offer power", admission.LeastSpread, r.Pool().Of(checkin.Battery).Homes)
+	case share.Percent(100-admission.LoadsPart(p)) > r.Pool().Of(checkin.Battery).Offered:
+		why = fmt.Sprintf("loads come back late on that line, so batteries must carry %d%% of it", 100-admission.LoadsPart(p))
+	case p.Shape == plan.Line:
+		why = fmt.Sprintf("a load of over %.3f kW would be too large a step on that line", 1000*admission.LargestStep(p, share).MW())
+	}
+	return fmt.Sprintf("%s cannot keep %.3f MW of %v within the buyer's tolerance: %s. The nearest that it can sell is %.3f MW", r.Name, share.MW(), p, why, (fit - fit%1000).MW())
+}
+
+// misfitWarnings names each region's first changed sale that its homes offer, but could not keep within the tolerance.
+func misfitWarnings(changes []Resale, c *api.Capacity) []api.Warning {
+	w := health.Warnings{}
+	for _, r := range c.Regions {
+		for _, change := range changes {
+			sale := change.After.SaleOf(r.Name)
+			if r.Unknown > 0 || sale == change.Before.SaleOf(r.Name) || sale.Share > r.OfferUnder(change.After.TermsOf(r.Name)) {
+				continue
+			}
+			if misfit := Misfit(r, sale.Product, sale.Share); misfit != "" {
+				w.Add("share_misfit", api.Degraded, r.Name, misfitRemedy, "%s.", misfit)
+				break
+			}
+		}
+	}
+	return w
+}
+
+const misfitRemedy = "Sell that much instead, or enrol more batteries. Otherwise a dip may lose pay."
+
+// warnOfMisfit warns of a share that is sold although it does not fit: one that was oversold or never checked, or whose homes have changed.
+// After a dip the offers say nothing of that.
+func warnOfMisfit(w *health.Warnings, r api.Region) {
+	if r.Unknown > 0 || r.Devices.Responding > 0 || r.Share > r.Offered {
+		return
+	}
+	if misfit := Misfit(r, r.Product, r.Share); misfit != "" {
+		w.Add("share_misfit", api.Notice, r.Name, misfitRemedy, "%s.", misfit)
+	}
+}

@@ -1,0 +1,42 @@
+package reserve
+
+import (
+	"fmt"
+	"strings"
+
+	"prearm/api"
+	"prearm/internal/core/health"
+)
+
+// warnOfOldAgents names a few of a region's homes that are left out of its product or its test, because of their agents.
+func warnOfOldAgents(w *health.Warnings, region api.Region, readings []Reading) {
+	const mostNamed = 5
+	var named []string
+	from, unknown := "prequalification test", 0
+	for i := range readings {
+		r := &readings[i]
+		if r.Region != region.Name || !r.Heard {
+			continue
+		}
+		unknown += r.UnknownAgents
+		shutOut := r.Assignment.ShutsOutOldAgents()
+		if !shutOut && r.Assignment.Test.End < r.Time {
+			continue
+		}
+		if named = append(named, r.NamedOldAgents...); shutOut {
+			from = "share of " + region.Product.String()
+		}
+	}
+	if named = named[:min(len(named), mostNamed)]; len(named) > 0 {
+		if more := region.Devices.OldAgents - len(named); more > 0 {
+			named = append(named, fmt.Sprintf("and %d more", more))
+		}
+		w.Add("old_agents", api.Notice, region.Name, "Upgrade their agents. prearm device list v0.1.0 lists them all.",
+			"Homes in %s run an agent of release 0.1.0, which would answer wrongly, so they have no part in its %s: %s.", region.Name, from, strings.Join(named, ", "))
+	}
+	if unknown > 0 {
+		w.Add("agents_unknown", api.Notice, region.Name, "Upgrade any that run prearm-agent. Other firmware needs nothing, and is not counted once it names its program.",
+			"%d homes in %s name no program. Nobody can tell whether they run the first release's agent, which may answer by an expired plan after a rest on the line.",
+			unknown, region.Name)
+	}
+}

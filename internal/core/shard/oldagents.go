@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"prearm/protocol/admission"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Agents of release 0.1.0 get no share of what they would answer wrongly, and play no test: see [admission.OldAgentServes].
+
+// mostNamedAgents is how many of them a summary names.
+const mostNamedAgents = 5
+
+// ShutsOutOldAgents reports whether they get no share under the assignment.
+func (o *Assignment) ShutsOutOldAgents() bool {
+	return !admission.OldAgentServes(o.Terms.Product, o.Band)
+}
+
+// namedOldAgents returns the names of the first few that hold a plan.
+func (s *Shard) namedOldAgents() (names []string) {
+	for i, want := 0, min(s.readings.sum.OldAgents, mostNamedAgents); len(names) < want; i++ {
+		if s.readings.each[i].oldAgent {
+			names = append(names, s.roster.labels[i].name)
+		}
+	}
+	return names
+}
+
+// unknownAgents counts the devices that serve a line with the basic protocol, and name no program. The first release's
+// agent sends no more than that, and so may any sound firmware. It keeps a line's response through a rest.
+func (s *Shard) unknownAgents() (n int) {
+	if p := &s.assignment.Terms.Product; !p.Basic() || p.Shape != plan.Line || s.ledger.Sure <= s.readings.sum.Homes {
+		return 0
+	}
+	for i := range s.roster.labels {
+		if s.roster.labels[i].program == "" && s.ledger.Account(i).Sure() && (i >= len(s.readings.each) || s.readings.each[i].at == 0) {
+			n++
+		}
+	}
+	return n
+}
+
+// measuredDraw returns the draw in a request's telemetry. An old agent that cannot read its equipment repeats its last
+// reading, and an owner who has opted out hides that it cannot. Like any other, it then counts for nothing.
+func measuredDraw(q *checkin.Request, a *about) unit.Watts {
+	if a.oldAgent && q.Telemetry.Delivered == 0 && (a.reason == checkin.EquipmentFault || a.reason == checkin.OptedOut || a.reason == checkin.NoReadings) {
+		return 0
+	}
+	return q.Telemetry.Draw
+}
