@@ -76,8 +76,8 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No fix exists. The loan is shown as unknown: `reserve.TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown` |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
-| K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. For the second, no time. Marked: `shard.TestADroopRegionCanDeliverItsLineAtHalfDepth` |
 | [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. A critical alarm is recorded from one look |
+| K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. The second is fixed: [no sale counts on a step that is too large](admission.md) |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |
 | K30 | A node lies inside Raft | A stated limit: [five replicas cannot outlast two failures and a liar](endorsements.md). Marked: `multiraft.TestALeaderThatLiesCannotChangeASavedReport` |
@@ -132,9 +132,9 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
 | [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time. Marked: `planner.TestALenderWaitsForNoLargeLoadOfItsBorrower`, in the planner alone |
-| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | No fix exists within the promises. Marked |
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans. The alarm `region_silent` says so: `reserve.TestTheAlarmOfACutOffRegionSaysThatItsLoadsMayDrawLess` |
-| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed, but for a small fleet whose loads have no sum within the tolerance |
+| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | Fixed: [it takes no loads](admission.md) |
+| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | A dip in a hand-over loses pay | Fixed. A share for which the loads have no sum [is refused](admission.md) |
 | K60 | A fast hand-over leaves a hole | No time. Marked: `shard.TestAFastHandOverLeavesNoHole` |
 | [K61](bugs/K61-a-lease-needs-its-witnesses.md) | A share's lease needs half of the nodes | Fixed, but for witnesses that restart, and loads under droop. For those, no time. Marked |
 | [K62](bugs/K62-an-offline-home-held-its-share.md) | An offline home holds up a change | Fixed |

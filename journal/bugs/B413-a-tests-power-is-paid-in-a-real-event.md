@@ -1,6 +1,6 @@
 # B413: a test's power is paid and scored in the real dip that ends it
 
-Fixed, for agents that are upgraded.
+Fixed. An agent of 0.1.0 is told of no test: see [admission](../admission.md).
 
 - **Found by** a tester of the books.
 - **Symptom.** A dip to 49.88 Hz ended a prequalification test. Its statement had 9.6 MJ, where 0.61 MJ was asked, and a pay factor of 0.

@@ -1,6 +1,6 @@
 # B760: a long activation was dated from its end
 
-Fixed, for agents that are upgraded.
+Fixed, for agents that are upgraded. Older ones get no share of a timed product: see [admission](../admission.md).
 
 - **Found by** the developer of [B416](B416-a-near-miss-of-ffr-is-settled-short.md)'s fix, with the test over the presets. It was not played on real processes.
 - **Symptom.** Under `gb-static-ffr` every report's crossing was 0.4 s early, and so was its power in the event's series. Its energy was right.

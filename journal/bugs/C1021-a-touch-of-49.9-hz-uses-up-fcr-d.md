@@ -1,6 +1,6 @@
 # C1021: a touch of 49.9 Hz used up FCR-D's 20 minutes
 
-Fixed.
+Fixed. An agent of 0.1.0 gets no share of a line. One of the first release cannot be told from sound firmware, and `prearm status` says so: see [admission](../admission.md).
 
 - **Found by** a tester of the clients and connectors, on real processes, at 1b2866d4.
 - **Symptom.** Under `nordic-fcr-d-up`, frequency touched 49.89 Hz for 2 s, and then rested at 49.93 Hz for 22 minutes. The batteries had given 368 J. Nothing was armed by then, as was reported, and a dip to 49.5 Hz got 0 W of 8,000. The statement had a pay factor of 1. With no touch the dip got 8,160 W.

@@ -1,5 +1,7 @@
 # C408: a dead plan answered a second crossing
 
+An agent of 0.1.0 now gets no share where its product's release is under the fleet's, and no shard keeps room for it: see [admission](../admission.md).
+
 Fixed. A tester of the reserve let frequency rest at 49.93 Hz after a dip, in a fleet whose envelope allowed FCR-D. All static load came back. One region was then cut off, and another disarmed.
 When frequency crossed 49.8 Hz again, 85 s later, each gave its whole old share of 150 kW, while both were reported as 0 W armed.
 

@@ -1,6 +1,6 @@
 # O1027: telemetry served a dead inverter's last power
 
-Fixed, by 96765bad.
+Fixed, by 96765bad. The shard now drops the draw of an agent of 0.1.0 that may not have measured it: see [admission](../admission.md).
 
 - **Found by** a tester of the clients and connectors, on real processes, at 1b2866d4.
 - **Symptom.** A battery that gave 3 kW was switched off, and stopped answering. After 90 s, IEC 104 still gave 3 kW, as valid and 1 s old. If it went on answering, the figure was 0.

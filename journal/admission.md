@@ -1,0 +1,91 @@
+# Which equipment a product admits
+
+**Today** `protocol/admission` says which equipment can meet a product, and which shares a region's equipment can fill. Shards give no share to a kind that it turns away.
+The check of a sale, the preview, the forecast and the status all call the same function on the region's *pool*: its offers by kind and size. Agents of 0.1.0 are admitted only where they answer rightly.
+
+## The problem
+
+Four bugs had one cause. A region was reported as armed, the dip came, and the fleet lost pay with no fault at all.
+
+| bug | what was sold | what the buyer got |
+|---|---|---|
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | droop, partly from cars | up to 7.8% too much as frequency recovered |
+| K28 | droop, mostly from large loads | under 97% of the line at half depth |
+| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | half an hour, from loads | 8.1% too little by the end |
+| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | 94.2 kW, from cars of 7 kW | 104% |
+
+The planner *ranked* homes: batteries, then heaters, then cars. That made the loss rarer, but it let the worst equipment in exactly when the most had been sold, and nothing told the seller.
+
+## The rules, and what each costs
+
+These are the megawatts that 240,000 simulated homes can sell in the evening (`home.TestTheUsualMixSellsItsContractUnderStaticAndDroop -v`, which draws 24,000). Before, the whole offer could be sold.
+
+| product | rule | offered | can be sold |
+|---|---|---|---|
+| `static` | whole loads must add up | 345 | 345 |
+| `droop` | no cars | 345 | 221 |
+| | and heaters for at most a fifth | | 210 |
+| `nordic-fcr-d-up` | batteries, as before | 339 | 165 |
+| `nordic-fcr-d-up-static` | no step over 5% of the share | 326 | 326 |
+| `nordic-ffr` | whole loads must add up | 362 | 362 |
+| `gb-static-ffr` | only batteries | 328 | 159 |
+
+So 180 MW still sells under both `static` and `droop`. Under droop the spare offer falls from 92% of that contract to 23%, and so does the cover that one region can give another.
+
+The rules of size cost only small regions.
+
+| rule | costs nothing from | below that |
+|---|---|---|
+| On a line that follows, no step over half of the 3% | 200 kW, for heaters of 3 kW | only batteries are sold |
+| On a step, loads no larger than 3% of the share plus the batteries | 245 kW, for cars of 7.36 kW alone | like loads sell their multiples, or 3% more, which loses under one load |
+| A long timed product needs 200 batteries | about 800 mixed homes | nothing is sold without `--oversell` |
+
+The 200 is arithmetic, and no measurement. The simulator's owners opt out of 4.6% of batteries in half an hour, and pay is lost at 8%. With 200 even shares that happens in about one response of a hundred. Real owners may differ.
+
+The rules are worked out from a product's definition, and from three figures of the equipment: whether it is switched, how soon it resumes, and how often it stops. So a seller's own product gets its own answer, and no preset changed.
+Today those figures are assumed for each kind. `Judge` takes them as an argument, so a home's measured speed can take their place.
+
+## Options, on the line
+
+Each figure is the worst error in percent, with the dip 5 s after the homes were first armed, and one seed. Pay is lost over 3. The first is of five traces. The second is of `near-miss-and-hit`, which falls, recovers a little, falls again and recovers at 11 mHz a second.
+
+| planner | 800 homes, 200 kW | 800 homes, 600 kW | 300 homes, 200 kW | heaters alone, 600 kW |
+|---|---|---|---|---|
+| ranking | 1.7, 0.8 | 3.1, 5.1 | 3.1, 2.6 | 2.7, 14.9 |
+| no cars, and even duty | 2.7, 3.7 | 1.4, 4.9 | 1.5, 5.0 | 2.7, 15.3 |
+| **no cars, and heaters take turns at a tenth** (the first figure is of two traces) | 1.3, 1.5 | 0.9, 3.0 | 1.7, 1.7 | not for sale |
+
+**Our wrong guess** was that cars were the whole trouble, and that heaters could simply share the duty. Heaters alone were 15% over the line. One that is shed a second time [stays off for 3.6 s](droop.md), which is 40 mHz of that recovery.
+The error goes with their part of the share, so a fifth is the most that stays within 3%. Turning heaters away too would be safe on any trace, but batteries alone offer 168 MW, and 180 must sell.
+So a faster recovery after a second fall can still lose pay. At a fifth there is no margin: a fleet that had only just booted, and needed heaters for about a tenth, had 3.1%, since loads first take more than they keep.
+
+So some preference survives, as a *quota*. Loads take turns at half of what the product admits, and go beyond that only where batteries cannot.
+
+## What failed
+
+- **Refusing large steps and no more.** After a share shrank from 375 to 40 kW, the steps that were already there kept it, and left the batteries 4% of the line. No load could leave, since none was ever spare. Such a load now leaves when the region would be short by it alone.
+- **Letting any recalled load fill the gap that it left.** They took turns for ever. A large step is now given only if the finer equipment offers too little, or responses leave it no room.
+- **Leaving at 98%.** One drawn schedule was then 275 W too short for 0.1 s.
+- **Dropping a car as soon as its region turns to droop** was not tried. In a dip its response keeps its room, so nobody could take over. It keeps a share until it is back, and then leaves as in [a swap](swapping-products.md).
+- **Cars as a last resort** were not kept. That gives the grid more when a region is oversold, but it reports power as armed that will lose its pay. The region is now short, and says what its cars would add.
+
+Loads of a size or a number that no sale counts on still get shares when more was sold, since a pilot of one heater must work. The status then says `share_misfit`. A new cluster's first contract is such a sale, as nobody has enrolled to check it against.
+
+The forecast's past offers of droop counted cars, and nothing says how many. So the upgrade drops them, and the forecast says `UNKNOWN` for nine days.
+
+## Old agents
+
+The device code of 0.1.0 is the only one that sends telemetry without the flag `own_release`. That is in every whole request, where a program's name is in one of 64, and it also finds a maker's firmware that embeds that code.
+
+| bug | where it is wrong | what the shard does |
+|---|---|---|
+| [C408](bugs/C408-a-dead-plan-answered-a-second-crossing.md) | a product whose release is under the fleet's | no share |
+| [C1021](bugs/C1021-a-touch-of-49.9-hz-uses-up-fcr-d.md) | any line | no share |
+| [B760](bugs/B760-a-long-activation-was-dated-from-its-end.md) | a timed response | no share |
+| [B413](bugs/B413-a-tests-power-is-paid-in-a-real-event.md) | a test | it is not told, and drops one that it holds |
+| [O1027](bugs/O1027-telemetry-serves-a-dead-inverters-last-power.md) | telemetry, when it cannot read its equipment | its draw counts as 0 while it says that, or gives a reason that would hide it |
+
+That leaves it `static` in the usual band, which is what lets a fleet be upgraded under its contract. A very long dip there is still misdated, by up to 0.03 s a minute.
+A shard used to wait for calm in the fleet's whole band if it had one such agent. That is deleted.
+
+The first release's agent has C1021 too, under droop. Everything that it leaves out of a request is optional, so shutting it out would shut out sound firmware. The status counts such homes, and says that nobody can tell.
