@@ -5,7 +5,7 @@
 - **Symptom.** The north, of 50 kW, ends at 75.6% of its share, where the test demands 97% less one device: 82.3%.
 - **Cause.** Two homes with faulty sensors each respond with 7,360 W. The shard takes both claims to be false, and no longer counts them as armed. No message ends their responses, and promise 5 counts them.
   The shard fills all the rest: 52,500 W less 14,720 is the 37,780 that it reports. It does not use the one rating that a region may be over, and it borrows nothing.
-- **Test.** `virtual.TestASmallRegionRecoversBesideTwoFalseResponses` is expected to fail, and did in 40 runs of 40. It has that schedule's homes, with no dip and no other fault, and a play of it ended at the same 75.6%. It sells `static`, since droop now [keeps cars off the line](C770-switched-loads-lose-pay-under-droop.md). `TestASmallStaircaseRecoversBesideTwoFalseResponses` fails in the same way under droop, with loads alone. The schedule itself is not kept, since a kept one must pass.
+- **Test.** `virtual.TestASmallRegionRecoversBesideTwoFalseResponses` is expected to fail, and did in 40 runs of 40. It has that schedule's homes, with no dip and no other fault, and a play of it ended at the same 75.6%. It sells `static`, since droop now [keeps cars off the line](C770-switched-loads-lose-pay-under-droop.md). `TestASmallStaircaseRecoversBesideTwoFalseResponses` failed in the same way under droop, with loads alone, until [droop took no cars](../admission.md). It now sells a line that eases, and passes. The schedule itself is not kept, since a kept one must pass.
 - **What failed.** Two changes to the demand, which excused false responses. [Both were refused](checker.md#c171s-demand-for-recovery), since each also passed runs in which the old demand could be met.
 - **The attempt at the system.** A shard whose false responses passed both one rating and 8% of its share published the excess. Each other shard cut its plans, lent it up to 4.5% of its own share, and then filled its ceiling.
   It was played in virtual time with the test's homes, for 150 s: twice each under droop, under static, and with homes that drift. Promise 5 held in every play.

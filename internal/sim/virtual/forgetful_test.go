@@ -68,9 +68,6 @@ func TestASmallRegionRecoversBesideTwoFalseResponses(t *testing.T) {
 func TestASmallStaircaseRecoversBesideTwoFalseResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C171", "not recovered: north is reported at") {
-		return
-	}
 	playFalseResponses(t, "nordic-fcr-d-up-static", ", mix: {battery: 0, water_heater: 0.75, ev_charger: 0.25}")
 }
 
