@@ -29,4 +29,4 @@ amendments:
   - {at: 130s, mw: {north: 63, central: 40.5}}
   - {at: 250s, mw: {north: 54, south: 36}}
   - {at: 370s, for: 2m, mw: {north: 40.5, east: 24, islands: 2}}
-  - {at: 610s, product: droop}
+  - {at: 610s, product: droop, mw: {south: 27}} # the south's 36 MW need its cars, which cannot serve droop
