@@ -14,6 +14,6 @@ amendments:
   - {at: 14s, mw: {north: 1.0, south: 0.5}}
   - {at: 26s, mw: {north: 0.7, south: 0.8}}
   - {at: 38s, for: 14s, product: droop, mw: {north: 1.0, south: 0.5}}
-  - {at: 64s, product: droop}
+  - {at: 64s, product: droop, mw: {north: 0.9, south: 0.6}}
 faults:
   - {at: 26.5s, do: kill, node: "leader:north", for: 5s}
