@@ -27,29 +27,35 @@ func TestASaleThatNeedsOtherEquipmentIsRefusedWithWhatCanBeSold(t *testing.T) {
 		{[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Static, 600_000), sale(contract.Droop, 600_000), nil},
 		{[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Droop, 600_000), sale(contract.Static, 1_100_000), nil},
 		{
-			[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Static, 900_000), sale(contract.Droop, 900_000),
+			[]api.EquipmentGroup{batteries, heaters, cars},
+			0, sale(contract.Static, 900_000), sale(contract.Droop, 900_000),
 			[]string{"north would owe 0.900 MW", "The nearest that it can sell is 0.625 MW", "cars offer 0.350 MW more, and cannot serve droop"},
 		},
 		{
-			[]api.EquipmentGroup{batteries, heaters}, 0, sale(contract.Droop, 600_000), sale(contract.Droop, 700_000),
+			[]api.EquipmentGroup{batteries, heaters},
+			0, sale(contract.Droop, 600_000), sale(contract.Droop, 700_000),
 			[]string{"batteries must carry 80% of it. The nearest that it can sell is 0.625 MW"},
 		},
 		{
-			[]api.EquipmentGroup{few, heaters}, 0, sale(contract.Droop, 0), sale(contract.Droop, 60_000),
+			[]api.EquipmentGroup{few, heaters},
+			0, sale(contract.Droop, 0), sale(contract.Droop, 60_000),
 			[]string{"a load of over 0.900 kW would be too large a step on that line. The nearest that it can sell is 0.050 MW"},
 		},
 		{
-			[]api.EquipmentGroup{batteries, heaters}, 0, sale(contract.Static, 600_000), sale(contract.GBStaticFFR, 600_000),
+			[]api.EquipmentGroup{batteries, heaters},
+			0, sale(contract.Static, 600_000), sale(contract.GBStaticFFR, 600_000),
 			[]string{"is known to offer 0.500 MW", "heaters offer 0.300 MW more, and cannot serve gb-static-ffr: too many would stop"},
 		},
 		{[]api.EquipmentGroup{few}, 0, sale(contract.Static, 0), sale(contract.GBStaticFFR, 20_000), []string{"it takes 200 batteries, and 20 offer power"}},
 		{[]api.EquipmentGroup{few}, 0, sale(contract.GBStaticFFR, 30_000), sale(contract.GBStaticFFR, 20_000), nil},
 		{
-			[]api.EquipmentGroup{cars}, 0, sale(contract.Static, 98_000), sale(contract.Static, 94_200),
+			[]api.EquipmentGroup{cars},
+			0, sale(contract.Static, 98_000), sale(contract.Static, 94_200),
 			[]string{"its loads switch only whole, and do not add up to that. The nearest that it can sell is 0.091 MW"},
 		},
 		{
-			[]api.EquipmentGroup{batteries}, 100, sale(contract.Static, 400_000), sale(contract.Droop, 400_000),
+			[]api.EquipmentGroup{batteries},
+			100, sale(contract.Static, 400_000), sale(contract.Droop, 400_000),
 			[]string{"is known to offer 0.250 MW", "100 of its homes cannot serve droop until their agents of release 0.1.0 are upgraded"},
 		},
 	} {
