@@ -93,6 +93,30 @@ func (rs Routes) Partners(id checkin.ShardID) (partners []checkin.ShardID) {
 	return slices.Compact(partners)
 }
 
+// RouteTo returns the route that sends a device to a region. It reports false if the device is bound there already, or cannot go.
+func (t Topology) RouteTo(region Region, id checkin.DeviceID) (_ Route, moves bool) {
+	r := t.Routes.Of(id)
+	if _, exists := t.RegionOf(r.At); !exists || region.Retired || len(region.Shards) == 0 || slices.Contains(region.Shards, cmp.Or(r.To, r.At)) {
+		return r, false
+	}
+	if been := slices.IndexFunc(r.Shards, func(id checkin.ShardID) bool { return slices.Contains(region.Shards, id) }); been >= 0 {
+		r.To = r.Shards[been]
+	} else {
+		r.To = region.Open()[uint64(id)%uint64(len(region.Open()))]
+		r.Shards = append(slices.Clip(r.Shards), r.To)
+	}
+	return r, true
+}
+
+// InTwoRegions reports whether two shards are of different regions.
+func (t Topology) InTwoRegions(one, other checkin.ShardID) bool {
+	if one == other {
+		return false
+	}
+	region, _ := t.RegionOf(one)
+	return !slices.Contains(region.Shards, other)
+}
+
 // ShardOf returns the shard that serves a device.
 func (t Topology) ShardOf(id checkin.DeviceID) checkin.ShardID { return t.Routes.ShardOf(id) }
 

@@ -3,7 +3,6 @@ package annals
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -94,34 +93,4 @@ func devicesIn(list string) (devices []checkin.DeviceID) {
 		}
 	}
 	return devices
-}
-
-// An Itinerary has the forgotten moves that one device has yet to make again.
-type Itinerary struct {
-	Legs []Leg `json:",omitempty"`
-	// Begun says that it has been sent on the first.
-	Begun bool `json:",omitempty"`
-	// Through is the time of the last that it was given. So a copy can be read twice.
-	Through unit.UTC
-}
-
-// Itineraries are by device.
-type Itineraries map[checkin.DeviceID]Itinerary
-
-// Add gives a move to those of its devices that have not had it, and returns how many those are.
-func (all Itineraries) Add(m Move) (added int) {
-	for _, id := range m.Devices {
-		if own := all[id]; own.Through < m.At {
-			all[id] = Itinerary{append(own.Legs, m.Leg), own.Begun, m.At}
-			added++
-		}
-	}
-	return added
-}
-
-// Unfinished returns, in order, the devices that have a leg left.
-func (all Itineraries) Unfinished() []checkin.DeviceID {
-	left := slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(id checkin.DeviceID) bool { return len(all[id].Legs) == 0 })
-	slices.Sort(left)
-	return left
 }

@@ -74,7 +74,7 @@ func (s *State) confirm(c *Confirmation) (string, *Refusal) {
 			confirmed = append(confirmed, fmt.Sprintf("that the plans from before epoch %d end within %v", end.Epoch, end.Within))
 		}
 	}
-	if legs := s.recallMoves(c.Moves); legs > 0 {
+	if legs := s.Annals.Itineraries.Add(c.Moves, annals.Lately(s.Past, s.Time)); legs > 0 {
 		confirmed = append(confirmed, fmt.Sprintf("%s from a copy of this log", counted(legs, "forgotten move")))
 	}
 	if confirmed == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/annals"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -47,10 +48,10 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	}
 	var changed []topology.Route
 	for _, id := range m.Devices {
-		if s.sendsItself(id, m.Region) {
+		if !s.Annals.Itineraries.Divert(id, m.Region) {
 			continue
 		}
-		if r, moves := s.Config.routeTo(region, id); moves {
+		if r, moves := t.RouteTo(region, id); moves {
 			changed = append(changed, r)
 		}
 	}
@@ -66,27 +67,26 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil
 }
 
-// routeTo returns the route that sends a device to a region. It reports false if the device is bound there already, or cannot go.
-func (c *Config) routeTo(region topology.Region, id checkin.DeviceID) (_ topology.Route, moves bool) {
-	r := c.Topology.Routes.Of(id)
-	if _, exists := c.Topology.RegionOf(r.At); !exists || region.Retired || len(region.Shards) == 0 || slices.Contains(region.Shards, cmp.Or(r.To, r.At)) {
-		return r, false
+// followItineraries takes the forgotten moves one step on.
+func (s *State) followItineraries() {
+	routes, dates := s.Annals.Itineraries.Follow(s.Config.Topology)
+	for _, id := range slices.Sorted(maps.Keys(dates)) {
+		s.queue(Order{Shard: id, Order: shard.Order{Arrivals: dates[id]}})
 	}
-	if been := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }); been >= 0 {
-		r.To = r.Shards[been]
-	} else {
-		r.To = region.Open()[uint64(id)%uint64(len(region.Open()))]
-		r.Shards = append(slices.Clip(r.Shards), r.To)
+	if routes != nil {
+		s.Config = s.Config.next()
+		s.Config.setRoutes(s.Config.Topology.Routes.With(routes...))
+	} else if len(annals.Lately(s.Past, s.Time))+len(s.Annals.Itineraries.Unfinished()) == 0 {
+		s.Annals.Itineraries = nil // no copy is heeded any more
 	}
-	return r, true
 }
 
-func (c *Config) inTwoRegions(one, other shard.ID) bool {
-	if one == other {
-		return false
-	}
-	region, _ := c.Topology.RegionOf(one)
-	return !slices.Contains(region.Shards, other)
+// movesHomes reports whether some device is on its way to another region, or has yet to be, or to be dated.
+func (s *State) movesHomes() bool {
+	t, dates := s.Config.Topology, func(o Order) bool { return o.Arrivals != nil }
+	return len(s.Annals.Itineraries.Unfinished()) > 0 ||
+		slices.ContainsFunc(t.Routes, func(r topology.Route) bool { return t.InTwoRegions(r.At, cmp.Or(r.To, r.At)) }) ||
+		slices.ContainsFunc(t.Shards(), func(id shard.ID) bool { return slices.ContainsFunc(s.Queues[id].Waiting, dates) })
 }
 
 func (c *Config) setRoutes(routes topology.Routes) {
@@ -130,7 +130,7 @@ func (s *State) reroute(x *Rerouting, c *Command) (string, *Refusal) {
 	if refusal := s.order(&Ordering{Orders: x.Orders}, c); refusal != nil || x.Routes == nil {
 		return "", refusal
 	}
-	arrivals := s.arrivals(x.Routes)
+	arrivals := s.Annals.Itineraries.Arrivals(s.Config.Topology, x.Routes, len(annals.Lately(s.Past, s.Time)) > 0)
 	s.Config = s.Config.next()
 	s.Config.setRoutes(s.Config.Topology.Routes.With(x.Routes...))
 	return arrivals, nil
