@@ -6,7 +6,7 @@ What each region has sold is kept as rows, in [`sales`](../internal/core/sales).
 - A **stretch** is a time in which no row begins or ends. A declaration is a stretch that overrides the rows.
 - An event's **terms** are its parts, each with a list of steps. A revision keeps just those.
 
-The score has three rules for a change.
+[`band`](../internal/core/band) draws what was owed from those steps and the frequency. It has three rules for a change.
 
 1. For one lease the band spans both sales, and the tolerance is a part of the larger. An excess is judged so for the rest of the event, since no change ends a running response.
 2. A later sale may lower the watts of a response that has begun, but not its endurance.
@@ -76,6 +76,9 @@ Milliseconds, the least and the most of three runs, old and new in turn, on thre
 
 That snapshot grew from 2.7 MB to 5.5 MB. The last row took 1,371 ms at first, when each row was copied and sorted. Reading rows in runs, as they lie, brought it down.
 The gain in drawing is from one slice that was grown by appending: without that it took 24 and 178.
+
+In lines, the ledger did not save what the design had hoped. `fleet` and `settlement` lost 385 with it, and 620 more moved to `band`, but `sales` has 750. What went is the five ways of finding, comparing and drawing a sale.
+Most of the old code was for dating, declarations and forgotten time, and a ledger needs those too.
 
 ## Room
 

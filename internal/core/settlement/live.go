@@ -3,6 +3,7 @@ package settlement
 import (
 	"time"
 
+	"prearm/internal/core/band"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -37,7 +38,7 @@ func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
 	for region, share := range sold.Shares {
 		product := sold.ProductOf(region)
 		if _, known := perMegawatt[product]; !known {
-			perMegawatt[product], since[product] = productOf(product).owedAfter(trace, unit.Megawatt)
+			perMegawatt[product], since[product] = trace.owedAfter(product, unit.Megawatt)
 		}
 		o.Owed[region] = share * perMegawatt[product] / unit.Megawatt
 		o.Since[region] = since[product]
@@ -50,20 +51,20 @@ func (m *Meter) Owing(sold contract.Contract, by unit.UTC) Owing {
 }
 
 // owedAfter returns what a share owes at the end of a trace, and since when it has owed something, or nothing. Each sample counts until the next.
-func (p Product) owedAfter(trace Trace, share unit.Watts) (unit.Watts, unit.UTC) {
-	var depths []unit.Millihertz
-	t := trace[0].At
-	for i, next := range trace[1:] {
+func (tr Trace) owedAfter(p contract.Product, share unit.Watts) (unit.Watts, unit.UTC) {
+	var frequency []unit.Millihertz
+	t := tr[0].At
+	for i, next := range tr[1:] {
 		for ; t < next.At; t = t.Add(Tick) {
-			depths = append(depths, p.depth(trace[i].Frequency))
+			frequency = append(frequency, tr[i].Frequency)
 		}
 	}
-	depths = append(depths, p.depth(trace[len(trace)-1].Frequency))
-	owed := p.owed(depths, share)
+	frequency = append(frequency, tr[len(tr)-1].Frequency)
+	owed := band.Owed(p, share, frequency)
 	last := len(owed) - 1
 	first := last
 	for first > 0 && (owed[first-1] > 0) == (owed[last] > 0) {
 		first--
 	}
-	return owed[last], trace[0].At.Add(time.Duration(first) * Tick)
+	return owed[last], tr[0].At.Add(time.Duration(first) * Tick)
 }

@@ -1,4 +1,4 @@
-package settlement
+package band
 
 import (
 	"time"
@@ -11,11 +11,11 @@ import (
 // response. So what may have ended is excused only as far as the fleet has given it.
 
 // unspent returns what a step owes at each tick, if only the responses that the series shows have ended.
-func (c *Chart) unspent(d duty, from int) []unit.Watts {
+func (e *event) unspent(d duty, from int) []unit.Watts {
 	last := d.readBy(sensors[0])
-	owed := c.owedInEvent(last, last.depths(c.frequency).least, from)
-	added := d.share - c.terms.leastShare(d) // that may all have gone to homes that had responded already
-	for i, spent := range c.spent(d) {
+	owed := e.owedInEvent(last, last.depths(e.Frequency).Least, from)
+	added := d.share - e.leastShare(d) // that may all have gone to homes that had responded already
+	for i, spent := range e.spent(d) {
 		owed[i] = max(owed[i]-spent-added, 0)
 	}
 	return owed
@@ -23,14 +23,14 @@ func (c *Chart) unspent(d duty, from int) []unit.Watts {
 
 // spent returns, for each tick, the most of a duty's share that can have served its endurance, and not be owed again.
 // Power that ends at a tick ran at each tick of its time, and was not among what had ended by then.
-func (c *Chart) spent(d duty) []unit.Watts {
-	shortest, longest := d.endurance(c.terms.kin(d), Span{c.From, endOfTime})
+func (e *event) spent(d duty) []unit.Watts {
+	shortest, longest := d.endurance(e.kin(d), span{e.From, unit.LastUTC})
 	atFull := max(int(shortest/Tick)-d.lagTicks()-100/slowRampPercent, 1)
-	may, must := d.readBy(levelMargin).depths(c.frequency).most, d.readBy(sensors[0]).depths(c.frequency).least
-	given, spent := runningMost(c.Response, errorTicks, +1), make([]unit.Watts, len(c.Response))
+	may, must := d.readBy(LevelMargin).depths(e.Frequency).Most, d.readBy(sensors[0]).depths(e.Frequency).Least
+	given, spent := runningMost(e.Response, errorTicks, +1), make([]unit.Watts, len(e.Response))
 
 	begun := window{ticks: atFull - 1, sign: -1}
-	ended, most, crossed := d.share, d.share, 0 // before the chart, anything can have happened
+	ended, most, crossed := d.share, d.share, 0 // before the first tick, anything can have happened
 	var released unit.Watts                     // it waits for the next crossing
 	var calm time.Duration
 	for i := range spent {
@@ -40,7 +40,7 @@ func (c *Chart) spent(d duty) []unit.Watts {
 		if i-crossed <= int((longest+time.Second)/Tick) {
 			ended = min(most, d.share)
 		}
-		wasCalm := calm > d.Dwell+timeMargin
+		wasCalm := calm > d.Dwell+TimeMargin
 		if calm = d.calmAfter(calm, may[i]); wasCalm && calm == 0 {
 			released, ended = min(released+ended, d.share), 0
 		}
@@ -53,9 +53,9 @@ func (c *Chart) spent(d duty) []unit.Watts {
 }
 
 // leastShare returns the least that any of the terms sold of a duty's product.
-func (t terms) leastShare(d duty) unit.Watts {
+func (e *event) leastShare(d duty) unit.Watts {
 	least := d.share
-	for _, s := range t.stages {
+	for _, s := range e.stages {
 		var share unit.Watts
 		for _, other := range s.duties {
 			if other.sold == d.sold {

@@ -1,4 +1,4 @@
-package settlement
+package band
 
 import (
 	"time"
@@ -8,15 +8,21 @@ import (
 	"prearm/protocol/unit"
 )
 
-// accuracy is the least difference of frequency that the Nordic operators ask a sensor to tell. Nearer than that to a
+// Accuracy is the least difference of frequency that the Nordic operators ask a sensor to tell. Nearer than that to a
 // trigger or a release, a sound home may be on either side of it.
-const accuracy unit.Millihertz = 10
+const Accuracy unit.Millihertz = 10
+
+// These margins are how far a working device's readings of a dip can differ from the reference meter's.
+const (
+	LevelMargin unit.Millihertz = 25
+	TimeMargin                  = 400 * time.Millisecond
+)
 
 // sensors are the errors of the sound sensors that cross a level last, with the meter, and first. A step begins 1 mHz beyond its trigger.
-var sensors = [...]unit.Millihertz{1 - accuracy, 0, accuracy}
+var sensors = [...]unit.Millihertz{1 - Accuracy, 0, Accuracy}
 
-// A Product is all that scoring knows of what is owed at which frequency.
-type Product struct {
+// A product is all that scoring knows of what is owed at which frequency.
+type product struct {
 	// What is owed rises in a line from nothing at Trigger to the whole share at Full, which may lie on either side. A step is 1 mHz wide.
 	Trigger, Full unit.Millihertz
 	// An activation begins at Trigger, and ends once frequency has been back beyond Release for Dwell.
@@ -41,20 +47,20 @@ type Product struct {
 }
 
 // productOf returns a product as it is scored.
-func productOf(sold contract.Product) Product {
+func productOf(sold contract.Product) product {
 	rules := sold.Rules
 	manner := plan.Curve{Shape: sold.Shape, Rules: rules}.Manner()
 	under, over := sold.Tolerance()
-	p := Product{
+	p := product{
 		Trigger: rules.Trigger(), Full: sold.Full(), Release: rules.Release(), Dwell: plan.ReleaseDwell,
 		Held: manner >= plan.Latch, Follows: manner == plan.Follow, Endurance: sold.Endurance,
 		Slower: sold.FullWithin() - contract.Static.FullWithin(), Under: under - contract.TolerancePercent, Over: over - contract.TolerancePercent,
 	}
 	switch manner {
 	case plan.Follow:
-		p.Rest = plan.RestDwell + plan.RestSpread + timeMargin
+		p.Rest = plan.RestDwell + plan.RestSpread + TimeMargin
 	case plan.Ease:
-		p.Rest = plan.RestDwell + plan.RestSpread + timeMargin + plan.ReturnWindow
+		p.Rest = plan.RestDwell + plan.RestSpread + TimeMargin + plan.ReturnWindow
 	case plan.Latch:
 	case plan.Timed:
 		p.Timed = sold.Endurance
@@ -94,10 +100,10 @@ func (w *window) add(tick int, watts unit.Watts) unit.Watts {
 }
 
 // isStep reports whether the whole share is owed from the trigger on.
-func (p Product) isStep() bool { return p.depth(p.Full) == 1 }
+func (p product) isStep() bool { return p.depth(p.Full) == 1 }
 
 // depth returns how far a frequency is beyond the trigger.
-func (p Product) depth(f unit.Millihertz) unit.Millihertz {
+func (p product) depth(f unit.Millihertz) unit.Millihertz {
 	if p.Full > p.Trigger {
 		return f - p.Trigger
 	}
@@ -105,18 +111,18 @@ func (p Product) depth(f unit.Millihertz) unit.Millihertz {
 }
 
 // depths returns the least, the likeliest and the greatest depth that the homes read at each tick.
-func (p Product) depths(frequency doubt[unit.Millihertz]) doubt[unit.Millihertz] {
-	n := len(frequency.likely)
-	d := doubt[unit.Millihertz]{make([]unit.Millihertz, n), make([]unit.Millihertz, n), make([]unit.Millihertz, n)}
-	for i, f := range frequency.likely {
-		a, b := p.depth(frequency.least[i])+p.Sensor, p.depth(frequency.most[i])+p.Sensor
-		d.least[i], d.likely[i], d.most[i] = min(a, b), p.depth(f)+p.Sensor, max(a, b)
+func (p product) depths(frequency Doubt) Doubt {
+	n := len(frequency.Likely)
+	d := Doubt{make([]unit.Millihertz, n), make([]unit.Millihertz, n), make([]unit.Millihertz, n)}
+	for i, f := range frequency.Likely {
+		a, b := p.depth(frequency.Least[i])+p.Sensor, p.depth(frequency.Most[i])+p.Sensor
+		d.Least[i], d.Likely[i], d.Most[i] = min(a, b), p.depth(f)+p.Sensor, max(a, b)
 	}
 	return d
 }
 
 // asks returns what a share owes at a depth that the homes read. Along a line their sensors' errors cancel, unless each holds its deepest reading.
-func (p Product) asks(depth unit.Millihertz, share unit.Watts) unit.Watts {
+func (p product) asks(depth unit.Millihertz, share unit.Watts) unit.Watts {
 	full := p.depth(p.Full)
 	if !p.isStep() && (!p.Held || p.Sensor < 0) {
 		depth -= p.Sensor
@@ -125,7 +131,7 @@ func (p Product) asks(depth unit.Millihertz, share unit.Watts) unit.Watts {
 }
 
 // owed returns what a share owes at each tick.
-func (p Product) owed(depths []unit.Millihertz, share unit.Watts) []unit.Watts {
+func (p product) owed(depths []unit.Millihertz, share unit.Watts) []unit.Watts {
 	owed := make([]unit.Watts, len(depths))
 	ages := p.ages(depths, 0)
 	var calm time.Duration
@@ -139,7 +145,7 @@ func (p Product) owed(depths []unit.Millihertz, share unit.Watts) []unit.Watts {
 }
 
 // ages returns for how long an activation has run at each tick, if it had run for so long before the first.
-func (p Product) ages(depths []unit.Millihertz, age time.Duration) []time.Duration {
+func (p product) ages(depths []unit.Millihertz, age time.Duration) []time.Duration {
 	ages := make([]time.Duration, len(depths))
 	var calm, rest time.Duration
 	for i, depth := range depths {
@@ -157,9 +163,15 @@ func (p Product) ages(depths []unit.Millihertz, age time.Duration) []time.Durati
 }
 
 // calmAfter returns for how long frequency has been beyond the release, after one more tick.
-func (p Product) calmAfter(calm time.Duration, depth unit.Millihertz) time.Duration {
+func (p product) calmAfter(calm time.Duration, depth unit.Millihertz) time.Duration {
 	if depth >= p.depth(p.Release) {
 		return 0
 	}
 	return calm + Tick
+}
+
+// Owed returns what a share of a product owes at each tick of some frequencies, whatever its endurance.
+func Owed(sold contract.Product, share unit.Watts, frequency []unit.Millihertz) []unit.Watts {
+	p := productOf(sold)
+	return p.owed(p.depths(Doubt{frequency, frequency, frequency}).Likely, share)
 }
