@@ -70,6 +70,9 @@ func (c *Comparison) Add(x *shard.Extract) {
 
 // fitBetterElsewhere tries each offset that would make one of a home's reports the event's.
 func (c *Comparison) fitBetterElsewhere(clues []Placement) bool {
+	if !slices.ContainsFunc(clues, func(p Placement) bool { return p.Event != c.revision.Event.ID }) {
+		return false // no other offset is tried
+	}
 	trusted := c.agreement(clues, 0)
 	if trusted == len(clues) {
 		return false

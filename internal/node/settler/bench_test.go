@@ -48,3 +48,24 @@ func BenchmarkABusyShard(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkOneEvent settles a full shard's only dip, which was imported. Settling 2.4 million homes is 48 of those.
+func BenchmarkOneEvent(b *testing.B) {
+	const homes, perDeposit = 50_000, 500
+	f := &madeUpFleet{homes: homes, name: "home", deposits: homes / perDeposit}
+	f.deposit = func(n int, add func(int, *checkin.Report)) {
+		r := checkin.Report{
+			Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Energy: 5_000_000, Crossing: crossing, Duration: 6 * time.Second, Depth: 200,
+			Power: []checkin.Breakpoint{{After: time.Second / 5}, {After: time.Second, Watts: 1000}},
+		}
+		for i := range perDeposit {
+			add((n*perDeposit+i)*7919%homes, &r)
+		}
+	}
+	s := f.dips(49_600, 5*time.Second).settler(1)
+	for b.Loop() {
+		if draft, err := s.DraftNext(b.Context(), f.event(settlement.Wall), nil); err != nil || delivered(&draft.Revision) != homes {
+			b.Fatalf("the cuts are %+v, and the error is %v", draft.Revision.Cuts, err)
+		}
+	}
+}
