@@ -44,6 +44,18 @@ A home that lies can make each draft of its shard do that.
 **Closing.** A node works out the list of reports that a cut pays once, and keeps it in a file beside the earnings. Closing compares lists with each closed statement that cut the log after the first of its own reports was saved, or whose entries were lost.
 The old filter ran every report past every such statement at each closing. But it did not fold them, so the first closing after a change of leader can now be slower: it folds each statement that has no file there.
 
+**Speed.** On three cores of a busy machine, the last release and this ran in turn. The first two rows are benchmarks in `settler`, and the third is `experiments/jobs`, before the last change below.
+
+| | the last release | the index |
+|---|---|---|
+| `BenchmarkOneEvent`, one shard, ms | 328, 269, 280, 273 | 290, 272, 292, 279 |
+| `BenchmarkABusyShard`, ms | 1,022, 1,021, 1,163, 1,109 | 1,030, 945, 1,116, 1,059 |
+| settling 240,000 homes, s | 0.74, 0.63, 0.61, 0.77 | 0.77, 0.83, 0.74, 0.76 |
+
+A profile of the third had placing a third slower, partly from copying dips and surroundings by value. That was mended, and the first two rows are from after it. No draft with a wide report was timed.
+
+**Size.** We had hoped to shrink the code. The sensor's error, the poll and closing's guesses went, about 250 lines. But the index, denial and the set-back added about 800.
+
 ## Depth and polls
 
 A sensor that reads 60 mHz low in one dip sends the very bytes that a sound one sends in a deeper dip ([B271](bugs/B271-scored-outside-its-own-date.md)). So each other event that a report's date and length fit is now an option, whatever its depth.
