@@ -177,6 +177,9 @@ func (h History) overruled(logged Stretch) Stretch {
 	if doubt := slices.IndexFunc(h.forgotten, holding(s.From)); doubt >= 0 {
 		covers, sustain = h.Logged().At(h.forgotten[doubt].To), 0
 	}
+	if !covers.ByRegion() { // the log of that time has only a total, or had not begun
+		covers = h.Logged().At(unit.LastUTC)
+	}
 	s.Product, s.Sales = h.declared[i].Product, slices.Clone(h.declared[i].Sales)
 	for i := range s.Sales {
 		sale := &s.Sales[i]

@@ -145,3 +145,13 @@ func BenchmarkAYearOfHours(b *testing.B) {
 	text, _ := json.Marshal(l)
 	b.ReportMetric(float64(len(text))/1e6, "MB")
 }
+
+func TestRegionsThatAreDeclaredForAnOldTotalTakeThePresentCovers(t *testing.T) {
+	var l Ledger
+	l.Record(contract.Contract{Shares: map[string]unit.Watts{"": 100}}, nil, checkin.Moment{Time: minute(0)}, 0)
+	l.Record(contract.Contract{Shares: map[string]unit.Watts{"north": 100}, Covers: map[string]int{"north": 40}}, nil, checkin.Moment{Time: minute(20)}, 0)
+	l.Declare(Stretch{Period: contract.Period{From: minute(0), To: minute(10)}, Sales: []Sale{{Region: "north", Duty: Duty{Watts: 100}, Cover: Unstated}}}, 0)
+	if sale := l.History(asDated, nil).At(minute(5)).SaleOf("north"); sale.Watts != 100 || sale.Cover != 40 {
+		t.Errorf("the north sold %+v", sale)
+	}
+}
