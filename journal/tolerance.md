@@ -31,6 +31,7 @@ Errors are parts of the share that was then sold, as the score had them before i
 | 450 kW of `droop` turn to 150 of `static`, with 37 kW lent | by depth beside a loan | 4 | 34.6% | 11.5% |
 | the same | and the loan goes back early | 4 | | paid in full |
 | one region turns from 300 kW to 100, and another from 150 to 200 | by depth, with growth into the earlier contract's room | 5 | 16.7% | 6.8% |
+| the same | and by the clock | 5 | | 2.9% |
 
 The turn to a larger line had not been reported. It is B1500's mirror image, and was found by playing it.
 
@@ -39,6 +40,8 @@ The turn to a larger line had not been reported. It is B1500's mirror image, and
 - **B1501 was put down to how steps are counted.** That count was already by depth. But it applied only to homes at rest. A heater with a deep step is frozen and idle in a dip, so it went by watts, kept its share as a static plan, and responded at once.
 - **Counting a loan at face value in a turn.** A borrower returned nothing until its watts were under its *new* share, which is at the very end. The lender's new plans stood at its small ceiling for four seconds. The borrower's earlier plans now rest on its earlier share, where the fleet group has said that no share is to grow.
 - **Working out the spill from the newest plans.** A plan that is cut as a dip begins still responds in full, and one play in three got 103.3%. A margin of half a percent did not mend that. The spill now counts all that may be in force.
+- **Letting each shard turn at its own homes' pace.** Each then stays between its own two contracts, but the sum need not stay between the fleet's. A shard of under 400 homes asks them more often: one had turned 33% when the other had turned 20%. Two of equal size still drifted to an error of 5.6%.
+  Each shard now weighs its plans at the depth where the *fleet's* contracts meet, and moves from its old part of that to its new one over one check-in period (`shard/resale.go`).
 - **Lowering only the aim.** Plans are cut only until they are under the high mark, and then stay there. So the marks must close in as well.
 - **Turning by depth for every pair of products.** From `static` to a smaller `droop` with loads, a dip could then get 3.9 kW less than either tolerance, in a shard of 1.5 MW. A line is nowhere over its own step, so that pair still goes by watts.
 
@@ -79,5 +82,4 @@ Counting the rise as held in the fleet group's own sums does not help. It alread
 
 - **A large region passes a share to a far smaller one in a dip.** Take 1,000 kW that falls to 975, and 100 kW that rises to 125. The first gives 1,020 kW, which is under 105% of its new share, so promise 5 lets the second lack nothing of its 97%. That is 1,141 kW of 1,100. No rule keeps both the promise and the pay, and the promise comes first.
 - **Fallbacks of over 4% of the contract.** The homes may be dark, so plans stay at 99%. The warning `fallbacks_beside_plans` says so.
-- **Regions that turn in opposite directions, at different speeds.** Each stays between its own two contracts, but their sum need not stay between the fleet's. A shard of under 400 homes asks them more often, and in the last row above it had turned 33% when the other had turned 20%. Pacing each turn by the clock might mend that, and was not built.
-- **A turn with both a loan and a growing region.** The loan then goes back late, as in the row with 11.5%. Returning it early would let the fleet group count the same room twice.
+- **A turn with both a loan and a growing region.** The loan then goes back late, since returning it early would let the fleet group count the same room twice. With 8% of the earlier contract lent, four dips were paid in full, at errors of up to 2.1% of that contract. A far larger loan was not played.

@@ -39,16 +39,29 @@ func (b Budget) besideSpill(percent int) unit.Watts {
 	return min(mark, lowered-perMille*unit.Watts(Aim-percent))
 }
 
-// A Change is a shard's share before and after a change of product.
-type Change struct {
+// A Resale is a share before and after a change of product.
+type Resale struct {
+	_ struct{} `cbor:",toarray"`
+
 	From, To unit.Watts
-	// Target is what the budget's will be once the change is over.
-	Target unit.Watts
 }
 
 // Scale returns the watts of the new contract that stand for some of the earlier one's.
-func (c Change) Scale(earlier unit.Watts) unit.Watts {
-	return earlier*(c.To/c.From) + handover.Portion(earlier, c.To%c.From, c.From)
+func (r Resale) Scale(earlier unit.Watts) unit.Watts {
+	return earlier*(r.To/r.From) + handover.Portion(earlier, r.To%r.From, r.From)
+}
+
+// A Change is a shard's part in a change of product.
+type Change struct {
+	// Resale is of all that the buyer scores together.
+	Resale
+	// Target is what the shard should give by now, in watts of the new contract. InDip is what it may be raised to in a
+	// dip, since the other shards then stand still.
+	Target, InDip unit.Watts
+	// Owed is the lesser of its own two shares.
+	Owed unit.Watts
+	// Grows says that the new one is the larger, and Paced that Target has yet to reach it.
+	Grows, Paced bool
 }
 
 // turnsByDepth reports whether the earlier product's curves still keep the shard's watts from meaning what the new share
@@ -61,9 +74,9 @@ func (d *decision) turnsByDepth() bool {
 	case c.To <= c.From && d.Product.Shape == plan.Line && o.Foreign() == 0: // a line is nowhere over the step with the same rules
 		return false
 	case d.a.Frozen:
-		return o.Leftovers(d.Product) > 0 && (c.To > c.From || o.Ceiling.Total-o.Headroom+d.keep.Watts > d.mark(high))
+		return o.Leftovers(d.Product) > 0 && (c.Grows || o.Ceiling.Total-o.Headroom+d.keep.Watts > d.mark(high))
 	default: // after a dip, the loads that are still off must be given plans for the share to be covered
-		return o.Holding == 0 && o.PlannedEarlier(d.Product) > 0 && (c.To > c.From || o.Planned.Total+d.keep.Watts > d.mark(high))
+		return o.Holding == 0 && (c.Paced || o.PlannedEarlier(d.Product) > 0) && (c.Grows || o.Planned.Total+d.keep.Watts > d.mark(high))
 	}
 }
 
@@ -71,6 +84,11 @@ func (d *decision) turnsByDepth() bool {
 // its own, so a dip of any depth gets something between the two contracts.
 func (d *decision) byDepth() unit.Watts {
 	given, keep, target := d.givenByOthers(), d.keep.Watts, d.Change.Target
+	if d.a.Frozen {
+		target = d.Change.InDip
+	} else { // whatever the others do, its own watts must cover what it owes
+		given = min(given, d.others.Planned.Total+(target-d.Change.Owed).Percent(Aim))
+	}
 	gap := max(0, target.Percent(Aim)-given)
 	switch {
 	case d.Product.Granted(d.keep) && given+keep >= target.Percent(low) && (d.a.Frozen || given+keep <= target.Percent(high)):

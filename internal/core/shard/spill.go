@@ -6,7 +6,6 @@ import (
 	"prearm/internal/core/handover"
 	"prearm/internal/core/planner"
 	"prearm/internal/core/standby"
-	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -69,19 +68,4 @@ func (s *Shard) spilt(target unit.Watts) unit.Watts {
 	room := planner.RoomForFallbacks(target)
 	spill := min(l.Lapsed+lenders.Fallbacks, room) + lenders.Plans
 	return max(0, min(spill, (l.Planned.Total-l.PlannedSwitched)/2))
-}
-
-// change returns the change of product that plans are to follow by depth, if there is one. A larger share waits for that
-// only while its homes are due to turn, and only if the buyer would not pay for what a shallow dip could otherwise get.
-func (s *Shard) change() planner.Change {
-	a := &s.assignment
-	c := planner.Change{From: a.Former, To: a.Coming}
-	turning := s.swapLeft() > a.Terms.Lease-swapMargin-handover.OverdueAfter(a.Terms.CheckIn)
-	if _, over := a.Terms.Product.Tolerance(); c.From == 0 || c.To > c.From && (!turning || 100+over >= contract.CeilingPercent) {
-		return planner.Change{}
-	}
-	// Loans are cut and returned only as the earlier plans go, so both sides count on what will be left of them.
-	left := func(loans unit.Watts) unit.Watts { return min(loans, c.Scale(loans)) }
-	c.Target = max(0, c.To-left(s.away())) + min(s.borrowing(), left(s.loans.borrowed().outstanding))
-	return c
 }

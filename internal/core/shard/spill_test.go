@@ -8,8 +8,8 @@ import (
 
 func TestATurnInThePreviousFormatGoesOnByDepth(t *testing.T) {
 	b := appendAssignment(nil, Assignment{Revision: 3, Share: 200, Leeway: 400})
-	r := wire.NewReader(b[:len(b)-2]) // that format lacks the last two numbers
-	if o := readPreviousAssignment(&r); r.End() != nil || o.Former != 600 || o.Coming != 200 || o.Leeway != 400 {
+	r := wire.NewReader(b[:len(b)-4]) // that format lacks the last four numbers
+	if o := readPreviousAssignment(&r); r.End() != nil || o.Resale.From != 600 || o.Resale.To != 200 || o.FleetResale != o.Resale || o.Leeway != 400 {
 		t.Errorf("read %+v: %v", o, r.End())
 	}
 }

@@ -132,7 +132,8 @@ func TestATurnToASmallerShareStaysBetweenTheTwoContracts(t *testing.T) {
 			old := plan.Curve{Watts: r.assignment.Share, Shape: c.from.Shape}
 			next := plan.Curve{Watts: old.Watts.Percent(c.percent), Shape: c.to.Shape}
 			w.reorder(r, func(o *shard.Assignment) {
-				o.Terms.Product, o.Share, o.Former, o.Coming = c.to, next.Watts, old.Watts, next.Watts
+				o.Terms.Product, o.Share, o.Resale.From, o.Resale.To = c.to, next.Watts, old.Watts, next.Watts
+				o.FleetResale = o.Resale
 			})
 			var under, over unit.Watts
 			w.run(2*static.CheckIn, func() {
