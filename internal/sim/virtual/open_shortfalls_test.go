@@ -66,7 +66,7 @@ func TestUnsteadyLoadsFillARegionUnderDroop(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	mark{bug: "V1192", regions: []string{"north"}, from: 0, to: 20, most: 15_000}.place(t)
 	playSeeds(t, 24, `name: unsteady-under-droop, duration: 20s, contract: {product: droop, lease: 2m},
-		fleet: {mix: {battery: 0.2, water_heater: 0.3, ev_charger: 0.5}, drift: 0.15, unsteady: {share: 1}},
+		fleet: {mix: {battery: 0.2, water_heater: 0.8, ev_charger: 0}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 300, mw: 0.21}]`)
 }
 
