@@ -80,8 +80,9 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 		"like cars":                         {contract.Static, Pool{cars(20, 7000)}, 94_200, 91_000},
 		"within the tolerance":              {contract.Static, Pool{cars(20, 7000)}, 93_500, 93_500},
 		"with a battery to fill the rest":   {contract.Static, Pool{batteries(1, 5000), cars(20, 7000)}, 96_000, 96_000},
-		"enough of them":                    {contract.Static, Pool{cars(50, 7000)}, 237_000, 237_000},
+		"enough of them":                    {contract.Static, Pool{cars(50, 7000)}, 123_000, 123_000},
 		"one large load among small ones":   {contract.Static, Pool{heaters(50, 3000), cars(1, 22_000)}, 101_000, 101_000},
+		"many sizes, and a wide tolerance":  {contract.NordicFFR, Pool{heaters(6, 2000), heaters(9, 3000), cars(4, 7000)}, 30_000, 30_000},
 		"unlike loads in a small share":     {contract.Static, Pool{heaters(2, 3000), cars(2, 7000)}, 14_000, 6000},
 	} {
 		fit := c.pool.Fit(c.product, c.share)

@@ -116,25 +116,36 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 	if part := unit.Watts(LoadsPart(p)); part < 100 {
 		share = min(share, 100*batteries/(100-part))
 	}
+	if p.Shape == plan.Step {
+		return max(loads.fineSteps(p, share, batteries), loads.wholeSteps(share, batteries))
+	}
 	best, finer := min(share, batteries), batteries
 	for _, g := range loads {
-		finer += g.Offered
-		most := min(share, finer)
-		largest := batteries + most.Percent(contract.TolerancePercent) // batteries fill what a step leaves
-		if p.Shape == plan.Line {
-			largest = LargestStep(p, most)
+		if finer += g.Offered; g.step() <= LargestStep(p, min(share, finer)) {
+			best = min(share, finer)
 		}
-		if g.step() <= largest {
-			best = most
-		}
-	}
-	if p.Shape == plan.Step {
-		best = max(best, loads.wholeSteps(share, batteries))
 	}
 	return best
 }
 
-// wholeSteps is Fit for loads that are too large to fill just any gap. They make a share if all that fit in it are needed,
+// fineSteps is Fit for loads that can fill any gap between them. The smallest must fit within the tolerance, or batteries fill
+// what they leave. Each larger size needs enough of the smaller, of which half may have shares already.
+func (pool Pool) fineSteps(p contract.Product, share, batteries unit.Watts) unit.Watts {
+	_, over := p.Tolerance()
+	gap := batteries + share.Percent(contract.TolerancePercent+min(over, contract.CeilingPercent-100))
+	var sum unit.Watts
+	for _, g := range pool {
+		if g.step() <= gap+sum/2 {
+			sum += g.Offered
+		}
+	}
+	if batteries+sum < share {
+		return pool.fineSteps(p, batteries+sum, batteries) // a smaller share has a narrower tolerance
+	}
+	return share
+}
+
+// wholeSteps is Fit for loads that are too large for that. They make a share if all that fit in it are needed,
 // or are alike. Among any others, the first to check in could leave a gap that none of the rest fits.
 func (pool Pool) wholeSteps(share, batteries unit.Watts) unit.Watts {
 	var sum, least, largest unit.Watts

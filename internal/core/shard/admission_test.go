@@ -99,7 +99,7 @@ func TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth(t *testing.T) {
 // K59. Thirteen cars are 96.6% of 94.2 kW, and fourteen 104%.
 func TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance(t *testing.T) {
 	sold := 0
-	for share := unit.Watts(85_800); share < 100_000; share += 700 {
+	for share := unit.Watts(85_800); share < 130_000; share += 700 {
 		w := newWorld(t, 1, static, 100)
 		r := w.regions[0]
 		for _, h := range r.homes {

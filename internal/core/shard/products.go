@@ -92,6 +92,10 @@ func (s *Shard) fitnessOf(q *checkin.Request, c *contact, a *ledger.Account) fit
 	}
 }
 
+// suited reports whether the request's home is planned for as any other. Nobody could take over from a slow load in a
+// dip, or until it is back: its response has the room.
+func (s *Shard) suited(f fitness) bool { return f == fit || f == giving && !s.atRest() }
+
 // speaks reports whether a device's program and envelope allow the shard's product.
 func (s *Shard) speaks(q *checkin.Request, a *ledger.Account, oldAgent bool) bool {
 	switch product := &s.assignment.Terms.Product; {
