@@ -37,7 +37,7 @@ The rules of size cost only small regions.
 | rule | costs nothing from | below that |
 |---|---|---|
 | On a line that follows, no step over half of the 3% | 200 kW, for heaters of 3 kW | only batteries are sold |
-| On a step, the smallest loads within the tolerance plus the batteries, and enough of them to fill what larger ones leave | 123 kW, for cars of 7.36 kW alone | like loads sell their multiples, or 3% more, which loses under one load |
+| On a step, some whole loads, and any part of the batteries, add up to within the tolerance | 123 kW, for cars of 7.36 kW alone | like loads sell only within 3% of their multiples, which loses under one load |
 | A long timed product needs 200 batteries | about 800 mixed homes | nothing is sold without `--oversell` |
 
 The 200 is arithmetic, and no measurement. The simulator's owners opt out of 4.6% of batteries in half an hour, and pay is lost at 8%. With 200 even shares that happens in about one response of a hundred. Real owners may differ.
@@ -65,7 +65,7 @@ So some preference survives, as a *quota*. Loads take turns at half of what the 
 
 - **Refusing large steps and no more.** After a share shrank from 375 to 40 kW, the steps that were already there kept it, and left the batteries 4% of the line. No load could leave, since none was ever spare. Such a load now leaves when the region would be short by it alone.
 - **Letting any recalled load fill the gap that it left.** They took turns for ever. A large step is now given only if the finer equipment offers too little, or responses leave it no room.
-- **Demanding that the smallest loads could carry a step's whole share,** which is safe in any order of arrival. It refused the guide's own sale of 30 kW from 120 loads, and offered 2 kW in its place.
+- **Demanding that the smallest loads could carry a step's whole share,** which is safe in any order of arrival. It refused the guide's own sale of 30 kW from 120 loads, and offered 2 kW in its place. Any sum of loads now does. The planner takes them as they come, so a region of a few unlike loads can rest beside that sum. The status then shows it as short, or says that it is over.
 - **Dropping a car once its static plan could not be kept.** Under a lease of 12 s a region then fell to 85%. It now takes a step on the line until it can be replaced.
 - **Leaving at 98%.** One drawn schedule was then 275 W too short for 0.1 s.
 - **Dropping a car as soon as its region turns to droop** was not tried. In a dip its response keeps its room, so nobody could take over. It keeps a share until it is back, and then leaves as in [a swap](swapping-products.md).

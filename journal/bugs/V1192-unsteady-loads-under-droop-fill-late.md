@@ -1,6 +1,6 @@
 # V1192: under droop, a new region of unsteady loads stays short for some seconds
 
-Open.
+Open on a line that takes cars, where `virtual.TestUnsteadyCarsFillALineThatEases` is marked. [Droop takes none](../admission.md), and its test below now has heaters in their place, and passes.
 
 - **Found by** `TestFaultSchedules/28`, at 837baba6.
 - **Symptom.** With no fault and no dip yet, the north stood at 128 kW of 140 for over 11 s, with 268 kW on offer. That was reported.

@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -82,8 +85,8 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 		"with a battery to fill the rest":   {contract.Static, Pool{batteries(1, 5000), cars(20, 7000)}, 96_000, 96_000},
 		"enough of them":                    {contract.Static, Pool{cars(50, 7000)}, 123_000, 123_000},
 		"one large load among small ones":   {contract.Static, Pool{heaters(50, 3000), cars(1, 22_000)}, 101_000, 101_000},
-		"many sizes, and a wide tolerance":  {contract.NordicFFR, Pool{heaters(6, 2000), heaters(9, 3000), cars(4, 7000)}, 30_000, 30_000},
-		"unlike loads in a small share":     {contract.Static, Pool{heaters(2, 3000), cars(2, 7000)}, 14_000, 6000},
+		"many sizes, and a wide tolerance":  {contract.NordicFFR, Pool{heaters(6, 2000), heaters(9, 3000), cars(4, 7000)}, 21_000, 21_000},
+		"unlike loads in a small share":     {contract.Static, Pool{heaters(2, 3000), cars(2, 7000)}, 11_500, 10_000},
 	} {
 		fit := c.pool.Fit(c.product, c.share)
 		if again := c.pool.Fit(c.product, fit); fit != c.fit || again != fit {
@@ -97,4 +100,27 @@ func TestPoolsAddUpByKindAndSize(t *testing.T) {
 	if sum := a.Plus(b); len(sum) != 3 || sum[0] != (Group{checkin.Battery, 2, 5500}) || sum[1] != (Group{checkin.WaterHeater, 3, 8900}) || a[0].Homes != 1 {
 		t.Errorf("they add up to %v", sum)
 	}
+}
+
+func TestAStepFitsJustIfSomeLoadsAddUpToIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		batteries := unit.Watts(rapid.IntRange(0, 1500).Draw(t, "batteries"))
+		pool, sums := Pool{{checkin.Battery, 1, batteries}}, []unit.Watts{0}
+		for range rapid.IntRange(1, 3).Draw(t, "sizes") {
+			n, each := rapid.IntRange(1, 7).Draw(t, "homes"), unit.Watts(rapid.IntRange(500, 11_000).Draw(t, "watts"))
+			pool = append(pool, Group{checkin.WaterHeater, n, unit.Watts(n) * each})
+			for _, sum := range slices.Clone(sums) {
+				for k := range unit.Watts(n) {
+					sums = append(sums, sum+(k+1)*each)
+				}
+			}
+		}
+		share := unit.Watts(rapid.IntRange(1, int(slices.Max(sums)+batteries)).Draw(t, "share"))
+		addsUp := func(share unit.Watts) bool {
+			return slices.ContainsFunc(sums, func(sum unit.Watts) bool { return sum <= share.Percent(103) && sum+batteries >= share.Percent(97) })
+		}
+		if fit := pool.Fit(contract.Static, share); fit > share || fit == share != addsUp(share) || !addsUp(fit) {
+			t.Fatalf("of %d W, %d W fit %v", share, fit, pool)
+		}
+	})
 }

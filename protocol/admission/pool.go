@@ -117,7 +117,7 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 		share = min(share, 100*batteries/(100-part))
 	}
 	if p.Shape == plan.Step {
-		return max(loads.fineSteps(p, share, batteries), loads.wholeSteps(share, batteries))
+		return loads.wholeSteps(p, min(share, batteries+pool.Loads(p)), batteries)
 	}
 	best, finer := min(share, batteries), batteries
 	for _, g := range loads {
@@ -128,41 +128,41 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 	return best
 }
 
-// fineSteps is Fit for loads that can fill any gap between them. The smallest must fit within the tolerance, or batteries fill
-// what they leave. Each larger size needs enough of the smaller, of which half may have shares already.
-func (pool Pool) fineSteps(p contract.Product, share, batteries unit.Watts) unit.Watts {
+// A span is a range of watts.
+type span struct{ from, to unit.Watts }
+
+// wholeSteps is Fit for a step. Some of the loads, and any part of the batteries, must add up to within the tolerance.
+func (pool Pool) wholeSteps(p contract.Product, share, batteries unit.Watts) unit.Watts {
 	_, over := p.Tolerance()
-	gap := batteries + share.Percent(contract.TolerancePercent+min(over, contract.CeilingPercent-100))
-	var sum unit.Watts
+	most := share.Percent(min(100+over, contract.CeilingPercent))
+	play := most - share.Percent(100-contract.TolerancePercent)
+	// Each sum that can be made is widened by the play, so there are never more than a score of spans.
+	sums := []span{{0, batteries + play}}
 	for _, g := range pool {
-		if g.step() <= gap+sum/2 {
-			sum += g.Offered
+		for left, n := g.Homes, 1; left > 0; left, n = left-n, 2*n { // any number of them is a sum of these
+			sums = withMore(sums, unit.Watts(min(n, left))*g.step(), most)
 		}
 	}
-	if batteries+sum < share {
-		return pool.fineSteps(p, batteries+sum, batteries) // a smaller share has a narrower tolerance
+	if last := sums[len(sums)-1]; last.to < most {
+		return last.to - play
 	}
 	return share
 }
 
-// wholeSteps is Fit for loads that are too large for that. They make a share if all that fit in it are needed,
-// or are alike. Among any others, the first to check in could leave a gap that none of the rest fits.
-func (pool Pool) wholeSteps(share, batteries unit.Watts) unit.Watts {
-	var sum, least, largest unit.Watts
-	for _, g := range pool {
-		if g.step() <= share {
-			sum, least, largest = sum+g.Offered, cmp.Or(least, g.step()), g.step()
+// withMore returns some spans, and the same moved up by so many watts, in order and joined. None begins above most.
+func withMore(spans []span, watts, most unit.Watts) (joined []span) {
+	for _, s := range slices.Clone(spans) {
+		if s.from+watts <= most {
+			spans = append(spans, span{s.from + watts, s.to + watts})
 		}
 	}
-	switch {
-	case sum <= share:
-	case largest <= least.Percent(100+contract.TolerancePercent):
-		sum = share / largest * least
-	default:
-		return pool.wholeSteps(largest-1, batteries)
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, s := range spans {
+		if n := len(joined) - 1; n >= 0 && s.from <= joined[n].to {
+			joined[n].to = max(joined[n].to, s.to)
+		} else {
+			joined = append(joined, s)
+		}
 	}
-	if sum+batteries >= share.Percent(100-contract.TolerancePercent) {
-		return share
-	}
-	return sum + batteries
+	return joined
 }

@@ -5,6 +5,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/health"
+	"prearm/internal/core/planner"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -79,7 +80,11 @@ func warnOfMisfit(w *health.Warnings, r api.Region) {
 	if r.Unknown > 0 || r.Devices.Responding > 0 || r.Share > r.Offered {
 		return
 	}
+	most := planner.Tolerated(r.Product, max(r.Share, r.ShareLimit)+r.Borrowed)
 	if misfit := Misfit(r, r.Product, r.Share); misfit != "" {
 		w.Add("share_misfit", api.Notice, r.Name, misfitRemedy, "%s.", misfit)
+	} else if r.Armed-(r.Offered-r.OfferedByLoads) > most && !r.LoansUnknown { // some of its loads add up, but not those that came first
+		w.Add("share_misfit", api.Notice, r.Name, "Enrol batteries, or sell a larger share. Until a load leaves, a dip may lose pay.",
+			"Loads in %s switch only whole, and have armed %.3f MW, where the buyer pays in full for %.3f MW at most.", r.Name, r.Armed.MW(), most.MW())
 	}
 }

@@ -40,6 +40,10 @@ func TestAShareThatItsEquipmentCannotKeepIsWarnedOf(t *testing.T) {
 	says(t, selling(contract.Static, 94_200, cars).Warnings, "share_misfit", "The nearest that it can sell is 0.091 MW")
 	says(t, selling(contract.Droop, 91_000, cars).Warnings, "region_exhausted", "cars offer 0.140 MW more, and cannot serve droop")
 
+	over := cars
+	over.Floor[0] = 98_000
+	says(t, selling(contract.Static, 93_500, over).Warnings, "share_misfit", "have armed 0.098 MW, where the buyer pays in full for 0.096 MW")
+
 	c := selling(contract.Static, 91_000, cars)
 	says(t, c.Warnings, "share_misfit", "")
 	sold := func(share unit.Watts) contract.Schedule {
