@@ -82,4 +82,10 @@ var rescueForgeries = []forgery{
 	{135, "the raised rating counts", func(f forger) { f.editCells(1, "energy_j", "9000", having(homeName(smallHome))) }},
 	{136, "a half hour is at revision 2 again", func(f forger) { f.edit("GET availability", replace(`"revision":\d{3,}`, `"revision":2`)) }},
 	{136, "the home that was enrolled again has no record", func(f forger) { f.editCells(3, "name", "other", having(homeName(lateHome))) }},
+	{145, "six batteries are sold for half an hour", func(f forger) { f.exitWith(sellsUnfit, 0) }},
+	{146, "a revision that pays a disowned home closes", func(f forger) { f.answer(http.StatusOK, refusedFor(closesStale)) }},
+	{146, "no revision closes by its name", func(f forger) {
+		f.answer(http.StatusConflict, func(c *Call) bool { return c.Tag == closesSound && c.ok() })
+	}},
+	{147, "a revocation is replayed under another date", func(f forger) { f.editStock("GET devices", replace(`"revoked":"20`, `"revoked":"21`)) }},
 }

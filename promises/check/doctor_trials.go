@@ -110,6 +110,13 @@ var ownForgeries = map[string][]forgery{
 				}
 			})
 		}},
+		{141, "or raises that alarm", func(f forger) {
+			f.edit("GET cluster", func(c *Call) {
+				if f.inLaterStorm(c) {
+					replace(`^\{`, `{"code":"node_unreachable",`)(c)
+				}
+			})
+		}},
 	},
 	"grow": {
 		{108, "the region never splits", func(f forger) {
@@ -213,6 +220,16 @@ var ownForgeries = map[string][]forgery{
 			})
 		}},
 		{116, "standing down unsells a share", func(f forger) { f.edit("PUT contract/arming", replace(`"south":1000000`, `"south":0`)) }},
+		{144, "a region that stands down owes nothing", func(f forger) {
+			f.edit("GET capacity", replace(`("name":"south".*?"stood_down_w":)1000000`, "${1}0"))
+		}},
+		{144, "or the fleet is not short by it", func(f forger) {
+			f.edit("GET capacity", func(c *Call) {
+				if bytes.Contains(c.Answer, []byte(`"stood_down_w":1000000`)) {
+					replace(`"shortfall_w":\d+`, `"shortfall_w":0`)(c)
+				}
+			})
+		}},
 		{117, "homes of a region that stood down keep a watt", func(f forger) {
 			f.editHomes(func(h *home) {
 				for i := range h.replies {

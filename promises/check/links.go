@@ -2,7 +2,10 @@ package main
 
 // This file plays and judges storms on a link that is too slow for them.
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // secondDipAfter is the seconds between two dips on one slow link.
 const secondDipAfter = 40
@@ -24,12 +27,13 @@ func (r *record) inLaterStorm(c *Call) bool {
 	})
 }
 
-// fullLinks expects the nodes to go on calling each other reachable.
+// fullLinks expects the nodes to go on calling each other reachable, and to raise no alarm of a dead one.
 func (j *judge) fullLinks() {
 	for _, c := range j.confirmed("GET cluster") {
 		if !j.inLaterStorm(c) {
 			continue
 		}
+		j.check(141, !bytes.Contains(c.Answer, []byte(`"node_unreachable"`)), "a full link raises the alarm of a dead node", "%s", j.name(c))
 		for _, n := range decode[struct {
 			Nodes []struct {
 				Name      string

@@ -46,6 +46,8 @@ const (
 const (
 	playsDip, recovers, startsTest, killsAgents = "plays a dip", "recovers", "a test starts", "kills the agents"
 	sellsUnsigned                               = "sells a product that is outside the envelope"
+	sellsUnfit                                  = "sells a product that its homes are too few for"
+	closesStale, closesSound                    = "pays a home that was disowned since", "still holds"
 )
 
 // A rescuer is the pilot's one operator. Readers run beside it.
@@ -58,6 +60,7 @@ type rescuer struct {
 type pilotDevice struct {
 	device
 	Heard     time.Time
+	Revoked   time.Time
 	Armed     int64   `json:"armed_w"`
 	LeaseLeft float64 `json:"lease_left_s"`
 }
@@ -100,10 +103,11 @@ func (r rescuer) work() {
 	})
 	r.fleet.followUntil("status", "--check")
 	r.orderTest()
-	r.settle(r.dip())
+	early := r.settle(r.dip())
 	calm := time.Now().Add(loadIsBack)
 	r.replaceNode()
 	r.bookResults()
+	r.sellUnfit()
 	undo := r.overrate()
 	r.sleep(max(time.Until(calm), 5*time.Second))
 	r.dipOverRating(undo)
@@ -111,7 +115,8 @@ func (r rescuer) work() {
 
 	r.fleet.connect(lateHome)
 	r.revoke()
-	r.settle(r.dip())
+	r.closeByName(early, closesStale)
+	r.closeByName(r.settle(r.dip()), closesSound)
 	r.takeStock()
 
 	r.refound(restores, "first", "restored", "restore", "pilot.backup")
@@ -184,8 +189,8 @@ func (e event) during(dip command) bool {
 	return dip.Start <= e.Start.UnixNano() && e.Start.UnixNano() < dip.End
 }
 
-// settle makes revisions of a dip's event until no record is missing.
-func (r rescuer) settle(dip command) {
+// settle makes revisions of a dip's event until no record is missing, and returns the last.
+func (r rescuer) settle(dip command) (last statement) {
 	r.await(rearmed, func() bool {
 		events := decode[[]event](r.insist(get("events?limit=0")).Answer)
 		i := slices.IndexFunc(events, func(e event) bool { return e.during(dip) && e.State != "running" })
@@ -193,8 +198,15 @@ func (r rescuer) settle(dip command) {
 			return false
 		}
 		call := r.insist(change(http.MethodPost, nil, "events/%d/statements", events[i].ID))
-		return call.ok() && decode[statement](call.Answer).Missing == 0
+		last = decode[statement](call.Answer)
+		return call.ok() && last.Missing == 0
 	})
+	return last
+}
+
+// closeByName accepts any gap, so that nothing but the revision itself can be a reason to refuse.
+func (r rescuer) closeByName(s statement, tag string) {
+	r.insist(change(http.MethodPost, object{"accept_gap": "a pilot"}, "events/%d/statements/%s/close", s.Event, s.Name).tagged(tag))
 }
 
 // takeStock reads all that a cluster holds of its homes, from each node.
@@ -262,6 +274,14 @@ func (r rescuer) bookResults() {
 		r.fleet.write("results.csv", "date,hour,region,product,direction,mw\n"+rows, day)
 		r.fleet.follow("contract", "book", "results.csv", "--zone", "UTC")
 	}
+}
+
+// sellUnfit books an hour of a product that needs 200 batteries. They offer more than its watts, and the envelope is widened for it.
+func (r rescuer) sellUnfit() {
+	day := time.Now().UTC().AddDate(0, 0, 2).Format(time.DateOnly)
+	r.fleet.follow("envelope", "widen", "gb-static-ffr")
+	r.fleet.write("unfit.csv", "date,hour,region,product,mw\n%s,17,home,gb-static-ffr,0.001\n", day)
+	r.fleet.run(r.ctx, sellsUnfit, "contract", "book", "unfit.csv", "--zone", "UTC")
 }
 
 // overrate restarts the small home's agent with a blank disk, and a credential that its owner has edited. It reaches no gateway, and has a large fallback.

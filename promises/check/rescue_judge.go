@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 func (r *record) readRescue(dir string) error {
@@ -70,6 +72,8 @@ func (j *judge) rescued() {
 			j.check(63, c.Exit == 1 && strings.Contains(c.Said, "removed"), "a replaced node was not refused", "exit %d: %s", c.Exit, c.Said)
 		case sellsUnsigned:
 			j.check(124, c.refused() && strings.Contains(c.Said, "envelope"), "a product outside the envelope was sold", "%s", c.Said)
+		case sellsUnfit:
+			j.check(145, c.refused() && strings.Contains(c.Said, "200 batteries"), "a sale that the equipment cannot meet was not refused for that", "%s", c.Said)
 		}
 	}
 	if len(j.broken) > 0 {
@@ -83,6 +87,10 @@ func (j *judge) rescued() {
 			j.check(64, c.ok(), "a running cluster did not answer", "%s %s%s", j.name(c), c.Error, c.Answer)
 		case mustRefuse:
 			j.check(124, !c.ok(), "a test that another key had signed was not refused", "%s", j.name(c))
+		case closesStale:
+			j.check(146, !c.ok(), "a revision that pays a disowned home was closed", "%s", j.name(c))
+		case closesSound:
+			j.check(146, !c.refused(), "a revision that still holds was not closed", "%s: %s", j.name(c), c.Answer)
 		}
 	}
 	if !j.check(64, len(j.stock("GET cluster")) == 3*nodes && len(j.ran(killsAgents)) == 1, "the three clusters were not all read", "see commands.json") {
@@ -97,6 +105,7 @@ func (j *judge) rescued() {
 	}
 	j.batteries()
 	j.plansAcrossClusters()
+	j.revocationAcrossClusters()
 	j.reportsAcrossClusters()
 	j.recordsAcrossClusters()
 	j.halfHoursAcrossClusters()
@@ -163,6 +172,20 @@ func (j *judge) plansAcrossClusters() {
 		}
 		if c.Tag == final {
 			j.check(64, armed == pilotHomes-1, "a home is locked out", "%d hold a plan in %s", armed, j.name(c))
+		}
+	}
+}
+
+// revocationAcrossClusters demands the date that the first cluster gave. The audit log's entry may be a moment from the shard's.
+func (j *judge) revocationAcrossClusters() {
+	var first time.Time
+	for _, c := range j.stock("GET devices") {
+		for _, d := range pilotDevices(c) {
+			if d.Name != homeName(revokedHome) {
+				continue
+			}
+			first = cmp.Or(first, d.Revoked)
+			j.check(147, !first.IsZero() && d.Revoked.Sub(first).Abs() < time.Second, "a replayed revocation has another date", "%v, after %v, in %s", d.Revoked, first, j.name(c))
 		}
 	}
 }

@@ -196,9 +196,34 @@ func (j *judge) ownChecker(prearm, homes string) error {
 	return nil
 }
 
+// capacities puts what the operators were told in the form of the history's calls, so that each figure is held to one moment too.
+func (j *judge) capacities() (all []object) {
+	type armed struct {
+		Name  string
+		Watts int64 `json:"armed_w"`
+	}
+	for _, c := range j.confirmed("GET capacity") {
+		capacity := decode[struct {
+			Fleet   armed
+			Regions []armed
+		}](c.Answer)
+		var regions []object
+		for _, r := range capacity.Regions {
+			regions = append(regions, object{"region": r.Name, "armed_w": r.Watts})
+		}
+		all = append(all, object{"start": c.Start, "end": c.End, "armed_w": capacity.Fleet.Watts, "regions": regions})
+	}
+	j.checked[8] += len(all)
+	return all
+}
+
 func (j *judge) secondChecker(homes string) error {
 	self, _ := os.Executable()
-	text, err := output(filepath.Join(homes, "checker.txt"), filepath.Join(filepath.Dir(self), "checker"), homes)
+	answers := filepath.Join(homes, "answers.json")
+	if err := writeJSON(answers, j.capacities()); err != nil {
+		return err
+	}
+	text, err := output(filepath.Join(homes, "checker.txt"), filepath.Join(filepath.Dir(self), "checker"), "-answers", answers, homes)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 type grant struct {
@@ -128,7 +129,7 @@ func (w *world) replay(records []record, host hostFile) {
 		letGoOf                            form
 		outlasting                         = make([]int64, len(w.Changes))
 	)
-	battery, driftPPM, handBack := records[0].f[2] == 0, records[0].f[5], w.restoreWithin()
+	kind, driftPPM, handBack := records[0].f[2], records[0].f[5], w.restoreWithin()
 	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
 	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
 	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
@@ -311,7 +312,7 @@ func (w *world) replay(records []record, host hostFile) {
 					grantor = moves[0].Region
 				}
 				if _, seen := grants[g.version]; !seen && g.curve.watts() > 0 {
-					if why := w.foreign(g, grantor, battery, !host.Notes); why != "" && (g.version > newest || grantor == region) {
+					if why := w.foreign(g, grantor, kind, !host.Notes); why != "" && (g.version > newest || grantor == region) {
 						fail("product", why)
 					}
 					if grantor != region && (now < held.expires && held.curve.watts() > 0 || onPlan && asked > 0) {
@@ -584,7 +585,7 @@ func (w *world) replay(records []record, host hostFile) {
 			faulty, between := a.sent && eye.failed < a.until, a.heardBefore <= event.to && event.from <= a.heardAfter
 			doubt := faulty || a.sent && a.undated && (w.fitting(a) > 1 || a.shapeless && (a.heardBefore < event.from || event.to < a.heardAfter))
 			nearby := a.began-30*second <= event.to && event.from-30*second <= a.until
-			unplaceable = unplaceable || faulty && nearby || doubt && between
+			unplaceable = unplaceable || faulty && (nearby || w.imported(event)) || doubt && between
 			if lost := a.merged || hasMerged && !a.sent; lost || a.sent && w.clueless {
 				doubt, unplaceable = true, unplaceable || a.event == e || !lost
 			}
@@ -656,6 +657,13 @@ func remembered(heard []int64, acts []*activation, off int64) []int64 {
 		}
 	}
 	return slices.DeleteFunc(heard, func(t int64) bool { return t > off-syncWithin })
+}
+
+// imported reports whether the live meter was off in an event. Its recording's clock may then be out, for all that the cluster knows.
+func (w *world) imported(event span) bool {
+	return slices.ContainsFunc(w.Faults, func(f fault) bool {
+		return strings.Contains(f.Do, "meter") && f.From-w.Zero <= event.to && (f.Until == 0 || event.from <= f.Until-w.Zero)
+	})
 }
 
 // fitting counts the events between the replies that a device heard around an activation.

@@ -195,6 +195,15 @@ var forgeries = []forgery{
 			region.Armed += region.Armed / 50
 		})
 	}},
+	{"the fleet's figure is, and not its regions'", "capacity: the total", func(f forger) {
+		document(f, "calls.json", func(calls *[]call) {
+			for i, c := range *calls {
+				for _, region := range c.Regions {
+					(*calls)[i].Armed += region.Armed + region.Armed/50
+				}
+			}
+		})
+	}},
 	{"one acknowledgement goes back", "version:", func(f forger) { f.actor(sent, func(v *[7]int64, last bool) { v[1] *= count(!last) }) }},
 	{"three disks lack one report", "saved:", func(f forger) {
 		var lost []int64
@@ -210,6 +219,10 @@ var forgeries = []forgery{
 	}},
 	{"a saved report is missing", "settlement:", func(f forger) { f.record(missing, 0, 0) }},
 	{"a dated report is unplaced", "settlement:", func(f forger) { f.record(unplaced, 0, 0) }},
+	{"though the event was imported", "settlement:", func(f forger) {
+		f.record(unplaced, 0, 0)
+		f.run(func(r *runFile) { r.Faults = []fault{{Do: "meter", From: r.Zero}} })
+	}},
 	{"a record is doubled", "settlement:", func(f forger) { f.statement(func(rows [][]int64) [][]int64 { return append(rows, rows[0]) }) }},
 	{"a record is dropped", "settlement:", func(f forger) { f.statement(func(rows [][]int64) [][]int64 { return rows[1:] }) }},
 	{"one record is paid 1 GJ", "settlement:", func(f forger) { f.record(3, 1, 1e12) }},
@@ -235,6 +248,7 @@ var forgeries = []forgery{
 			r.Regions[0].Share, r.Regions[1].Share = r.Regions[0].Share-tenth, r.Regions[1].Share+tenth
 		})
 	}},
+	{"cars serve droop", "product:", func(f forger) { f.run(func(r *runFile) { r.Droop = true }) }},
 	{"a responding home had opted out", "owner:", func(f forger) { f.actor(limited, set(0, 8)) }},
 	{"a home was rated at 1 W", "envelope:", func(f forger) { f.actor(introduced, set(3, 1)) }},
 	{"a lane is not closed", "unusable history:", func(f forger) {

@@ -81,6 +81,7 @@ type settlementFile struct {
 
 type call struct {
 	Start, End int64
+	Armed      int64 `json:"armed_w"` // the fleet's
 	Regions    []struct {
 		Region   string
 		Armed    int64 `json:"armed_w"`

@@ -179,7 +179,7 @@ func (w *world) capacity(calls []call) figures {
 			total += said.Armed
 		}
 		if len(c.Regions) > 0 {
-			judge(len(w.Regions), "the total", total)
+			judge(len(w.Regions), "the total", max(total, c.Armed))
 		}
 	}
 	must(checked > 0, "no answer about capacity")
@@ -249,6 +249,7 @@ func main() {
 	sigmas := flag.Float64("sigmas", 3, "a level binds once the truth is this many σ of noise (and 2 mHz) under it")
 	csv := flag.String("series", "", "write every region's sums, ten times a second, to this file")
 	show := flag.String("device", "", "print the records of these devices (ids in hex, with commas)")
+	answers := flag.String("answers", "", "a file like calls.json, whose answers are judged for their capacity alone")
 	flag.IntVar(&shown, "show", 5, "how many breaches of each rule to print")
 	flag.Parse()
 	must(flag.NArg() == 1, "usage: checker [flags] DIR")
@@ -257,11 +258,14 @@ func main() {
 	}
 	glob := func(pattern string) []string { names, _ := filepath.Glob(path("%s", pattern)); return names }
 	w := &world{broken: map[string]int{}, seen: map[int64]bool{}, disks: map[[2]int64]int{}, tally: map[string]int64{}}
-	var calls []call
+	var calls, others []call
 	var settlement settlementFile
 	readJSON(path("run.json"), &w.runFile)
 	readJSON(path("calls.json"), &calls)
 	readJSON(path("settlement.json"), &settlement)
+	if *answers != "" {
+		readJSON(*answers, &others)
+	}
 	from, end := int64(0), w.Duration+10*second
 	for _, c := range calls {
 		from, end = min(from, (c.Start-w.Zero)/second*second-second), max(end, c.End-w.Zero+second)
@@ -434,7 +438,7 @@ func main() {
 		}
 	}
 	must(*csv == "" || os.WriteFile(*csv, text, 0o644) == nil, "cannot write", *csv)
-	capacity, oddEnergy := w.capacity(calls), w.broken["note: energy"]
+	capacity, oddEnergy := w.capacity(slices.Concat(calls, others)), w.broken["note: energy"]
 	delete(w.broken, "note: energy")
 	delete(w.broken, "note: unarmed")
 	var settledJ, trueJ float64

@@ -137,16 +137,24 @@ func (w *world) mayHaveGranted(i int, g grant) bool {
 	return w.contracts[i].At <= g.expires && (i+1 == len(w.contracts) || w.contracts[i+1].At >= g.asked-w.Lease)
 }
 
-// foreign says why a home may not have a plan with a share, if the plan is of a product with rules of its own, or its region sells one.
-// Static and droop are judged by their sums.
-func (w *world) foreign(g grant, region int, battery, basic bool) string {
+// The kinds of home.
+const battery, car = 0, 2
+
+// admits reports whether a kind of home may serve a product (prearm's docs/reserve.md). No trial sells a line that is slow enough for cars.
+func (p product) admits(kind int64) bool {
+	f := p.form()
+	return kind == battery || !p.BatteriesOnly && (f.manner != timed || p.Endurance < 1800) && (f.manner != follows || kind != car)
+}
+
+// foreign says why a home may not have a plan with a share. Static and droop are told apart by their sums.
+func (w *world) foreign(g grant, region int, kind int64, basic bool) string {
 	f, usual, sold := g.curve.form(), g.curve>>26 == 0, false
 	for i, c := range w.contracts {
 		if !w.mayHaveGranted(i, g) {
 			continue
 		}
 		p := c.product(region)
-		if p.form() == f && (battery || !p.BatteriesOnly) || usual && (p.form() == static || p.form() == droop) {
+		if p.admits(kind) && (p.form() == f || usual && (p.form() == static || p.form() == droop)) {
 			sold = true
 		}
 	}

@@ -118,6 +118,7 @@ var productForgeries = []forgery{
 		f.run(func(r *runFile) { r.Products[ffr], r.Products[plain] = r.Products[plain], r.Products[ffr] })
 	}},
 	{"loads serve a product for batteries", "product:", func(f forger) { f.run(func(r *runFile) { r.Products[ffr].BatteriesOnly = true }) }},
+	{"or one of half an hour", "product:", func(f forger) { f.run(func(r *runFile) { r.Products[ffr].Endurance = 1800 }) }},
 	{"homes of the basic protocol serve FCR-D", "product:", func(f forger) { document(f, "host-0000.json", func(h *hostFile) { h.Notes = false }) }},
 	{"one product is over its share, and the fleet is not", "overshoot: the 49.90 Hz line plans in force", func(f forger) {
 		f.run(func(r *runFile) {
@@ -246,6 +247,35 @@ func TestALineMustEndAtRest(t *testing.T) {
 		said, _ := judgeForged(t, "testdata/products", func(f forger) { f.restAndAnswer(marked) })
 		if strings.Contains(said, "had come to rest") == marked || strings.Contains(said, "manner: ") {
 			t.Errorf("with its rest marked (%v), the checker said:\n%s", marked, said)
+		}
+	}
+}
+
+// A region turns from a timed product of 30 s to static.
+func TestOnlyAServedResponseIsFollowedUnderALongerPlan(t *testing.T) {
+	w := &world{runFile: runFile{Lease: 60 * second, Sustain: 900 * second}}
+	w.Regions = make([]struct {
+		Name    string
+		Devices int
+		Share   int64 `json:"share_w"`
+	}, 1)
+	brief := product{Trigger: 49.7, Release: 49.8, Manner: "timed", Endurance: 30}
+	w.contracts = []change{{At: -never, Products: []product{brief}}, {At: 20 * second}}
+	own := grant{1, 0, 60 * second, curve(1000<<6 | 49_700<<26 | 100<<53 | -1<<62)}
+	longer, alike := grant{2, 25 * second, 85 * second, 1000 << 6}, grant{2, 10 * second, 70 * second, own.curve}
+	for name, c := range map[string]struct {
+		next grant
+		age  int64
+		want bool
+	}{
+		"it has served its time":          {longer, 30 * second, true},
+		"it has not":                      {longer, 28 * second, false},
+		"the longer time is over too":     {longer, 903 * second, false},
+		"the next plan is no longer":      {alike, 30 * second, false},
+		"it holds the plan that it began": {own, 30 * second, false},
+	} {
+		if got := w.mayAnswerAfresh(c.next, own, 0, c.age); got != c.want {
+			t.Errorf("%s: another may follow it: %v", name, got)
 		}
 	}
 }
