@@ -419,7 +419,9 @@ func (w *world) replay(records []record, host hostFile) {
 			// With no packets it marks a response's own release or its rest, so the next crossing is a new one.
 			rested := open != nil && asked == 0 && w.mayHaveRested(open.curve, now)
 			afresh := open != nil && now < held.expires && w.mayAnswerAfresh(held, grants[open.version], region, now-answeredAt)
-			if open == nil || !open.started || eye.failed == never && !rested && !afresh && w.releasedTooSoon(open, now, asked == 0 && (limits != 0 || canHold == 0 || open.excused)) {
+			// If an owner's limit comes with the same reading as the release, the record of its power is written after this one.
+			stopped := open != nil && (limitedSince == now || asked == 0 && (limits != 0 || canHold == 0 || open.excused))
+			if open == nil || !open.started || eye.failed == never && !rested && !afresh && w.releasedTooSoon(open, now, stopped) {
 				fail("manner", "released a response too soon")
 				break
 			}

@@ -279,3 +279,27 @@ func TestOnlyAServedResponseIsFollowedUnderALongerPlan(t *testing.T) {
 		}
 	}
 }
+
+// A home's timed response is released 20 s in, and the record of its power follows that of its release.
+func TestOnlyALimitOfTheSameMomentLetsARunningResponseBeReleased(t *testing.T) {
+	for before, soon := range map[int64]bool{0: false, 50 * ms: true} {
+		said, _ := judgeForged(t, "testdata/products", func(f forger) {
+			f.releaseEarly(isTimed, 20*second)
+			f.homes(func(devices [][]record) {
+				for d, own := range devices {
+					for i := 1; i < len(own); i++ {
+						if release := own[i]; release.kind == extra && release.f == [7]int64{} && own[i-1].kind == power && own[i-1].at == release.at {
+							stop := slices.IndexFunc(own, func(r record) bool { return r.at == release.at })
+							limit := record{kind: limited, at: release.at - before, f: [7]int64{8}}
+							devices[d] = slices.Insert(slices.Delete(own, i, i+1), stop, limit, release)
+							return
+						}
+					}
+				}
+			})
+		})
+		if strings.Contains(said, "released a response too soon") != soon {
+			t.Errorf("with a limit %d ms before, the checker said:\n%s", before/ms, said)
+		}
+	}
+}
