@@ -41,4 +41,7 @@ func TestAReportIsFittedInItsHomesOwnBand(t *testing.T) {
 			t.Errorf("%s: it is in event %d, want %d", name, got.Event, c.want)
 		}
 	}
+	if both := place(around, shallow.between(50, 450))[0]; !both.Ambiguous() {
+		t.Errorf("a report that fits in both bands has the options %v", both.options)
+	}
 }

@@ -90,6 +90,22 @@ func TestAnOldCardsCopyLeavesAMissedEventMissing(t *testing.T) {
 	}
 }
 
+// Line 25. A false trip just before the missed dip casts doubt by itself. The copy must add none, and not be paid.
+func TestAnOldCardsCopyChangesNoRecordBesideAFalseTrip(t *testing.T) {
+	early, second := crossing.Add(-30*time.Second), crossing.Add(time.Hour)
+	trip := ofADip(2, 53, second.Add(-20*time.Second))
+	trip.Duration = 2 * time.Second
+	reports := []checkin.Report{ofADip(1, 1, early, crossing.Add(time.Minute)), trip, ofADip(1, 1, early, second.Add(time.Minute))}
+	status := func(reports []checkin.Report) settlement.Status {
+		f := oneHome(reports...)
+		_, status := f.settle(t, f.measured(time.Hour, dip, dip).settler(1), 1)
+		return status
+	}
+	if without, with := status(reports[:2]), status(reports); with != without || with == settlement.Delivered {
+		t.Errorf("the home is %v, and with the copy it is %v", without, with)
+	}
+}
+
 // Line 31. The home's sensor stuck, so only its date placed the report. The copy has none, and fits just the other dip.
 func TestAnOldCardsCopyThatFitsOnlyAnotherEventIsNotPaidThere(t *testing.T) {
 	for number, want := range map[checkin.ReportNumber]settlement.Status{1: settlement.Missing, 2: settlement.Delivered} {
