@@ -715,3 +715,50 @@ By a reader who wrote none of them.
 | 2b622e83: "shares are raised without room" follows its line in `decision.room` | As strict. It lifts the same two limits, and must break the same promise. It was built and played, and is caught: 412,195 W where the limit is 409,500 W |
 | 80d5fa7c: the fleet's test revisions carry `Sustains` | As strict. They copy one more field, as the settler does. No assertion changed |
 | 74d70ee4, 5998f435 | They only add tests |
+
+## The changed checks of format 4
+
+By a reader who wrote none of them. Tests that only follow new types, or moved with their bodies, are as strict and are not listed. Every deleted test was traced to a successor or to deleted code.
+
+**Looser, with no ruling**
+
+| change | verdict |
+|---|---|
+| a5453efa: `TestDroopIsPaidInFullWithCars` | A fleet with batteries follows C770's ruling. Lowering its share from 0.42 to 0.4 MW after it failed does not. That fleet may sell 0.435 MW, and at 0.425 MW it loses pay, with an error of 3.3% and no warning. 0.41, 0.42 and 0.434 passed under order 1, as did 0.425 with the dip two minutes later. The product must change |
+| a970bd1e: `TestNoKeptOrderHasTheNameOfAForgottenDevice` | A forgotten name now stays in its enrolment's page on each node's disk. The audit log on the same disks has always kept it. The known issues did not say so, and now do. No test as strict can pass |
+| 3666628d: `TestAReportIsFittedInItsHomesOwnBand` | It stopped demanding that a report which fits in both bands be in doubt, and so would have let its record say `missing`. Restored |
+| 22f2e04e: H724's false trip moved from 20 to 60 s before the dip | The reason holds: at 20 s the record is the same with no copy at all. `TestAnOldCardsCopyChangesNoRecordBesideAFalseTrip` now has that scenario, and demands just that |
+
+**Following a ruling**
+
+| change | verdict |
+|---|---|
+| 4016ee4b: a region that turns to batteries may be short | V1510, "fall short, and report it". It trades the 97% for promise 5, and [the promise check shows it](../promise-check/README.md#rehearsals-for-format-4) |
+| 923560a5: heaters take the cars' place in the shard's world and the staircases, and cars serve an eased line. e80b600d takes C171's mark off that | C770, "no cars on a line". C171's droop scenario was not mended: its sale is now refused |
+| 923560a5: `TestSmallRegionsStayWhole` has 55% batteries under droop | C770, but wider than it needs. In each of five seeds that we looked at, some region's old sale is now refused. Yet 14 of 15 droop seeds still pass with the old mix |
+| a5453efa: the marked tests of K28, K59 and C290; the ranking's test; two cases of an old agent's calm. 0910fa54 and cd3fcd0b: `amend` | Those rows, and the one on old agents. What may be sold is demanded in their place. K28's now covers every depth |
+| a5453efa: the history's `batteries_only` comes from `admission` | Stricter, but the checker now takes that rule from the product. The second checker has its own |
+| 8a80f53c: depth is no clue | B271. Stricter for a faulty sensor that read the true length |
+| 8a80f53c: `castsDoubtOn` | B305, but wider than it needs: any saved report of a faulty sensor will do, whatever its shape. It permits only `unplaced`, and only for that home |
+| 3666628d: cases of depth and of the poll demand `unplaced`; `misread_test.go` is deleted | B271 and B305 |
+| 3c56d647, 456de66e: a second response under a longer plan | B1495. Each of the three rules demands that the first has served its time. The second checker's had no test, and now has one. It takes a fallback's time to be the shortest product's |
+| d1f3794a: five tests of a mover's guessed region are deleted. K93's test gives the decision a copy. S1047's demands a word | B1371, B1213, B1481, K93 and S1047. With no copy the record now says `region_unknown`, where the guess was often right |
+| 50d5bc49, 5aa48a36: after a theft, a rise waits for the thief's lease, and the liar's silent neighbours return | K31. One silent home can now hold up a change for that long |
+| 412ad506: "over both" is 161; the plain sum bounds cover | The score's band over both contracts, and B755 |
+| 29a2762b: a current that may be a sum | H593, "only switch it" |
+| 75804adb, 0b00d975, 3322e4bc, 4373d5be: the marked tests of H14, H40, H55, H70, K16, K92, B60, B302, C8, C170, K24 and B402 demand words | They are unknowable. Most also bound the error by what is said |
+| e977ca3e: eight kept schedules have marks | "Keep them". Four need not show. V1602 to V1605 are new names for shortfalls that the list already had |
+| 99eeb35e: the tests of format 2's readers are deleted | As strict, since the readers went with them. The release that the bridge is built from has both, and `scripts/upgrade` still plays them |
+
+**As strict, or stricter**
+
+| change | verdict |
+|---|---|
+| 97c23dde: `capacity`, and the tests of floors | Stricter: one moment, and the fleet too. The plant follows a type, and there is a new one |
+| e977ca3e: seven marks name a region, a time and a size | Stricter. V805's still spans its whole run, and V1192's too, so they hide any shortfall of up to 10% and 7% there |
+| d3579e67: `twice`, `thrice`, `wide` and `long` | Stricter. `thrice` is the old `twice`, and `wide` has few files for two restores |
+| c9d1c6d4: three dips of a fast meter. a405788a: an event's end | Stricter. They had pinned errors of 40 s and 1 s |
+| 9a94e49d: closing. a970bd1e: the replay of orders, and B1003 on nine nodes. d4c8840f: C1080's allowance is gone | Stricter |
+| 08de4a80: the two probes | As strict for every route that was checked before |
+| a5453efa: `armedFleet` ignores one notice; `raises` is filtered in its test | As strict. The second was not declared. Only sales that were never checked before are left out |
+| d8236faa, e5bc4048: stand-downs, previews and the console's rows | As strict. One had demanded the bug |
