@@ -47,6 +47,8 @@ type RegionHour struct {
 	Factor    *float64  `json:"pay_factor" doc:"The least of those of the events in the hour for which the region had sold anything, or gave cover; 1 with none. Null if one has none."`
 	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold at the time, here or in a region that it covered for, times the factor. Each product has the factor of its own events."`
 	Estimated bool      `json:"estimated,omitempty" doc:"As disowned_estimated in a half hour's availability: more may have been held."`
+
+	RegionUnknown int64 `json:"region_unknown_mj,omitempty" doc:"The most by which delivered_mj may be out, either way: the fleet's energy in that hour's records whose region a forgotten move hides."`
 }
 
 // A MonthEvent names the revision of an event's statement that a Month was made from.

@@ -99,6 +99,9 @@ func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
 		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)
 	}
+	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.RegionUnknown > 0 }); i >= 0 {
+		t.line("\nsome energy may be under the wrong region, first in the hour from %s, since a move was forgotten: the fleet's sum is right, and so is each home's", when(m.Hours[i].From))
+	}
 	estimated := 0
 	for _, region := range homes {
 		for _, h := range region {
@@ -121,6 +124,13 @@ func caveat(estimated bool) string {
 	return ""
 }
 
+func caveatsOf(h api.RegionHour) string {
+	if h.RegionUnknown > 0 {
+		return strings.TrimSpace(caveat(h.Estimated) + " region_unknown")
+	}
+	return caveat(h.Estimated)
+}
+
 func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir string) error {
 	zone, err := time.LoadLocation(m.TimeZone)
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
@@ -138,7 +148,7 @@ func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir
 		row("from", "region", "product", "sold_wh", "held_wh", "pay_factor", "payable_wh", "delivered_j", "caveat")
 		for _, h := range m.Hours {
 			row(h.From.In(zone).Format(time.RFC3339), h.Region, strings.Join(h.Products, " "), scaled(h.Sold, 1, 0, ""), fmt.Sprint(h.Held),
-				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""), caveat(h.Estimated))
+				scaled(h.Factor, 1, 4, ""), scaled(h.Payable, 1, 0, ""), scaled(h.Delivered, 1000, 3, ""), caveatsOf(h))
 		}
 	}), write("-homes.csv", func(row func(...string)) {
 		row("device", "name", "region", "held_wh", "payable_wh", "delivered_j", "undecided_wh", "caveat")

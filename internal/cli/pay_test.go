@@ -42,3 +42,17 @@ func TestPayAndAvailabilitySayWhatIsEstimatedOrUnknown(t *testing.T) {
 	}
 	o.types("availability", command.ExitOK, "That is estimated")
 }
+
+// B1700.
+func TestPaySaysThatEnergyMayBeUnderTheWrongRegion(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/months/2030-01": `{"time_zone": "UTC", "regions": [{"region": "north"}],
+			"hours": [{"from": "2030-01-01T00:00:00Z", "region": "north", "delivered_mj": 0, "region_unknown_mj": 5000}]}`,
+		"/v1/months/2030-01/homes":      `{"homes": []}`,
+		"/v1/months/2030-01/energy.csv": "device,name,region,energy_j\n",
+	})
+	o.types("pay 2030-01 --out .", command.ExitOK, "some energy may be under the wrong region")
+	if got := o.reads("2030-01-hours.csv"); !strings.HasSuffix(got, ",0.000,region_unknown\n") {
+		t.Errorf("the hours are\n%s", got)
+	}
+}

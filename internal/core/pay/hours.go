@@ -35,7 +35,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		n, events := sort.Search(len(rest), func(i int) bool { return rest[i].From >= hour.To }), eventsIn(books.Events, hour)
 		for i, region := range regions {
 			row, own := rest[:n].hour(i, region.Name, events)
-			row.Delivered = delivered(events, region, hour)
+			row.Delivered, row.RegionUnknown = delivered(events, region, hour)
 			addHour(&m.Regions[i], &row)
 			m.Hours, rates[region.Name] = append(m.Hours, row), append(rates[region.Name], own...)
 		}
@@ -183,7 +183,8 @@ func settled(c *fleet.Case) *settlement.Revision {
 }
 
 // delivered returns a region's energy in the events that began in an hour, or nil if one is not settled.
-func delivered(events []*fleet.Case, region topology.Region, hour settlement.Span) *int64 {
+// It also returns all their energy whose region is not known, since any of that may be this one's, or may not.
+func delivered(events []*fleet.Case, region topology.Region, hour settlement.Span) (_ *int64, regionUnknown int64) {
 	var millijoules int64
 	for _, c := range events {
 		if c.Event.Crossing < hour.From {
@@ -191,12 +192,13 @@ func delivered(events []*fleet.Case, region topology.Region, hour settlement.Spa
 		}
 		r := settled(c)
 		if r.Number == 0 {
-			return nil
+			return nil, 0
 		}
-		for _, id := range region.Shards {
-			cut, _ := r.Cut(id)
-			millijoules += int64(cut.Totals.Energy)
+		for _, cut := range r.Cuts {
+			if regionUnknown += int64(cut.Totals.RegionUnknownEnergy); slices.Contains(region.Shards, cut.Shard) {
+				millijoules += int64(cut.Totals.Energy)
+			}
 		}
 	}
-	return &millijoules
+	return &millijoules, regionUnknown
 }

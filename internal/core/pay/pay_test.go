@@ -185,3 +185,16 @@ func TestAnHourIsEstimatedIfAFloorInItIs(t *testing.T) {
 		}
 	}
 }
+
+// B1700. The south's record may be the north's.
+func TestAnHourSaysHowMuchEnergyMayBeAnotherRegions(t *testing.T) {
+	event := settlement.Event{ID: 1, Crossing: minute(10), End: minute(11), Over: true}
+	cuts := []settlement.Cut{{Shard: 1, Totals: settlement.Totals{Energy: 10}}, {Shard: 2, Totals: settlement.Totals{Energy: 77, RegionUnknown: 1, RegionUnknownEnergy: 7}}}
+	books := fleet.Month{Events: []fleet.Case{{Event: event, Revisions: []settlement.Revision{{Number: 1, Event: event, Cuts: cuts}}}}}
+	m := Month(settlement.Span{From: start, To: minute(120)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}, &books, nil)
+	for i, want := range [][2]int64{{10, 7}, {77, 7}, {0, 0}, {0, 0}} {
+		if h := m.Hours[i]; [2]int64{*h.Delivered, h.RegionUnknown} != want {
+			t.Errorf("in hour %d %s has %d ± %d mJ, want %v", i/2, h.Region, *h.Delivered, h.RegionUnknown, want)
+		}
+	}
+}
