@@ -33,7 +33,7 @@ func (s *Shard) visits(position int) (visits []membership) {
 	whole := s.roster.members[position]
 	if whole.Revoked == 0 {
 		whole.Revoked, whole.RevokedIndex = s.timeline.Now, s.index
-	} else if datedInGap(s.gaps, whole.RevokedIndex, whole.Revoked) {
+	} else if datedInGap(s.gaps, whole.RevokedIndex-1, whole.Revoked) { // unless the restore itself shut it out
 		whole.Revoked = s.timeline.Now // it may have been in the floor until the repeat, which only its index dates
 	}
 	if t := s.contacts[position].travel; t.moves == 0 && t.presence != Gone {

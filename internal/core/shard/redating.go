@@ -19,7 +19,7 @@ type Arrival struct {
 	Missed bool `json:",omitempty"`
 }
 
-// A redating is an entry that moved a date back.
+// A redating is an entry that corrected a date.
 type redating struct {
 	index uint64
 	// position is that of a revoked member, or with ofStay that of a stay.
@@ -28,9 +28,11 @@ type redating struct {
 	from     unit.UTC
 }
 
-// redate moves the date of an entry back to a time, if that is in a gap before the entry.
+// redate moves the date of an entry back to a time, if that is in a gap before the entry. A revocation
+// that a restore made has only the backup's time, so that one moves on.
 func (s *Shard) redate(date *unit.UTC, entry uint64, to unit.UTC, r redating) {
-	if to < *date && datedInGap(s.gaps, entry, to) {
+	byRestore := func(g Gap) bool { return !r.ofStay && entry == g.After+1 && *date <= g.From.Time+1 }
+	if (to < *date || slices.ContainsFunc(s.gaps, byRestore)) && datedInGap(s.gaps, entry, to) {
 		r.index, r.from, *date = s.index, *date, to
 		s.roster.redatings = append(s.roster.redatings, r)
 	}

@@ -43,8 +43,8 @@ func (f *forgottenDip) strike(homes []*home) {
 }
 
 // goBack restores the backup, and gives the cluster all but the changes to its rosters. It returns the event.
-func (f *forgottenDip) goBack() uint64 {
-	f.restore(f.backup.Bytes())
+func (f *forgottenDip) goBack(audit ...api.AuditEntry) uint64 {
+	f.restore(f.backup.Bytes(), audit...)
 	time.Sleep(10 * time.Second)
 	f.confirm()
 	must(f.authority.SetContract(f.ctx, must(f.Contract(f.ctx)).Contract))
@@ -209,5 +209,30 @@ func TestARevokedHomesForgottenMovePutsItsRegionInDoubt(t *testing.T) {
 		if got, _ := w.records(event, "region", "caveats"); got[homes[0].Name] != "north region_unknown" || got[homes[1].Name] != "north" {
 			w.Errorf("the records say %q", got)
 		}
+	})
+}
+
+// B1702. The restore itself shuts both homes out, one of which was revoked before the dip, and one after it.
+func TestAHomeThatARestoreLeavesOutGetsItsFirstDate(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()[:2]
+		f := w.backUpBeforeADip()
+		w.ok(w.authority.Revoke(w.ctx, homes[0].ID))
+		f.strike(nil)
+		w.ok(w.authority.Revoke(w.ctx, homes[1].ID))
+		time.Sleep(5 * time.Second)
+		audit := must(w.Audit(w.ctx, 0))
+		event := f.goBack(audit...)
+		_, file := w.records(event)
+		for _, e := range audit {
+			for _, r := range bootstrap.RevocationsIn(e) {
+				w.ok(w.authority.RevokeAgain(w.ctx, r.Device, false, r.Time))
+			}
+		}
+		if got, _ := w.records(event, "status"); got[homes[0].Name] != "" || got[homes[1].Name] != "missing" {
+			w.Errorf("the records say %q", got)
+		}
+		w.sameFile(event, 1, file)
 	})
 }
