@@ -75,6 +75,23 @@ Loads of a size or a number that no sale counts on still get shares when more wa
 
 The forecast's past offers of droop counted cars, and nothing says how many. So the upgrade drops them, and the forecast says `UNKNOWN` for nine days.
 
+## The loads' margin
+
+A load still sheds at 5% over its rating, and the ceiling counted only the rating ([C491](bugs/C491-loads-just-over-their-ratings.md)). The trouble is that the 105% and the 97% are eight points apart, and the margin of loads alone takes five of them.
+These are the tests of `shard` that each cure failed.
+
+| cure | failed | worst of them |
+|---|---|---|
+| The ceiling counts 105% of each rating (variant `margin-counted`) | 11 | small regions of loads were under 97% for 9.1% of the time, where 1% is allowed, and one fell to 86.5% |
+| The same, and loads hold a fifth of a share where batteries can carry the rest | more, until a test crashed | those regions have no batteries to prefer. Many tests also count on a load getting a share |
+| Only the plans leave the margin, so a gap can still be filled from it | 4 | a hand-over fell to 96.8% |
+| The same, but not in a hand-over, nor with loads too large for the tolerance | 2 | cover of 98.9% where 99 is asked, and load returning 8.02% over an even ramp where 8 is allowed |
+| The same, nor in cover, and no load begins a turn once the margin is 2% (variant `margin-always`) | the same 2 | just under 99%, and 8.03% |
+| **The fourth, once the margin no longer fits above the aim of 102%** | 0 | |
+
+So ordinary fleets are planned as before, and can reach 106% if their plans are at the high mark when every load rises by 5%. Loads alone could reach 108%, and now 105%.
+It costs no megawatts that can be sold, but such a region arms 97 to 100% of its share, and has no surplus. `margin-always` is two near misses from closing the ordinary fleet's point too.
+
 ## Old agents
 
 The device code of 0.1.0 is the only one that sends telemetry without the flag `own_release`. That is in every whole request, where a program's name is in one of 64, and it also finds a maker's firmware that embeds that code.

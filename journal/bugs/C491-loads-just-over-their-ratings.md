@@ -1,11 +1,11 @@
 # C491: loads that draw just over their ratings can give over 105%
 
-Open.
+Fixed for the plans of a region whose loads hold over 60% of its share, and the marked test passes. Open by up to one point where they hold less, and in a hand-over, a refill or a region of very large loads. [Each way of closing those](../admission.md#the-loads-margin) took regions under 97%.
 
 - **Found by** a reviewer of the fix of [C239](C239-relays-that-rise-together-in-a-cut.md), by reading.
 - **Symptom.** A load still responds while it draws up to 5% over its rating, and offers only its rating. A region of such loads alone would shed 105.3% in the test. By arithmetic it can reach 108%, or 110% in a hand-over.
 - **Cause.** The ceiling counts the rating. The device's margin is there so that noise does not withdraw a heater which is rated at just what it draws.
-- **Test.** `shard.TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling` is expected to fail.
+- **Test.** `shard.TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling` was expected to fail.
 - **What failed.** Counting 105% of each rating. That takes about half of the room above the plans from every ordinary fleet, and six tests of `shard` and two of `virtual` then fail.
   Beside responses that never end the reserve fell to 92.6%, and a tiny region under droop was short for 4.4% of the time, where 3% is allowed. A droop share that grew by half was not filled in 50 s.
 - **What failed next.** Played again, that cure fails eight tests of `shard`. Keeping the 5% only as room under the ceiling, where it displaces no plan, fails seven, and still leaves 95.6% beside responses that never end.

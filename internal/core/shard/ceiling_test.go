@@ -109,9 +109,6 @@ func TestLoadsCountForTheMostThatTheyHaveDrawnOverTheirRatings(t *testing.T) {
 
 // A load still responds while it draws up to 5% over its rating.
 func TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling(t *testing.T) {
-	if known.Bug(t, "C491", "would shed") {
-		return
-	}
 	w := newWorld(t, 1, static, 500)
 	r := w.regions[0]
 	for _, h := range r.homes {
