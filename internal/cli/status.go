@@ -149,6 +149,8 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 		t.row(n.Name, n.API, "unreachable", seats, "?", "?", homes, packets, "?")
 	case !n.Answered():
 		t.row(n.Name, n.API, "congested", seats, "?", "?", homes, packets, "?")
+	case n.Slow != "":
+		t.row(n.Name, n.API, "slow", seats, caughtUp, leads, homes, packets, n.NewestFormat)
 	case n.Draining:
 		t.row(n.Name, n.API, "draining", seats, caughtUp, leads, homes, packets, n.NewestFormat)
 	default:

@@ -29,7 +29,7 @@ const (
 	recountInterval = time.Second
 )
 
-// A homePlan is the division of the homes that follows from a fleet config and who is absent, and the load that it gives each node.
+// A homePlan is the division of the homes that follows from a fleet config and who is absent or slow, and the load that it gives each node.
 type homePlan struct {
 	config        *fleet.Config
 	absent        []topology.NodeID
@@ -46,6 +46,9 @@ func (n *Node) homePlan() *balance.Plan {
 		return cached.live
 	}
 	next := &homePlan{config: c, absent: n.host.AbsentPeers(), counted: now}
+	for _, slow := range n.host.SlowNodes() {
+		next.absent = append(next.absent, slow.ID)
+	}
 	if current && slices.Equal(cached.absent, next.absent) {
 		next.divided = cached.divided
 	} else {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 )
 
 // A replica whose machine fails on an entry, or takes too long over it, halts. It
@@ -13,19 +14,32 @@ import (
 type Halt struct {
 	Index uint64 `json:"index"`
 	Cause string `json:"cause"`
+	// Running, unless zero, is how long the machine has been at work on the entry. It may yet finish.
+	Running time.Duration `json:"running,omitempty"`
+
+	haltedAt uint64 // a tick
 }
 
-// Remedy says what an operator can do about a halt in the given group.
-func (h Halt) Remedy(group GroupID) string {
-	return fmt.Sprintf("If the group has a leader, upgrade or restart the halted nodes. If it has none, install a version "+
-		"that can apply the entry, or leave it out with: prearm cluster skip %v %d", group, h.Index)
+// asOf returns the halt as it is at a tick.
+func (h *Halt) asOf(now uint64) *Halt {
+	if h == nil || h.Running == 0 {
+		return h
+	}
+	return &Halt{Index: h.Index, Cause: h.Cause, Running: h.Running + time.Duration(now-h.haltedAt)*probeInterval}
 }
 
-func (rep *Replica) halt(index uint64, cause error) *Halt {
-	h := &Halt{Index: index, Cause: cause.Error()}
-	rep.halted.Store(h)
+func (rep *Replica) halt(index uint64, cause error) {
+	rep.halted.Store(&Halt{Index: index, Cause: cause.Error()})
 	rep.log.Error("cannot apply a log entry; this seat has halted, and the node's other groups go on",
-		"index", index, "cause", h.Cause, "remedy", h.Remedy(rep.id))
+		"index", index, "cause", cause.Error(), "remedy", "see prearm status")
+	rep.resign(index)
+}
+
+// haltMeanwhile is halt for an entry that is overdue. The machine that runs it is more often at fault than the entry.
+func (rep *Replica) haltMeanwhile(index uint64) *Halt {
+	h := &Halt{Index: index, Cause: fmt.Sprint("applying it has not finished in ", applyTimeout), Running: applyTimeout, haltedAt: rep.host.ticks.Load()}
+	rep.halted.Store(h)
+	rep.log.Warn("a log entry is slow to apply; this seat waits for it, and leaves the leading to another", "index", index)
 	rep.resign(index)
 	return h
 }

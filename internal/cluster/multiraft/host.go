@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/laggard"
 	"prearm/internal/cluster/raftstore"
 )
 
@@ -30,7 +31,7 @@ type Host struct {
 	ticks           atomic.Uint64
 	wellConnectedAt atomic.Uint64 // a tick: see links.go
 	disk            diskGauge
-	strain          strainGauge
+	slow            atomic.Pointer[[]SlowNode]
 	roundTrip       atomic.Int64
 	calm            atomic.Bool // all of its logs have grown slowly for calmWait
 	fatal           sync.Once
@@ -49,6 +50,7 @@ type Host struct {
 	replicas map[GroupID]*Replica
 	peers    map[NodeID]*peer
 	rota     rota
+	gauge    laggard.Gauge
 	routes   map[GroupID]*route
 	// unopened are the seats that the node held at its start, and has neither opened nor closed since.
 	unopened map[GroupID]int

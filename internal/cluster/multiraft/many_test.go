@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/depth"
 )
@@ -185,8 +186,8 @@ func TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading(t *testing.T) {
 		ticks int
 		want  int
 	}{
-		"one is starved": {[]NodeID{1}, 2 * starvedTicks, 0},
-		"all are busy":   {everyone, 2 * starvedTicks, 2},
+		"one is starved": {[]NodeID{1}, 2 * laggard.StarvedTicks, 0},
+		"all are busy":   {everyone, 2 * laggard.StarvedTicks, 2},
 		"one was paused": {[]NodeID{1}, 1, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,11 +195,11 @@ func TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading(t *testing.T) {
 				c.addGroups(9)
 				time.Sleep(wellPeerTicks * probeInterval)
 				// No tick is late in virtual time, so the late ones are played between two others: first for the probes to carry.
-				for _, ticks := range []int{min(test.ticks, strainSmoothing), test.ticks} {
+				for _, ticks := range []int{min(test.ticks, laggard.Smoothing), test.ticks} {
 					synctest.Wait()
 					for _, id := range test.late {
 						for range ticks {
-							c.node(id).checkStrain(time.Minute)
+							c.node(id).checkPace(time.Minute)
 						}
 					}
 					time.Sleep(2 * probeInterval)

@@ -38,14 +38,14 @@ func (h *Host) peersThere() (nodes int) {
 	return nodes
 }
 
-// WellPeers returns the other nodes that have been there for wellPeerTicks, and see as many nodes as this one does.
+// WellPeers returns the other nodes that have been there for wellPeerTicks, see as many nodes as this one does, and are not slow.
 func (h *Host) WellPeers() []NodeID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sees := h.peersThere()
 	well := make([]NodeID, 0, sees)
 	for id, p := range h.peers {
-		if p.presence.settled(h.ticks.Load()) && p.presence.sees >= sees {
+		if p.presence.settled(h.ticks.Load()) && p.presence.sees >= sees && !h.Slow(id) {
 			well = append(well, id)
 		}
 	}

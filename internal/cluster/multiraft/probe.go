@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
@@ -29,9 +30,8 @@ type probeReply struct {
 	reach  int           // how many other nodes answer its own probes
 	// steadyReach is how many of those are steady.
 	steadyReach int
-	leaders     int           // see [Host.leadersInReach]
-	strain      time.Duration // see [strainGauge]
-	starved     bool
+	leaders     int // see [Host.leadersInReach]
+	pace        laggard.Pace
 	sees        int // see [presence]
 }
 
@@ -50,6 +50,7 @@ type peer struct {
 	doubtedAt  uint64        // the tick at which it was last reported for being late
 	probeReply
 	presence presence
+	seen     laggard.Peer
 	hasNews  bool     // our own claims have changed, and it should ask for them now
 	doubted  []NodeID // and it should probe these
 }
@@ -102,7 +103,7 @@ func (h *Host) runTicker() {
 		select {
 		case due := <-ticker.C:
 			h.ticks.Add(1)
-			h.checkStrain(time.Since(due))
+			h.checkPace(time.Since(due))
 		case <-h.ctx.Done():
 			return
 		}
@@ -183,6 +184,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		}
 		p.hasNews, p.doubted, p.asked = false, nil, true
 		p.askedAt = time.Now()
+		h.gauge.Asked(&p.seen)
 		h.mu.Unlock()
 
 		answer, err := h.probe(ctx, id, request)
@@ -194,6 +196,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		p.probeReply = answer
 		if err == nil {
 			p.took = time.Since(p.askedAt)
+			h.gauge.Answered(&p.seen, p.took, answer.pace)
 			p.presence.note(answer.sees, h.ticks.Load())
 		} else if !errors.Is(err, context.DeadlineExceeded) {
 			p.presence.end()
@@ -218,8 +221,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 		return probeReply{}, cmp.Or(context.Cause(ctx), err)
 	}
 	r := wire.NewReader(reply)
-	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), strain: time.Duration(r.Uint())}
-	r.Flags(&answer.starved)
+	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), pace: laggard.ReadPace(&r)}
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
@@ -242,9 +244,10 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	for r.More() {
 		h.probeNow(NodeID(r.UpTo(math.MaxUint16)))
 	}
-	reply = wire.Flags(wire.Uint(wire.Uint(nil, h.disk.lag()), max(h.strain.mean(), 0)), h.starved())
+	reply = wire.Uint(nil, h.disk.lag())
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	reply = h.gauge.Pace().Append(reply)
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
 	reply = wire.Uint(wire.Uint(reply, h.leadersInReach()), h.peersThere())
 	for group, term := range h.ownClaims() {

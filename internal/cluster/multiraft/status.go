@@ -22,7 +22,7 @@ func (rep *Replica) Status() Status {
 	if rep.seats()[rep.seat] != rep.host.self {
 		s.ReadyFor = int(rep.preparedFor.Load())
 	}
-	s.Halt, s.Hung = rep.halted.Load(), rep.hung()
+	s.Halt, s.Hung = rep.halted.Load().asOf(rep.host.ticks.Load()), rep.hung()
 	s.Divergence = rep.host.divergence(rep.id)
 	s.Agreed = rep.comparison.agreed.Load()
 	if disputed := rep.comparison.disputed.Load(); disputed > s.Agreed {

@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"prearm/internal/cluster/laggard"
+)
 
 // All of this package's timing is on this page. Safety rests on the first two
 // values alone; the rest decide only how soon things happen.
@@ -26,7 +30,7 @@ const (
 // every probeInterval, so that a node that was paused or starved blames nobody on waking.
 const (
 	// probeInterval is how often a node probes those that it watches.
-	probeInterval = 100 * time.Millisecond
+	probeInterval = laggard.Tick
 	probeTimeout  = time.Second
 	// lostPeerTicks without an answer, or 0.5 s, and a node counts as down.
 	lostPeerTicks = 5
@@ -101,12 +105,6 @@ const (
 	// transferTimeout is the longest that one holds up proposals.
 	transferTimeout   = time.Second
 	drainPollInterval = 2 * time.Millisecond
-	// A node is starved if its ticks, averaged over about strainSmoothing, run minStrain late, and slowRatio times later than most
-	// nodes' do, for starvedTicks, or 5 s. It then sheds its groups, and takes none for shedTicks, or a minute.
-	strainSmoothing = 16
-	minStrain       = 20 * time.Millisecond
-	starvedTicks    = 50
-	shedTicks       = 600
 )
 
 // Upkeep.

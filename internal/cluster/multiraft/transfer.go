@@ -5,80 +5,37 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
 
 // A leader does more work than its followers, and elections come only when one is lost. So a node that is new, or
 // has restarted, would lead nothing. In calm, a node that leads two groups more than a peer transfers one to it.
-// A node that is starved of processor time transfers all of its own, calm or not, and takes none.
-
-// A strainGauge knows how late the host's ticker runs, which is how long any work waits for a processor.
-type strainGauge struct {
-	lateness  atomic.Int64  // a moving mean
-	starved   atomic.Int32  // for how many ticks in a row
-	shedUntil atomic.Uint64 // a tick
-}
-
-func (g *strainGauge) mean() time.Duration { return time.Duration(g.lateness.Load()) }
-
-// checkStrain takes a tick's lateness. As with disks, a node is starved only in relation to most
-// others: in a storm all are late. And it must last, so one pause of any length is not enough.
-func (h *Host) checkStrain(late time.Duration) {
-	g := &h.strain
-	g.lateness.Add(int64(min(late, probeInterval)-g.mean()) / strainSmoothing)
-	if g.mean() < minStrain || g.mean() < slowRatio*h.usualStrain() {
-		g.starved.Store(0)
-		return
-	}
-	if g.starved.Add(1) < starvedTicks {
-		return
-	}
-	if !h.starved() {
-		h.Log.Warn("this node waits far longer for a processor than the others do, so it gives up leading", "wait", g.mean())
-	}
-	g.shedUntil.Store(h.ticks.Load() + shedTicks)
-}
-
-func (h *Host) starved() bool { return h.ticks.Load() < h.strain.shedUntil.Load() }
-
-// usualStrain is the median lateness of the nodes within reach, this one included.
-func (h *Host) usualStrain() time.Duration {
-	all := []time.Duration{h.strain.mean()}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, p := range h.peers {
-		if p.up {
-			all = append(all, p.strain)
-		}
-	}
-	slices.Sort(all)
-	return all[len(all)/2]
-}
+// A node that is slow transfers all of its own, calm or not, and takes none.
 
 // runTransfers moves one group at a time. Its pauses are random, or all nodes would choose the same peer at once.
 func (h *Host) runTransfers() {
 	for pause := transferInterval; clock.Sleep(h.ctx, pause/2+rand.N(pause)); {
-		starved := h.starved()
-		if pause = transferInterval; !starved && !h.calm.Load() {
+		slow := h.Slow(h.self)
+		if pause = transferInterval; !slow && !h.calm.Load() {
 			continue
 		}
-		switch rep, seat := h.chooseTransfer(starved); {
+		switch rep, seat := h.chooseTransfer(slow); {
 		case rep == nil, rep.slack() > transferTimeout:
 		case !rep.transfer(seat):
 			pause = transferRetryDelay
-		case starved:
+		case slow:
 			pause = time.Millisecond
 		}
 	}
 }
 
 // chooseTransfer returns a replica that leads and the seat that should, or nil.
-func (h *Host) chooseTransfer(starved bool) (*Replica, int) {
+func (h *Host) chooseTransfer(slow bool) (*Replica, int) {
 	type option struct {
 		rep       *Replica
 		seat, led int
@@ -89,17 +46,20 @@ func (h *Host) chooseTransfer(starved bool) (*Replica, int) {
 	defer h.mu.Unlock()
 	own, reach, now := h.ownClaims(), h.reach(), h.ticks.Load()
 	// With a link broken, leaders go where they can be reached (links.go), and must not be moved back.
-	if !starved && reach < len(h.peers) {
+	if !slow && reach < len(h.peers) {
 		return nil, 0
 	}
 	for id := range own {
-		if id == topology.Fleet && !starved {
+		if id == topology.Fleet && !slow {
 			continue // its leader has long jobs, and makes a new secret if it lacks the last
+		}
+		if slow && !h.hasMajorityOfPeers(layout.Seats(id)) {
+			continue // every commit waits for this node, whoever leads
 		}
 		for seat, holder := range layout.Seats(id) {
 			p := h.peers[holder]
 			node, _ := layout.Node(holder)
-			if p != nil && p.well(now, reach) && !p.starved && node.State == topology.Active && (starved || len(p.claims)+2 <= len(own)) {
+			if p != nil && p.well(now, reach) && p.seen.Slow == laggard.None && node.State == topology.Active && (slow || len(p.claims)+2 <= len(own)) {
 				options = append(options, option{h.replicas[id], seat, len(p.claims)})
 			}
 		}
@@ -110,6 +70,12 @@ func (h *Host) chooseTransfer(starved bool) (*Replica, int) {
 	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] }) // so that one which fails holds up no other
 	best := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.led, b.led) })
 	return best.rep, best.seat
+}
+
+// hasMajorityOfPeers reports whether a group could commit without this node. The caller holds h.mu.
+func (h *Host) hasMajorityOfPeers(seats topology.Seats) bool {
+	down := func(id NodeID) bool { return h.peers[id] == nil || !h.peers[id].up }
+	return len(slices.DeleteFunc(seats[:], down)) > maxFaults
 }
 
 // transfer has another seat elected, and reports whether this one has ceased to lead. New proposals wait

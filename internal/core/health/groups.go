@@ -22,6 +22,11 @@ func OfGroups(c *api.Cluster) []api.Warning {
 		if n.Version != "" {
 			versions[n.Version] = true
 		}
+		if n.Slow != "" {
+			w.Add("node_slow", api.Degraded, "", "Give that machine more of it, or use prearm cluster replace. Otherwise the node is tried again within 16 minutes.",
+				"Node %s has been far slower than the others, for want of %s. They serve its homes, so storms take longer.", n.Name, n.Slow)
+			w.About(n.Name)
+		}
 		if n.Reachable {
 			continue
 		}
@@ -64,6 +69,26 @@ func OfGroups(c *api.Cluster) []api.Warning {
 	return w.WorstFirst()
 }
 
+// hungAfter is how long an entry must have kept most of a group's seats at work before it is to blame, and not their machines.
+const hungAfter = 30 * time.Second
+
+// haltRemedy never advises a skip for an entry that may be merely slow.
+func haltRemedy(g api.Group, index uint64) string {
+	failed, hung := false, 0
+	for _, seat := range g.Seats {
+		if h := seat.Halt; h != nil && h.Running == 0 {
+			failed = true
+		} else if h != nil && h.Running.Duration() >= hungAfter {
+			hung++
+		}
+	}
+	if !failed && 2*hung <= len(g.Seats) {
+		return "Wait, since those seats are still at work on it. If it lasts, give their machines more processor time, or restart them one at a time."
+	}
+	return fmt.Sprintf("If the group has a leader, upgrade or restart the halted nodes. If it has none, install a version "+
+		"that can apply the entry, or leave it out with: prearm cluster skip %v %d", topology.GroupID(g.ID), index)
+}
+
 // states warns of the seats of one group that have halted or hung, or whose states differ.
 func (w *Warnings) states(c *api.Cluster, g api.Group) {
 	id := topology.GroupID(g.ID)
@@ -102,8 +127,7 @@ func (w *Warnings) states(c *api.Cluster, g api.Group) {
 		if g.Leader == nil {
 			severity = api.Critical
 		}
-		w.Add("seat_halted", severity, g.Region, fmt.Sprintf("If the group has a leader, upgrade or restart the halted nodes. If it has none, install a version "+
-			"that can apply the entry, or leave it out with: prearm cluster skip %v %d", id, halt.Index),
+		w.Add("seat_halted", severity, g.Region, haltRemedy(g, halt.Index),
 			"On nodes %v, %v cannot apply entry %d: %s.", halted, id, halt.Index, halt.Cause)
 		w.About(id.String())
 	}

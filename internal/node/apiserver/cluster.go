@@ -71,6 +71,10 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.StolenSince = append(c.StolenSince, since.Time())
 	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
+	slow := map[topology.NodeID]string{}
+	for _, n := range s.cfg.SlowNodes() {
+		slow[n.ID] = n.Cause.String()
+	}
 	for _, n := range config.Topology.Members() {
 		status, answered := statuses[n.ID]
 		if answered {
@@ -79,7 +83,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.Nodes = append(c.Nodes, api.Node{
 			ID: int(n.ID), Name: n.Name, Mesh: n.Mesh, API: n.API, Gateway: n.Gateway, Zone: n.Zone, Loss: n.Loss,
 			Reachable: answered || s.cfg.Congested(n.ID), Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
-			HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
+			Slow: slow[n.ID], HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
 		})
 	}
 	if enrolled, known := s.enrolled(config.Topology); known {

@@ -42,7 +42,7 @@ func describeState(seat *api.Seat, status multiraft.Status) {
 	seat.Agreed = status.Agreed
 	seat.Disputed = status.Disputed
 	if status.Halt != nil {
-		seat.Halt = new(api.Halt(*status.Halt))
+		seat.Halt = &api.Halt{Index: status.Halt.Index, Cause: status.Halt.Cause, Running: api.InSeconds(status.Halt.Running)}
 	}
 	if status.Divergence.Count > 0 {
 		seat.Divergence = new(api.Divergence(status.Divergence))

@@ -141,7 +141,7 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 	w.gateway.crowd.Add(p.reports+acknowledgements, w.node.Cores, now)
 	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
 	w.gateway.progress.Answered(w.node, p.reports, acknowledgements, now)
-	ackDelay := w.gateway.progress.AckDelay(w.node, now)
+	ackDelay := w.gateway.progress.AckDelay(w.paced, now)
 	var stormLeft time.Duration
 	if now < w.gateway.surge.Until {
 		stormLeft = w.gateway.progress.Left(w.node)

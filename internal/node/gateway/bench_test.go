@@ -68,9 +68,9 @@ func BenchmarkCrowd(b *testing.B) {
 		Conn: c, Shards: c, Clock: clock.NewRuntime(),
 		Topology: func() topology.Topology { return topology.Topology{} },
 		Machine:  func() storm.Machine { return storm.Machine{} }, Plan: func() *balance.Plan { return homes },
-		RoundTrip: func() time.Duration { return 0 },
-		Peers:     func() []topology.NodeID { return nil },
-		Keys:      func() *gateway.Keys { return keys },
+		RoundTrip: func() time.Duration { return 0 }, Slow: func() bool { return false },
+		Peers: func() []topology.NodeID { return nil },
+		Keys:  func() *gateway.Keys { return keys },
 	})
 	defer g.Close()
 

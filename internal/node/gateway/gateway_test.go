@@ -74,8 +74,8 @@ func withGateway(t *testing.T, test func(*bench)) {
 			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },
 			Self:     self, Machine: func() storm.Machine { return storm.Machine{} }, Plan: func() *balance.Plan { return homes },
-			RoundTrip: func() time.Duration { return 0 },
-			Peers:     func() []topology.NodeID { return []topology.NodeID{wellNode} },
+			RoundTrip: func() time.Duration { return 0 }, Slow: func() bool { return false },
+			Peers: func() []topology.NodeID { return []topology.NodeID{wellNode} },
 			Keys: func() (keys *gateway.Keys) {
 				p.with(func() { keys = p.keys })
 				return keys

@@ -63,11 +63,14 @@ type answer struct {
 type replier struct {
 	gateway *Gateway
 	// These are looked up for the first reply of a batch, and used for all of them.
-	keys           *Keys
-	plan           *balance.Plan
-	layout         topology.Topology
-	peers          []topology.NodeID
-	node           storm.Node
+	keys   *Keys
+	plan   *balance.Plan
+	layout topology.Topology
+	peers  []topology.NodeID
+	node   storm.Node
+	slow   bool
+	// paced is the node for which homes are paced. That is this one, unless it is slow and sends them to others.
+	paced          storm.Node
 	commonProtocol checkin.Protocol
 
 	body, sealed []byte
@@ -84,7 +87,10 @@ func (r *replier) begin() {
 	if len(cfg.Protocols) > 0 {
 		r.commonProtocol = cfg.CommonProtocol()
 	}
-	r.node = r.gateway.describe()
+	r.node, r.slow = r.gateway.describe(), cfg.Slow()
+	if r.paced = r.node; r.slow {
+		r.paced.Carried = 0
+	}
 }
 
 // reply adds the gateway's fields to a shard's reply, seals it, and queues it for sending.
@@ -96,16 +102,16 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		return Malformed
 	}
 	r.begin()
-	reply.Resend = r.node.ResendDelay(a.took)
+	reply.Resend = r.paced.ResendDelay(a.took)
 	if to.reporting && reply.Plan.Version != 0 {
 		reply.Confirm = true // an acknowledgement that is already in the queue leaves the node no idle moment
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
 	}
-	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
+	reply.Resend = r.paced.WithinLease(reply.Resend, reply.Plan.Lease)
 	if to.patient {
 		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft, time.Duration(to.leaseS)*time.Second)
 	}
-	reply.Spread = r.node.Spread()
+	reply.Spread = r.paced.Spread()
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
@@ -150,8 +156,9 @@ func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 
 // redirection returns a home's gateways, unless this is the one that it should prefer. A home that reports is left where it
 // is until it has acknowledged, since it may have come from a gateway that is up but cannot serve it. It is told then, since the next dip may come before a renewal.
+// A slow node sends it away at once, and so is spared the acknowledgement.
 func (r *replier) redirection(to *request) checkin.Gateways {
-	if to.reporting {
+	if to.reporting && !r.slow {
 		return checkin.Gateways{}
 	}
 	return r.elsewhere(to.sender.Device)
@@ -161,7 +168,7 @@ func (r *replier) redirection(to *request) checkin.Gateways {
 // is up, since this node reaches its shard and they may not.
 func (r *replier) elsewhere(id checkin.DeviceID) checkin.Gateways {
 	self := r.gateway.cfg.Self
-	up := func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) }
+	up := func(n topology.NodeID) bool { return n == self && !r.slow || slices.Contains(r.peers, n) }
 	gateways := r.plan.Gateways(id, up)
 	if first := topology.NodeID(gateways[0]); first == self || !up(first) {
 		return checkin.Gateways{}
@@ -182,5 +189,9 @@ func (r *replier) seats(to *request) (seats checkin.Seats) {
 // describe returns what the storm policy needs to know of this node.
 func (g *Gateway) describe() storm.Node {
 	plan := g.cfg.Plan()
-	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean, Seats: plan.Seats, Carried: storm.PacketRate(g.carried.Load())}
+	homes := plan.Homes[g.cfg.Self]
+	if g.cfg.Slow() { // it is given none, but those that have not heard so still come
+		homes = plan.Mean
+	}
+	return storm.Node{Machine: g.cfg.Machine(), Homes: homes, Mean: plan.Mean, Seats: plan.Seats, Carried: storm.PacketRate(g.carried.Load())}
 }

@@ -173,7 +173,7 @@ func (n *Notary) otherSeats(id shard.ID) []topology.NodeID {
 		switch at, failed := n.failed[seat]; {
 		case !n.cfg.Mesh.Reachable(seat):
 			return 2
-		case failed && now.Sub(at) < shunningTime:
+		case failed && now.Sub(at) < shunningTime, n.cfg.Slow(seat):
 			return 1
 		}
 		return 0

@@ -43,6 +43,8 @@ type Config struct {
 	Read func(context.Context, shard.ID, func(*shard.Shard)) error
 	// Busy reports whether a storm is under way or near.
 	Busy func() bool
+	// Slow reports whether a node is passed over for its slowness.
+	Slow func(topology.NodeID) bool
 }
 
 // A Notary serves one node. It is safe for concurrent use.

@@ -18,6 +18,7 @@ function nodeState(node, groups) {
   if (any("halted")) return ["halted", "warning"];
   if (any("census")) return ["in census", "warning"];
   if (any("catching_up")) return [groups.some((group) => group.leader) ? "catching up" : "no leader", "warning"];
+  if (node.slow) return ["slow", "warning"];
   if (node.draining) return ["draining", "warning"];
   return [`leads ${groups.filter((group) => group.leader === node.id).length}`, ""];
 }
