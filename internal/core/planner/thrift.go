@@ -24,9 +24,7 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 	switch {
 	case d.a.Holding.Watts > 0: // a response's room is taken anyway
 		return want
-	case d.a.Frozen && d.keep.Watts == 0 && !d.a.Recalled && d.isLarge(d.a.Headroom(d.a.Offer)):
-		// It would respond at once, and could not make way until it was back. Thriftier homes may not have been
-		// heard yet, so it leaves the room to them, and is recalled if they leave a gap.
+	case d.keep.Watts == 0 && !d.a.Recalled && d.leavesRoom():
 		return 0
 	case !d.wasteful():
 		return want
@@ -35,6 +33,14 @@ func (d *decision) thrifty(want unit.Watts) unit.Watts {
 	default:
 		return 0
 	}
+}
+
+// leavesRoom reports whether a load leaves the room to thriftier homes, which may not have been heard yet. It is recalled if they leave a gap.
+// Once it had a share it could make way only at its next check-in, or in a dip only once it was back. The very first home
+// takes a share all the same, since nothing shows that others will come.
+func (d *decision) leavesRoom() bool {
+	headroom := d.a.Headroom(d.a.Offer)
+	return d.a.Frozen && d.isLarge(headroom) || d.Gathering && d.others.Planned.Total > 0 && headroom > 0 && (d.isLarge(headroom) || d.displaced() > 0)
 }
 
 // keepsShardShort reports whether the load is wasteful, and the shard cannot cover its budget while such loads have shares.

@@ -49,7 +49,6 @@ var markedSchedules = map[string]mark{
 	"TestHandOverSchedules/7400008": {bug: "V1602", regions: []string{"east"}, from: 22.8, to: 30, most: 22_000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
-	"TestProductSchedules/2874754":  {bug: "V1381", regions: []string{"north"}, from: 0, to: 6, most: 7400, someOrders: true},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
 	"TestSellingSchedules/2874759":  {bug: "V1605", regions: []string{"north"}, from: 48.7, to: 58, most: 17_000, someOrders: true},
 }

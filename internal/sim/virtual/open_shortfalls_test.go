@@ -77,10 +77,9 @@ func TestUnsteadyCarsFillALineThatEases(t *testing.T) {
 		regions: [{name: north, devices: 300, mw: 0.21}]`)
 }
 
-// The first loads to be heard draw far under their ratings, and fill the ceiling. Each must go before another can have its room.
+// The first loads to be heard draw far under their ratings. If they filled the ceiling, each would have to go before another could have its room.
 func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	mark{bug: "V1381", regions: []string{"north"}, from: 0, to: 8, most: 11_000}.place(t)
 	playSeeds(t, 24, `name: unsteady-from-the-start, duration: 8s, contract: {lease: 2m},
 		fleet: {mix: {battery: 0.1, water_heater: 0.3, ev_charger: 0.6}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 200, mw: 0.063, product: nordic-ffr}], network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}`)
