@@ -29,6 +29,9 @@ In `TestHarshSchedules/6200005` the checker said that two records of `fallback` 
 The histories show otherwise. Each home crossed with a plan of no share, and turned to its fallback when the lease ended in the dip. Two old disks then sent a checkpoint each, from before the turn and from after it, and both had no energy.
 The record followed the later, which is true. The checker knew a later checkpoint only by its greater energy. It now also knows one with equal energy that names the activation's last plan, and still fails a record that goes back to the earlier.
 
+The same schedule later raised another false alarm. A home sent its whole report, of 17,871 J, and lost power 20 ms later. Two old disks then sent checkpoints of 4,076 and 11,646 J, and the record had the second.
+A print in the shard showed that it heard only those two, so the record was right. The checker had ignored every fuller checkpoint once a whole report had been *sent*. It now ignores only one that counts beyond that report.
+
 ## Dips that graze the trigger
 
 Sensors' noise trips most homes in a dip to 49.81 Hz, which is no event. The list of those reports stopped at 10,000, with no way to ask for the rest, and the checker left the rest unjudged.
