@@ -134,6 +134,9 @@ func plainHour(hour []plainMinute, r int) (sold, held, payable, delivered float6
 				if delivered += energy; m.sold[r] > 0 || own >= 1 || m.forgotten {
 					factor[m.ffr[r]] = min(factor[m.ffr[r]], k)
 				}
+				if m.forgotten && k != 1 { // it may have sold the other product
+					factor[!m.ffr[r]] = math.NaN()
+				}
 			}
 		}
 	}
