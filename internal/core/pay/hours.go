@@ -101,8 +101,16 @@ func (all stretches) factors(region int, name string, events []*fleet.Case) map[
 			continue
 		}
 		for _, c := range events {
-			if product := s.sale.SaleOf(name).Product; meets(&c.Event, s.Span) {
-				factors[product] = least(factors[product], factorOf(c, name))
+			if !meets(&c.Event, s.Span) {
+				continue
+			}
+			sold, k := s.sale.SaleOf(name).Product, factorOf(c, name)
+			for product := range factors {
+				if product == sold {
+					factors[product] = least(factors[product], k)
+				} else if !s.known() && (k == nil || *k < 1) { // it may have sold this one
+					factors[product] = nil
+				}
 			}
 		}
 	}

@@ -198,3 +198,19 @@ func TestAnHourSaysHowMuchEnergyMayBeAnotherRegions(t *testing.T) {
 		}
 	}
 }
+
+// B1703. The south may have sold droop in the forgotten time too, so that time's event may bear on its later pay.
+func TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided(t *testing.T) {
+	shares := map[string]unit.Watts{"south": 1000}
+	forgotten, event := sold(0, shares, contract.Static), settlement.Event{ID: 1, Crossing: minute(10), End: minute(11), Over: true}
+	forgotten.Source = sales.Assumed
+	books := fleet.Month{
+		Sales:  []sales.Stretch{forgotten, sold(30, shares, contract.Droop)},
+		Events: []fleet.Case{{Event: event, Revisions: []settlement.Revision{{Number: 1, Event: event, Terms: sales.Terms{Source: sales.Assumed}}}}},
+	}
+	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: minute(30), WattMillis: 1000 * shard.Period.Milliseconds()}}}
+	m := Month(settlement.Span{From: start, To: minute(60)}, []topology.Region{{Name: "south", Shards: []shard.ID{1}}}, &books, floors)
+	if h := m.Hours[0]; h.Held != 500 || h.Payable != nil {
+		t.Errorf("of the %d Wh that it held, %v are payable", h.Held, h.Payable)
+	}
+}
