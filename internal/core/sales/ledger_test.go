@@ -155,3 +155,19 @@ func TestRegionsThatAreDeclaredForAnOldTotalTakeThePresentCovers(t *testing.T) {
 		t.Errorf("the north sold %+v", sale)
 	}
 }
+
+// B1704. A share is raised again just after a restore. If it was first raised long before, the homes have had their lease of grace.
+func TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed(t *testing.T) {
+	var l Ledger
+	for at, watts := range []unit.Watts{100, 200} {
+		standing := contract.Contract{Terms: contract.Terms{Lease: time.Minute, Sustain: time.Hour}, Shares: map[string]unit.Watts{"north": watts}}
+		l.Set(contract.Schedule{Standing: standing}, checkin.Moment{Time: minute(10 * at)}, minute(10*at))
+	}
+	h := l.History(asDated, []contract.Period{{From: minute(1), To: minute(10)}})
+	for after, want := range map[time.Duration]Source{30 * time.Second: Assumed, 90 * time.Second: ""} {
+		crossing := minute(10).Add(after)
+		if got := h.Terms(crossing, crossing, crossing.Add(5*time.Second)).Source; got != want {
+			t.Errorf("%v after the change, the source is %q, want %q", after, got, want)
+		}
+	}
+}

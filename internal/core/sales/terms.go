@@ -57,6 +57,9 @@ func (h History) Terms(since, crossing, end unit.UTC) Terms {
 	groups := partition(all[at:])
 	first := at
 	for first > 0 && h.plansEnd(all[first].From) > since && h.vouchesFor(all[first-1], all[first]) && (len(groups) == 1 || all[first-1].ByRegion()) {
+		if all[first-1].Source == Assumed && !all[first-1].asksTheSame(all[first]) && h.plansEnd(all[first].From) > crossing {
+			t.Source = Assumed // the change may repeat a forgotten one, whose lease of grace is over
+		}
 		first--
 	}
 	for _, regions := range groups {
