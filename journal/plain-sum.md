@@ -25,7 +25,21 @@ A figure may be unknown only where the model knows a cause: an undeclared time, 
 
 ## What it found
 
-- [B1700](bugs/B1700-pay-gives-a-doubtful-regions-energy-as-sure.md), [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) and [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md). All need a restore.
+- [B1700](bugs/B1700-pay-gives-a-doubtful-regions-energy-as-sure.md), [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) and [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md).
+- In the next 130 seeds, [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) and [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md), once each. Both gave too much pay until the operator had declared.
+- All five need a restore.
+
+## Planted bugs
+
+Each was given to the compiler as an overlay, and played under the long run's eight seeds.
+
+| planted | seeds that failed |
+|---|---|
+| a stand-down lowers what was sold | 2 |
+| a forgotten time is not marked as assumed | 6 |
+| a move with no date leaves no doubt | 3 |
+| cover for another region is not paid | none: those seeds seldom keep a region silent for long. `pay.TestEachHourIsAPlainSumOfItsMinutes` catches it |
+| a month reads an event's first revision | none, and rightly: the month is given only the last |
 
 ## Our wrong guesses
 

@@ -284,10 +284,8 @@ func (b *ownBooks) hour(region string, p period) hourRow {
 				lacking, spare, slack = lacking+max(deals[i].watts*hours-held[i].figure, 0), spare+beyond(i), slack+held[i].slack
 			}
 		}
-		counted := amount{min(held[own].figure, deals[own].watts*hours), held[own].slack + min(slack, beyond(own))}
-		if spare > 0 {
-			counted.figure += beyond(own) * min(lacking/spare, 1)
-		}
+		cover := func(lacking float64) float64 { return beyond(own) * min(max(lacking, 0)/max(spare, 1e-9), 1) }
+		counted := amount{min(held[own].figure, deals[own].watts*hours) + cover(lacking), held[own].slack + cover(lacking+slack) - cover(lacking-slack)}
 		k := factors[deals[own].droop]
 		row.sold, row.held, row.payable = row.sold+deals[own].watts*hours, row.held.plus(held[own], 1), row.payable.plus(counted, k)
 		for _, m := range b.members {
