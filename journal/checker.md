@@ -263,3 +263,9 @@ that only an early response is old, that `contained` allows an excess only near 
 
 A thief's plan reached a home in a second dip, at the very instant at which its first response ended. The device handed its battery back, commanded it again, and rightly said that its baseline was not read at rest.
 The checker keeps no moment of no length, so it saw one unbroken command, and raised a false alarm for 36 records of 2,000. It now notes when a setpoint last rose from zero. A doubt after a command that merely changed still fails.
+
+## A stood-down region still owes its timed product
+
+`TestSellingSchedules/9100003` said that a statement was 11 s longer than its event. The south sold `nordic-ffr`, and was stood down more than a lease before the second of two dips. The statement ran until 30 s after that dip.
+The product was right: what was sold stays sold, the event is scored against it, and the score needs the whole time that was owed. The history showed a stand-down only as a share of 0, so the checker took it for the end of the sale.
+The history now names such regions, and the checker demands the longer event. The shorter one, which it used to demand, would fail.

@@ -29,3 +29,23 @@ func TestAnEventIsAsLongAsTheProductThatMayBeHeld(t *testing.T) {
 		}
 	}
 }
+
+// The north's share of a product that lasts for 30 s becomes 0, more than a lease before the same dip.
+func TestAnEventIsAsLongAsWhatAStoodDownRegionOwes(t *testing.T) {
+	for stoodDown, long := range map[string]bool{"north": true, "south": false} {
+		var w world
+		w.Lease = 5 * time.Second
+		w.Regions = []history.Region{{Name: "north", Share: 1000}, {Name: "south", Share: 1000}}
+		w.Products = []history.Product{{Trigger: 49.7, Release: 49.75, Manner: "timed", Endurance: 30}, {Trigger: 49.8, Release: 49.85, Manner: "latch"}}
+		w.Changes = []history.Change{{At: time.Second, Shares: []unit.Watts{0, 0}, Products: w.Products, StoodDown: []string{stoodDown}}}
+		if err := w.takeContracts(); err != nil {
+			t.Fatal(err)
+		}
+		dip := newTrace([]history.Point{{At: 10 * time.Second, Hz: 50}, {At: 11 * time.Second, Hz: 49.6}, {At: 13 * time.Second, Hz: 50}})
+		for _, hz := range []float64{-meterUncertaintyHz, meterUncertaintyHz} {
+			if event := w.eventsIn(dip, hz, 0)[0]; (event.to > 40*time.Second) != long {
+				t.Errorf("with the %s stood down, the event ends at %v", stoodDown, event.to)
+			}
+		}
+	}
+}

@@ -81,6 +81,8 @@ type Change struct {
 	At     time.Duration `json:"at_ns"`
 	Droop  bool          `json:"droop"`
 	Shares []unit.Watts  `json:"shares_w"` // in the order of the regions
+	// StoodDown names the regions whose shares are still sold, and are 0 here only because they are disarmed.
+	StoodDown []string `json:"stood_down,omitempty"`
 	// Products are as in [Run].
 	Products []Product `json:"products,omitempty"`
 	// Taken is when the API confirmed a standing contract, which the operator began to set at At. It is

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"prearm/api"
@@ -65,15 +66,18 @@ func (o *Observer) change(ctx context.Context, due time.Duration, call func() (a
 
 // changes lists every moment at which another contract falls due.
 func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all []history.Change) {
+	sales := s.Sales()
+	standing := sales[0]
 	note := func(at time.Duration, sale scenario.Sale) {
 		change := history.Change{At: at, Taken: taken[at], Droop: sale.Product == contract.Droop, Products: definitions(s, sale)}
 		for _, r := range s.Regions {
 			change.Shares = append(change.Shares, sale.Shares[r.Name])
+			if standing.Shares[r.Name] > 0 && slices.Contains(sale.StandDown, r.Name) {
+				change.StoodDown = append(change.StoodDown, r.Name)
+			}
 		}
 		all = append(all, change)
 	}
-	sales := s.Sales()
-	standing := sales[0]
 	for _, sale := range sales[1:] {
 		note(sale.At, sale)
 		if sale.Until == 0 {
