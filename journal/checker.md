@@ -269,3 +269,8 @@ The checker keeps no moment of no length, so it saw one unbroken command, and ra
 `TestSellingSchedules/9100003` said that a statement was 11 s longer than its event. The south sold `nordic-ffr`, and was stood down more than a lease before the second of two dips. The statement ran until 30 s after that dip.
 The product was right: what was sold stays sold, the event is scored against it, and the score needs the whole time that was owed. The history showed a stand-down only as a share of 0, so the checker took it for the end of the sale.
 The history now names such regions, and the checker demands the longer event. The shorter one, which it used to demand, would fail.
+
+## A limit in the reading of a release
+
+An owner opted out with the very reading in which a timed response read its release. The history has the release before the setpoint of that instant, so the response seemed to be running still.
+Only a limit that is new at that instant now excuses it. One that comes 50 ms earlier or later does not.

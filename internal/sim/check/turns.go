@@ -66,7 +66,7 @@ func (d *device) released() {
 	early := low < rulesOf(t.answer).releaseHz-d.margin
 	if early && !d.mayHaveRested() && !d.mayAnswerAfresh() {
 		d.breaks(&d.findings.Act, now.from, "released its response within a second of %.3f Hz", low)
-	} else if t.isTimed() && now.asked > 0 && now.from < t.responded+t.leastSustain-t.timedSlack() {
+	} else if t.isTimed() && now.asked > 0 && !d.limitedJustNow() && now.from < t.responded+t.leastSustain-t.timedSlack() {
 		// One that the owner's limits have stopped has no time to run. checkManner judges any other stop.
 		d.breaks(&d.findings.Act, now.from, "released a timed response before its time")
 	}
@@ -81,6 +81,11 @@ func (d *device) released() {
 	d.turn().switches = switches
 	d.takeUp(version, next)
 	now.settled = now.from
+}
+
+// limitedJustNow reports whether an owner's limit came with the present reading, whose setpoint is recorded after its release.
+func (d *device) limitedJustNow() bool {
+	return len(d.moments) > 0 && d.now.limits&^d.moments[len(d.moments)-1].limits != 0
 }
 
 // mayAnswerAfresh reports whether the response has served its time, and the device holds a plan under which it would not have.

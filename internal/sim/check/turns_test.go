@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,6 +68,34 @@ func TestOnlyAResponseThatHasServedItsTimeIsFollowedUnderALongerPlan(t *testing.
 		}
 		h.facts["released"] = fact{16.1, (*history.Lane).Released}
 		if got := s.judge(t).Promises.Act; strings.Contains(fmt.Sprint(got), "released") != c.broken {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+// One home's response must last for 30 s. It reads its release after 8 s, and records that before its setpoint of the same reading.
+func TestOnlyALimitOfTheSameReadingLetsARunningTimedResponseBeReleased(t *testing.T) {
+	for name, c := range map[string]struct {
+		limited float64
+		broken  bool
+	}{"its owner opts out with that reading": {19.25, false}, "50 ms before": {19.2, true}, "50 ms after": {19.3, true}} {
+		s := faultless()
+		s.run.Products = []history.Product{{Trigger: 49.8, Release: 49.85, Manner: "timed", Endurance: 30}}
+		h, timed := s.homes[0], kilowatt
+		timed.Rules, _ = plan.NewRules(49_800, 49_500, 49_850, plan.Timed)
+		h.arm(timed, 120)
+		reading := []fact{{19.25, (*history.Lane).Released}, power(19.25, 0)}
+		if optOut := limited(c.limited, history.OptOut); optOut.at == 19.25 {
+			reading = slices.Insert(reading, 0, optOut)
+		} else {
+			h.facts["opts out"] = optOut
+		}
+		h.facts["ended"] = fact{19.25, func(l *history.Lane, at history.Time, i int) {
+			for _, f := range reading {
+				f.write(l, at, i)
+			}
+		}}
+		if got := s.judge(t).Promises.Act; strings.Contains(fmt.Sprint(got), "before its time") != c.broken {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
