@@ -128,12 +128,21 @@ func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]vis
 			left[shard.Stay{Device: d.Device, Moves: d.Moves}] = locate(d).Best
 		}
 		gaps := gapsAround(r.Event, x.Gaps, times).meeting
+		cameAgain := make(map[shard.Stay]unit.UTC, len(x.Repeats))
+		for _, s := range x.Repeats {
+			cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}] = s.Since
+		}
 		for _, s := range x.Stays {
+			// A forgotten move holds only for forgotten time. The home was then back in its old shard, until the move was made again.
+			forgotten := slices.ContainsFunc(gaps, func(g shard.Gap) bool { return g.After < s.Index })
+			if again := cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}]; again != 0 && !forgotten {
+				s.Since = again
+			}
 			// The shard that enrolled a device gives it a record, unless that shard is read here too, or is away.
 			if first := s.Device.Shard(); members[s.Device] != nil && (r.IsJoint(first) || r.isAway(first)) {
 				began, gone := locate(s), left[shard.Stay{Device: s.Device, Moves: s.Moves}]
 				visits[s.Device] = append(visits[s.Device], visit{
-					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End && !slices.ContainsFunc(gaps, func(g shard.Gap) bool { return g.After < s.Index }),
+					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End && !forgotten,
 					began: began.Best, left: gone, times: times, gaps: gaps,
 					stranded: gone != 0 && gone <= r.Event.End && members[s.Device].Revoked != 0 && len(gaps) > 0,
 				})

@@ -114,7 +114,7 @@ type ExtractWriter struct {
 func (s *Shard) BeginExtract(q Query) Extract {
 	x := Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q), Gaps: s.gapsBefore(q.Through)}
 	if q.Movers {
-		x.Stays, x.Departures = s.staysAsOf(q.Through), staysThrough(s.allDepartures(), q.Through)
+		x.Stays, x.Departures, x.Repeats = s.staysAsOf(q.Through), staysThrough(s.allDepartures(), q.Through), s.repeatsAsOf(q.Through)
 		x.Reports = s.remembered(q.Remembered, x.Journeys())
 		movers := x.Movers()
 		x.Members = slices.DeleteFunc(x.Members, func(m Member) bool { return !movers[m.ID] })
@@ -136,6 +136,7 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	w.data = make([]byte, 0, len(x.Members)*homeBytes)
 	w.data = wire.List(x.Timeline.AppendLearnt(x.Timeline.Append(wire.Uint(w.data, x.Through))), x.Members, appendCorrected)
 	w.data = wire.List(wire.List(wire.List(w.data, x.Gaps, appendGap), x.Stays, appendStay), x.Departures, appendStay)
+	w.data = wire.List(w.data, x.Repeats, appendStay)
 	for _, r := range x.Reports {
 		f := frame{index: r.Index, device: r.Device, report: r.Report.Append(nil)}
 		w.data, w.reports = f.append(w.data), w.reports+1
@@ -252,6 +253,7 @@ func openExtract(data []byte) (x Extract, r wire.Reader, reports int) {
 		x.Members = append(x.Members, readCorrected(&r))
 	}
 	x.Gaps, x.Stays, x.Departures = wire.ReadList(&r, readGap), wire.ReadList(&r, readStay), wire.ReadList(&r, readStay)
+	x.Repeats = wire.ReadList(&r, readStay)
 	return x, r, int(min(count.Fixed(), uint64(r.Len()/leastFiled)))
 }
 

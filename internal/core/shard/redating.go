@@ -72,6 +72,19 @@ func (s *Shard) staysAsOf(through uint64) []Stay {
 	return staysThrough(stays, through)
 }
 
+// repeatsAsOf returns each stay that had been redated by a log entry, as it was first noted.
+func (s *Shard) repeatsAsOf(through uint64) (repeats []Stay) {
+	seen := make(map[int]bool)
+	for _, r := range s.roster.redatings {
+		if r.ofStay && r.index <= through && !seen[r.position] {
+			noted := s.roster.stays[r.position]
+			noted.Since, seen[r.position] = r.from, true
+			repeats = append(repeats, noted)
+		}
+	}
+	return repeats
+}
+
 func appendRedating(b []byte, r redating) []byte {
 	return wire.Uint(wire.Uint(wire.Uint(wire.Flags(b, r.ofStay), r.position), r.index), r.from)
 }

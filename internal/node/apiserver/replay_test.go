@@ -236,3 +236,32 @@ func TestAHomeThatARestoreLeavesOutGetsItsFirstDate(t *testing.T) {
 		w.sameFile(event, 1, file)
 	})
 }
+
+// B1750. Until its move is replayed, the home is back in its old region, and holds that one's plans.
+func TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		f := w.backUpBeforeADip()
+		w.move(h, "coast")
+		f.strike([]*home{h})
+		moves := bootstrap.MovesIn(must(w.Audit(w.ctx, 0)))
+		forgotten := f.goBack()
+		w.checkIn(h, f.reports[h])
+		time.Sleep(time.Minute)
+		h.report(2, w.dip())
+		time.Sleep(10 * time.Second)
+		w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Moves: moves}))
+		time.Sleep(2 * time.Second)
+		w.checkIn(h) // it gives up its share
+		w.await("the home has arrived", func() bool { return len(must(w.Moves(w.ctx))) == 0 })
+		time.Sleep(time.Second)
+		events := must(w.Events(w.ctx))
+		for _, e := range events {
+			want := map[bool]string{true: "coast", false: "north"}[e.ID == forgotten]
+			if got, _ := w.records(e.ID, "region", "caveats"); got[h.Name] != want || len(events) != 2 {
+				w.Errorf("in event %d of %d, the record says %q, want %q", e.ID, len(events), got[h.Name], want)
+			}
+		}
+	})
+}
