@@ -117,6 +117,15 @@ var ownForgeries = map[string][]forgery{
 				}
 			})
 		}},
+		{148, "no node is called slow", func(f forger) {
+			f.editAll("GET cluster", func(c *Call) { c.Answer = bytes.ReplaceAll(c.Answer, []byte(`"slow":`), []byte(`"other":`)) })
+		}},
+		{148, "or none raises the alarm", func(f forger) {
+			f.editAll("GET cluster", func(c *Call) { c.Answer = bytes.ReplaceAll(c.Answer, []byte("node_slow"), []byte("other")) })
+		}},
+		{148, "a node is called slow before any is", func(f forger) {
+			replace(`"reachable":true`, `"reachable":true,"slow":"network"`)(f.copies[f.confirmed("GET cluster")[0]])
+		}},
 	},
 	"grow": {
 		{108, "the region never splits", func(f forger) {

@@ -44,3 +44,29 @@ func (j *judge) fullLinks() {
 		}
 	}
 }
+
+// slowNodes expects each node whose link was slowed to be named, with the alarm. It may be passed over for minutes afterwards.
+func (j *judge) slowNodes() {
+	slowed := slices.DeleteFunc(slices.Clone(j.run.Faults), func(f fault) bool { return f.Do != "throttle" })
+	if len(slowed) == 0 {
+		return
+	}
+	named := map[int]bool{}
+	for _, c := range j.confirmed("GET cluster") {
+		for _, n := range decode[struct {
+			Nodes []struct {
+				ID   int
+				Slow string
+			}
+		}](c.Answer).Nodes {
+			if node := n.ID - 1; n.Slow == "network" { // the API counts nodes from 1
+				named[node] = true
+				j.check(148, j.struck(0, c.End, "throttle")[node], "a sound link is called slow", "node %d, in %s", node, j.name(c))
+				j.check(148, bytes.Contains(c.Answer, []byte(`"node_slow"`)), "a slow node raises no alarm", "node %d, in %s", node, j.name(c))
+			}
+		}
+	}
+	for _, f := range slowed {
+		j.check(148, named[f.Nodes[0]], "a slow node is never named", "node %d, slowed at %.1f s", f.Nodes[0], j.at(f.From))
+	}
+}

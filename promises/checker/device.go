@@ -312,7 +312,11 @@ func (w *world) replay(records []record, host hostFile) {
 					grantor = moves[0].Region
 				}
 				if _, seen := grants[g.version]; !seen && g.curve.watts() > 0 {
-					if why := w.foreign(g, grantor, kind, !host.Notes); why != "" && (g.version > newest || grantor == region) {
+					servesAs := kind
+					if kind == car && onPlan && (delivered > 0 || g.asked < steadySince+w.Lease) {
+						servesAs = heater // its response has the room, so it can hand its share over only once it is back
+					}
+					if why := w.foreign(g, grantor, servesAs, !host.Notes); why != "" && (g.version > newest || grantor == region) {
 						fail("product", why)
 					}
 					if grantor != region && (now < held.expires && held.curve.watts() > 0 || onPlan && asked > 0) {

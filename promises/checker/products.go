@@ -138,7 +138,7 @@ func (w *world) mayHaveGranted(i int, g grant) bool {
 }
 
 // The kinds of home.
-const battery, car = 0, 2
+const battery, heater, car = 0, 1, 2
 
 // admits reports whether a kind of home may serve a product (prearm's docs/reserve.md). No trial sells a line that is slow enough for cars.
 func (p product) admits(kind int64) bool {
