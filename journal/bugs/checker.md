@@ -725,6 +725,8 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 | change | verdict |
 |---|---|
 | a5453efa: `TestDroopIsPaidInFullWithCars` | A fleet with batteries follows C770's ruling. Lowering its share from 0.42 to 0.4 MW after it failed does not. That fleet may sell 0.435 MW, and at 0.425 MW it loses pay, with an error of 3.3% and no warning. 0.41, 0.42 and 0.434 passed under order 1, as did 0.425 with the dip two minutes later. The product must change |
+| 7fedea3a: "unlike loads in a small share" | It demanded that 14,000 W from two heaters and two cars be refused, and now asks about 11,500 W. `Fit` admits any sum of loads, but the planner takes them as they come. With no batteries and no fault, 14 of 27 admitted shares rested outside 97 to 103% with 6 loads, 48 of 93 with 12, and 50 of 273 with 30. One was 12,000 W of 14,000. K59's ruling is to refuse such a share, so the product must change |
+| 8d358cb2, 7fedea3a: V1192's test | Heaters in the cars' place follow C770, and that test lost its mark. But the cars' new test has half the seeds, and a mark of 45 kW in place of 15, which is 21% of its share for its whole run. It is another product, so no old demand is lost, but that mark would hide much |
 | a970bd1e: `TestNoKeptOrderHasTheNameOfAForgottenDevice` | A forgotten name now stays in its enrolment's page on each node's disk. The audit log on the same disks has always kept it. The known issues did not say so, and now do. No test as strict can pass |
 | 3666628d: `TestAReportIsFittedInItsHomesOwnBand` | It stopped demanding that a report which fits in both bands be in doubt, and so would have let its record say `missing`. Restored |
 | 22f2e04e: H724's false trip moved from 20 to 60 s before the dip | The reason holds: at 20 s the record is the same with no copy at all. `TestAnOldCardsCopyChangesNoRecordBesideAFalseTrip` now has that scenario, and demands just that |
@@ -755,10 +757,16 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 | change | verdict |
 |---|---|
 | 97c23dde: `capacity`, and the tests of floors | Stricter: one moment, and the fleet too. The plant follows a type, and there is a new one |
-| e977ca3e: seven marks name a region, a time and a size | Stricter. V805's still spans its whole run, and V1192's too, so they hide any shortfall of up to 10% and 7% there |
+| e977ca3e: seven marks name a region, a time and a size | Stricter. V805's still spans its whole run, so it hides any shortfall of up to 10% there |
 | d3579e67: `twice`, `thrice`, `wide` and `long` | Stricter. `thrice` is the old `twice`, and `wide` has few files for two restores |
 | c9d1c6d4: three dips of a fast meter. a405788a: an event's end | Stricter. They had pinned errors of 40 s and 1 s |
 | 9a94e49d: closing. a970bd1e: the replay of orders, and B1003 on nine nodes. d4c8840f: C1080's allowance is gone | Stricter |
+| cf05f350, fb952c0c: C491 and V1381 lose their marks | Stricter. The bodies are the same |
+| 6cfdaae8: `many_test.go` | As strict. Two constants and a method have new names |
+| 4fe37904: a fuller checkpoint of a lost report | As strict. It may pay no more than the whole report, and the shorter one still fails |
+| b4fae2a4: an owner's limit of the same reading | As strict but for that instant, where the home is right. 50 ms either way still breaks |
+| 2a4275b0: a stood-down region's timed product | As strict. The event must now be as long as what is sold, and no other length passes |
+| 8a529eee, 067b97d8: the plain sums | Stricter. One demanded a figure that cannot be known, and the other has less slack |
 | 08de4a80: the two probes | As strict for every route that was checked before |
 | a5453efa: `armedFleet` ignores one notice; `raises` is filtered in its test | As strict. The second was not declared. Only sales that were never checked before are left out |
 | d8236faa, e5bc4048: stand-downs, previews and the console's rows | As strict. One had demanded the bug |
