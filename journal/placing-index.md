@@ -44,15 +44,16 @@ A home that lies can make each draft of its shard do that.
 **Closing.** A node works out the list of reports that a cut pays once, and keeps it in a file beside the earnings. Closing compares lists with each closed statement that cut the log after the first of its own reports was saved, or whose entries were lost.
 The old filter ran every report past every such statement at each closing. But it did not fold them, so the first closing after a change of leader can now be slower: it folds each statement that has no file there.
 
-**Speed.** On three cores of a busy machine, the last release and this ran in turn. The first two rows are benchmarks in `settler`, and the third is `experiments/jobs`, before the last change below.
+**Speed.** On three cores of a busy machine, the last release and this ran in turn. The first two rows are benchmarks in `settler`, and the others are `experiments/jobs`.
 
 | | the last release | the index |
 |---|---|---|
 | `BenchmarkOneEvent`, one shard, ms | 328, 269, 280, 273 | 290, 272, 292, 279 |
 | `BenchmarkABusyShard`, ms | 1,022, 1,021, 1,163, 1,109 | 1,030, 945, 1,116, 1,059 |
-| settling 240,000 homes, s | 0.74, 0.63, 0.61, 0.77 | 0.77, 0.83, 0.74, 0.76 |
+| settling 240,000 homes, s | 0.74, 0.76, 0.73 | 0.53, 0.92, 0.82 |
+| the same, before the change below | 0.74, 0.63, 0.61, 0.77 | 0.77, 0.83, 0.74, 0.76 |
 
-A profile of the third had placing a third slower, partly from copying dips and surroundings by value. That was mended, and the first two rows are from after it. No draft with a wide report was timed.
+A profile of the last row had placing a third slower, partly from copying dips and surroundings by value. That was mended, and the other rows are from after it. No draft with a wide report was timed.
 
 **Size.** We had hoped to shrink the code. The sensor's error, the poll and closing's guesses went, about 250 lines. But the index, denial and the set-back added about 800.
 
@@ -78,7 +79,8 @@ A stay that runs into a hole is no graze, since the meter may have died as frequ
 ## A meter that is set
 
 The trace took a clock that was set back only after as much calm as the step ([B1493](bugs/B1493-a-corrected-meter-stays-late.md)). A meter can be at most a minute fast before its posts are refused, so that was the only silent case.
-Now the last five minutes of its run move back by the step, over the hole that its leap left or over calm. Open events move too and keep their ids, but only if the step undoes a leap, and cluster time shows that the old clock was in the future.
+Now, if the step undoes a leap and cluster time shows that the old clock was in the future, the last five minutes of the run move back over the hole that the leap left. Open events move too, and keep their ids.
+With no such leap nothing moves, and the new samples take the place of the calm at the trace's end.
 If cluster time sides with the old clock, nothing moves: it is the step that is wrong.
 
 A warning alone was the other option. It would have left each date wrong until an import.
@@ -110,4 +112,5 @@ And no program must keep the file: without it a device does just as before.
 - That B1233 needed only a wider read. The revision could then not be replayed once retention had deleted that history.
 - That closing could drop its filter and compare with every closed statement. After a restore that is every statement of the earlier epoch, for ever. It now asks whether the shard lost what that one read.
 - That cluster time was evidence enough to move an event. In `TestRebootSchedules/9601013` three nodes and then the meter went 20 s slow, and three true events were moved. That schedule found it.
+- That moving calm was harmless. In `TestFaultySensorsArePaidThoughNoClockConnectsTheMetersBoots` the moved calm lay outside the period that the operator replaced, so the wrong clock went on dating reports, and homes were paid in the wrong event.
 - A test gave the meter's "now" as the last of all times, and the difference overflowed a `Duration`. That moved an event which should have stayed.

@@ -11,7 +11,7 @@ import (
 // A meter can be up to MaxAhead fast before its posts are refused. When its clock is set, the step says how fast it was. So the
 // end of the trace is moved back by that much, and the dips that follow have their true times at once (promise 10).
 
-// A setBack moves a span at the end of a run to an earlier time.
+// A setBack moves a span at the end of a run, which may be empty, onto the calm or the hole before it.
 type setBack struct {
 	run  Run
 	span Span
@@ -35,22 +35,20 @@ func (m *Meter) setBackFor(p post) (s setBack, found bool) {
 	if !shownFast && (posted >= now.Add(-MaxAhead) || !last.sameSensor) {
 		return s, false
 	}
-	// It lands on calm, which it replaces. Most nodes' clocks can be as wrong as the step, so a stay moves only if the step also undoes a leap.
-	undoes := false
-	if n := len(runs); n > 1 {
-		before := m.viewOf(runs[n-2], p)
-		undoes = before.known && before.ahead.Sub(0).Abs() <= alike
+	// Most nodes' clocks can be as wrong as the step, so samples move only if it also undoes a leap. Otherwise the new ones only take the place of calm.
+	if before := m.viewOf(runs[max(len(runs)-2, 0)], p); !shownFast || !before.known || before.ahead.Sub(0).Abs() > alike {
+		s.span.From = s.span.To + 1
 	}
 	room := by + calmToStep
 	near := Span{s.span.From.Add(-room), s.span.To}
 	stays := slices.Concat(meeting(m.Events, near), meeting(m.NearMisses, near))
 	slices.SortFunc(stays, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 	for _, stay := range stays {
-		if stay.Start < s.span.From || stay.Closed || !shownFast || !undoes {
-			s.span.From = max(s.span.From, stay.End.Add(room))
+		if stay.Start < s.span.From || stay.Closed {
+			s.span.From = max(s.span.From, stay.End.Add(room)+1)
 		}
 	}
-	return s, s.span.From <= s.span.To && !anyMeets(m.Replaced, near)
+	return s, s.span.From <= s.span.To+1 && !anyMeets(m.Replaced, near)
 }
 
 // Moved returns the events that [Meter.AddLive] would move.
