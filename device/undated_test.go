@@ -31,3 +31,18 @@ func TestAnUndatedClaimSaysWhetherItFollowsAReply(t *testing.T) {
 		}
 	}
 }
+
+// The home boots in a dip. Its first reply comes just after the release, and its power then fails.
+func TestAReplyThatJustMissesTheReleaseStillDatesTheReport(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(3*time.Second, 49_600)
+	for at := r.now; r.Activated(); at = r.now {
+		r.now = at.Add(SamplePeriod)
+		r.Sample(r.now, plan.Nominal)
+	}
+	taken := r.Receive(r.now, r.retry.home, &checkin.Reply{Number: r.request.Number, Time: epoch.Add(time.Duration(r.now)), Plan: usualPlan(1)})
+	if state, _, changed := r.Unsynced(); taken || r.plan.Version != 0 || !changed || len(state.Reports) != 1 || state.Reports[0].Crossing == 0 {
+		t.Errorf("the reply was taken: %v. It holds version %d, and would write %+v", taken, r.plan.Version, state.Reports)
+	}
+}
