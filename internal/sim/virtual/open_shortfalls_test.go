@@ -97,3 +97,16 @@ func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
 		frequency: {points: [[0s, 50], [3s, 50], [3.5s, 49.88], [5s, 49.88], [5.5s, 49.935], [115s, 49.935], [116s, 50]]},
 		faults: [{at: 30s, do: kill, node: [1, 3, 4, 5], for: 85s}]}`), crash, at(105*time.Second), armedInAll(180_000))
 }
+
+// The south is stood down, and still owes its timed product.
+func TestAnEventLastsAsLongAsAStoodDownRegionOwes(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "V1607", "is longer than its event") {
+		return
+	}
+	play(t, parsed(t, `{name: timed-and-stood-down, duration: 90s, contract: {lease: 12s},
+		regions: [{name: north, devices: 60, mw: 0.02}, {name: south, devices: 60, mw: 0.02, product: nordic-ffr}],
+		frequency: {points: [[0s, 50], [30s, 50], [31s, 49.45], [35s, 49.45], [35.5s, 50]]},
+		amendments: [{at: 2s, for: 70s, stand_down: [south]}]}`), crash).demandRecovery(t)
+}
