@@ -24,7 +24,7 @@ These are the megawatts that 240,000 simulated homes can sell in the evening (`h
 |---|---|---|---|
 | `static` | whole loads must add up | 345 | 345 |
 | `droop` | no cars | 345 | 221 |
-| | and heaters for at most a fifth | | 210 |
+| | and heaters for at most 15% | | 197 |
 | `nordic-fcr-d-up` | batteries, as before | 339 | 165 |
 | `nordic-fcr-d-up-static` | no step over 5% of the share | 326 | 326 |
 | `nordic-ffr` | whole loads must add up | 362 | 362 |
@@ -37,7 +37,7 @@ The rules of size cost only small regions.
 | rule | costs nothing from | below that |
 |---|---|---|
 | On a line that follows, no step over half of the 3% | 200 kW, for heaters of 3 kW | only batteries are sold |
-| On a step, some whole loads, and any part of the batteries, add up to within the tolerance | 123 kW, for cars of 7.36 kW alone | like loads sell only within 3% of their multiples, which loses under one load |
+| On a step, loads that fit within the tolerance can carry the share with the batteries, or all loads are needed, or all are alike | 123 kW, for cars of 7.36 kW alone | like loads sell only within 3% of their multiples, which loses under one load |
 | A long timed product needs 200 batteries | about 800 mixed homes | nothing is sold without `--oversell` |
 
 The 200 is arithmetic, and no measurement. The simulator's owners opt out of 4.6% of batteries in half an hour, and pay is lost at 8%. With 200 even shares that happens in about one response of a hundred. Real owners may differ.
@@ -56,16 +56,17 @@ Each figure is the worst error in percent, with the dip 5 s after the homes were
 | **no cars, and heaters take turns at a tenth** (the first figure is of two traces) | 1.3, 1.5 | 0.9, 3.0 | 1.7, 1.7 | not for sale |
 
 **Our wrong guess** was that cars were the whole trouble, and that heaters could simply share the duty. Heaters alone were 15% over the line. One that is shed a second time [stays off for 3.6 s](droop.md), which is 40 mHz of that recovery.
-The error goes with their part of the share, so a fifth is the most that stays within 3%. Turning heaters away too would be safe on any trace, but batteries alone offer 168 MW, and 180 must sell.
-So a faster recovery after a second fall can still lose pay. At a fifth there is no margin: a fleet that had only just booted, and needed heaters for about a tenth, had 3.1%, since loads first take more than they keep.
+The error goes with their part of the share, so we first admitted a fifth, which would sell 210 MW. That left no margin: a second reader sold 18% from heaters in a fleet that had only just booted, and got 3.3%. It is now 15%. Turning heaters away too would be safe on any trace, but batteries alone offer 168 MW, and 180 must sell.
+So a faster recovery after a second fall can still lose pay.
 
-So some preference survives, as a *quota*. Loads take turns at half of what the product admits, and go beyond that only where batteries cannot.
+So some preference survives, as a *quota*. Loads take turns at two thirds of what the product admits, and go beyond that only where batteries cannot.
 
 ## What failed
 
 - **Refusing large steps and no more.** After a share shrank from 375 to 40 kW, the steps that were already there kept it, and left the batteries 4% of the line. No load could leave, since none was ever spare. Such a load now leaves when the region would be short by it alone.
 - **Letting any recalled load fill the gap that it left.** They took turns for ever. A large step is now given only if the finer equipment offers too little, or responses leave it no room.
-- **Demanding that the smallest loads could carry a step's whole share,** which is safe in any order of arrival. It refused the guide's own sale of 30 kW from 120 loads, and offered 2 kW in its place. Any sum of loads now does. The planner takes them as they come, so a region of a few unlike loads can rest beside that sum. The status then shows it as short, or says that it is over.
+- **Selling a step if any of its loads add up to it.** We turned to that when the safe rule refused the guide's own sale of 30 kW from 120 loads. But the planner takes loads as they come: a second reader found that 48 of 93 such shares of twelve loads
+  rested outside the tolerance. The rule is again one that holds in any order, and the guide sells 50 kW. So a few unlike loads can sell little but their whole sum.
 - **Dropping a car once its static plan could not be kept.** Under a lease of 12 s a region then fell to 85%. It now takes a step on the line until it can be replaced.
 - **Leaving at 98%.** One drawn schedule was then 275 W too short for 0.1 s.
 - **Dropping a car as soon as its region turns to droop** was not tried. In a dip its response keeps its room, so nobody could take over. It keeps a share until it is back, and then leaves as in [a swap](swapping-products.md).

@@ -24,22 +24,22 @@ func TestASaleThatNeedsOtherEquipmentIsRefusedWithWhatCanBeSold(t *testing.T) {
 		before, next api.Contract
 		says         []string
 	}{
-		{[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Static, 600_000), sale(contract.Droop, 600_000), nil},
+		{[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Static, 580_000), sale(contract.Droop, 580_000), nil},
 		{[]api.EquipmentGroup{batteries, heaters, cars}, 0, sale(contract.Droop, 600_000), sale(contract.Static, 1_100_000), nil},
 		{
 			[]api.EquipmentGroup{batteries, heaters, cars},
 			0, sale(contract.Static, 900_000), sale(contract.Droop, 900_000),
-			[]string{"north would owe 0.900 MW", "The nearest that it can sell is 0.625 MW", "cars offer 0.350 MW more, and cannot serve droop"},
+			[]string{"north would owe 0.900 MW", "The next share down that it can sell is 0.588235 MW", "cars offer 0.350 MW more, and cannot serve droop"},
 		},
 		{
 			[]api.EquipmentGroup{batteries, heaters},
 			0, sale(contract.Droop, 600_000), sale(contract.Droop, 700_000),
-			[]string{"batteries must carry 80% of it. The nearest that it can sell is 0.625 MW"},
+			[]string{"batteries must carry 85% of it. The next share down that it can sell is 0.588235 MW"},
 		},
 		{
 			[]api.EquipmentGroup{few, heaters},
-			0, sale(contract.Droop, 0), sale(contract.Droop, 60_000),
-			[]string{"a load of over 0.900 kW would be too large a step on that line. The nearest that it can sell is 0.050 MW"},
+			0, sale(contract.Droop, 0), sale(contract.Droop, 58_000),
+			[]string{"a load of over 0.870 kW would be too large a step on that line. The next share down that it can sell is 0.05 MW"},
 		},
 		{
 			[]api.EquipmentGroup{batteries, heaters},
@@ -51,7 +51,7 @@ func TestASaleThatNeedsOtherEquipmentIsRefusedWithWhatCanBeSold(t *testing.T) {
 		{
 			[]api.EquipmentGroup{cars},
 			0, sale(contract.Static, 98_000), sale(contract.Static, 94_200),
-			[]string{"its loads switch only whole, and do not add up to that. The nearest that it can sell is 0.091 MW"},
+			[]string{"its loads switch only whole, and may not add up to that. The next share down that it can sell is 0.091 MW"},
 		},
 		{
 			[]api.EquipmentGroup{batteries},

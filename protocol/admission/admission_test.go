@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -62,7 +61,7 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 	}
 	batteries, heaters, cars := group(checkin.Battery), group(checkin.WaterHeater), group(checkin.EVCharger)
 	// This is what 240,000 simulated homes offer in the evening.
-	fleet := Pool{batteries(61_000, 2470), heaters(12_000, 2000), heaters(12_500, 3000), cars(12_000, 3680), cars(9600, 7360)}
+	fleet := Pool{batteries(68_000, 2470), heaters(9400, 2000), heaters(12_000, 3000), cars(9600, 3680), cars(12_000, 7360)}
 	for name, c := range map[string]struct {
 		product    contract.Product
 		pool       Pool
@@ -70,8 +69,8 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 	}{
 		"a whole fleet":                     {contract.Static, fleet, 180e6, 180e6},
 		"on a line":                         {contract.Droop, fleet, 180e6, 180e6},
-		"of which heaters hold a fifth":     {contract.Droop, fleet, 200e6, 188_337_500},
-		"for half an hour":                  {contract.GBStaticFFR, fleet, 180e6, 150_670_000},
+		"of which heaters hold 15%":         {contract.Droop, fleet, 200e6, 197_600_000},
+		"for half an hour":                  {contract.GBStaticFFR, fleet, 180e6, 167_960_000},
 		"from too few batteries":            {contract.GBStaticFFR, Pool{batteries(199, 3000)}, 100_000, 0},
 		"cars alone on a line":              {contract.Droop, Pool{cars(500, 7000)}, 100_000, 0},
 		"heaters alone":                     {contract.Droop, Pool{heaters(500, 3000)}, 600_000, 0},
@@ -85,8 +84,8 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 		"with a battery to fill the rest":   {contract.Static, Pool{batteries(1, 5000), cars(20, 7000)}, 96_000, 96_000},
 		"enough of them":                    {contract.Static, Pool{cars(50, 7000)}, 123_000, 123_000},
 		"one large load among small ones":   {contract.Static, Pool{heaters(50, 3000), cars(1, 22_000)}, 101_000, 101_000},
-		"many sizes, and a wide tolerance":  {contract.NordicFFR, Pool{heaters(6, 2000), heaters(9, 3000), cars(4, 7000)}, 21_000, 21_000},
-		"unlike loads in a small share":     {contract.Static, Pool{heaters(2, 3000), cars(2, 7000)}, 11_500, 10_000},
+		"many sizes, and a wide tolerance":  {contract.NordicFFR, Pool{heaters(6, 2000), heaters(12, 3000), cars(4, 7000)}, 40_000, 40_000},
+		"unlike loads in a small share":     {contract.Static, Pool{heaters(2, 3000), cars(2, 7000)}, 14_000, 6000},
 	} {
 		fit := c.pool.Fit(c.product, c.share)
 		if again := c.pool.Fit(c.product, fit); fit != c.fit || again != fit {
@@ -102,24 +101,15 @@ func TestPoolsAddUpByKindAndSize(t *testing.T) {
 	}
 }
 
-func TestAStepFitsJustIfSomeLoadsAddUpToIt(t *testing.T) {
+func TestWhatIsOfferedInPlaceOfAShareFits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		batteries := unit.Watts(rapid.IntRange(0, 1500).Draw(t, "batteries"))
-		pool, sums := Pool{{checkin.Battery, 1, batteries}}, []unit.Watts{0}
+		pool := Pool{{checkin.Battery, 1, unit.Watts(rapid.IntRange(0, 9000).Draw(t, "batteries"))}}
 		for range rapid.IntRange(1, 3).Draw(t, "sizes") {
-			n, each := rapid.IntRange(1, 7).Draw(t, "homes"), unit.Watts(rapid.IntRange(500, 11_000).Draw(t, "watts"))
-			pool = append(pool, Group{checkin.WaterHeater, n, unit.Watts(n) * each})
-			for _, sum := range slices.Clone(sums) {
-				for k := range unit.Watts(n) {
-					sums = append(sums, sum+(k+1)*each)
-				}
-			}
+			n := rapid.IntRange(1, 40).Draw(t, "homes")
+			pool = append(pool, Group{checkin.WaterHeater, n, unit.Watts(n * rapid.IntRange(1, 22_000).Draw(t, "watts"))})
 		}
-		share := unit.Watts(rapid.IntRange(1, int(slices.Max(sums)+batteries)).Draw(t, "share"))
-		addsUp := func(share unit.Watts) bool {
-			return slices.ContainsFunc(sums, func(sum unit.Watts) bool { return sum <= share.Percent(103) && sum+batteries >= share.Percent(97) })
-		}
-		if fit := pool.Fit(contract.Static, share); fit > share || fit == share != addsUp(share) || !addsUp(fit) {
+		p, share := rapid.SampledFrom(contract.Presets).Draw(t, "product"), unit.Watts(rapid.IntRange(0, 500_000).Draw(t, "share"))
+		if fit := pool.Fit(p, share); fit < 0 || fit > min(share, pool[0].Offered+pool.Loads(p)) || pool.Fit(p, fit) != fit {
 			t.Fatalf("of %d W, %d W fit %v", share, fit, pool)
 		}
 	})

@@ -99,10 +99,11 @@ func LargestStep(p contract.Product, share unit.Watts) unit.Watts {
 
 // LoadsPart returns the percentage of a product's share that loads may hold. On a line that follows frequency, one that
 // is shed a second time stays off for 3.6 s. Loads alone were then 15% over the line, on a recovery of 11 mHz a second.
+// A quarter of the tolerance is left for the plans' surplus, and for the loads' larger part while a fleet boots.
 func LoadsPart(p contract.Product) int {
 	const secondWait, overAlone = 3600 * time.Millisecond, 15
 	if _, over := p.Tolerance(); Follows(p) && secondWait > p.FullWithin()-lagUnder {
-		return min(100*over/overAlone, 100)
+		return min(75*over/overAlone, 100)
 	}
 	return 100
 }
@@ -117,7 +118,7 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 		share = min(share, 100*batteries/(100-part))
 	}
 	if p.Shape == plan.Step {
-		return loads.wholeSteps(p, min(share, batteries+pool.Loads(p)), batteries)
+		return loads.wholeSteps(p, share, batteries)
 	}
 	best, finer := min(share, batteries), batteries
 	for _, g := range loads {
@@ -128,41 +129,36 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 	return best
 }
 
-// A span is a range of watts.
-type span struct{ from, to unit.Watts }
-
-// wholeSteps is Fit for a step. Some of the loads, and any part of the batteries, must add up to within the tolerance.
+// wholeSteps is Fit for a step. The planner takes loads as they come, so they must make the share in any order.
 func (pool Pool) wholeSteps(p contract.Product, share, batteries unit.Watts) unit.Watts {
 	_, over := p.Tolerance()
-	most := share.Percent(min(100+over, contract.CeilingPercent))
-	play := most - share.Percent(100-contract.TolerancePercent)
-	// Each sum that can be made is widened by the play, so there are never more than a score of spans.
-	sums := []span{{0, batteries + play}}
+	ceiling, least := share.Percent(contract.CeilingPercent), share.Percent(100-contract.TolerancePercent)
+	most := min(ceiling, share.Percent(100+over))
+	// A fine load fits under the ceiling in any gap that is beyond the tolerance, and batteries can take off its excess.
+	fineStep := min(ceiling-least, most-least+batteries)
+	var all, fine, smallest, largest unit.Watts
 	for _, g := range pool {
-		for left, n := g.Homes, 1; left > 0; left, n = left-n, 2*n { // any number of them is a sum of these
-			sums = withMore(sums, unit.Watts(min(n, left))*g.step(), most)
+		if g.step() <= ceiling { // no other ever gets a share
+			all, smallest, largest = all+g.Offered, cmp.Or(smallest, g.step()), g.step()
+		}
+		if g.step() <= fineStep {
+			fine += g.Offered
 		}
 	}
-	if last := sums[len(sums)-1]; last.to < most {
-		return last.to - play
+	// Failing that, the sum is sure only if every load has a share, or all are alike. It must fit beside batteries that came first.
+	var sum unit.Watts
+	switch {
+	case batteries+fine >= share:
+		return share
+	case all <= most:
+		sum = all
+	case largest <= smallest.Percent(101):
+		sum = most / largest * smallest
+	default:
+		return pool.wholeSteps(p, max(batteries+fine, min(largest*100/contract.CeilingPercent, share)-1), batteries)
 	}
-	return share
-}
-
-// withMore returns some spans, and the same moved up by so many watts, in order and joined. None begins above most.
-func withMore(spans []span, watts, most unit.Watts) (joined []span) {
-	for _, s := range slices.Clone(spans) {
-		if s.from+watts <= most {
-			spans = append(spans, span{s.from + watts, s.to + watts})
-		}
+	if sum += batteries; least <= sum && sum <= ceiling && share <= batteries+all {
+		return share
 	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	for _, s := range spans {
-		if n := len(joined) - 1; n >= 0 && s.from <= joined[n].to {
-			joined[n].to = max(joined[n].to, s.to)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
+	return pool.wholeSteps(p, min(sum, share.Percent(99)), batteries)
 }

@@ -6,7 +6,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A product may admit loads to only a part of its share. They take turns at half of that part, and fill the other half
+// A product may admit loads to only a part of its share. They take turns at two thirds of that part, and fill the rest
 // only where batteries cannot. No sale needs more, but if offers fall, covering the target comes first.
 
 // quota returns how much of the target the loads take turns at.
@@ -15,7 +15,7 @@ func (d *decision) quota() unit.Watts {
 	if part == whole || !d.follows() {
 		return 2 * d.Target
 	}
-	return d.Target.Percent(part) / 2
+	return d.Target.Percent(part * 2 / 3)
 }
 
 // withinQuota takes the share from a load that is beyond the quota, if batteries can do without it.

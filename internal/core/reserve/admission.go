@@ -2,10 +2,10 @@ package reserve
 
 import (
 	"fmt"
+	"strconv"
 
 	"prearm/api"
 	"prearm/internal/core/health"
-	"prearm/internal/core/planner"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -40,7 +40,7 @@ func TurnedAway(r api.Region, p contract.Product) (clauses []string) {
 // Misfit says why a region's equipment could not keep a share within the buyer's tolerance, though it offers enough, and
 // what it could. It is empty if the share fits.
 func Misfit(r api.Region, p contract.Product, share unit.Watts) string {
-	fit, why := r.Fit(p, share), "its loads switch only whole, and do not add up to that"
+	fit, why := r.Fit(p, share), "its loads switch only whole, and may not add up to that"
 	switch {
 	case fit == share:
 		return ""
@@ -51,7 +51,8 @@ func Misfit(r api.Region, p contract.Product, share unit.Watts) string {
 	case p.Shape == plan.Line:
 		why = fmt.Sprintf("a load of over %.3f kW would be too large a step on that line", 1000*admission.LargestStep(p, share).MW())
 	}
-	return fmt.Sprintf("%s cannot keep %.3f MW of %v within the buyer's tolerance: %s. The nearest that it can sell is %.3f MW", r.Name, share.MW(), p, why, (fit - fit%1000).MW())
+	return fmt.Sprintf("%s cannot keep %.3f MW of %v within the buyer's tolerance: %s. The next share down that it can sell is %s MW",
+		r.Name, share.MW(), p, why, strconv.FormatFloat(fit.MW(), 'f', -1, 64))
 }
 
 // misfitWarnings names each region's first changed sale that its homes offer, but could not keep within the tolerance.
@@ -80,11 +81,7 @@ func warnOfMisfit(w *health.Warnings, r api.Region) {
 	if r.Unknown > 0 || r.Devices.Responding > 0 || r.Share > r.Offered {
 		return
 	}
-	most := planner.Tolerated(r.Product, max(r.Share, r.ShareLimit)+r.Borrowed)
 	if misfit := Misfit(r, r.Product, r.Share); misfit != "" {
 		w.Add("share_misfit", api.Notice, r.Name, misfitRemedy, "%s.", misfit)
-	} else if r.Armed-(r.Offered-r.OfferedByLoads) > most && !r.LoansUnknown { // some of its loads add up, but not those that came first
-		w.Add("share_misfit", api.Notice, r.Name, "Enrol batteries, or sell a larger share. Until a load leaves, a dip may lose pay.",
-			"Loads in %s switch only whole, and have armed %.3f MW, where the buyer pays in full for %.3f MW at most.", r.Name, r.Armed.MW(), most.MW())
 	}
 }

@@ -37,19 +37,15 @@ func says(t *testing.T, warnings []api.Warning, code, words string) {
 
 func TestAShareThatItsEquipmentCannotKeepIsWarnedOf(t *testing.T) {
 	cars := shard.Summary{Pool: admission.Pool{{Kind: checkin.EVCharger, Homes: 20, Offered: 140_000}}}
-	says(t, selling(contract.Static, 94_200, cars).Warnings, "share_misfit", "The nearest that it can sell is 0.091 MW")
+	says(t, selling(contract.Static, 94_200, cars).Warnings, "share_misfit", "The next share down that it can sell is 0.091 MW")
 	says(t, selling(contract.Droop, 91_000, cars).Warnings, "region_exhausted", "cars offer 0.140 MW more, and cannot serve droop")
-
-	over := cars
-	over.Floor[0] = 98_000
-	says(t, selling(contract.Static, 93_500, over).Warnings, "share_misfit", "have armed 0.098 MW, where the buyer pays in full for 0.096 MW")
 
 	c := selling(contract.Static, 91_000, cars)
 	says(t, c.Warnings, "share_misfit", "")
 	sold := func(share unit.Watts) contract.Schedule {
 		return contract.Schedule{Standing: contract.Contract{Shares: map[string]unit.Watts{"north": share}}}
 	}
-	says(t, Preview(sold(91_000), sold(94_200), 0, &c, time.UTC).Warnings, "share_misfit", "do not add up to that")
+	says(t, Preview(sold(91_000), sold(94_200), 0, &c, time.UTC).Warnings, "share_misfit", "may not add up to that")
 	says(t, Preview(sold(91_000), sold(98_000), 0, &c, time.UTC).Warnings, "share_misfit", "")
 }
 
@@ -61,7 +57,7 @@ func TestAForecastCountsOnlyWhatItsProductAdmits(t *testing.T) {
 	c.Time = time.Unix(1_800_000_000, 0)
 	m.Add(&c)
 	c.Time = c.Time.Add(time.Minute)
-	if got := m.Add(&c).Reserve[fleet.OffersOf("north", "droop")].Lowest; got != 500_000 {
+	if got := m.Add(&c).Reserve[fleet.OffersOf("north", "droop")].Lowest; got != 470_588 {
 		t.Errorf("%d W could be sold", got)
 	}
 }

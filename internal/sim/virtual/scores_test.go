@@ -97,13 +97,13 @@ func TestADroopShareThatNeedsHeatersIsPaidInFull(t *testing.T) {
 	}
 }
 
-// Half of the homes are cars. The batteries offer about 380 kW, so heaters are needed too, from the fleet's first seconds.
+// Half of the homes are cars. The batteries offer 348 kW, so this is the most that may be sold. The dips come in the fleet's first seconds.
 func TestDroopIsPaidInFullWithCars(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, dip := range scoredDips[:4] {
 		t.Run(dip.name, func(t *testing.T) {
 			t.Parallel()
-			text := strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.4", 1)
+			text := strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.409", 1)
 			demandFullPay(t, text+"fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}}")
 		})
 	}
