@@ -28,6 +28,8 @@ A figure may be unknown only where the model knows a cause: an undeclared time, 
 - [B1700](bugs/B1700-pay-gives-a-doubtful-regions-energy-as-sure.md), [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) and [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md).
 - In the next 130 seeds, [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) and [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md), once each. Both gave too much pay until the operator had declared.
 - All five need a restore.
+- With those fixed, seeds 221 to 370 gave no wrong figure. But 223, 281 and 301 fail, since the cluster says "assumed" of a time before the backup, which the model takes as known.
+  Each books overlapping blocks again that began before the backup. The guide says that such a block is forgotten up to its booking, so the model is probably too strict there. We did not trace them.
 
 ## Planted bugs
 
