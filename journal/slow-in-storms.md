@@ -1,6 +1,6 @@
 # A node that is slow only in storms
 
-**Today** homes are divided only by what nodes measure in calm. At 51bd5a66 each gateway also timed how fast it took in a storm's reports, and a node that lagged lost homes and gave up leading.
+**Today** homes are divided by what nodes measure in calm, and a node that lags in a storm is [passed over](slow-nodes.md). At 51bd5a66 each gateway also timed how fast it took in a storm's reports, and a node that lagged lost homes and gave up leading.
 That [could not tell a slow node from late homes](#why-it-was-taken-out). Up to there, this page describes that commit.
 
 **Problem.** On [separate machines](busy-on-machines.md#one-commit-against-every-target), one node lost up to half of its processor to other tenants. Its two worst storms took 7.4 and 9.4 s, against 5.3 to 6.8. From the code, three things kept its load on it.

@@ -76,3 +76,22 @@ A starved machine's seats each logged an error that advised `prearm cluster skip
 
 ## On separate machines
 
+This is `busy` on [the machines of the table](where-the-time-goes.md): a million homes, and seven nodes of 4 cores. From time zero, a real-time process took 70% of every core of one node, 28 ms at a time.
+Each row is one run, in this order. The last column is the most that other tenants took from any of the *other* six nodes in a storm, which we could not control.
+
+| that node | rules | p99 wait of the seven storms, s | the worst to "saved" | taken |
+|---|---|---|---|---|
+| slow | new | **18.1**, 6.7, 6.2, 6.2, 6.4, 6.5, 6.8 | 15.7 | 28% |
+| dead | new | 6.4, 6.6, 6.5, 6.1, 6.3, 6.0, 6.9 | 5.9 | 20% |
+| slow | new, but starved from 5 ms | 7.0, 11.1, 11.2, 10.4, 12.5, 19.0, 15.2 | 18.4 | 66% |
+| slow | old | 17.8, 10.2, 9.4, 10.3, 13.2, 9.8, 8.6 | 16.3 | 46% |
+
+No lease lapsed. The first three kept every promise, though in the third 12 homes had not finished a storm, and one record was still missing. In the last, three homes acted late, while a host ran half a second behind, so its waits do not count as results.
+
+**From the second storm on, the slow node costs what a dead one does.** The old rules took 1.3 to 2.1 times as long, on machines that were also noisier. So the size of that gain is uncertain, and it rests on one run of each.
+
+**The first storm is a miss: 2.6 times the dead node's worst.** The node was named only 8 s into it, and for its processor, not its calls. A wrong guess: we expected a starved machine's tunnel to queue, as the model's link does. Its calls were never late enough, so we suppose that it drops packets instead.
+In calm its ticks ran under the 20 ms that counts as starved.
+
+**Starved from 5 ms** named it 6 s after it slowed, in calm, and the first storm took 7.0 s. But that run also named three other nodes. Two of them were then truly losing 56 to 66% to other tenants, so the later storms say nothing either way. The third was named while the homes joined.
+We kept 20 ms, for lack of a clean run. To try it, change `minStrain`. The better signal may be the packets that a node's kernel drops, or its stolen time.

@@ -1,10 +1,72 @@
 # Where a million homes' wait goes
 
+**Today** a storm of `busy` takes about 6 s at the 99th percentile, and these machines could not do it in under about 3.3 s. Half of the nodes' time goes on moving packets, and a fifth on the product's own work.
+The tail is homes that lost a packet, and then waited about 4 s to resend it.
+
 ## The questions for separate machines
 
 One machine of 32 cores cannot play `busy`, whose seven nodes alone take 28. Nor can it show what a machine that loses its processor does to its own network.
 
 1. In a storm of a million homes, what are the machines doing, what do the homes wait for, and how far is that from the least that this hardware could need?
-2. Passing over [a slow node](slow-nodes.md) works in virtual time, where only links can be slow. Does it work when a real machine loses 70% of its processor, and does it accuse sound ones?
+2. Passing over a slow node works in virtual time, where only links can be slow. Does it work when a real machine loses 70% of its processor, and does it accuse sound ones? [Its own page](slow-nodes.md#on-separate-machines) has the answer.
 
-The smallest cluster that answers both has seven nodes and 20 hosts of 4 cores, and an observer of 8.
+The smallest cluster that answers both has seven nodes and 20 hosts of 4 cores, and an observer of 8. They are virtual machines at three sites 30 ms apart, with packets of 1,500 bytes, which pass through a tunnel on their own cores.
+`large`, with six million homes, was not run.
+
+## The table
+
+This is one run of `busy` with the rules of 631aee1e (built at d3579e67), which kept every promise. `experiments/machine` played it, `experiments/steps` gave the homes' times, and `experiments/machine-load` the machines'.
+The second storm is the typical one, and the seventh the worst. All seven took 6.6, 5.9, 6.1, 5.9, 6.7, 8.0 and 10.3 s, and 5.8, 5.2, 5.2, 4.8, 5.8, 7.0 and 8.4 s to "saved".
+
+| | the typical storm | the worst storm |
+|---|---|---|
+| **p99 wait** | **5.9 s** | **10.3 s** |
+| the limit: 4.4 million packets, at the sum of each node's best second | 3.3 s (1.34 million a second) | 3.6 s (1.24 million) |
+| the wait, over the limit | 1.8 | 2.9 |
+| *Each phase's end, in seconds from a home's release: half, 90%, 99% and the last of the homes* | | |
+| the report is sent | 0.08, 0.15, 0.31, 0.36 | 0.12, 0.24, 0.58, 0.66 |
+| it is saved | 2.0, 3.6, 5.1, 22.6 | 2.2, 4.4, 8.3, 27.1 |
+| the fresh plan is recorded | 3.4, 4.6, 5.9, 22.9 | 3.9, 6.5, 10.2, 27.6 |
+| the long tail, from 90% to the last | 18.3 s | 21.1 s |
+| the 20 hosts, each by its own p99: half, 90% and the last | 5.6, 6.0, 6.8 | 10.2, 10.5, 10.6 |
+| *One request, the typical and the slowest 1%, in seconds* | | |
+| a report | 1.9; 5.0 | 2.1; 8.2 |
+| an acknowledgement | 1.2; 3.5 | 1.3; 5.3 |
+| *The nodes' 28 cores, until 90% of the homes were done* | | |
+| computing: the node's own code | 20% | 18% |
+| sending and receiving: the kernel, and the tunnel | 52% | 45% |
+| waiting for a disk | 0.7% | 0.7% |
+| taken by other tenants | 10% | 12% |
+| idle | 17% | 24% |
+| taken from each node | 6, 24, 7, 3, 12, 5, 8% | 11, **50**, 2, 8, 4, 4, 3% |
+| the hosts' cores that were idle; the most taken from one host | 48%; 64% | 57%; 49% |
+| *The slowest 1% of the homes* | | |
+| resent their report; their acknowledgement; neither | 82%; 27%; 0.0% | 83%; 39%; 0.0% |
+| their median report; acknowledgement | 5.8 s; 0.5 s | 8.8 s; 1.6 s |
+| the most of them on one host (an even part is 5%) | 20% | 8% |
+
+**How the limit is counted.** A home needs four packets, and the chatty homes' copies make that 4.4. Each node's best rate is the most datagrams that its kernel took in and sent in any one second of that storm.
+With the last round trip of a slow home's line, the limit is about a second more. The table's "sending" is all kernel time and all other programs' time, so it includes the system calls for the disk.
+A disk had work for 7 to 22% of the time, on any node.
+
+## Why the last ones were last
+
+- **They lost a packet, and waited for a timer.** Every one of the slowest 1% had resent something. The median such home had its report saved after 5.8 s, when the nodes had little left to do, and its acknowledgement then took only 0.5 s.
+  A second or third loss makes the last homes: 15 to 27 s.
+- **Many more resend than lose.** The homes' lines lose 2% of round trips, but 21% of homes resent their report. So a home sent 2.7 to 3.0 packets, where 2.2 would do, and those copies take the very resource that is short.
+- **In the worst storm one machine was slow.** It lost half of its processor, and answered 23,000 packets a second of the 46,000 that it took in. The other six stood 24 to 30% idle, and waited for it.
+
+## What to do about it
+
+| what the machines did | so |
+|---|---|
+| They were busy, and mostly with packets | Fewer packets matter more than cheaper code. Removing *all* of the product's own work would free a fifth of the cores. Removing the needless copies would spare 10 to 15% of the packets |
+| The tail is a timer | A home cannot tell a loss from a queue, so it waits as long as the queue may be. If no queue built, it could resend within a second. That is worth about 1.3 s of the p99, which is the distance from 90% to 99% |
+| One machine held up the rest | Its work must move. That is [done](slow-nodes.md), but for the first storm after a machine loses its processor |
+
+What the nodes wait for while idle was not measured inside them. The idle time includes the storm's first half second, in which most reports are still on the homes' lines.
+
+## With slow nodes passed over
+
+The same machines, half an hour later, and one run. No node was called slow. The storms took 6.0, 5.9, 6.5, 5.8, 6.7, 6.3 and 6.1 s, and 5.5, 5.2, 5.8, 4.9, 6.1, 5.5 and 5.1 s to "saved". Every promise was kept.
+The nodes' cores were 19 to 22% computing, 51 to 53% sending, 0.7% on disk, 5 to 8% taken and 18 to 23% idle. No node lost over 20%, so this shows no cost, and says nothing of a gain.

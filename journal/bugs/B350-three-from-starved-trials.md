@@ -34,3 +34,8 @@ For ten minutes after a storm has filled a node's link, that node's silence is n
 The other costs: a response just after a hand-back may wait for one more reading, within the same limit as before. And `cluster` can take 2 s to answer.
 
 - **Attacked.** The trial `links` held on real processes, with seed 115001. By reading, the console shows a congested node as sound, and `cluster drain` no longer asks one for its own seats.
+
+## It failed again
+
+At 631aee1e the test failed at 1,100 packets a second, under order 2. We did not trace that run. Since [a slow node is passed over](../slow-nodes.md), the node gives up its homes in the first storm, and its link is not full in the second.
+All five rates then passed under orders 1 and 2. In the *first* storm after a link slows, its node can still be shown as unreachable for a moment, which the test does not judge.

@@ -19,6 +19,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
 )
@@ -126,6 +127,7 @@ func TestAFloodOfReadinessChecksSharesOneSurvey(t *testing.T) {
 			CaughtUp:    func() (bool, []string) { return true, nil },
 			Clocks:      func() mesh.Clocks { return mesh.Clocks{Cluster: 1} },
 			HomePlan:    func() *balance.Plan { return new(balance.Plan) },
+			SlowNodes:   func() []multiraft.SlowNode { return nil },
 			Survey:      func(context.Context) map[topology.NodeID]NodeStatus { surveys.Add(1); return nil },
 		})
 		for range 1000 {
