@@ -102,9 +102,6 @@ func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
 func TestAnEventLastsAsLongAsAStoodDownRegionOwes(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "V1607", "is longer than its event") {
-		return
-	}
 	play(t, parsed(t, `{name: timed-and-stood-down, duration: 90s, contract: {lease: 12s},
 		regions: [{name: north, devices: 60, mw: 0.02}, {name: south, devices: 60, mw: 0.02, product: nordic-ffr}],
 		frequency: {points: [[0s, 50], [30s, 50], [31s, 49.45], [35s, 49.45], [35.5s, 50]]},
