@@ -724,8 +724,8 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 
 | change | verdict |
 |---|---|
-| a5453efa: `TestDroopIsPaidInFullWithCars` | A fleet with batteries follows C770's ruling. Lowering its share from 0.42 to 0.4 MW after it failed does not. That fleet may sell 0.435 MW, and at 0.425 MW it loses pay, with an error of 3.3% and no warning. 0.41, 0.42 and 0.434 passed under order 1, as did 0.425 with the dip two minutes later. The product must change |
-| 7fedea3a: "unlike loads in a small share" | It demanded that 14,000 W from two heaters and two cars be refused, and now asks about 11,500 W. `Fit` admits any sum of loads, but the planner takes them as they come. With no batteries and no fault, 14 of 27 admitted shares rested outside 97 to 103% with 6 loads, 48 of 93 with 12, and 50 of 273 with 30. One was 12,000 W of 14,000. K59's ruling is to refuse such a share, so the product must change |
+| a5453efa: `TestDroopIsPaidInFullWithCars` | A fleet with batteries follows C770's ruling. Lowering its share from 0.42 to 0.4 MW after it failed does not. That fleet may sell 0.435 MW, and at 0.425 MW it loses pay, with an error of 3.3% and no warning. 0.41, 0.42 and 0.434 passed under order 1, as did 0.425 with the dip two minutes later. 566b9c17 gave heaters 15% of a line, and the test now sells all that it may |
+| 7fedea3a: "unlike loads in a small share" | It demanded that 14,000 W from two heaters and two cars be refused, and now asks about 11,500 W. `Fit` admits any sum of loads, but the planner takes them as they come. With no batteries and no fault, 14 of 27 admitted shares rested outside 97 to 103% with 6 loads, 48 of 93 with 12, and 50 of 273 with 30. One was 12,000 W of 14,000. K59's ruling is to refuse such a share. 566b9c17 does, and has the case back: none of 33 is then outside |
 | 8d358cb2, 7fedea3a: V1192's test | Heaters in the cars' place follow C770, and that test lost its mark. But the cars' new test has half the seeds, and a mark of 45 kW in place of 15, which is 21% of its share for its whole run. It is another product, so no old demand is lost, but that mark would hide much |
 | a970bd1e: `TestNoKeptOrderHasTheNameOfAForgottenDevice` | A forgotten name now stays in its enrolment's page on each node's disk. The audit log on the same disks has always kept it. The known issues did not say so, and now do. No test as strict can pass |
 | 3666628d: `TestAReportIsFittedInItsHomesOwnBand` | It stopped demanding that a report which fits in both bands be in doubt, and so would have let its record say `missing`. Restored |
@@ -750,6 +750,8 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 | 29a2762b: a current that may be a sum | H593, "only switch it" |
 | 75804adb, 0b00d975, 3322e4bc, 4373d5be: the marked tests of H14, H40, H55, H70, K16, K92, B60, B302, C8, C170, K24 and B402 demand words | They are unknowable. Most also bound the error by what is said |
 | e977ca3e: eight kept schedules have marks | "Keep them". Four need not show. V1602 to V1605 are new names for shortfalls that the list already had |
+| af519b63: `TestSiteSchedules/9100001` is kept with V1190's mark | Looser than a failing test, and **not traced**: it has that name only by its likeness. The mark is of 10 kW for 5.4 s, and need not show. V1607's mark was stale when it landed, and is gone |
+| 566b9c17: the figures of what may be sold | C770 and K59. All are lower for the same pools. The unit test's whole fleet now has the 168 MW of batteries that the simulator's has |
 | 99eeb35e: the tests of format 2's readers are deleted | As strict, since the readers went with them. The release that the bridge is built from has both, and `scripts/upgrade` still plays them |
 
 **As strict, or stricter**
