@@ -38,6 +38,8 @@ type visit struct {
 	// times dates the shard's timestamps, and gaps are those of its gaps that may meet the event.
 	times *timeline.Map
 	gaps  []shard.Gap
+	// replayed says that its date is that of a forgotten move.
+	replayed bool
 	// perhaps says that the event may have fallen in it, for all that is known of some forgotten moves.
 	perhaps bool
 	// stranded says that the device had left by the event's end, and was revoked before that move could be made again.
@@ -135,7 +137,8 @@ func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]vis
 		for _, s := range x.Stays {
 			// A forgotten move holds only for forgotten time. The home was then back in its old shard, until the move was made again.
 			forgotten := slices.ContainsFunc(gaps, func(g shard.Gap) bool { return g.After < s.Index })
-			if again := cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}]; again != 0 && !forgotten {
+			again := cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}]
+			if again != 0 && !forgotten {
 				s.Since = again
 			}
 			// The shard that enrolled a device gives it a record, unless that shard is read here too, or is away.
@@ -143,7 +146,7 @@ func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]vis
 				began, gone := locate(s), left[shard.Stay{Device: s.Device, Moves: s.Moves}]
 				visits[s.Device] = append(visits[s.Device], visit{
 					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End && !forgotten,
-					began: began.Best, left: gone, times: times, gaps: gaps,
+					began: began.Best, left: gone, times: times, gaps: gaps, replayed: again != 0 && forgotten,
 					stranded: gone != 0 && gone <= r.Event.End && members[s.Device].Revoked != 0 && len(gaps) > 0,
 				})
 			}

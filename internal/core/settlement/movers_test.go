@@ -154,6 +154,31 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 	}
 }
 
+// B1752. The move is replayed with a date before the dip, but a recovery that is forgotten too may have put the home back by then.
+func TestAReportSaysIfAHomeWasBackBeforeItsReplayedMove(t *testing.T) {
+	restored := theDip.End.Add(time.Hour)
+	for owner, under := range map[shard.ID]contract.Product{1: contract.Static, 2: contract.Droop} {
+		r, extracts := jointRevision(), moveOf(restored.Add(time.Minute))
+		r.Epoch, r.Terms = 2, termsUnder(contract.Contract{Shares: map[string]unit.Watts{"1": 1000, "2": 1000}, Products: map[string]contract.Product{"2": contract.Droop}})
+		r.NoteJointProducts(func(id shard.ID) string { return fmt.Sprint(id) })
+		for i := range extracts {
+			x := &extracts[i]
+			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
+			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
+			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+		}
+		extracts[1].Repeats = slices.Clone(extracts[1].Stays)
+		extracts[1].Stays[0].Since = theDip.Start.Add(-30 * time.Minute)
+		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
+			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000, Shape: under.Shape}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
+			Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: extracts[0].Timeline.Era()},
+		}}}
+		if got := owners(r, extracts); !slices.Equal(got, []shard.ID{owner}) {
+			t.Errorf("with a plan of %v, it is in %v", under, got)
+		}
+	}
+}
+
 // B1213, B1481 and O1041. The home was moved after a restore, with no date, which may repeat a move from before the dip. Both regions sold one product.
 func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 	const forgotten = 99

@@ -35,6 +35,9 @@ func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
 	for i := len(visits) - 2; i >= 0; i-- { // a visit is no later than the next, which may have its first date
 		visits[i].began = min(visits[i].began, visits[i+1].began)
 	}
+	if r.undoReplays(visits, reports) {
+		return
+	}
 	visits = visits[visitAt(visits, r.Event.Crossing):]
 	if possible := 1 + slices.IndexFunc(visits[1:], func(v visit) bool { return !v.mayRepeat() }); possible > 0 {
 		visits = visits[:possible]
@@ -50,6 +53,29 @@ func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
 	}
 }
 
+// undoReplays dates replayed moves after the event, if the device's reports name a visit from before them. An earlier
+// recovery, itself since forgotten, had then put it back there.
+func (r *Revision) undoReplays(visits []visit, reports []checkin.Report) bool {
+	spell, last := r.reportedSpell(), visitAt(visits, r.Event.Crossing)
+	first := last
+	for first > 0 && visits[first].replayed && visits[first].began < spell.From {
+		first--
+	}
+	at, sure := r.witness(visits[first:last+1], reports)
+	if at += first; !sure || at == last {
+		return false
+	}
+	for i := at + 1; i < len(visits); i++ {
+		visits[i].began = max(visits[i].began, spell.To)
+	}
+	return true
+}
+
+// reportedSpell is the time in which a report that bears on the event may have begun.
+func (r *Revision) reportedSpell() Span {
+	return Span{cmp.Or(r.Since, r.Event.Start), r.Event.End}.widened(nearby)
+}
+
 // mayRepeat reports whether the visit was noted after a gap that meets the event, and has no date from within that.
 func (v visit) mayRepeat() bool {
 	return slices.ContainsFunc(v.gaps, func(g shard.Gap) bool { return g.After < v.Index && v.Since >= g.To.Time })
@@ -57,7 +83,7 @@ func (v visit) mayRepeat() bool {
 
 // witness returns the visit in which a device made its reports of the event, if they say.
 func (r *Revision) witness(visits []visit, reports []checkin.Report) (at int, sure bool) {
-	spell := Span{cmp.Or(r.Since, r.Event.Start), r.Event.End}.widened(nearby)
+	spell := r.reportedSpell()
 	inSpell := func(d checkin.Date) bool {
 		dater := slices.IndexFunc(visits, func(v visit) bool { return v.in.Timeline.Has(d.Era) })
 		return spell.Holds(visits[max(0, dater)].times.Locate(d.Moment).Best)
