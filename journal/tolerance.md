@@ -67,7 +67,33 @@ Only the first two were built.
 | none | kept | one fell to 93.9% | 75.8% |
 | up to their peak of the last 4 to 8 s: **chosen** | kept | whole | 77.3% |
 
-The last column cannot be mended: the loads can take no plan, and are most of the limit. The region falls short by them, and reports it.
+In the last column the loads can take no plan, and are most of the limit. We first wrote that it could not be mended. Most of it could.
+
+## Loads that are coming back
+
+The promise check's `products` trial then broke the 97%. A region turned from 800 kW of `static` to 400 kW of FCR-D 12 s after a release, and was short for 13 s, down to 82.6%.
+Promise 5 did not force that. For one lease the limit is the larger contract, and after it the old responses count at their peak, for as long as a load has to come back.
+
+A released load comes back by itself, in a slot that its shard knows. So two kinds of room stay safe even if the region is then cut off (`shard/returning.go`).
+The table has the least that a region could deliver, from single plays in virtual time. The first two columns are 600 homes that turn from 400 kW to 200, with no second dip.
+
+| room for batteries | lease of 24 s | lease of 60 s | the trial's scenario |
+|---|---|---|---|
+| the peak of the last 4 to 8 s | 65.5% | 72.4% | 82.6%, on real processes |
+| and the peak since the release, until the loads must be back | 85.5% | 94.3% | 95.1% |
+| and the loads' watts, less all responses that outlast the lease | 88.8% | 100.8% | 95.2% |
+| in place of that, what each slot frees within the lease: **chosen** | 100.7% | whole | 100.5% |
+
+The third row failed because batteries that are restored late hold plans, and so take no more room. The peak counts only slots that are still to come, since the shard hears late of a restore.
+
+**A wrong guess.** We expected a long dip just after the lease to keep the loads off beside a whole share, and so to forbid all such room. It did not: they came back on time. A shorter lease for the batteries was therefore not built.
+
+These still leave a region short by its loads. Each is reported.
+
+- **A late turn under a short lease.** The peak is then under the new limit, and the loads outlast the lease. With a lease of 12 s, and a turn 21 s after the release, it fell to 79%. Promise 5 forces that once the lease is over.
+- **A second dip within the lease.** Loads that answer it stay off for 45 s more. In `TestARegionThatTurnsToBatteriesAloneIsShortOnlyByItsLoadsThatAreOff` the east is at 79% from 56 s, and whole again at 82 s.
+  The checker would allow more there, since it counts the new product's responses in that lease as old, and lets the first peak fade where the shard drops it. That was not built.
+- **A timed earlier product, or another region that grows.** These get no such room. Timed responses can outlast their peak, which was V1510.
 
 ## A share that comes back unheard
 

@@ -1,6 +1,6 @@
 # V1510: old responses stand beside a whole new share for too long
 
-Fixed: responses now give room only up to their peak of the last few seconds. A region that turns to batteries alone is short meanwhile, and reports it. See [the tolerance](../tolerance.md).
+Fixed: responses now give room only up to their peak of the last few seconds. Released loads that can take no plan give room for as long as they have to come back. A region that turns to batteries alone can still be short, and reports it. See [the tolerance](../tolerance.md#loads-that-are-coming-back).
 
 - **Found by** `TestProductSchedules/2874766`, in an audit at 1a9a2174. It needs no fault, and shows under most orders. It was not played on real processes.
 - **Symptom.** A region turned to 63 kW of `nordic-ffr` as a dip began, and back to 35 kW of FCR-D half a minute later. Its batteries took the whole new share, while loads with about 15 kW were still off.

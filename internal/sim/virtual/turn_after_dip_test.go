@@ -48,13 +48,39 @@ func TestARegionIsNotShortAsItTurnsToALongerProductAfterADip(t *testing.T) {
 	}
 }
 
-// Heaters and cars can take no plan of this product, and a second dip keeps them off. Promise 5 leaves the batteries only the rest of the limit.
+// Heaters and cars can take no plan of this product, and are still coming back from a dip. Promise 5 holds beside a whole share,
+// even if nothing can be cut any more: the region is cut off, and a long dip begins just after the change's one lease.
+func TestARegionIsWholeAsItTurnsToBatteriesAloneWhileItsLoadsComeBack(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, c := range map[string]struct{ lease, laterDip, fault string }{
+		"in calm":            {"24s", "", ""},
+		"under a long lease": {"60s", "", ""},
+		"before a cut":       {"24s", ", [44.2s, 50], [44.7s, 49.6], [115s, 49.6], [115.5s, 50]", "{at: 35s, do: cut_region, region: east, for: 30s}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, parsed(t, fmt.Sprintf(`
+name: turn-as-loads-come-back
+duration: 170s
+contract: {lease: %s}
+regions: [{name: east, devices: 600, mw: 0.4}]
+frequency: {points: [[0s, 50], [0.5s, 50], [1s, 49.75], [6s, 49.75], [6.5s, 50]%s]}
+faults: [%s]
+amendments: [{at: 19s, mw: {east: 0.2}, product: nordic-fcr-d-up}]`, c.lease, c.laterDip, c.fault)), crash).demandWholeRegions(t)
+		})
+	}
+}
+
+// Here a second dip keeps the loads off for longer than the first one's peak stands. Promise 5 leaves the batteries only the rest of the limit.
 func TestARegionThatTurnsToBatteriesAloneIsShortOnlyByItsLoadsThatAreOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	o := turnToBatteries(t, 0.1)
 	o.demandTimelyRecovery(t)
 	west := o.Regions[1]
+	// From the second dip's release until then, the east is whole.
+	east := slices.Min(o.Series.Regions[0].Deliverable[int(42/o.Series.StepS):int(52/o.Series.StepS)])
+	o.demand(t, east >= 0.97*0.4, "the east could deliver only %v MW while the peak stood", east)
 	o.demand(t, west.DeliverableMin >= 0.97-west.DeviceRating, "the west could deliver only %v of its share", west.DeliverableMin)
 }
 
