@@ -1,7 +1,7 @@
 # The faults that were known at 01cbffce
 
 We collected every fault that the documents, the journal and the tests admitted at that commit. This table says what has become of each.
-The [known issues](../docs/known-issues.md) describe the open ones for users. Bugs that were found later are in [the index](bugs/README.md).
+The [known issues](../docs/known-issues.md) describe the open ones for users. Bugs that were found later are in [the index](bugs/README.md). [The closed list](the-closed-list.md) has the tests of those that still gave a wrong answer at 631aee1e, and what is left of each.
 
 - *Rest* is what remained of a bug that was otherwise fixed.
 - *Exempt* means that a promise of that commit, or a numbered line of [its list](../promises/PROMISES.md), leaves the case out. We judged that by reading.
@@ -12,7 +12,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 |---|---|---|
 | **Lost data** | | |
 | [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | [Attempt failed](endorsements.md). Marked |
-| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, but for older tags and salvaged reports |
 | [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
 | [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
@@ -65,11 +65,11 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | K22 | A record says `delivered`, with no energy | Only the checker allowed it, and no longer does. A report that names a plan with no share is `no_share` |
 | [K23](bugs/K23-a-cut-recording-is-scored.md) | A recording that is cut at its hole is scored | Fixed |
 | [B9](bugs/B9-revoked-device-has-a-record.md) rest, [B71](bugs/B71-enrolled-again-and-no-record.md) rest | A device is `membership_unknown` | Exempt: promise 10 |
-| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed |
+| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | A home is paid at the month's mean | Fixed. Earlier time says `estimated` |
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Said: `solar_baseline` |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Open. It breaks line 57, and [five replicas cannot rule it out](endorsements.md). One try, with a device planted in a leader's state alone, did not show it |
-| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
+| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed, but for a moment of the first storm |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed. A split between two pages changes no home's place. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |

@@ -1,0 +1,136 @@
+# The wrong answers that were known at 631aee1e
+
+We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
+**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 24 are said, 3 are shut out, one was not reproduced, and 24 are partly open. The last nine were found meanwhile.
+The [known issues](../docs/known-issues.md) describe what is left for users.
+
+- *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
+- *Said* means that the truth cannot be known, and the output says so.
+- *Partly open* means that the test's case is right, and some case of the same fault is not. Few of those remainders have a test.
+- *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
+
+A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
+Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
+
+| id | fault | state | test | what is left |
+|---|---|---|---|---|
+| | **Scores guessed from copies of the contract: [the ledger of sales](ledger-of-sales.md)** | | | |
+| [B1490](bugs/B1490-a-lowered-sustain-excuses-running-responses.md) | A briefly lowered sustain time paid a short fleet | mended | `fleet.TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse` | |
+| [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
+| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | **partly open** | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull` | The fix is in the device, so earlier agents still fall short |
+| [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | **partly open** | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions it needs a declaration, and `pay` says so |
+| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | **partly open** | `fleet.TestADeclaredSaleCarriesItsCover` | Old and forgotten time is assumed to have had the next cover that was recorded |
+| [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | **partly open** | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt` | Earlier agents still name only their first plan |
+| | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
+| [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
+| [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | **partly open** | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | With no copy of the audit log it says `region_unknown`. See B1751 and B1752 too |
+| [B1341](bugs/B1341-a-revoked-home-is-paid-after-a-loss.md) | A home that was revoked again by hand was paid | mended | `apiserver.TestAHomeThatIsRevokedAgainByHandKeepsItsFirstDate` | With no date it says `revocation_undated` |
+| [B1003](bugs/B1003-a-loss-misdates-moves-and-revocations.md) | A shard armed homes whose revocation it had lost | mended | `apiserver.TestAHomeWhoseRevocationWasLostGetsNoPlan` | |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md), [O573](bugs/O573-a-loss-revived-a-forgotten-mover.md) | Older enrolments and revocations were lost | **partly open** | `fleet.TestAShardThatHasLostEntriesIsGivenEveryOrderAgain` | Tags and salvaged reports keep a bound of 20,000 |
+| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss readmitted a stolen node | **partly open** | `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted` | It needs `--audit`. With no copy no fix exists, and the command says so |
+| [O1040](bugs/O1040-a-movers-reports-are-listed-twice.md) | Deleted reports returned after a restore | mended | `apiserver.TestAMoversDeletedReportDoesNotComeBackAfterARestore` | The copy is stored, unseen, until the next export |
+| [B74](bugs/B74-numbers-used-again.md) | A revision's number was used again | mended | `apiserver.TestAForgottenRevisionsNameClosesNoOther` | The number still can be. Its name cannot |
+| | **Each reader placed reports from its own window: [the index](placing-index.md)** | | | |
+| [B1233](bugs/B1233-a-blank-cards-report-is-unplaced.md) | A home that lost its state went unpaid | mended | `settler.TestABlankCardsReportIsPaidLongAfterALikeDip` | Beside a like dip that it missed, it says `unplaced` |
+| [H724](bugs/H724-an-old-cards-report-is-paid-again.md) | An old card turned `missing` into `unplaced` | mended | `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` | |
+| [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | **partly open** | `settlement.TestAnEraThatShardsShareDatesAReportAsItsStatementDid` | Strays place a mover's report by the offsets of the shard that saved it |
+| [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
+| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | **partly open** | `settlement.TestADipSoonAfterAFastMeterIsSetHasItsTrueTime` | They still do near an event that cannot move |
+| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEvent` | It can in an old gap, or while most homes are unheard. It can still hide one |
+| | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
+| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | **partly open** | `virtual.TestADipInWhichAShareMovesToAnotherRegionIsPaidInFull` | It still can if the shrinking region keeps over twice the growers' share. No rule keeps both the pay and the 97% |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | **partly open** | `virtual.TestADipBesideACutOffRegionsFallbacksIsPaidInFull` | Beyond 4% of the contract no fix exists, and `fallbacks_beside_plans` says so |
+| [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
+| [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
+| [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
+| [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) | A cut-off shard regrew beside a stand-down | mended | `fleet.TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed` | |
+| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | **partly open** | `shard.TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling` | An ordinary fleet can reach 106%. One of mostly loads can pass 105% in a hand-over or a refill |
+| [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
+| [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
+| | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars lost droop's pay | **partly open** | `virtual.TestDroopIsPaidInFullWithCars` | Heaters can lose it in a fast recovery after a second fall |
+| K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
+| [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
+| [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
+| [H400](bugs/H400-a-map-ignored-the-inverters-limits.md) | AlphaESS and FoxESS offered power though derated | **partly open** | `regmap.TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive` | AlphaESS's own reserve is not read |
+| [H593](bugs/H593-a-summed-current-named-one-phase.md) | A charger with one current shed wrongly | mended | `ocpp.TestACarWhoseCurrentMayBeASumIsOnlyPaused` | |
+| | **Small and unrelated** | | | |
+| [B350](bugs/B350-three-from-starved-trials.md) | A slow node was called dead | **partly open** | `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` | It still can be for a moment of the first storm, which the test does not judge |
+| [B72](bugs/B72-scored-on-a-mean.md) | A resent report was scored on its mean | mended | `device.TestAnOlderReceiptKeepsItsShape` | Beyond 12,288 points, or with no second file, the statement says that it is estimated |
+| [B1451](bugs/B1451-late-requests-with-no-lease-left.md) | Delayed requests made honest homes suspects | mended | `virtual.TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects` | Earlier agents are covered in all but one case |
+| [O1431](bugs/O1431-absent-homes-let-a-move-look-like-a-cut.md) | A large move raised `region_silent` | mended | `shard.TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone` | The old rule holds for one lease after the upgrade |
+| [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) | A split listed a home twice, or never | not reproduced | `apiserver.TestAHomeFromAnotherRegionIsListedOnceThoughItsRegionSplits` | The test passes with no fix, since a split moves no home |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | Short alarms missed the history | **partly open** | `alarm.TestACriticalAlarmThatOneLookFoundIsInTheHistory` | So does one between two looks, or a lesser one of under 8 s |
+| [K31](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief's plans outlasted its replacement, uncounted | mended | `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` | |
+| [K37](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief on a home's line keeps it | said | `reserve.TestHomesThatAreNotBackFromAThiefAreCounted` | All of it: no fix exists. It says `homes_not_back` |
+| | **Readings and messages were believed one at a time: [the rule](believing-readings.md)** | | | |
+| P701 | A failed thermometer warmed a cold tank | mended | `agent.TestAColdTankWhoseThermometerFailsIsNotShed` | One that sticks at a likely value is believed in the end |
+| P702 | A charger's mean was taken for an override | mended | `ocpp.TestOnlyASampleOfThePresentShowsAnOverride` | |
+| P706 | The probe left a revert timer behind | mended | `regmap.TestEverySettingThatACommandWroteOverIsPutBack` | What an earlier release wrote over cannot be put back |
+| P709 | An unknown frame ended a connection | mended | `ocpp.TestNoFrameEndsTheConnection` | |
+| P712 | One wild reading ended a response | **partly open** | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay` | One that is no blank, and is given twice running, still does |
+| P703 | Two units could not share a connection | mended | `modbus.TestUnitsAtOneAddressShareItsOnlyConnection` | |
+| P705 | Two chargers could not share a port | mended | `ocpp.TestTwoChargersShareAPort` | Only one connector of a charger is served |
+| P707 | An idle charger was shown as faulty | mended | `ocpp.TestAnIdleChargerIsAskedItsStatusAndKeepsItsMeasurands` | |
+| P708 | A faulty handshake was called absence | mended | `ocpp.TestAFaultyHandshakeIsNotCalledAbsence` | |
+| P713 | The units shut out a late USB driver | mended | `deploy.TestAUnitLoadsTheDriversOfTheUSBPortsThatItAllows` | The units are read, and not run |
+| | **The operator was misled: [what is now shown](what-the-operator-is-told.md)** | | | |
+| P704 | A reply left from another address | mended | `gateway.TestAReplyLeavesFromTheAddressThatWasAsked` | |
+| P710, P711 | Published recordings were refused | mended | `cli.TestARecordingIsReadAsItIsPublishedOrItsFaultNamed` | The tests' files are made up |
+| P714 | The node's unit hid a tunnel from it | mended | `deploy.TestTheNodesUnitLetsItListInterfaces` | |
+| P715 | fastparquet could not read a statement | mended | `settlement.TestANewParquetFileHasOnlyWhatEveryReaderKnows` | Older revisions keep their bytes |
+| | A failed sign-in gave a false reason | mended | `apiserver.TestAFailedSignInGivesTheTrueReason` | |
+| | The other cluster commanded a revoked battery | mended | `agent.TestABatteryThatOneFleetHasRevokedIsCommandedByNeither` | |
+| | Telemetry's log understated power, unmarked | said | `telemetry.TestAnExportMarksThePowersThatAreNotMeasured` | It is still an estimate, and says `Estimated` |
+| | OpenAPI lacked a header | mended | `apiserver.TestTheDescriptionSaysWhichChangesNeedATurnAndWhereToGetIt` | |
+| | Mean frequency was by sample | mended | `reserve.TestTheMeanFrequencyIsOverTime` | Older buckets cannot be corrected |
+| | Another controller was shown as a fault | mended | `agent.TestTheClusterIsToldWhyNothingIsOffered` | |
+| | One discharge had two figures | mended | `cli.TestAnActivationIsAlsoShownAsItsOwnerSeesIt` | |
+| | `telemetry serve --log` gave a false error | mended | `cli.TestAnOperatorsDay` | |
+| | Advice on a product went in a circle | mended | `contract.TestToFollowARefusalsAdviceEndsInAProduct` | |
+| | The demo misstated its size | mended | `cli.TestTheDemoSaysWhyItsFleetIsSmall` | |
+| | A stood-down region was shown as covered | mended | `reserve.TestWhatAStoodDownRegionHasSoldIsStillOwed` | |
+| | A tab that had failed over stayed signed in | mended | `console.TestATabThatHasFailedOverAndBackIsSignedOut` | |
+| | The history showed a false floor of 0 | mended | `reserve.TestTheHistoryHasTheTrueFloorOrAGap` | |
+| | A longer sustain time raised an alarm, with no warning | mended | `apiserver.TestAPreviewWarnsOfOversellingAndChangesNothing` | The gap stays, and the preview warns of it |
+| | Double clicks, refusals, blocks, tags and gaps in the console | mended | `console.TestTheConsoleTellsItsOperatorWhatIsSo` | |
+| | **What cannot be known. The last column has the words, and the fault itself stays** | | | |
+| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report was paid in another dip | **partly open** | `settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` | `unplaced`. A sensor that misreads the length too can still be paid in a dip of that length |
+| [B305](bugs/B305-one-sensor-outvoted-a-shard.md) | Five liars made a home `missing` | said | `settlement.TestFiveLiarsDoNotMakeASavedReportMissing` | `unplaced` |
+| [H70](bugs/H70-battery-resumes-gradually.md) | A slow meter underpays a battery | said | `device.TestABatteryWithASlowMeterSaysHowOldItsBaselineIs` | The baseline's age, and `old_baseline` |
+| [K92](bugs/K92-solar-panels-move-a-baseline.md) | Sunshine moves a baseline | said | `sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter` | `solar_baseline`, but only if the inverter shows its panels |
+| [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | said | `apiserver.TestArmedTimeFromBeforeEveryNodeRebootedSaysWhichClockItTrusted` | `clock` |
+| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | Old hours are paid at the month's mean | said | `shard.TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates` | `estimated` |
+| [B402](bugs/B402-a-disowned-mover-is-still-paid.md) | Disowning an old mover deducts too much | said | `shard.TestDisowningAHomeThatMovedBeforeTheUpgradeIsSaidToBeEstimated` | `estimated` |
+| [C170](bugs/C170-offers-published-over-a-smaller-cover.md) | A loan is shown over its cover | said | `reserve.TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown` | `loan_unknown` |
+| K10 | A dip seen only behind a cut passes 105% | said | `virtual.TestThePlansOfCutOffHomesAreSaidToBeAssumedIdle` | `assumed_idle` |
+| [N400](bugs/N400-a-damaged-log-counted-as-whole.md) | An unseen third old disk loses changes | said | `apiserver.TestADecisionThatCountsOnTheOtherDisksSaysThatThereIsAPossibleGap` | A possible gap |
+| [S1047](bugs/S1047-a-backdated-revocation-passes-a-theft.md) | A backdated, forged revocation is obeyed | said | `cli.TestARestoreSaysWhichRevocationsAThiefMayHaveBackdated` | Unvouched |
+| [H14](bugs/H14-gradual-resume-loses-the-baseline.md) | A resuming car is settled short | said | `device.TestACarWithASlowMeterThatIsCalledAsItResumesSaysThatItsBaselineIsUnsettled` | `unsettled_baseline` |
+| [H40](bugs/H40-power-cut-loses-the-last-moment.md) | A power cut loses a response's last moment | said | `agent.TestAReportThatIsCutBeforeItShowsAnyPowerSaysSo` | `cut_short` |
+| [H55](bugs/H55-blip-not-paid.md) | Delivery in a gap of readings is unpaid | said | `agent.TestDeliveryThatIsUnpaidInAGapIsSaidToBeUnmeasured` | `unmeasured_ms` |
+| [K16](bugs/K16-a-load-is-paid-after-it-leaves.md) | A load is paid just after it leaves | said | `agent.TestWhatALoadIsPaidAfterItLeavesIsSaidToBeAssumed` | `assumed_j` |
+| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | said | `apiserver.TestAMergedReportLeavesItsRecordUnplacedAndIsListed` | `unplaced` |
+| [B8](bugs/B8-dip-with-a-refused-date.md) | A dip that nothing dates is no event | said | `apiserver.TestADipThatTheMeterCouldNotDateIsAnAlarm` | An alarm |
+| [K18](bugs/K18-a-clock-is-out-by-the-time-between-like-dips.md) | A clock is out by the time between like dips | said | `apiserver.TestAStatementOfAnImportSaysWhichClockItTrusted` | `clock` |
+| [C8](bugs/C8-block-begun-by-wrong-clocks.md) | Wrong clocks start a block | said | `apiserver.TestWithNoLiveMeterTheStatusSaysThatNothingChecksTheClocks` | That there is no live meter |
+| K58 | Cut-off loads draw less | said | `reserve.TestTheAlarmOfACutOffRegionSaysThatItsLoadsMayDrawLess` | `region_silent` |
+| [B1213](bugs/B1213-a-change-of-leader-hides-a-forgotten-move.md), [B1481](bugs/B1481-a-second-restore-books-a-later-move-early.md) | A move has no date | said | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | `region_unknown` |
+| [B9](bugs/B9-revoked-device-has-a-record.md), [B71](bugs/B71-enrolled-again-and-no-record.md) | A device may have been no member | said | `virtual.TestMembershipIsUnknownOnlyInTheForgottenTime` | `membership_unknown` |
+| | **[Old agents](admission.md#old-agents)** | | | |
+| [C408](bugs/C408-a-dead-plan-answered-a-second-crossing.md) | An expired plan answered a second dip | shut out | `shard.TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly` | |
+| [C1021](bugs/C1021-a-touch-of-49.9-hz-uses-up-fcr-d.md) | A rest used up a line's endurance | **partly open** | `shard.TestDevicesThatMayRunTheFirstReleaseAreCountedOnALine` | 0.1.0 is shut out. Nothing tells 7561ec7a from sound firmware, and the status says so |
+| [B413](bugs/B413-a-tests-power-is-paid-in-a-real-event.md) | A test's power was paid in a real dip | shut out | `shard.TestAnOldAgentPlaysNoTest` | |
+| [B760](bugs/B760-a-long-activation-was-dated-from-its-end.md) | A long activation was misdated | **partly open** | `shard.TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly` | Under `static`, by up to 0.03 s for each minute of a dip |
+| [O1027](bugs/O1027-telemetry-serves-a-dead-inverters-last-power.md) | Telemetry repeated a dead inverter's power | shut out | `shard.TestAnOldAgentsDrawCountsOnlyIfItWasMeasured` | |
+| | **Found while the list was worked on** | | | |
+| [B1606](bugs/B1606-a-reply-just-after-the-release-dated-nothing.md) | A reply just after the release dated nothing | mended | `device.TestAReplyThatJustMissesTheReleaseStillDatesTheReport` | |
+| [B1700](bugs/B1700-pay-gives-a-doubtful-regions-energy-as-sure.md) | `pay` gave a doubtful region's energy as sure | said | `pay.TestAnHourSaysHowMuchEnergyMayBeAnotherRegions` | It says `region_unknown` |
+| [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) | An excluded record lost its doubt | mended | `settlement.TestAnExcludedRecordStillSaysThatItsRegionIsNotKnown` | |
+| [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md) | A home that a restore left out never got its date | mended | `apiserver.TestAHomeThatARestoreLeavesOutGetsItsFirstDate` | |
+| [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) | A forgotten sale's event was left out of pay | mended | `pay.TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided` | |
+| [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md) | A repeated raise got a second lease of grace | **partly open** | `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed` | If the contract that is set again equals the backup's, the next lease is scored by that alone |
+| [B1750](bugs/B1750-a-replayed-move-reaches-into-remembered-time.md) | A replayed move reached into remembered time | mended | `apiserver.TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed` | |
+| [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | **partly open** | `cli.TestConfirmingTheRosterNamesARegionThatMovesWaitFor` | Until they are replayed, an open statement has those homes in the old region |
+| [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | **partly open** | `settlement.TestAReportSaysIfAHomeWasBackBeforeItsReplayedMove` | Between regions of one product, or if the sale changed, the region is wrong with no caveat |
