@@ -735,7 +735,7 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 
 | change | verdict |
 |---|---|
-| 4016ee4b: a region that turns to batteries may be short | V1510, "fall short, and report it". It trades the 97% for promise 5, and [the promise check shows it](../promise-check/README.md#rehearsals-for-format-4) |
+| 4016ee4b: a region that turns to batteries may be short | V1510, "fall short, and report it". It trades the 97% for promise 5, and [the promise check shows it](../promise-check/README.md#rehearsals-for-format-4). b4318f4e then mended the case of one dip, with a test that demands a whole region. After a second dip it may still be short |
 | 923560a5: heaters take the cars' place in the shard's world and the staircases, and cars serve an eased line. e80b600d takes C171's mark off that | C770, "no cars on a line". C171's droop scenario was not mended: its sale is now refused |
 | 923560a5: `TestSmallRegionsStayWhole` has 55% batteries under droop | C770, but wider than it needs. In each of five seeds that we looked at, some region's old sale is now refused. Yet 14 of 15 droop seeds still pass with the old mix |
 | a5453efa: the marked tests of K28, K59 and C290; the ranking's test; two cases of an old agent's calm. 0910fa54 and cd3fcd0b: `amend` | Those rows, and the one on old agents. What may be sold is demanded in their place. K28's now covers every depth |
@@ -751,6 +751,7 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 | 75804adb, 0b00d975, 3322e4bc, 4373d5be: the marked tests of H14, H40, H55, H70, K16, K92, B60, B302, C8, C170, K24 and B402 demand words | They are unknowable. Most also bound the error by what is said |
 | e977ca3e: eight kept schedules have marks | "Keep them". Four need not show. V1602 to V1605 are new names for shortfalls that the list already had |
 | af519b63: `TestSiteSchedules/9100001` is kept with V1190's mark | Looser than a failing test, and **not traced**: it has that name only by its likeness. The mark is of 10 kW for 5.4 s, and need not show. V1607's mark was stale when it landed, and is gone |
+| 9d55a11b: the console's long block is booked with `--oversell` | C770. Its smallest regions may no longer sell droop, and what the page must show is the same |
 | 566b9c17: the figures of what may be sold | C770 and K59. All are lower for the same pools. The unit test's whole fleet now has the 168 MW of batteries that the simulator's has |
 | 99eeb35e: the tests of format 2's readers are deleted | As strict, since the readers went with them. The release that the bridge is built from has both, and `scripts/upgrade` still plays them |
 
