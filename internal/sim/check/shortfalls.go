@@ -186,7 +186,8 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, s *
 		if anyHas(outages, call.from) { // a new leader can be asked before the homes that were waiting for it are heard
 			unheard = float64(f.totals.regions[i].unheard[from])
 		}
-		if lacking > 0 && armed-unheard > f.share(i, call.from)-lacking {
+		// What it lacks is measured at ticks, so the share must be too: a new one can fall due between the call and its first tick.
+		if lacking > 0 && armed-unheard > f.share(i, f.totals.time(from))-lacking {
 			tally.breaks(func() string {
 				return fmt.Sprintf("at %s %s was %.0f W short, but %.0f W were reported", seconds(call.from), name, lacking, armed)
 			})

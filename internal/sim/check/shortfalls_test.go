@@ -144,3 +144,17 @@ func TestAnEmptiedRegionMayBeShortOnlyOnceItsHomesAreAskedToLeave(t *testing.T) 
 		}
 	}
 }
+
+// The share doubles, and is owed from 70 s. The homes have 100 kW, which is 92 kW short. A call begins between two ticks, just before that.
+func TestACallAsAShareRisesIsJudgedByTheShareThatFellShort(t *testing.T) {
+	for reported, hidden := range map[unit.Watts]bool{100_000: false, 108_000: false, 108_001: true} {
+		s := faultless()
+		s.run.Lease = after(5)
+		s.run.Changes = []history.Change{{At: after(65), Shares: []unit.Watts{200_000}}}
+		s.answer(69.995, 70.2, reported)
+		got := s.judge(t).Shortfalls
+		if strings.Contains(strings.Join(got.Examples, "\n"), "at 69.995 s north was 92000 W short, but") != hidden {
+			t.Errorf("with %d W reported: got %+v", reported, got)
+		}
+	}
+}
