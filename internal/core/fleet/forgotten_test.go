@@ -273,3 +273,39 @@ func TestABlockThatHasEndedBeforeItIsBookedAgainIsOnlyAssumed(t *testing.T) {
 		}
 	}
 }
+
+// There are restores at 00:10 and 01:00, and the second goes back to 00:50. Between them a block is booked from 00:30, and at 01:10 another takes its place.
+func TestChangingABlockPutsNoTimeInDoubtThatTheLogVouchesFor(t *testing.T) {
+	block := func(share unit.Watts, from time.Duration) []contract.Block {
+		return []contract.Block{{From: zero.Add(from * time.Minute), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": share}}}
+	}
+	for name, c := range map[string]struct {
+		late []contract.Block
+		// doubted is the first of the minutes 25, 45 and 65 that is only assumed.
+		doubted time.Duration
+	}{
+		"dropped":                    {nil, 65},
+		"cut into":                   {block(3000, 55), 65},
+		"the same, from later":       {block(2000, 40), 65},
+		"the same, from earlier":     {block(2000, 20), 25},
+		"another, from its own past": {block(3000, 40), 45},
+	} {
+		g := founded(t)
+		amend := func(minute time.Duration, blocks []contract.Block, booking bool) {
+			g.doAt(minute*time.Minute, Command{Change: &Amend{Schedule: contract.Schedule{Standing: g.Config.Schedule.Standing, Blocks: blocks}, Booking: booking}})
+		}
+		g.doAt(time.Minute, Command{Change: &TrustWall{Trust: true}})
+		g.doAt(10*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+		amend(11, nil, false)
+		amend(12, block(2000, 30), true)
+		g.doAt(50*time.Minute, Command{Change: &Ordering{Note: "made a backup"}})
+		g.doAt(60*time.Minute, Command{Change: &Founding{Config: *g.Config.Restored(g.Config.Topology)}})
+		amend(61, block(2000, 30), false)
+		amend(70, c.late, true)
+		for _, minute := range []time.Duration{25, 45, 65} {
+			if got := g.sold().At(zero.Add(minute * time.Minute)).Source; (got == sales.Assumed) != (minute >= c.doubted) {
+				t.Errorf("%s: minute %d is %q", name, minute, got)
+			}
+		}
+	}
+}

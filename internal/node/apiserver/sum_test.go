@@ -35,10 +35,16 @@ type sumRun struct {
 // PREARM_SEEDS=100-199 plays others.
 func TestStatementsAndPayAreAPlainSum(t *testing.T) {
 	first, last := 1, depth.Choose(1, 8, 200)
+	var seeds []int
 	if named := os.Getenv("PREARM_SEEDS"); named != "" {
 		must(fmt.Sscanf(named, "%d-%d", &first, &last))
+	} else if last > first {
+		seeds = []int{223, 281, 301} // these book overlapping blocks again after a second restore
 	}
 	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
 				r := &sumRun{world: w, dice: rand.New(rand.NewPCG(uint64(seed), 0))}
