@@ -48,6 +48,8 @@ type RegionHour struct {
 	Payable   *int64    `json:"payable_wh" doc:"As much of what was held as was sold at the time, here or in a region that it covered for, times the factor. Each product has the factor of its own events."`
 	Estimated bool      `json:"estimated,omitempty" doc:"As disowned_estimated in a half hour's availability: more may have been held."`
 
+	CoverAssumed bool `json:"cover_assumed,omitempty" doc:"payable_wh is estimated: it depends on a cover_percent that the books lack, so a later one was taken. Declare the sale with its covers."`
+
 	RegionUnknown int64 `json:"region_unknown_mj,omitempty" doc:"The most by which delivered_mj may be out, either way: the fleet's energy in that hour's records whose region a forgotten move hides."`
 }
 

@@ -99,6 +99,9 @@ func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
 		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)
 	}
+	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.CoverAssumed }); i >= 0 {
+		t.line("\npay is estimated in some hours, first in that from %s, since the books lack that time's cover_percent and take a later one: give each region's with prearm contract declare --region --cover", when(m.Hours[i].From))
+	}
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.RegionUnknown > 0 }); i >= 0 {
 		t.line("\nsome energy may be under the wrong region, first in the hour from %s, since a move was forgotten: the fleet's sum is right, and so is each home's", when(m.Hours[i].From))
 	}
@@ -125,10 +128,11 @@ func caveat(estimated bool) string {
 }
 
 func caveatsOf(h api.RegionHour) string {
+	words := caveat(h.Estimated || h.CoverAssumed)
 	if h.RegionUnknown > 0 {
-		return strings.TrimSpace(caveat(h.Estimated) + " region_unknown")
+		return strings.TrimSpace(words + " region_unknown")
 	}
-	return caveat(h.Estimated)
+	return words
 }
 
 func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir string) error {

@@ -56,3 +56,23 @@ func TestPaySaysThatEnergyMayBeUnderTheWrongRegion(t *testing.T) {
 		t.Errorf("the hours are\n%s", got)
 	}
 }
+
+// B755.
+func TestPaySaysThatACoverIsAssumed(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/months/2030-01": `{"time_zone": "UTC", "regions": [{"region": "north"}],
+			"hours": [{"from": "2030-01-01T00:00:00Z", "region": "north", "sold_wh": 2, "held_wh": 3, "payable_wh": 3, "cover_assumed": true}]}`,
+		"/v1/months/2030-01/homes":      `{"homes": []}`,
+		"/v1/months/2030-01/energy.csv": "device,name,region,energy_j\n",
+	})
+	o.types("pay 2030-01 --out .", command.ExitOK, "pay is estimated in some hours", "contract declare --region --cover")
+	if got := o.reads("2030-01-hours.csv"); !strings.HasSuffix(got, ",3,,estimated\n") {
+		t.Errorf("the hours are\n%s", got)
+	}
+}
+
+// B1493.
+func TestAStatementSaysThatItMayBeLate(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{"/v1/events/1/statements": `[{"event": 1, "revision": 1, "clock": "measured", "maybe_late_s": 20}]`})
+	o.types("settle 1 --revision 1", command.ExitOK, "MAY BE 20.0 s LATE", "meter import --replace")
+}

@@ -100,7 +100,11 @@ func TestEventsAndPayGoByEachRegionsDeclaredSale(t *testing.T) {
 	}
 	c, _ := g.Case(g.Meter.Events[1].ID)
 	want := contract.Contract{Terms: contract.Terms{Sustain: 15 * time.Minute}, Shares: shares, Products: droop}
-	if paid := g.paidAfter(30 * time.Minute); !slices.Equal(paid.Sales, sales.Of(want)) || paid.Source != sales.Declared {
+	declared := sales.Of(want)
+	for i := range declared {
+		declared[i].CoverAssumed = true
+	}
+	if paid := g.paidAfter(30 * time.Minute); !slices.Equal(paid.Sales, declared) || paid.Source != sales.Declared {
 		t.Errorf("pay goes by %+v", paid)
 	}
 	for region := range shares {
@@ -175,13 +179,13 @@ func TestADeclaredSaleCarriesItsCover(t *testing.T) {
 	schedule := g.Config.Schedule
 	schedule.Standing.Covers = map[string]int{"north": 0}
 	g.doAt(70*time.Minute, Command{Change: &Amend{Schedule: schedule}})
-	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 0 || got.SaleOf("coast").Cover != contract.DefaultCover {
+	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 0 || got.SaleOf("coast").Cover != contract.DefaultCover || !got.SaleOf("north").CoverAssumed {
 		t.Errorf("with none declared, pay goes by %+v", got)
 	}
 	g.refuses(declaring(Declaration{Shares: shares, Covers: map[string]int{"hill": 5}}), "whose share is given")
 	g.refuses(declaring(Declaration{Shares: shares, Covers: map[string]int{"north": -1}}), "from 0")
 	g.must(declaring(Declaration{Shares: shares, Covers: map[string]int{"north": 7, "coast": 0}}))
-	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 7 || got.SaleOf("coast").Cover != 0 {
+	if got := g.paidAfter(30 * time.Minute); got.SaleOf("north").Cover != 7 || got.SaleOf("coast").Cover != 0 || got.SaleOf("north").CoverAssumed {
 		t.Errorf("pay goes by %+v", got)
 	}
 }

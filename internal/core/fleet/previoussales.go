@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"prearm/internal/core/sales"
@@ -50,10 +51,12 @@ func (s *State) inheritSales() {
 	if s.Config != nil {
 		covers[len(old.Made)] = s.Config.Schedule.Standing.Covers
 	}
-	for i := len(old.Made) - 1; i >= 0; i-- {
-		if covers[i] = old.Made[i].CoverLimits; covers[i] == nil {
-			covers[i] = covers[i+1]
+	recorded := s.moment()
+	for i, made := range slices.Backward(old.Made) {
+		if covers[i] = made.CoverLimits; covers[i] == nil {
+			covers[i], s.Sales.CoversSince = covers[i+1], cmp.Or(s.Sales.CoversSince, recorded)
 		}
+		recorded = checkin.Moment{Era: made.Era, Time: made.From}
 	}
 	for i, made := range old.Made {
 		terms := contract.Contract{Terms: contract.Terms{Lease: made.Lease, Sustain: made.Sustain}, Covers: covers[i]}

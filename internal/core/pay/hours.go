@@ -55,7 +55,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 func (all stretches) hour(region int, name string, events []*fleet.Case) (api.RegionHour, shard.Rates) {
 	row, rates := api.RegionHour{From: all[0].From.Time(), Region: name, Factor: new(1.0)}, make(shard.Rates, len(all))
 	factors := all.factors(region, name, events)
-	var sold, held, payable int64
+	var sold, held, payable, doubt int64
 	soldKnown, payKnown := true, true
 	for i := range all {
 		s, rate := &all[i], &rates[i]
@@ -71,6 +71,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 			payKnown = payKnown && s.counted[region] == 0
 		default:
 			rate.Payable = int64(math.Round(float64(s.counted[region]) * *k))
+			doubt += int64(float64(s.doubt[region]) * *k)
 		}
 		row.Estimated = row.Estimated || slices.Contains(s.estimated, region)
 		row.Factor = least(row.Factor, factors[product])
@@ -80,7 +81,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 		row.Sold = new(sold / millisPerHour)
 	}
 	if payKnown {
-		row.Payable = new(payable / millisPerHour)
+		row.Payable, row.CoverAssumed = new(payable/millisPerHour), doubt >= millisPerHour
 		return row, rates
 	}
 	for i := range rates {

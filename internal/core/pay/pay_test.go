@@ -214,3 +214,33 @@ func TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided(t *testing.T) {
 		t.Errorf("of the %d Wh that it held, %v are payable", h.Held, h.Payable)
 	}
 }
+
+// B755. Each region has sold 1,000 W. Only the south's cover can be assumed.
+func TestAnHourSaysIfItsPayDependsOnAnAssumedCover(t *testing.T) {
+	regions := []topology.Region{{Name: "east", Shards: []shard.ID{1}}, {Name: "north", Shards: []shard.ID{2}}, {Name: "south", Shards: []shard.ID{3}}}
+	for name, c := range map[string]struct {
+		held    [3]int64
+		cover   int
+		assumed bool
+		want    [3]bool
+	}{
+		"it covers":                         {[3]int64{1000, 400, 1500}, 25, true, [3]bool{2: true}},
+		"it may have been allowed to":       {[3]int64{1000, 400, 1500}, 0, true, [3]bool{2: true}},
+		"it takes a part of another's":      {[3]int64{1200, 900, 1200}, 25, true, [3]bool{0: true, 2: true}},
+		"there is room for another's":       {[3]int64{1100, 400, 1100}, 25, true, [3]bool{2: true}},
+		"no region lacks any":               {[3]int64{1000, 1000, 1500}, 25, true, [3]bool{}},
+		"it has none to spare":              {[3]int64{1500, 400, 1000}, 25, true, [3]bool{}},
+		"its cover is recorded or declared": {[3]int64{1000, 400, 1500}, 25, false, [3]bool{}},
+	} {
+		sale, floors := sold(0, map[string]unit.Watts{"east": 1000, "north": 1000, "south": 1000}, contract.Static), map[shard.ID][]shard.PeriodFloor{}
+		sale.Sales[2].Cover, sale.Sales[2].CoverAssumed = c.cover, c.assumed
+		for i, watts := range c.held {
+			floors[shard.ID(i+1)] = []shard.PeriodFloor{{From: start, WattMillis: watts * shard.Period.Milliseconds()}}
+		}
+		for i, h := range Month(settlement.Span{From: start, To: minute(30)}, regions, &fleet.Month{Sales: []sales.Stretch{sale}}, floors).Hours {
+			if h.CoverAssumed != c.want[i] {
+				t.Errorf("%s: the hour is %+v", name, h)
+			}
+		}
+	}
+}

@@ -19,6 +19,8 @@ type stretch struct {
 	sale sales.Stretch
 	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
 	held, counted []int64
+	// doubt is how much of a region's counted time depends on covers that are only assumed.
+	doubt []int64
 	// estimated are the regions that may have held more: see [shard.PeriodFloor.Estimated].
 	estimated []int
 }
@@ -43,7 +45,7 @@ func stretchesOf(span settlement.Span, regions []topology.Region, sold []sales.S
 		if len(sold) > 0 {
 			to = min(to, sold[0].From)
 		}
-		all = append(all, stretch{settlement.Span{From: from, To: to}, sale, make([]int64, len(regions)), make([]int64, len(regions)), nil})
+		all = append(all, stretch{Span: settlement.Span{From: from, To: to}, sale: sale, held: make([]int64, len(regions))})
 	}
 	for i, region := range regions {
 		for _, id := range region.Shards {
@@ -120,16 +122,37 @@ func (s *stretch) sold(region string) int64 {
 // count gives each region what it held of its own sale. What regions of one product lack together is then made
 // up from what others of them held beyond theirs, as far as those may cover, since a loan is for just that.
 func (s *stretch) count(regions []topology.Region) {
-	lacking, beyond, spare := map[contract.Product]int64{}, map[contract.Product]int64{}, make([]int64, len(regions))
+	type offer struct {
+		product contract.Product
+		spare
+	}
+	s.counted, s.doubt = make([]int64, len(regions)), make([]int64, len(regions))
+	lacking, beyond, offers := map[contract.Product]int64{}, map[contract.Product]spare{}, make([]offer, len(regions))
 	for i, r := range regions {
 		sale, sold := s.sale.SaleOf(r.Name), s.sold(r.Name)
 		s.counted[i] = min(s.held[i], sold)
-		spare[i] = min(s.held[i]-s.counted[i], wattMillis(sale.Watts.Percent(sale.Cover), s.From, s.To))
+		own, all := s.spareOf(sale, s.held[i]-s.counted[i]), beyond[sale.Product]
 		lacking[sale.Product] += sold - s.counted[i]
-		beyond[sale.Product] += spare[i]
+		offers[i], beyond[sale.Product] = offer{sale.Product, own}, spare{all.least + own.least, all.taken + own.taken, all.most + own.most}
 	}
-	for i, r := range regions {
-		product := s.sale.SaleOf(r.Name).Product
-		s.counted[i] += portion(min(lacking[product], beyond[product]), spare[i], beyond[product])
+	for i, own := range offers {
+		all := beyond[own.product]
+		cover := func(given, others int64) int64 {
+			return portion(min(lacking[own.product], given+others), given, given+others)
+		}
+		s.counted[i] += cover(own.taken, all.taken-own.taken)
+		s.doubt[i] = cover(own.most, all.least-own.least) - cover(own.least, all.most-own.most)
 	}
+}
+
+// A spare is the surplus that may count as cover. If the sale's cover is assumed, the truth lies between least and most.
+type spare struct{ least, taken, most int64 }
+
+func (s *stretch) spareOf(sale sales.Sale, surplus int64) spare {
+	within := func(cover int) int64 { return min(surplus, wattMillis(sale.Watts.Percent(cover), s.From, s.To)) }
+	taken := within(sale.Cover)
+	if sale.CoverAssumed {
+		return spare{0, taken, within(contract.MaxCover)}
+	}
+	return spare{taken, taken, taken}
 }

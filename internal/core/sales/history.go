@@ -19,6 +19,8 @@ type History struct {
 	Dates     []unit.UTC
 	declared  []Stretch
 	forgotten []contract.Period
+	// coversSince is the time before which the rows' covers are assumed.
+	coversSince unit.UTC
 	// lanes numbers each kind by its region and lot, in order of those.
 	lanes     []int
 	laneCount int
@@ -52,6 +54,12 @@ func lanesOf(kinds []Sale) (lanes []int, count int) {
 // Logged returns the history without its declarations. That is what homes were told.
 func (h History) Logged() History {
 	h.declared = nil
+	return h
+}
+
+// CoversSince returns the history in which no cover was recorded before a time.
+func (h History) CoversSince(t unit.UTC) History {
+	h.coversSince = t
 	return h
 }
 
@@ -100,7 +108,7 @@ type run struct {
 
 // runsBetween returns those between two times, in order of their starts. It also returns those times, and each between them at which anything may change.
 func (h History) runsBetween(from, to unit.UTC) (runs []run, edges []unit.UTC) {
-	edges = append([]unit.UTC{from, to}, h.Dates[h.entriesBy(from):h.entriesBy(to)]...)
+	edges = append([]unit.UTC{from, to, h.coversSince}, h.Dates[h.entriesBy(from):h.entriesBy(to)]...)
 	for _, rest := range []Rows{h.ledger.Ended, h.ledger.Open} {
 		for len(rest) > 0 {
 			r, n := &rest[0], 1
@@ -152,7 +160,9 @@ func (h History) logged(p contract.Period, runs []run) Stretch {
 	counts = slices.DeleteFunc(counts, func(r *Row) bool { return r == nil })
 	s.Sales = slices.Grow(s.Sales, len(counts))
 	for _, r := range counts {
-		s.Sales = append(s.Sales, h.ledger.saleOf(r))
+		sale := h.ledger.saleOf(r)
+		sale.CoverAssumed = p.From < h.coversSince
+		s.Sales = append(s.Sales, sale)
 	}
 	if len(s.Sales) > 1 && !s.ByRegion() {
 		s.Sales = s.Sales[1:] // a block that names its regions, over a standing total
@@ -184,7 +194,8 @@ func (h History) overruled(logged Stretch) Stretch {
 	for i := range s.Sales {
 		sale := &s.Sales[i]
 		if sale.Endurance = cmp.Or(sale.Endurance, sustain); sale.Cover == Unstated {
-			sale.Cover = covers.SaleOf(sale.Region).Cover
+			taken := covers.SaleOf(sale.Region)
+			sale.Cover, sale.CoverAssumed = taken.Cover, taken.CoverAssumed || covers.Period != logged.Period
 		}
 	}
 	if logged.Source == Assumed || !s.asksTheSame(logged) {

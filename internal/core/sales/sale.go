@@ -23,8 +23,10 @@ type Sale struct {
 	Group string `json:",omitempty"`
 	Duty
 	// Cover is the percentage of its watts that the region may take on for others, or [Unstated].
-	Cover int   `json:",omitempty"`
-	Price Price `json:",omitzero"`
+	Cover int `json:",omitempty"`
+	// CoverAssumed says that nothing records the cover of this time, so that Cover is a later one. No row has it.
+	CoverAssumed bool  `json:",omitempty"`
+	Price        Price `json:",omitzero"`
 }
 
 // Unstated is the cover of a declared sale that gives none.
