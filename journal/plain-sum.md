@@ -28,8 +28,12 @@ A figure may be unknown only where the model knows a cause: an undeclared time, 
 - [B1700](bugs/B1700-pay-gives-a-doubtful-regions-energy-as-sure.md), [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) and [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md).
 - In the next 130 seeds, [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) and [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md), once each. Both gave too much pay until the operator had declared.
 - All five need a restore.
-- With those fixed, seeds 221 to 370 gave no wrong figure. But 223, 281 and 301 fail, since the cluster says "assumed" of a time before the backup, which the model takes as known.
-  Each books overlapping blocks again that began before the backup. The guide says that such a block is forgotten up to its booking, so the model is probably too strict there. We did not trace them.
+- With those fixed, seeds 221 to 370 gave no wrong figure. But 223, 281 and 301 failed, since the cluster said "assumed" of a time before the backup, which the model takes as known.
+  We guessed that the model was too strict. It was not: each seed restores twice, and then books overlapping blocks again, and `doubtBlocks` doubted two times that the log vouches for.
+  It took a running block that was replaced to have perhaps been dropped in the week's *first* gap, though it was booked after that. It now goes back only to the first gap after the booking.
+  And it doubted a block that was booked late from its start, even where the log had the same sale. It now does so from the first difference.
+  The three seeds are in the long run, and `fleet.TestChangingABlockPutsNoTimeInDoubtThatTheLogVouchesFor` has both cases.
+  A late block that does differ from the log is still doubted back to the first gap, as the guide says. The model does not know that rule, so another seed may meet it.
 
 ## Planted bugs
 
@@ -52,4 +56,4 @@ Each was given to the compiler as an overlay, and played under the long run's ei
 ## What it leaves out
 
 It sells only `static` and `droop`, its dips have one shape, and it trusts the wall clocks. No node fails, and no home is disowned, acts on its fallback, or enrols late.
-A seed costs about 13 s of one core, nearly all of it in the nodes, so the long run has eight.
+A seed costs about 13 s of one core, nearly all of it in the nodes, so the long run has eleven.

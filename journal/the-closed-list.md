@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 24 are said, 3 are shut out, one was not reproduced, and 24 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 26 are said, 3 are shut out, one was not reproduced, and 22 are partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -20,7 +20,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | **partly open** | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull` | The fix is in the device, so earlier agents still fall short |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
 | [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | **partly open** | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions it needs a declaration, and `pay` says so |
-| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | **partly open** | `fleet.TestADeclaredSaleCarriesItsCover` | Old and forgotten time is assumed to have had the next cover that was recorded |
+| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | **partly open** | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt` | Earlier agents still name only their first plan |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
@@ -36,7 +36,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [H724](bugs/H724-an-old-cards-report-is-paid-again.md) | An old card turned `missing` into `unplaced` | mended | `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` | |
 | [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | **partly open** | `settlement.TestAnEraThatShardsShareDatesAReportAsItsStatementDid` | Strays place a mover's report by the offsets of the shard that saved it |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
-| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | **partly open** | `settlement.TestADipSoonAfterAFastMeterIsSetHasItsTrueTime` | They still do near an event that cannot move |
+| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
 | [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEvent` | It can in an old gap, or while most homes are unheard. It can still hide one |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
 | [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | **partly open** | `virtual.TestADipInWhichAShareMovesToAnotherRegionIsPaidInFull` | It still can if the shrinking region keeps over twice the growers' share. No rule keeps both the pay and the 97% |

@@ -2,6 +2,8 @@
 
 Fixed. When the meter is set back by up to a minute, the end of the trace moves back by the step, with its open events. [More](../placing-index.md#a-meter-that-is-set).
 If an event that cannot move is too near the end for that, because it is closed or the meter was fast from its first post, dips keep the error until there has been enough calm, as below.
+Each such statement says how late it may be (`maybe_late_s`), which is how far the trace shifted its samples. It says "may", since a right meter that goes slow looks the same.
+The event that could not move says nothing: it has the time that its meter gave it. `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` plays that case.
 
 - **Found by** a tester of the score, on five real nodes with a real agent and meter, in two runs of two.
 - **Symptom.** The meter was 50 s fast for 15 s, and was then set right. Four dips followed, with at most 40 s of calm between them. Each event was 50 s late, the last over 100 s after the correction. That breaks promise 24.

@@ -1,6 +1,6 @@
 # B755: cover is paid where none was given
 
-Fixed. Every sale in [the ledger](../ledger-of-sales.md) carries a cover, so there is no time without a bound.
+Fixed. Every sale in [the ledger](../ledger-of-sales.md) carries a cover, so there is no time without a bound. Where that cover is only assumed, and the pay depends on it, the hour says that it is estimated.
 
 - **Found by** a tester of the operator's tools, on real processes, at d134ffbf.
 - **Symptom.** With every `cover_percent` at 0 and one region stood down, another sold 1,553 Wh in an hour and had 1,579 Wh payable.
@@ -10,3 +10,8 @@ Fixed. Every sale in [the ledger](../ledger-of-sales.md) carries a cover, so the
 - **What that left.** Forgotten time had no percentages, and nor had the time before the first change after an upgrade, so no bound applied there.
   A declaration now gives its covers, or takes those of the contract that ended the forgotten time. A sale from before format 3 takes the first that were recorded after it: a local grid's limit seldom changes, and a declaration can correct it.
   `fleet.TestADeclaredSaleCarriesItsCover` and `fleet.TestTheSalesOfThePreviousFormatBecomeRows` show both.
+- **Saying so.** The conversion notes when covers were first recorded, or else its own time. A sale before that has `CoverAssumed`, and so has a declared one that takes its cover from another time.
+  It is no part of a row: the same contract, set again after the upgrade, would then have counted as a change, and prolonged a restore's doubt.
+  Marking every such hour would have marked every old month. So `pay` works out each region's cover with the assumed limits at their least and their most, and marks the hour if those differ by a watt-hour.
+  That also marks a region whose own limit is known, if it shares a shortfall with one whose limit is not. The homes' rows are not marked.
+  `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover`, `fleet.TestACoverThatWasNotRecordedIsAssumedUntilItIsDeclared` and `cli.TestPaySaysThatACoverIsAssumed` show it.
