@@ -67,6 +67,8 @@ The same runs, through the first four storms. Each row is one run.
 A node at 70% is now passed over, which costs half a second: it was worth more than nothing. The last row misses 1.25. At 98 packets a second the node's link cannot carry even its probes, so it comes and goes.
 In its slow storm the other gateways had also told homes to spread their reports over 3 s, from a rate that they had measured while they waited for it. That forecast is the next thing to replace.
 
+In the promise check's `links`, where a node has only a thousand homes, each slow node was named only in its second storm.
+
 We did not time the parts one by one. They are: the others stop deferring to it, and stop sending homes to it; it sends each home away with the reply to its report, and so is spared the acknowledgement; it paces those homes by calm's rate, not by its own; and it hands over its groups.
 
 ## The advice to skip

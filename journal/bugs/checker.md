@@ -773,3 +773,11 @@ By a reader who wrote none of them. Tests that only follow new types, or moved w
 | 08de4a80: the two probes | As strict for every route that was checked before |
 | a5453efa: `armedFleet` ignores one notice; `raises` is filtered in its test | As strict. The second was not declared. Only sales that were never checked before are left out |
 | d8236faa, e5bc4048: stand-downs, previews and the console's rows | As strict. One had demanded the bug |
+
+The second reader's own three changes to the second checker were read by the author of the bridge, who wrote none of them.
+
+| commit | verdict |
+|---|---|
+| f47b19df | An owner's limit of the very same instant may end a timed response. That removes a false alarm, and excuses nothing a reading earlier or later |
+| fbb3074d | A faulty sensor's report may be `unplaced` in any event that the live meter missed. That is **looser**, and follows the ruling on B305. It is wider than it need be: any fault of the meter counts, and the report need not be near the event. The rest of the commit is stricter |
+| eeed2383 | A car that was responding may keep its share of a line for a lease. It narrows a rule that was new in fbb3074d, after a trial broke it, and has no forged history of its own. It is still stricter than at 631aee1e |
