@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 26 are said, 3 are shut out, one was not reproduced, and 22 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 27 are said, 3 are shut out, one was not reproduced, and 21 are partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -132,5 +132,5 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) | A forgotten sale's event was left out of pay | mended | `pay.TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided` | |
 | [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md) | A repeated raise got a second lease of grace | **partly open** | `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed` | If the contract that is set again equals the backup's, the next lease is scored by that alone |
 | [B1750](bugs/B1750-a-replayed-move-reaches-into-remembered-time.md) | A replayed move reached into remembered time | mended | `apiserver.TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed` | |
-| [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | **partly open** | `cli.TestConfirmingTheRosterNamesARegionThatMovesWaitFor` | Until they are replayed, an open statement has those homes in the old region |
-| [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | **partly open** | `settlement.TestAReportSaysIfAHomeWasBackBeforeItsReplayedMove` | Between regions of one product, or if the sale changed, the region is wrong with no caveat |
+| [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | **partly open** | `apiserver.TestAStatementHasNoPayFactorWhileAForgottenMoveWaits` | While they wait there is no pay factor, and it says `homes_moving`. A revision from before `device confirm` has no caveat |
+| [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | said | `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack` | `region_unknown`, unless the plan shows the product. It needs the later copy of the audit log |

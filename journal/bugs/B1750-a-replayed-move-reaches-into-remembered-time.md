@@ -9,5 +9,5 @@ Fixed: a forgotten move's first date holds only for events in forgotten time. Fo
 - **Cause.** A stay has one date. The replay moves it back to the first arrival, which also covers the time for which the home was back in its old shard. That lasts from the restore until `device confirm`, and then until others have taken over its share.
 - **Fix.** The shard already kept the date that it had replaced, for earlier revisions. An extract now has it, in `Repeats`, and `visitsIn` takes it unless the event meets a gap from before the stay.
 - **Not chosen.** The old shard's date of departure needs no new field. But a shard that has lost entries lets a home go again long after it left, and that date would then bring the home back.
-- **What is left.** If a second disaster forgets that time too, only the first date is replayed: see [B1752](B1752-a-second-disaster-forgets-that-a-home-went-back.md).
+- **What is left.** If a second disaster forgets that time too, the record may say `region_unknown`: see [B1752](B1752-a-second-disaster-forgets-that-a-home-went-back.md).
 - **Test.** `apiserver.TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed`.

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/unit"
 )
 
 // A Fact is an order that a shard has obeyed. Its Place and its Obeyed say when.
@@ -32,6 +34,9 @@ type Annals struct {
 	Erasable []Fact `json:",omitempty"`
 	// Itineraries have the moves that were read from a copy of the audit log.
 	Itineraries Itineraries `json:",omitempty"`
+	// Recoveries are those in the same copies. Relapses are what they came to, once no copy was heeded any more.
+	Recoveries []unit.UTC       `json:",omitempty"`
+	Relapses   []timeline.Range `json:",omitempty"`
 }
 
 // Add notes a fact. Tags that the shard has erased are erased here too.

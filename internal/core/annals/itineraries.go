@@ -31,6 +31,8 @@ type Itinerary struct {
 	Begun bool `json:",omitempty"`
 	// Through is the time of the last that it was given. So a copy can be read twice.
 	Through unit.UTC
+	// Repeated has the date of each leg that has one, and when an earlier replay had last made it again, or zero.
+	Repeated map[unit.UTC]unit.UTC `json:",omitempty"`
 }
 
 // Itineraries are by device.
@@ -47,7 +49,13 @@ func (all *Itineraries) Add(moves []Move, forgotten shard.Past) (added int) {
 		}
 		for _, id := range m.Devices {
 			if own := (*all)[id]; own.Through < m.At {
-				(*all)[id] = Itinerary{append(own.Legs, m.Leg), own.Begun, m.At}
+				if own.Legs, own.Through = append(own.Legs, m.Leg), m.At; m.Dated {
+					if own.Repeated == nil {
+						own.Repeated = make(map[unit.UTC]unit.UTC)
+					}
+					own.Repeated[m.At] = 0
+				}
+				(*all)[id] = own
 				added++
 			}
 		}
@@ -96,7 +104,7 @@ func (all Itineraries) Divert(id checkin.DeviceID, region string) bool {
 		return false
 	}
 	if len(own.Legs) > 0 {
-		all[id] = Itinerary{Through: own.Through}
+		all[id] = Itinerary{Through: own.Through, Repeated: own.Repeated}
 	}
 	return true
 }
@@ -121,7 +129,7 @@ func (all Itineraries) Arrivals(t topology.Topology, routes topology.Routes, may
 	}
 	words := make([]string, len(legs))
 	for i, leg := range legs {
-		words[i] = Move{devices[leg], leg}.Arrived()
+		words[i] = Move{Devices: devices[leg], Leg: leg}.Arrived()
 	}
 	return strings.Join(words, "; ")
 }

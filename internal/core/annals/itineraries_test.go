@@ -12,7 +12,7 @@ import (
 // B1343. The home went to a region that was added after the backup, and came back. Its first move was not forgotten.
 func TestALegWaitsForItsRegionToBeAddedAgain(t *testing.T) {
 	const home = 1<<48 | 7
-	move := func(l Leg) Move { return Move{[]checkin.DeviceID{home}, l} }
+	move := func(l Leg) Move { return Move{Devices: []checkin.DeviceID{home}, Leg: l} }
 	moves, forgotten := []Move{move(Leg{"coast", 5, true}), move(Leg{"hill", 20, true}), move(Leg{"north", 30, true})}, shard.Past{{From: 10, To: 40}}
 	var all Itineraries
 	if first, again := all.Add(moves, forgotten), all.Add(moves, forgotten); first != 2 || again != 0 {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"prearm/api/topology"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -16,6 +17,8 @@ import (
 type Move struct {
 	Devices []checkin.DeviceID
 	Leg
+	// Again, unless zero, is when a replay had made it again.
+	Again unit.UTC `json:",omitempty"`
 }
 
 // A Leg is one device's part in a move.
@@ -30,6 +33,7 @@ type Leg struct {
 var (
 	moveBegun = regexp.MustCompile(`^began to move [^"]* to region "([^"]+)": \[([0-9a-f ]+)\]$`)
 	arrival   = regexp.MustCompile(`^region "([^"]+)" took in \[([0-9a-f ]+)\](?: as of (\d+)|( perhaps again))?$`)
+	recovery  = regexp.MustCompile(`^restored cluster ".*" from a backup, as epoch \d+|^began epoch \d+, because ` + regexp.QuoteMeta(topology.Fleet.String()) + ` went on after`)
 )
 
 // Arrived returns the audit log's words for the end of a move. Its At is zero, unless it repeats one that has a date.
@@ -47,6 +51,9 @@ func (m Move) Arrived() string {
 
 // A Reader finds the moves in a copy of the audit log.
 type Reader struct {
+	// Recoveries are the times of the restores, and of the fleet group's accepted losses.
+	Recoveries []unit.UTC
+
 	moves []Move
 	// open has the place of each move that has begun, and has not been seen to end.
 	open map[checkin.DeviceID]int
@@ -57,8 +64,11 @@ func (r *Reader) Read(at unit.UTC, action string) {
 	if r.open == nil {
 		r.open = make(map[checkin.DeviceID]int)
 	}
+	if recovery.MatchString(action) {
+		r.Recoveries = append(r.Recoveries, at)
+	}
 	if parts := moveBegun.FindStringSubmatch(action); parts != nil {
-		r.moves = append(r.moves, Move{devicesIn(parts[2]), Leg{Region: parts[1], At: at}})
+		r.moves = append(r.moves, Move{Devices: devicesIn(parts[2]), Leg: Leg{Region: parts[1], At: at}})
 		for _, id := range r.moves[len(r.moves)-1].Devices {
 			r.open[id] = len(r.moves) - 1
 		}
@@ -69,7 +79,10 @@ func (r *Reader) Read(at unit.UTC, action string) {
 			return
 		}
 		first, _ := strconv.ParseInt(parts[3], 10, 64) // zero if there is none
-		m := Move{devicesIn(parts[2]), Leg{parts[1], cmp.Or(unit.UTC(first), at), parts[4] == ""}}
+		m := Move{Devices: devicesIn(parts[2]), Leg: Leg{parts[1], cmp.Or(unit.UTC(first), at), parts[4] == ""}}
+		if first != 0 {
+			m.Again = at
+		}
 		for _, id := range m.Devices {
 			if i, begun := r.open[id]; begun {
 				r.moves[i].Devices = slices.DeleteFunc(r.moves[i].Devices, func(other checkin.DeviceID) bool { return other == id })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/core/annals"
+	"prearm/protocol/unit"
 )
 
 // A restore or an accepted loss forgets revocations, and nothing in the cluster can tell which. So no older token
@@ -19,6 +20,8 @@ type Confirmation struct {
 	Roster bool `json:",omitempty"`
 	// Moves are those in a copy of the audit log. Any that have been forgotten are made again.
 	Moves []annals.Move `json:",omitempty"`
+	// Recoveries are the times of the restores in that copy, and of the fleet group's accepted losses.
+	Recoveries []unit.UTC `json:",omitempty"`
 	// PlansEnd says how long the plans that were forgotten can still last.
 	PlansEnd *PlansEnd `json:",omitempty"`
 }
@@ -76,6 +79,10 @@ func (s *State) confirm(c *Confirmation) (string, *Refusal) {
 	}
 	if legs := s.Annals.Itineraries.Add(c.Moves, annals.Lately(s.Past, s.Time)); legs > 0 {
 		confirmed = append(confirmed, fmt.Sprintf("%s from a copy of this log", counted(legs, "forgotten move")))
+	}
+	if s.Annals.NoteRecoveries(c.Recoveries, c.Moves, annals.Lately(s.Past, s.Time)) {
+		s.Corrections++
+		confirmed = append(confirmed, "what a copy of this log says of earlier recoveries")
 	}
 	if confirmed == nil {
 		return "", nil

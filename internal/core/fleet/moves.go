@@ -8,6 +8,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -77,8 +78,19 @@ func (s *State) followItineraries() {
 		s.Config = s.Config.next()
 		s.Config.setRoutes(s.Config.Topology.Routes.With(routes...))
 	} else if len(annals.Lately(s.Past, s.Time))+len(s.Annals.Itineraries.Unfinished()) == 0 {
-		s.Annals.Itineraries = nil // no copy is heeded any more
+		s.Annals.EndReplays() // no copy is heeded any more
 	}
+}
+
+// CaseIn is [Books.Case] of the state's books, which may have their shelf, with what forgotten moves leave in doubt.
+func (s *State) CaseIn(b *Books, id settlement.EventID) (Case, *Refusal) {
+	c, refusal := b.Case(id)
+	if c.Forgotten {
+		times := s.Sales.Timeline.Map(s.Meter.Evidence())
+		onTrace := func(t unit.UTC) unit.UTC { return times.Locate(s.momentAt(t)).Best }
+		c.Moving, c.PutBack = s.movesHomes(), s.Annals.PutBack(c.Event.Start, c.Event.End, onTrace)
+	}
+	return c, refusal
 }
 
 // movesHomes reports whether some device is on its way to another region, or has yet to be, or to be dated.

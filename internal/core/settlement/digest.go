@@ -49,6 +49,9 @@ func (r *Revision) Digest() Sum {
 			gave = append(gave, c.Shard, c.Totals, c.Earnings)
 		}
 	}
+	if r.Moving {
+		gave = append(gave, "moving")
+	}
 	return sumOf(gave...)
 }
 

@@ -38,6 +38,7 @@ func (r *Revision) recallMoves(visits []visit, reports []checkin.Report) {
 	if r.undoReplays(visits, reports) {
 		return
 	}
+	r.doubtReplays(visits, reports)
 	visits = visits[visitAt(visits, r.Event.Crossing):]
 	if possible := 1 + slices.IndexFunc(visits[1:], func(v visit) bool { return !v.mayRepeat() }); possible > 0 {
 		visits = visits[:possible]
@@ -69,6 +70,20 @@ func (r *Revision) undoReplays(visits []visit, reports []checkin.Report) bool {
 		visits[i].began = max(visits[i].began, spell.To)
 	}
 	return true
+}
+
+// doubtReplays marks the visits to which [Revision.PutBack] may have returned a device, unless its reports say where it was.
+func (r *Revision) doubtReplays(visits []visit, reports []checkin.Report) {
+	last := visitAt(visits, r.Event.Crossing)
+	first := last
+	for first > 0 && visits[first].replayed && visits[first].Since < r.PutBack {
+		first--
+	}
+	if at, sure := r.witness(visits[first:last+1], reports); !sure || first+at != last {
+		for i := first; i < last; i++ {
+			visits[i].perhaps = true
+		}
+	}
 }
 
 // reportedSpell is the time in which a report that bears on the event may have begun.

@@ -265,3 +265,84 @@ func TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed(t *testing.T) {
 		}
 	})
 }
+
+// B1751. The move waits for a region that was added after the backup.
+func TestAStatementHasNoPayFactorWhileAForgottenMoveWaits(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		f := w.backUpBeforeADip()
+		hill := api.NewRegions{Names: []string{"hill"}}
+		must(w.authority.AddRegions(w.ctx, hill))
+		w.move(h, "hill")
+		f.strike([]*home{h})
+		moves := bootstrap.MovesIn(must(w.Audit(w.ctx, 0)))
+		event := f.goBack()
+		w.checkIn(h, f.reports[h])
+		must(w.Settle(w.ctx, event)) // the next has the same figures, and must still be a new one
+		w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Moves: moves}))
+		time.Sleep(2 * time.Second)
+		if st := must(w.Settle(w.ctx, event)); !st.HomesMoving || st.Score.K != nil {
+			w.Errorf("while the move waits, the statement is %+v", st)
+		}
+		must(w.authority.AddRegions(w.ctx, hill))
+		w.await("the home has arrived", func() bool { return len(must(w.Moves(w.ctx))) == 0 })
+		time.Sleep(time.Second)
+		if st := must(w.Settle(w.ctx, event)); st.HomesMoving || st.Score.K == nil {
+			w.Errorf("once it has arrived, the statement is %+v", st)
+		}
+	})
+}
+
+// B1752. Both regions sell one product. One dip comes before the first restore, one before the move is replayed, and one after that.
+func TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, replayed := range map[string]bool{"it was replayed": true, "it never was": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				h := w.armedFleet()[0]
+				replay := func(log []api.AuditEntry) {
+					moves, recoveries := bootstrap.MovesIn(log), bootstrap.RecoveriesIn(log)
+					w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Moves: moves, Recoveries: recoveries}))
+					time.Sleep(2 * time.Second)
+					if must(w.Device(w.ctx, h.ID)).MovingTo != "" {
+						w.checkIn(h) // it gives up its share
+					}
+					w.await("the home has arrived", func() bool { return len(must(w.Moves(w.ctx))) == 0 })
+					time.Sleep(time.Minute)
+				}
+				f := w.backUpBeforeADip()
+				w.move(h, "coast")
+				f.strike(nil)
+				first := must(w.Audit(w.ctx, 0))
+				f.goBack()
+				w.checkIn(h)
+				time.Sleep(time.Minute)
+				w.dip()
+				time.Sleep(time.Minute)
+				want := []string{"coast", "coast region_unknown", "coast region_unknown"}
+				if replayed {
+					replay(first)
+					want[2] = "coast"
+				}
+				f.strike(nil)
+				second := must(w.Audit(w.ctx, 0))
+				f.goBack()
+				w.checkIn(h)
+				replay(first)
+				replay(second)
+
+				events := must(w.Events(w.ctx))
+				slices.SortFunc(events, func(a, b api.Event) int { return a.Start.Compare(b.Start) })
+				var got []string
+				for _, e := range events {
+					cells, _ := w.records(e.ID, "region", "caveats")
+					got = append(got, cells[h.Name])
+				}
+				if !slices.Equal(got, want) {
+					w.Errorf("its records say %q, want %q", got, want)
+				}
+			})
+		})
+	}
+}

@@ -70,16 +70,32 @@ func (b *Backup) RepeatRevocations(audit []api.AuditEntry) ([]Revocation, error)
 	return later, nil
 }
 
-// MovesIn returns the moves that an audit log records, oldest first.
-func MovesIn(audit []api.AuditEntry) (moves []api.PastMove) {
-	var reader annals.Reader
+func readMoves(audit []api.AuditEntry) *annals.Reader {
+	reader := new(annals.Reader)
 	for _, e := range audit {
 		if e.Actor == fleet.AuthorityActor || e.Actor == fleet.ClusterActor {
 			reader.Read(unit.FromTime(e.Time), e.Action)
 		}
 	}
-	for _, m := range reader.Moves() {
-		moves = append(moves, api.PastMove{Devices: m.Devices, Region: m.Region, Time: m.At.Time(), Arrived: m.Dated})
+	return reader
+}
+
+// MovesIn returns the moves that an audit log records, oldest first.
+func MovesIn(audit []api.AuditEntry) (moves []api.PastMove) {
+	for _, m := range readMoves(audit).Moves() {
+		move := api.PastMove{Devices: m.Devices, Region: m.Region, Time: m.At.Time(), Arrived: m.Dated}
+		if m.Again != 0 {
+			move.Again = m.Again.Time()
+		}
+		moves = append(moves, move)
 	}
 	return moves
+}
+
+// RecoveriesIn returns the times of an audit log's latest restores, and of the fleet group's accepted losses.
+func RecoveriesIn(audit []api.AuditEntry) (times []time.Time) {
+	for _, at := range readMoves(audit).Recoveries {
+		times = append(times, at.Time())
+	}
+	return times[max(0, len(times)-api.MaxRecoveries):]
 }

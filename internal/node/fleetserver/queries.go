@@ -31,7 +31,7 @@ var (
 )
 
 func (s *Server) handleQueries() {
-	handleQuery(s, caseCall, (*fleet.Books).Case)
+	handleStateQuery(s, caseCall, (*fleet.State).CaseIn)
 	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
 	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
 	handleQuery(s, claimedCall, neverRefused((*fleet.Books).Claimed))
@@ -53,6 +53,11 @@ func neverRefused[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) 
 
 // handleQuery has the leader answer a call from its books.
 func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*fleet.Books, Q) (A, *fleet.Refusal)) {
+	handleStateQuery(s, c, func(_ *fleet.State, b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q) })
+}
+
+// handleStateQuery is handleQuery, for an answer that needs the rest of the state too.
+func handleStateQuery[Q, A any](s *Server, c call[Q, A], read func(*fleet.State, *fleet.Books, Q) (A, *fleet.Refusal)) {
 	s.cfg.Host.HandleLeader(c.Method.Name, func(ctx context.Context, _ topology.GroupID, request []byte) (reply []byte, err error) {
 		if err := s.confirmLeading(); err != nil {
 			return nil, err
@@ -64,7 +69,7 @@ func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*fleet.Books, Q) (
 					return answer, multiraft.ErrNotLeader // until the cluster has been founded
 				}
 				var lacking error
-				answer, refusal := read(state.WithShelf(func(slip fleet.Slip) []settlement.Revision {
+				answer, refusal := read(state, state.WithShelf(func(slip fleet.Slip) []settlement.Revision {
 					_, revisions, err := s.fetch(slip)
 					lacking = cmp.Or(lacking, err)
 					return revisions
