@@ -57,7 +57,11 @@ func TestUpgradeKeepsWhatCameAfterARestoredBackup(t *testing.T) {
 
 			undated := exec.Command(r.program("prearm"), "device", "confirm", "--audit=audit.jsonl", authority, "--profile=cluster/operator/profile.json")
 			undated.Dir = r.dir
-			if said, err := undated.CombinedOutput(); err == nil || !strings.Contains(string(said), "Add --stolen-since") {
+			want, remembered := "Add --stolen-since", name == "release" // only that one's restore records the time
+			if remembered {
+				want = "from after the theft, revoked " + stays.name()
+			}
+			if said, err := undated.CombinedOutput(); (err == nil) != remembered || !strings.Contains(string(said), want) {
 				t.Errorf("with no time of the theft, confirming the roster says %q", said)
 			}
 			r.command("prearm", "device", "confirm", "--audit=audit.jsonl", authority, since)
