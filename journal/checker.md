@@ -274,3 +274,9 @@ The history now names such regions, and the checker demands the longer event. Th
 
 An owner opted out with the very reading in which a timed response read its release. The history has the release before the setpoint of that instant, so the response seemed to be running still.
 Only a limit that is new at that instant now excuses it. One that comes 50 ms earlier or later does not.
+
+## A car that leaves with the release
+
+CI's `TestScenarios/returning` broke `energy` for one home of 48,047: "a way back of 11.6 s, but it was held for -0.1 to 0.1 s". Its car left in the very instant of the release, and the history has the release first.
+A record states the way back as it was planned at the release, and the checker already allowed for a car that leaves a millisecond later. It now does so for one that was able and asked to deliver right up to that instant.
+One that left 50 ms before, or a hand-back with the car still there, is judged as before.

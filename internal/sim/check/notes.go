@@ -143,7 +143,7 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 		least, most = least-2*d.scoreUncertainty, most+2*d.scoreUncertainty
 	case last.active:
 		least, most = 0, longestWayBack
-	case lasted > 0 && (a.powerLost <= ends || last.limits != 0 || last.able == 0):
+	case lasted > 0 && a.powerLost <= ends, (lasted > 0 || d.gaveUntil(a.to)) && (last.limits != 0 || last.able == 0):
 		most = longestWayBack // nothing could know at the release that it would end early
 	}
 	if next := r.activation + 1; next < len(d.activations) {
@@ -155,6 +155,12 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 	}
 	t.wayBack.add(least.Seconds(), most.Seconds())
 	t.wayBackEnergy.add((1-energyWithin)*power.least*least.Seconds(), (1+energyWithin)*power.most*most.Seconds())
+}
+
+// gaveUntil reports whether the home was able, free and asked to deliver right up to an instant. What stops it in that instant comes after its reading.
+func (d *device) gaveUntil(instant time.Duration) bool {
+	before := d.during(span{instant - time.Nanosecond, instant})
+	return len(before) > 0 && before[0].asked > 0 && before[0].able > 0 && before[0].limits == 0
 }
 
 // meanAsked returns the mean of the commands in a span.
