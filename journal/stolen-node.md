@@ -41,7 +41,7 @@ A thief who forges requests for under 2% of the homes, or who raises each number
 ## Floods
 
 A gateway asked homes to renew their keys only if there was no storm and its queue of hellos was short. Anyone could hold either condition false for ever.
-Now a storm puts renewals off for a minute at most, and a home that was asked has a queue of its own. We did not try to tell a true storm from a false one by counting homes: that needs a threshold, and the bound does not.
+Now a storm puts renewals off for 40 s at most ([at first a minute](bugs/N1670-a-false-storm-left-few-tries-for-a-new-key.md)), and a home that was asked has a queue of its own. We did not try to tell a true storm from a false one by counting homes: that needs a threshold, and the bound does not.
 
 | hellos a second, at a node with one core | homes told to renew, of 120: before | after | of their hellos, answered: before | after |
 |---|---|---|---|---|

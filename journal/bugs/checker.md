@@ -781,3 +781,21 @@ The second reader's own three changes to the second checker were read by the aut
 | f47b19df | An owner's limit of the very same instant may end a timed response. That removes a false alarm, and excuses nothing a reading earlier or later |
 | fbb3074d | A faulty sensor's report may be `unplaced` in any event that the live meter missed. That is **looser**, and follows the ruling on B305. It is wider than it need be: any fault of the meter counts, and the report need not be near the event. The rest of the commit is stricter |
 | eeed2383 | A car that was responding may keep its share of a line for a lease. It narrows a rule that was new in fbb3074d, after a trial broke it, and has no forged history of its own. It is still stricter than at 631aee1e |
+
+## The changes from 38fe2b6f to 476c330f
+
+By a reader who wrote none of them, and ran nothing. Each verdict is from the code and the bug's page, and no failing history was replayed.
+
+| change | verdict | was the check wrong? |
+|---|---|---|
+| a1975e5c: the share and the shortfall are read at one tick ([V1660](V1660-the-checker-mixed-two-shares.md)) | As strict. It differs only for a call that begins within a tick of a new share: looser if that rises, and stricter if it falls. The test pins the rise to a watt, and has no fall | Yes. It took the new share's shortfall from the old share, so that even an answer of 0 W would have failed |
+| cc35804a: the mark of [V1661](V1661-heaters-that-refill-a-region-wait-for-shares.md) | **Looser.** It excuses one region of one schedule for 0.5 s and up to 5,300 W, and need not show | No. The region was truly short, by 268 W more than is allowed as the breach began. The system is not mended, and the cause is partly a guess. It is a known issue |
+| 476c330f: a car that leaves in the instant of the release | **Looser,** for that instant only. The way back and its energy may then be as large as for a car that leaves just after. An owner's limit of that instant is excused too, which the commit does not say and its test does not play | Yes. The home reads the release first, and cannot know. A car that leaves 50 ms either way, with no way back, still fails |
+| 0275e196: `TestUpgradeKeepsWhatCameAfterARestoredBackup`, for the last release | As strict. It demands success and a warning that names the doubted revocation. The roster must be the same at the end, and the two older releases must still refuse | Yes. Format 3 records the time of a theft, so there is nothing to ask for |
+| 0b8958c4: `CoverAssumed` in the tests of declarations | Stricter. Every other field is still compared, and the flag is demanded both ways | It lacked only the new field. Those declarations give no cover |
+| 8e3c9174: `maxPutOff` is 40 s ([N1670](N1670-a-false-storm-left-few-tries-for-a-new-key.md)) | As strict, since the test is unchanged. But it is **a margin, and no proven fix.** Homes have 80 s where they had 60, and still one try for each check-in. The failure was not traced, and any change of timing may redraw it, so a pass proves little. Its cost in a storm of over 40 s was not measured | No |
+| 99e8d541: three more seeds of the plain sum | Stricter. The product was mended, and the model is the same | No |
+| 08840d8c: the tests of the annals' moves | Stricter by one field | It lacked only that field |
+| 058812f1: format 4's files are renewed | As strict from now on. The types only gain fields, but the old digests no longer check that these commits replay an earlier log alike. That is sound only while format 4 is unreleased | No |
+
+The other changes to tests only add cases.
