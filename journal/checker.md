@@ -279,4 +279,4 @@ Only a limit that is new at that instant now excuses it. One that comes 50 ms ea
 
 CI's `TestScenarios/returning` broke `energy` for one home of 48,047: "a way back of 11.6 s, but it was held for -0.1 to 0.1 s". Its car left in the very instant of the release, and the history has the release first.
 A record states the way back as it was planned at the release, and the checker already allowed for a car that leaves a millisecond later. It now does so for one that was able and asked to deliver right up to that instant.
-One that left 50 ms before, or a hand-back with the car still there, is judged as before.
+An owner's limit of that instant is treated alike. One that left 50 ms before, or a hand-back with the car still there, is judged as before.

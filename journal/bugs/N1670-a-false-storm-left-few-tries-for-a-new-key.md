@@ -1,6 +1,6 @@
 # N1670: a false storm left a home too few tries for a new key
 
-Mended by a margin. The cause is from reading, and was not traced in the history.
+Made rarer, and not shown to be mended. The cause is from reading, and was not traced in the history.
 
 - **Found by** CI, in `virtual.TestOneHomeCannotStopTheFleetRenewingItsKeys`, under the race detector and order 1. It passed under 24 orders without the detector.
 - **Symptom.** Two minutes after a rotation, one home of 200 still had its old key. The old secret is kept for 12 hours, so that home lost nothing.
