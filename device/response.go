@@ -15,12 +15,16 @@ const (
 	// Under droop, on/off loads are shed at different frequencies, which makes a staircase. A load
 	// comes back once frequency has stayed more than hysteresis above its step for a dwell time. The
 	// dwell is 300 ms at first and 3.6 s the second time, so that a frequency which hovers at the step
-	// does not make the relay chatter.
+	// does not make the relay chatter. After hoverSheds sheddings no such dwell is enough.
 	hysteresis  unit.Millihertz = 7
 	firstDwell                  = 300 * time.Millisecond
 	dwellGrowth                 = 12
-	// Once a load has been shed maxSheds times, it stays off until the release.
-	maxSheds = 3
+	hoverSheds                  = 3
+	// A frequency that has been more than swing above the step for firstDwell is no longer hovering there, so
+	// the load comes back whatever its dwell. However fast the recovery, loads are then no further over the line than that.
+	swing unit.Millihertz = 25
+	// Once a load has been shed maxSheds times, it stays off until the release. That spares the relay of a home with a wild sensor.
+	maxSheds = 10
 )
 
 // A response follows one curve, which no later plan can change.
@@ -46,17 +50,16 @@ type response struct {
 	watts   unit.Watts
 	earlier remainder
 
-	followed  unit.Millihertz // the frequency that a battery's power was last set for
-	wanted    unit.Instant    // when frequency last called for all of watts
-	shedUntil unit.Instant    // a load on the staircase stays off until then
+	followed unit.Millihertz // the frequency that a battery's power was last set for
+	wanted   unit.Instant    // when frequency last called for all of watts
+	shed     bool            // a load on the staircase is off
+	// These are when frequency was last within hysteresis of that load's step, and within swing.
+	lastAtStep, lastNearStep unit.Instant
 	wear
 }
 
-// wear is how often a load on the staircase has been shed since the last release, and its dwell.
-type wear struct {
-	sheds int
-	dwell time.Duration
-}
+// wear is how often a load on the staircase has been shed since the last release.
+type wear struct{ sheds int }
 
 // An ending says when a response hands the equipment back.
 type ending struct {
@@ -144,21 +147,31 @@ func (r *response) onLine(now unit.Instant, f unit.Millihertz) unit.Watts {
 }
 
 func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
+	r.shed = r.shed && !r.cleared(now)
 	step := r.curve.Threshold()
-	switch shed := now < r.shedUntil; {
-	case r.sheds == maxSheds:
-		return r.curve.Watts
-	case shed && f <= step+hysteresis:
-		r.shedUntil = now.Add(r.dwell)
-	case f <= step:
-		r.sheds++
-		r.dwell = max(firstDwell, r.dwell*dwellGrowth)
-		r.shedUntil = now.Add(r.dwell)
+	if f <= step+hysteresis {
+		r.lastAtStep = now
 	}
-	if now < r.shedUntil {
+	if f <= step+swing {
+		r.lastNearStep = now
+	}
+	if f <= step && !r.shed {
+		r.shed = true
+		r.sheds++
+	}
+	if r.shed {
 		return r.curve.Watts
 	}
 	return 0
+}
+
+// cleared reports whether frequency has been clear of a shed load's step for long enough.
+func (r *response) cleared(now unit.Instant) bool {
+	dwell := firstDwell
+	if r.sheds > 1 {
+		dwell *= dwellGrowth
+	}
+	return r.sheds < hoverSheds && now.Sub(r.lastAtStep) >= dwell || r.sheds < maxSheds && now.Sub(r.lastNearStep) >= firstDwell
 }
 
 // release holds the response at its power until its restore slot.

@@ -269,6 +269,16 @@ test('a step above level 0 comes back on after 0.3 s, then after 3.6 s, then not
   }
 });
 
+test('it comes back on 0.3 s after a recovery of over 25 mHz, until its tenth shedding', () => {
+  const bench = armed({ curve: { w: 2000, level: 10 } });
+  for (let shed = 1; shed <= 10; shed++) {
+    bench.run(200, 49_700);
+    assert.equal(bench.watts, 2000);
+    bench.run(400, 49_726);
+    assert.equal(bench.watts, shed < 10 ? 0 : 2000);
+  }
+});
+
 test('rule 18: a long, restless response goes in parts, and each request keeps to 1,100 bytes', () => {
   const bench = armed({ curve: { w: 5000, line: true } });
   for (let i = 0; i < 500; i++) bench.run(200, 49_550 + ((i * 37) % 200));

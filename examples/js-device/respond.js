@@ -25,6 +25,9 @@ const MAX_MILLIJOULES = 2 ** 50;
 // after its first shedding, its second, and its third.
 const CLEAR_DELAYS = [300, 3600, Infinity];
 const CLEAR_MARGIN = 7;
+// Until its tenth shedding, it also comes back after the first of those times if the frequency is this far above it.
+const SWING = 25;
+const MAX_SHEDDINGS = 10;
 
 // owed is what a curve asks for, once its threshold has been reached.
 const owed = ({ w, line }, frequency) => (line ? Math.round(w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1)) : w);
@@ -73,6 +76,7 @@ class Response {
   sheddings = 0; // in this activation
   #askedAt; // when the frequency was last at the threshold, or was not being read
   #lowAt; // when the frequency was last not clear of the threshold
+  #nearAt; // when it was last within a swing of it
 
   constructor(terms, sustainedAt, endsAt) {
     this.terms = terms;
@@ -96,10 +100,12 @@ class Response {
 
   #followStep(at, frequency, curve) {
     if (frequency <= threshold(curve) + CLEAR_MARGIN) this.#lowAt = at;
+    if (frequency <= threshold(curve) + SWING) this.#nearAt = at;
+    const swung = this.sheddings < MAX_SHEDDINGS && at - this.#nearAt >= CLEAR_DELAYS[0];
     if (this.watts === 0 && frequency <= threshold(curve)) {
       this.watts = curve.w;
       this.sheddings++;
-    } else if (at - this.#lowAt >= CLEAR_DELAYS[Math.min(this.sheddings, CLEAR_DELAYS.length) - 1]) {
+    } else if (swung || at - this.#lowAt >= CLEAR_DELAYS[Math.min(this.sheddings, CLEAR_DELAYS.length) - 1]) {
       this.watts = 0;
     }
   }

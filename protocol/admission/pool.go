@@ -98,7 +98,7 @@ func LargestStep(p contract.Product, share unit.Watts) unit.Watts {
 }
 
 // LoadsPart returns the percentage of a product's share that loads may hold. On a line that follows frequency, one that
-// is shed a second time stays off for 3.6 s. Loads alone were then 15% over the line, on a recovery of 11 mHz a second.
+// is shed a second time may stay off for 3.6 s, and with earlier agents it does. Loads alone were then 15% over the line, on a recovery of 11 mHz a second.
 // A quarter of the tolerance is left for the plans' surplus, and for the loads' larger part while a fleet boots.
 func LoadsPart(p contract.Product) int {
 	const secondWait, overAlone = 3600 * time.Millisecond, 15

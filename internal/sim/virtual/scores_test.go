@@ -109,6 +109,24 @@ func TestDroopIsPaidInFullWithCars(t *testing.T) {
 	}
 }
 
+// Heaters hold as much as they may, and each fall sheds them again. Frequency then recovers at 20 to 60 mHz a second.
+func TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, dip := range []scoredDip{
+		{name: "two", corners: [][2]int{{5, 0}, {8, 450}, {11, 450}, {19, 210}, {21, 210}, {24, 450}, {27, 450}, {49, 0}}},
+		{name: "two-faster", corners: [][2]int{{5, 0}, {8, 500}, {11, 500}, {16, 210}, {18, 210}, {21, 500}, {24, 500}, {32, 0}}},
+		{name: "four", corners: [][2]int{
+			{5, 0}, {8, 400}, {14, 210}, {15, 210}, {18, 400}, {24, 210}, {25, 210}, {28, 400}, {34, 210}, {35, 210}, {38, 400}, {52, 0},
+		}},
+	} {
+		t.Run(dip.name, func(t *testing.T) {
+			t.Parallel()
+			text := strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.409", 1)
+			demandFullPay(t, text+"fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}}")
+		})
+	}
+}
+
 // The north's homes are overdue when the dip comes, and still hold their plans.
 func TestADipInAHandOverIsPaidInFull(t *testing.T) {
 	depth.SkipUnlessLong(t)
@@ -178,6 +196,7 @@ func everyEventPaidInFull(t *testing.T) chore {
 				s.Parts = []api.Part{{Product: s.Product, Score: s.Score}}
 			}
 			for _, p := range s.Parts {
+				t.Logf("in event %d, the error of %v is %.1f%%", e.ID, p.Product, 100*p.Score.Error)
 				if p.Score.K == nil || *p.Score.K < 1 {
 					t.Errorf("in event %d, %v is not paid in full: its error is %.1f%%", e.ID, p.Product, 100*p.Score.Error)
 				}
