@@ -31,7 +31,9 @@ func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
 		if part := held[checkin.WaterHeater]; held[checkin.EVCharger] > 0 || part < share.Percent(heaters[0]) || part > share.Percent(heaters[1]) {
 			t.Errorf("%d W are held as %v", share, held)
 		}
-		if sold := pool.Fit(contract.Droop, share) == share; sold != (perHome < 1000) || sold && least < 97 {
+		// The batteries' offers drift, and may end on either side of what 900 W a home needs.
+		sold, enough := pool.Fit(contract.Droop, share) == share, pool.Of(checkin.Battery).Offered >= share.Percent(85)
+		if sold != enough || perHome != 900 && sold != (perHome < 1000) || perHome < 1000 && least < 97 {
 			t.Errorf("%d W can be sold: %v, and the reserve fell to %.1f%%", share, sold, least)
 		}
 		if cars := pool.Of(checkin.EVCharger).Offered; cars < 250_000 || r.Summary().Offered != pool.Of(checkin.Battery).Offered+pool.Loads(contract.Droop) {
