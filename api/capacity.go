@@ -146,6 +146,7 @@ type Reserve struct {
 
 	Lapsed      unit.Watts `json:"lapsed_w,omitempty" doc:"The part of exposed_w whose devices have had a plan, and whose leases have ended. Plans leave room for it in the buyer's tolerance, down to 99% of the share."`
 	AssumedIdle unit.Watts `json:"assumed_idle_w,omitempty" doc:"The last plans of silent devices, which have left ceiling_w because other homes saw no dip. If the silent ones saw one, they may be giving this too."`
+	Unmargined  unit.Watts `json:"unmargined_w,omitempty" doc:"How far a dip could pass 105%, if loads that have never been seen over their ratings all came to draw 5% more. It is zero unless that room is needed to stay armed."`
 
 	ArmedEarlier   unit.Watts `json:"armed_earlier_w,omitempty" doc:"During a change of product, or to a longer sustain time, what is surely armed by earlier plans. It is no part of armed_w."`
 	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty" doc:"The part of offered_w that is not from batteries."`

@@ -57,7 +57,7 @@ Each figure is the worst error in percent, with the dip 5 s after the homes were
 
 **Our wrong guess** was that cars were the whole trouble, and that heaters could simply share the duty. Heaters alone were 15% over the line. One that is shed a second time [stays off for 3.6 s](droop.md), which is 40 mHz of that recovery.
 The error goes with their part of the share, so we first admitted a fifth, which would sell 210 MW. That left no margin: a second reader sold 18% from heaters in a fleet that had only just booted, and got 3.3%. It is now 15%. Turning heaters away too would be safe on any trace, but batteries alone offer 168 MW, and 180 must sell.
-So a faster recovery after a second fall can still lose pay.
+A faster recovery after a second fall still lost pay, until [the device told a swing from a hover](droop.md#a-swing-is-no-hover). The 15% stays, for the agents of earlier releases.
 
 So some preference survives, as a *quota*. Loads take turns at two thirds of what the product admits, and go beyond that only where batteries cannot.
 
@@ -87,11 +87,12 @@ These are the tests of `shard` that each cure failed.
 | The same, and loads hold a fifth of a share where batteries can carry the rest | more, until a test crashed | those regions have no batteries to prefer. Many tests also count on a load getting a share |
 | Only the plans leave the margin, so a gap can still be filled from it | 4 | a hand-over fell to 96.8% |
 | The same, but not in a hand-over, nor with loads too large for the tolerance | 2 | cover of 98.9% where 99 is asked, and load returning 8.02% over an even ramp where 8 is allowed |
-| The same, nor in cover, and no load begins a turn once the margin is 2% (variant `margin-always`) | the same 2 | just under 99%, and 8.03% |
-| **The fourth, once the margin no longer fits above the aim of 102%** | 0 | |
+| The same, nor in cover, and no load begins a turn once the margin is 2% | the same 2 | just under 99%, and 8.03% |
+| The fourth, once the margin no longer fits above the aim of 102% | 0 | ordinary fleets could reach 106% |
+| **The fourth, with the causes of its near misses mended; and the first, for loads that have been seen over their ratings** | 0 | |
 
-So ordinary fleets are planned as before, and can reach 106% if their plans are at the high mark when every load rises by 5%. Loads alone could reach 108%, and now 105%.
-It costs no megawatts that can be sold, but such a region arms 97 to 100% of its share, and has no surplus. `margin-always` is two near misses from closing the ordinary fleet's point too.
+The near misses were not the margin's doing. Any change of course showed one or another: [C491](bugs/C491-loads-just-over-their-ratings.md#the-near-misses) has them.
+The margin costs no megawatts that can be sold, but a region of loads alone arms 97 to 100% of its share, and has no surplus.
 
 ## Old agents
 

@@ -1,7 +1,7 @@
 # Switched loads on a recovering frequency
 
 **Today** under the droop product a switched load comes back on once frequency has stayed 7 mHz above its step for 0.3 s, or for 3.6 s after its second shedding. After a third
-it stays off until the release. A battery follows the line in moves of 8 mHz. After the release, load comes back within 45 s, [in the slot that its plan names](restoring.md).
+no such dwell is enough. But until its tenth, 0.3 s at [25 mHz above the step](#a-swing-is-no-hover) always is. A battery follows the line in moves of 8 mHz. After the release, load comes back within 45 s, [in the slot that its plan names](restoring.md).
 
 **Problem.** Under droop, about half of the armed power is heaters and chargers on a staircase. If they stayed off until
 the release, as static loads do, the fleet would still deliver half its power at the top of the line: on 9 August 2019
@@ -44,6 +44,23 @@ the second was 5.9% over the line, a second dwell of 12 s 5.4%, and a wider seco
 Batteries move when frequency has moved 8 mHz, or 2.7% of their share. Noise then seldom writes to an inverter.
 
 On a real cluster with 8,000 devices and a home network, the checker found 2.9% on the British trace and 3.9% on the Nordic one.
+
+## A swing is no hover
+
+The growing dwell took every second shedding for a hover. A true second fall then cost pay ([C770](bugs/C770-switched-loads-lose-pay-under-droop.md)), since a wait in seconds is an error that grows with the speed of the recovery.
+A wait in millihertz does not: loads that hold 15% of the share, and come back 25 mHz late, are 1.25% over the line at any speed. So the long dwells now apply only within 25 mHz of the step.
+
+These are the worst errors in `virtual.TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, with one seed. Pay is lost over 3%.
+
+| | the three traces |
+|---|---|
+| dwells alone | 4.4, 11.0 and 11.3% |
+| **or 25 mHz for 0.3 s** | 1.1 to 1.6% |
+
+25 mHz is five times the sensors' noise, and was the first figure tried. On the three measured traces no load was shed over twice, as before the limit was three.
+The earlier trial of a wider second hysteresis kept the limit of two sheddings, which is what made it fail.
+
+Some limit must stay, or a wild sensor could work a relay for the whole sustain time. Any limit loses pay on a trace with more swings than it allows. It is now ten, which needs ten falls through one step with no release between them.
 
 ## The two limits cannot both hold for the whole fleet
 

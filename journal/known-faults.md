@@ -26,7 +26,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K6](bugs/K6-an-output-onto-a-backup.md) | An output onto a backup is not refused | Not a bug: the backup is kept beside it |
 | K91 | A revision that cannot be recomputed holds up an upgrade | Exempt: [the guide](../docs/guides/upgrade.md) promises just that |
 | **Too much power** | | |
-| [C239](bugs/C239-relays-that-rise-together-in-a-cut.md) | Cut-off heaters rise together | Fixed, up to their ratings. [C491](bugs/C491-loads-just-over-their-ratings.md) is mended in part |
+| [C239](bugs/C239-relays-that-rise-together-in-a-cut.md) | Cut-off heaters rise together | Fixed, up to their ratings. [C491](bugs/C491-loads-just-over-their-ratings.md) has the rest |
 | [C264](bugs/C264-a-false-response-counted-only-at-the-foot.md) | A false step is counted too deep | Fixed. That caused [C490](bugs/C490-a-false-step-holds-thirty-ratings.md), which is marked |
 | K7 | Mixed products give a shallow dip more | Exempt: promise 5 |
 | K8 | Old plans last a lease from a change's confirmation | No time. Marked: `shard.TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened` |

@@ -1,6 +1,7 @@
 # C491: loads that draw just over their ratings can give over 105%
 
-Fixed for the plans of a region whose loads hold over 60% of its share, and the marked test passes. Open by up to one point where they hold less, and in a hand-over, a refill or a region of very large loads. [Each way of closing those](../admission.md#the-loads-margin) took regions under 97%.
+Fixed as far as it can be, and the rest is said. Plans always leave room for every load to draw 5% more. A load that has once been seen over its rating counts for 105% of it in every ceiling.
+The room for the others is spent only to stay armed, and the warning `ratings_trusted` then gives the watts at stake. `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` tests all three.
 
 - **Found by** a reviewer of the fix of [C239](C239-relays-that-rise-together-in-a-cut.md), by reading.
 - **Symptom.** A load still responds while it draws up to 5% over its rating, and offers only its rating. A region of such loads alone would shed 105.3% in the test. By arithmetic it can reach 108%, or 110% in a hand-over.
@@ -13,4 +14,23 @@ Fixed for the plans of a region whose loads hold over 60% of its share, and the 
   Counting the margin only for loads that send no telemetry is the same change, since no home in those tests sends any.
 - **Not tried.** A device that refuses at one watt over its rating. It would still shed under a valid plan (promise 1), so a rise in a cut would be as before. Released agents would keep the margin, and heaters that are rated exactly would come and go with the voltage.
 - **What has been mended.** Two real agents, whose heaters always drew 4% over their ratings, gave 107%. A load now counts for the most that its telemetry has ever shown, up to 105% of its rating (`TestLoadsCountForTheMostThatTheyHaveDrawnOverTheirRatings`). That costs a fleet within its ratings nothing.
-  What is left is a rise that no request has told of, and agents that send no telemetry.
+  That left a rise that no request had told of. One reading over the rating now counts for the whole 5%, since it shows that the rating is no bound.
+
+## Why the rest has no fix
+
+Take two worlds that are the same until a cut, in which no load has ever drawn over its rating. In one they then all draw 5% more. A relay sheds all that it draws (promise 1), so the plans must serve both.
+With thirteen cars of 7 kW and a share of 88.6 kW, twelve give 94.8% in the first world, and thirteen give 107.8% in the second. The same holds wherever loads' margin and plans that cannot be counted on take over eight points together, as in a hand-over.
+Refusing such sales would only move the limit: a rise of 6% beats a margin of 5%. Some figure has to be believed, and the rating is the one that the operator has vouched for. So the planner prefers the world that it has seen, and says what the other would cost.
+
+Counting 105% of every rating was played again, and now fails 15 tests of `shard`. Small regions of loads were under the tolerance in 53% of the samples.
+
+## The near misses
+
+Keeping the margin at all times changed the course of four tests. Each had passed by chance.
+
+| test | cause | now |
+|---|---|---|
+| Cover of 98.9%, where 99 is asked | Beside a cut-off region's fallbacks, a load could leave at two thousandths under the aim. The reserve wandered from 98.94 to 99.15% | The aim begins two thousandths higher |
+| Load returning 8.02% over an even ramp | The worst of 30 seeds was 8.1% without the margin too | Spans count as crowded from 97% of even. The worst of 60 seeds is 7.6%, from 8.0. That is a small gain: 102%, 104% and two other weights gave 8.0 to 8.9 |
+| 96.8% of the line at half depth | A heater at a shallow step ended its turn while the batteries were full, and the deeper steps moved up only at their check-ins | It keeps its share while it would leave such a dent |
+| 900 W a home could not be sold | The test's batteries had drifted under what that needs | The test judges the sale by their offers, and demands the 97% either way |

@@ -1,6 +1,6 @@
 # C770: switched loads lose pay under droop
 
-Fixed by [admission](../admission.md): a line that follows takes no car, and heaters for at most 15% of a sale. The ranking below is deleted, and both marks are gone. A heater that is shed twice still comes back late, and that page has the figures.
+Fixed by [admission](../admission.md): a line that follows takes no car, and heaters for at most 15% of a sale. The ranking below is deleted, and both marks are gone. A heater that is shed again now [comes back once frequency has swung clear](../droop.md#a-swing-is-no-hover).
 
 - **Found by** a tester of the books, as a lead: 800 mixed homes got pay factors of 0 to 0.58 in five dips.
 - **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase had dents, in which it lay up to 6% under the line. And on a recovery of 12 mHz a second it lay 4 to 6% over: a load waits for 7 mHz and 0.3 s, or 3.6 s after its second shedding, and a car then takes seconds to resume.

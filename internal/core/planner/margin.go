@@ -7,18 +7,23 @@ import (
 )
 
 // A load still sheds when it has come to draw 5% more than its plan, even if that is over its rating. A rise in the
-// voltage does that to all of them at once. So plans keep that margin under the ceiling (promise 5). The ledger does not
-// count it, since a gap could then not be filled while the plans that left it were in force. See journal/admission.md.
+// voltage does that to all of them at once. The ledger counts that for the loads that have been seen over their ratings.
+// For the rest, plans keep the margin free under the ceiling (promise 5). It is spent only where the 97% needs that room,
+// and [Unmargined] then says how much. See journal/admission.md.
 
-// marginFor returns the margin, with the device that is being decided, once it no longer fits above the aim. There is none where
-// the 97% needs that room: in a hand-over, and where loads are larger than the tolerance, with too few batteries to fill what they leave.
+// marginFor returns the margin, with the device that is being decided. It is spent in a hand-over, and where loads are larger
+// than the tolerance, with too few batteries to fill what they leave.
 func (b Budget) marginFor(a *ledger.Account, others *ledger.Totals) unit.Watts {
-	margin := others.PlannedMargin + a.Margin(a.Offer)
 	coarse := b.Largest > b.Target.Percent(contract.TolerancePercent)+others.Offered-others.OfferedSwitched
-	if margin <= b.Target.Percent(contract.CeilingPercent-Aim) || b.FillCeiling || coarse {
+	if b.FillCeiling && !b.Product.WantsSurplus() || coarse {
 		return 0
 	}
-	return margin
+	return others.PlannedMargin + a.Margin(a.Offer)
+}
+
+// Unmargined returns how much of the loads' margin does not fit beside what is in force, under the ceiling of a budget.
+func Unmargined(t *ledger.Totals, budget unit.Watts) unit.Watts {
+	return max(0, t.PlannedMargin-max(0, budget.Percent(contract.CeilingPercent)-t.Ceiling.Total))
 }
 
 // underMargin returns the most that a mark may be. The marks keep their order, a quarter as far apart.

@@ -32,7 +32,8 @@ func (b Budget) besideSpill(percent int) unit.Watts {
 	if spill <= 0 {
 		return mark
 	}
-	lowered := max(min(aim, b.markAlone(high)-2*perMille)-spill, min(aim, b.Target.Percent(leastAim)))
+	// A load may leave at the lowest mark, which is two thousandths under the aim. So the aim begins that much higher.
+	lowered := min(aim, max(min(aim+2*perMille, b.markAlone(high)-2*perMille)-spill, b.Target.Percent(leastAim)))
 	if percent == high {
 		return min(mark, lowered+max(2*perMille, mark-aim-spill))
 	}

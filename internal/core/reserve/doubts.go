@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/planner"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -38,6 +39,11 @@ func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
 			w.Add("assumed_idle", api.Notice, r.Name, "Nothing: it ends once those homes are heard, or a sustain time after their leases.",
 				"Silent homes in %s held plans for %.3f MW, and are assumed idle because other homes saw no dip. If they saw one, the fleet may be giving that much more than its ceiling.",
 				r.Name, r.AssumedIdle.MW())
+		}
+		if r.Unmargined > 0 {
+			w.Add("ratings_trusted", api.Notice, r.Name, "Nothing, if each load is rated at the most that it draws, at the highest voltage. Otherwise raise its rating.",
+				"To stay armed, %s counts on its loads keeping within their ratings. If they all drew %d%% more, a dip could get %.3f MW over %d%% of its share.",
+				r.Name, plan.DrawMarginPercent, r.Unmargined.MW(), contract.CeilingPercent)
 		}
 		if slices.ContainsFunc(c.Loans, func(l api.Loan) bool { return l.Unknown && l.Borrower == r.Name }) {
 			w.Add("loan_unknown", api.Notice, r.Name, "Nothing: it is known once that region's shards have answered for the new contract.",

@@ -54,6 +54,14 @@ func sellingEach(share unit.Watts) *fleet.Config {
 	return config
 }
 
+func TestARegionThatSpendsItsLoadsMarginSaysSo(t *testing.T) {
+	c := capacityOf(sellingEach(unit.Megawatt), []Reading{{Region: "south", Heard: true, Summary: shard.Summary{Shard: 2, Unmargined: 12 * unit.Kilowatt}}}, 1)
+	const want = "To stay armed, south counts on its loads keeping within their ratings. If they all drew 5% more, a dip could get 0.012 MW over 105% of its share."
+	if words := wordsOf(c, "ratings_trusted"); words != want || c.Fleet.Unmargined != 12*unit.Kilowatt {
+		t.Errorf("%d W of the margin are spent, and the warning is %q", c.Fleet.Unmargined, words)
+	}
+}
+
 func TestAShareThatIsTakenOverIsSaidToBeAssumedIdle(t *testing.T) {
 	c := capacityOf(sellingEach(unit.Megawatt), []Reading{
 		{Region: "north", Summary: shard.Summary{Shard: 1}},

@@ -156,6 +156,7 @@ func addReading(sum *api.Reserve, r *Reading, terms contract.Terms, now unit.UTC
 	sum.Exposed += r.Exposed
 	sum.Lapsed += r.Spill.Fallbacks
 	sum.AssumedIdle += r.AssumedIdle
+	sum.Unmargined += r.Unmargined
 	sum.Overdue += r.Overdue
 	sum.Reports += r.Reports
 	if r.CutOff() {

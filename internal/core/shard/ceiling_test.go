@@ -122,6 +122,49 @@ func TestLoadsThatDrawJustOverTheirRatingsKeepUnderTheCeiling(t *testing.T) {
 	}
 }
 
+// risen returns what a dip would get if every load drew as much as it may under its plan.
+func (w *world) risen(r *region) (sum unit.Watts) {
+	for _, h := range r.homes {
+		watts := h.curve(w.now).Watts
+		if h.Kind.Switched() {
+			watts = watts.Percent(100 + plan.DrawMarginPercent)
+		}
+		sum += watts
+	}
+	return sum
+}
+
+// Loads hold about half of each share, and draw their ratings. The north is cut off for a while, and the south covers it.
+func TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf(t *testing.T) {
+	for name, seenOver := range map[string]bool{"never seen over them": false, "once a watt over": true} {
+		w := newWorld(t, 1, static, 400, 1200)
+		north, south := w.regions[0], w.regions[1]
+		for _, h := range south.homes {
+			h.speaks = func(q *checkin.Request) {
+				if seenOver && !q.AckOnly && h.plan.Version == 0 {
+					q.Telemetry = checkin.Telemetry{Given: true, Draw: h.Rating + 1}
+				}
+			}
+		}
+		w.steady()
+		var over, unsaid, said unit.Watts
+		least := 100.0
+		watch := func() {
+			s := south.Summary()
+			excess := w.risen(south) - (south.assignment.Share + s.Borrowed).Percent(contract.CeilingPercent)
+			over, unsaid, said, least = max(over, excess), max(unsaid, excess-s.Unmargined), max(said, s.Unmargined), min(least, w.deliverable(south))
+		}
+		if w.run(3*time.Minute, watch); over > 0 {
+			t.Errorf("%s: at rest, a dip could get %d W too much", name, over)
+		}
+		north.cut = true
+		w.run(3*time.Minute, watch)
+		if unsaid > 0 || seenOver != (said == 0) || least < 97 {
+			t.Errorf("%s: in a hand-over %d W were warned of, %d W more were not, and the south fell to %.1f%%", name, said, unsaid, least)
+		}
+	}
+}
+
 // offering has each battery offer so many watts, and each load so many percent of its rating.
 func offering(r *region, battery unit.Watts, percent int) {
 	for _, h := range r.homes {
