@@ -144,7 +144,7 @@ type Reserve struct {
 	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
 	Overdue   unit.Watts `json:"overdue_w" doc:"The part of the ceiling that is with devices which have missed two check-ins."`
 
-	Lapsed      unit.Watts `json:"lapsed_w,omitempty" doc:"The part of exposed_w whose devices have had a plan, and whose leases have ended. Plans leave room for it in the buyer's tolerance, down to 99% of the share."`
+	Lapsed      unit.Watts `json:"lapsed_w,omitempty" doc:"The part of exposed_w whose devices have had a plan, and whose leases have ended. Plans leave room for it in the buyer's tolerance, down to 97.3% of the share."`
 	AssumedIdle unit.Watts `json:"assumed_idle_w,omitempty" doc:"The last plans of silent devices, which have left ceiling_w because other homes saw no dip. If the silent ones saw one, they may be giving this too."`
 	Unmargined  unit.Watts `json:"unmargined_w,omitempty" doc:"How far a dip could pass 105%, if loads that have never been seen over their ratings all came to draw 5% more. It is zero unless that room is needed to stay armed."`
 

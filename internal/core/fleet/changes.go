@@ -74,6 +74,9 @@ type Advance struct {
 	// Heard, unless zero, is a revision under which plans, responses and loans took no more than Excess beyond the shares.
 	Heard  uint64     `json:",omitempty"`
 	Excess unit.Watts `json:",omitempty"`
+	// Spill is what a dip would get beyond the tolerance, for which Excess leaves no room. Outlasting is the part of Excess that responses take.
+	Spill      unit.Watts `json:",omitempty"`
+	Outlasting unit.Watts `json:",omitempty"`
 	// MostGrowth, while regions sell different products, is the room that each region's product then had for it.
 	// It is negative if that product was over its total.
 	MostGrowth map[string]unit.Watts `json:",omitempty"`

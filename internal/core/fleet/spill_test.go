@@ -12,13 +12,15 @@ import (
 func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
 	for name, c := range map[string]struct {
 		north, coast, excess, spill unit.Watts
-		want                        unit.Watts
+		late                        bool
+		want, withheld              unit.Watts
 	}{
-		"with no spill":                       {14_000, 6000, 3000, -100, 11_000},
-		"with one":                            {14_000, 6000, 3000, 200, 10_800},
-		"once the coast's ceiling has shrunk": {14_000, 6000, 0, 200, 13_800},
-		"no further than its 97% allows":      {14_000, 6000, 0, 2000, 13_452},
-		"under a larger earlier contract":     {12_000, 6000, 0, 200, 12_000},
+		"with no spill":                       {14_000, 6000, 3000, -100, false, 11_000, 0},
+		"with one":                            {14_000, 6000, 3000, 200, false, 10_800, 0},
+		"once the coast's ceiling has shrunk": {14_000, 6000, 0, 200, false, 13_800, 0},
+		"in full within the lease":            {14_000, 6000, 0, 2000, false, 12_000, 0},
+		"then no further than its 97% allows": {14_000, 6000, 0, 2000, true, 13_452, 1452},
+		"under a larger earlier contract":     {12_000, 6000, 0, 200, false, 12_000, 0},
 	} {
 		g := founded(t)
 		g.amend(soldApart(contract.Static, 10_000, contract.Static, 10_000))
@@ -27,10 +29,16 @@ func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
 		coast := shard.Summary{
 			Shard: 3, Assignment: g.Config.Assignment(3), Shrunk: c.excess == 0, Excess: c.excess, Responding: 1, Spill: shard.Spill{Plans: c.spill},
 		}
+		if coast.Time = g.Config.Rollout.Since; c.late {
+			coast.Time = coast.Time.Add(g.Config.Rollout.Due.Lease)
+		}
 		summaries := []shard.Summary{{Shard: 1, Assignment: g.Config.Assignment(1), Shrunk: true}, {Shard: 2, Assignment: g.Config.Assignment(2), Shrunk: true}, coast}
 		g.must(Command{Change: g.Config.NextStep(summaries)})
 		if got := g.Config.Rollout.Ordered.Shares["north"]; got != c.want {
 			t.Errorf("%s: the north is ordered %d W, want %d W", name, got, c.want)
+		}
+		if got := g.Config.Assignment(1).Withheld + g.Config.Assignment(2).Withheld; got != c.withheld {
+			t.Errorf("%s: the north withholds %d W, want %d W", name, got, c.withheld)
 		}
 	}
 }

@@ -18,12 +18,19 @@ func Tolerated(p contract.Product, budget unit.Watts) unit.Watts {
 	return budget.Percent(whole + over)
 }
 
-// leastAim is the percentage of its target that a shard still plans for beside fallbacks. It cannot know that those
-// homes have power, and must keep 97% without them.
-const leastAim = 99
+// Beside fallbacks a shard cannot know that their homes have power, and must keep 97% without them. It aims at no less than
+// safeAim while the tolerance allows that, and never at less than leastAim. Plans rest within restsWithin of the aim. All are per mille.
+const safeAim, leastAim, restsWithin = 990, 973, 2
 
-// RoomForFallbacks returns the most of them for which plans of a budget make way.
-func RoomForFallbacks(budget unit.Watts) unit.Watts { return budget.Percent(Aim - leastAim) }
+// MostSpill returns the most [Budget.Spill] for which the plans of a budget can make way.
+func MostSpill(budget unit.Watts) unit.Watts {
+	return budget * (10*high - restsWithin - leastAim) / 1000
+}
+
+// RoomForFallbacks returns the most of them beside which a dip is paid in full.
+func RoomForFallbacks(p contract.Product, budget unit.Watts) unit.Watts {
+	return MostSpill(budget) + Tolerated(p, budget) - budget.Percent(high)
+}
 
 // besideSpill lowers a mark by [Budget.Spill]. Plans come to rest anywhere between the marks, so those also close in on the aim.
 func (b Budget) besideSpill(percent int) unit.Watts {
@@ -32,12 +39,21 @@ func (b Budget) besideSpill(percent int) unit.Watts {
 	if spill <= 0 {
 		return mark
 	}
-	// A load may leave at the lowest mark, which is two thousandths under the aim. So the aim begins that much higher.
-	lowered := min(aim, max(min(aim+2*perMille, b.markAlone(high)-2*perMille)-spill, b.Target.Percent(leastAim)))
+	top := b.markAlone(high) - restsWithin*perMille
+	least := max(b.Target*leastAim/1000, min(b.Target*safeAim/1000, top-spill))
+	lowered := max(min(aim, top)-spill, min(aim, least))
 	if percent == high {
-		return min(mark, lowered+max(2*perMille, mark-aim-spill))
+		return min(mark, lowered+max(restsWithin*perMille, mark-aim-spill))
 	}
 	return min(mark, lowered-perMille*unit.Watts(Aim-percent))
+}
+
+// responsesFallTo returns the sum in force that is to be left once the first loads are back.
+func (b Budget) responsesFallTo() unit.Watts {
+	if b.Yielding {
+		return min(b.kept().ceiling(), b.Target.Percent(Aim)+b.headroom)
+	}
+	return b.kept().ceiling()
 }
 
 // A Resale is a share before and after a change of product.

@@ -1,9 +1,11 @@
 package reserve
 
 import (
+	"maps"
 	"slices"
 
 	"prearm/api"
+	"prearm/internal/core/fleet"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/health"
 	"prearm/internal/core/planner"
@@ -33,7 +35,7 @@ func takenOver(readings []Reading, in func(region string) bool) (watts unit.Watt
 
 // warnOfDoubts speaks of silent homes only once they are more than shards keep room for.
 func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
-	exposed, sold := make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts)
+	exposed, sold, planned := make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts)
 	for _, r := range c.Regions {
 		if r.AssumedIdle > max(r.Share, r.ShareLimit).Percent(handover.SensorPercent) {
 			w.Add("assumed_idle", api.Notice, r.Name, "Nothing: it ends once those homes are heard, or a sustain time after their leases.",
@@ -50,14 +52,28 @@ func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
 				"What %s covers for others is unknown: it may have taken up to %.3f MW before it heard that its cover had shrunk.", r.Name, r.Borrowed.MW())
 		}
 		exposed[r.Product], sold[r.Product] = exposed[r.Product]+r.Lapsed, sold[r.Product]+r.Share
+		planned[r.Product] += r.Planned
 	}
 	for _, r := range c.Regions {
-		share := sold[r.Product]
-		room := planner.Tolerated(r.Product, share) - share.Percent(planner.Aim) + planner.RoomForFallbacks(share)
-		if r.Lapsed > 0 && share > 0 && exposed[r.Product] > room && r.Armed+r.Lent+r.Lapsed > planner.Tolerated(r.Product, r.Share) {
-			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A smaller fallback_percent avoids it.",
-				"Homes in %s whose leases have ended would add %.3f MW to a dip, if they have power. Plans cannot make that much room, so the dip might not be paid in full.",
+		share, lapsed := sold[r.Product], exposed[r.Product]
+		// Loads cannot give way in part, so less than the usual room may have been made.
+		noRoom := lapsed > planner.RoomForFallbacks(r.Product, share) ||
+			lapsed > share.Percent(contract.TolerancePercent) && planned[r.Product]+lapsed > planner.Tolerated(r.Product, share)
+		if r.Lapsed > 0 && share > 0 && noRoom && r.Armed+r.Lent+r.Lapsed > planner.Tolerated(r.Product, r.Share) {
+			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A fallback_percent of 5 or less avoids it.",
+				"Homes in %s whose leases have ended would add %.3f MW to a dip if they have power, and nothing if they have none. Nobody can tell which, and plans cannot suit both, so a dip might not be paid in full.",
 				r.Name, r.Lapsed.MW())
+		}
+	}
+}
+
+// warnOfSpill tells of the regions that owe more, once a dip is over, than the buyer's tolerance has room for.
+func warnOfSpill(w *health.Warnings, rollout *fleet.Rollout) {
+	for _, region := range slices.Sorted(maps.Keys(rollout.Withheld)) {
+		if watts := rollout.Withheld[region]; watts > 0 {
+			w.Add("growth_beside_responses", api.Notice, region, "Nothing: it ends as those responses do. Move shares in calm to avoid it.",
+				"From the end of a dip, %s must arm %.3f MW that a shrinking region's responses are still giving. A second dip before those have ended might not be paid in full.",
+				region, watts.MW())
 		}
 	}
 }

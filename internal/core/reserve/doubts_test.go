@@ -77,8 +77,8 @@ func TestAShareThatIsTakenOverIsSaidToBeAssumedIdle(t *testing.T) {
 func TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf(t *testing.T) {
 	for lapsed, want := range map[unit.Watts]string{
 		100 * unit.Kilowatt: "",
-		200 * unit.Kilowatt: "Homes in north whose leases have ended would add 0.200 MW to a dip, if they have power. " +
-			"Plans cannot make that much room, so the dip might not be paid in full.",
+		200 * unit.Kilowatt: "Homes in north whose leases have ended would add 0.200 MW to a dip if they have power, and nothing if they have none. " +
+			"Nobody can tell which, and plans cannot suit both, so a dip might not be paid in full.",
 	} {
 		loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: unit.Megawatt}}
 		c := capacityOf(sellingEach(unit.Megawatt), []Reading{
@@ -87,6 +87,20 @@ func TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf(t *testing.T) {
 		}, 1)
 		if words := wordsOf(c, "fallbacks_beside_plans"); words != want {
 			t.Errorf("with %d W of them, the warning is %q", lapsed, words)
+		}
+	}
+}
+
+func TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf(t *testing.T) {
+	for withheld, want := range map[unit.Watts]string{
+		0: "",
+		15 * unit.Kilowatt: "From the end of a dip, south must arm 0.015 MW that a shrinking region's responses are still giving. " +
+			"A second dip before those have ended might not be paid in full.",
+	} {
+		config := sellingEach(unit.Megawatt)
+		config.Rollout.Withheld = map[string]unit.Watts{"south": withheld}
+		if words := wordsOf(capacityOf(config, nil, 1), "growth_beside_responses"); words != want {
+			t.Errorf("with %d W withheld, the warning is %q", withheld, words)
 		}
 	}
 }

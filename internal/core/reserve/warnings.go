@@ -51,6 +51,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	warnOfWithheld(&w, c.Regions, readings)
 	warnOfCaptives(&w, c.Regions, readings)
 	warnOfDoubts(&w, c)
+	warnOfSpill(&w, rollout)
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"prearm/internal/core/handover"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/planner"
 	"prearm/internal/core/standby"
 	"prearm/protocol/unit"
@@ -19,53 +20,87 @@ type Spill struct {
 
 	// Plans is that of its plans and responses. It is negative if they leave some of the tolerance free.
 	Plans unit.Watts
+	// Returning says that some of those responses are in no plan, and so end by themselves.
+	Returning bool
 	// Fallbacks are those of its homes whose leases have ended. They may have no power, and give nothing.
 	Fallbacks unit.Watts
-}
-
-func (s Spill) append(b []byte) []byte { return wire.Uint(wire.Int(b, s.Plans), s.Fallbacks) }
-
-func readSpill(r *wire.Reader) Spill {
-	return Spill{Plans: unit.Watts(r.Int()), Fallbacks: unit.Watts(r.Uint())}
+	// Doubled is the fallbacks whose homes' shares others hold: see [Shard.doubled].
+	Doubled unit.Watts
 }
 
 func (s *Shard) spill() Spill {
 	l := &s.ledger
 	given := l.Ceiling.Total - l.Headroom - l.Stuck // a home may be responding by a plan that has been cut
-	return Spill{Plans: given - planner.Tolerated(s.assignment.Terms.Product, max(s.held(), s.needs())), Fallbacks: l.Lapsed}
-}
-
-// spillTo returns a borrower's part of a lender's spill.
-func (m *Summary) spillTo(loan Loan) Spill {
-	part := func(watts unit.Watts) unit.Watts {
-		return handover.Portion(max(0, watts), min(loan.Outstanding(), m.Lent), m.Lent)
+	return Spill{
+		Plans: given - planner.Tolerated(s.assignment.Terms.Product, max(s.held(), s.needs())), Returning: l.UnplannedResponses > l.Stuck,
+		Fallbacks: l.Lapsed, Doubled: s.doubled(),
 	}
-	return Spill{Plans: part(m.Spill.Plans) - part(-m.Spill.Plans), Fallbacks: part(m.Spill.Fallbacks)}
 }
 
-// lendersSpill adds up the shard's parts of its lenders' spills. One whose share it has taken over says nothing, but all its leases have ended.
-func (s *Shard) lendersSpill(neighbours []Neighbour) (sum Spill) {
+// doubled returns the fallbacks of the shard's lapsed homes, less the part of its share that nobody arms. A shard whose
+// share it has taken over says nothing, but all its leases have ended, so the taker speaks for its part of those.
+func (s *Shard) doubled() unit.Watts {
+	unarmed := max(0, s.handover().Gap()-s.loans.lent().notRecalled)
+	watts := max(0, s.ledger.Lapsed-unarmed)
+	for _, l := range s.loans.accounts {
+		if l.Borrower == s.id && slices.ContainsFunc(s.loans.takeovers, func(t standby.Takeover) bool { return t.Shard == l.Lender && t.Taken > 0 && !t.Closed }) {
+			watts += l.Outstanding().Percent(max(0, s.assignment.Terms.Fallback-handover.SensorPercent))
+		}
+	}
+	return watts
+}
+
+// othersSpill is what a shard last heard of the others'.
+type othersSpill struct {
+	// lenders is its part of its lenders' [Spill.Plans].
+	lenders unit.Watts
+	// doubled and shares add up the other shards that sell its product.
+	doubled, shares unit.Watts
+}
+
+func (o othersSpill) append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, o.lenders), o.doubled), o.shares)
+}
+
+func readOthersSpill(r *wire.Reader) othersSpill {
+	return othersSpill{unit.Watts(r.Uint()), unit.Watts(r.Uint()), unit.Watts(r.Uint())}
+}
+
+func (s *Shard) hearSpill(neighbours []Neighbour) (sum othersSpill) {
 	for _, n := range neighbours {
-		i := slices.IndexFunc(s.loans.accounts, func(l Loan) bool { return l.Lender == n.Shard && l.Outstanding() > 0 })
-		if i < 0 {
-			continue
+		if slices.ContainsFunc(s.loans.accounts, func(l Loan) bool { return l.Lender == n.Shard && l.Outstanding() > 0 }) {
+			sum.lenders += n.Spill
 		}
-		if n.Unheard && slices.ContainsFunc(s.loans.takeovers, func(t standby.Takeover) bool { return t.Shard == n.Shard && t.Taken > 0 && !t.Closed }) {
-			loan := s.loans.accounts[i].Outstanding()
-			n.Spill = Spill{Plans: -loan.Percent(handover.SensorPercent), Fallbacks: loan.Percent(s.assignment.Terms.Fallback)}
+		if n.Product == s.assignment.Terms.Product {
+			sum.doubled, sum.shares = sum.doubled+n.Doubled, sum.shares+n.Share
 		}
-		sum.Plans, sum.Fallbacks = sum.Plans+n.Spill.Plans, sum.Fallbacks+n.Spill.Fallbacks
 	}
 	return sum
 }
 
-// spilt returns [planner.Budget.Spill]. Only batteries can give way by so little. A shard that awaits its share has had the room kept from it already.
+// spilt returns [planner.Budget.Spill]. The buyer scores all of a product together, so each of its shards makes way for
+// the same part of the fallbacks, and none comes nearer to its 97% than it must. Only batteries can give way by so little.
+// A shard that awaits its share has had the room kept from it already.
 func (s *Shard) spilt(target unit.Watts) unit.Watts {
-	l, lenders := &s.ledger, s.loans.spill
+	l, others := &s.ledger, s.loans.spill
 	if s.assignment.Awaiting {
 		return 0
 	}
-	room := planner.RoomForFallbacks(target)
-	spill := min(l.Lapsed+lenders.Fallbacks, room) + lenders.Plans
-	return max(0, min(spill, (l.Planned.Total-l.PlannedSwitched)/2))
+	fallbacks := handover.Portion(s.doubled()+others.doubled, target, max(target, s.assignment.Share+others.shares))
+	return min(fallbacks+others.lenders, planner.MostSpill(target), (l.Planned.Total-l.PlannedSwitched)/2)
+}
+
+// yields reports whether others wait for responses of this shard that give more than the buyer tolerates of its share.
+func (s *Shard) yields() bool {
+	l := &s.ledger
+	return s.assignment.Yielding && l.Responses.Total-l.Stuck > planner.Tolerated(s.assignment.Terms.Product, s.held())+l.Headroom
+}
+
+// withholding returns the budget by which to plan a home. One that is in a dip would respond at once, and the region
+// owes nothing more until the release, when every home checks in.
+func (s *Shard) withholding(b planner.Budget, a *ledger.Account) planner.Budget {
+	if withheld := min(s.assignment.Withheld, b.Target, b.Limit); withheld > 0 && a.InDip() && !b.Over {
+		b.Target, b.Limit = b.Target-withheld, b.Limit-withheld
+	}
+	return b
 }

@@ -1,7 +1,6 @@
 package shardserver
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +19,7 @@ type overview struct {
 	made unit.Instant
 	// calm and rest have the evidence for each band that some shard needs.
 	calm, rest map[plan.Band]ledger.Calm
-	// totals has the shares, and what is overdue, of all the shards in each epoch.
+	// totals has the shares, what is overdue and the doubled fallbacks of all the shards, by epoch and product.
 	totals []shard.Neighbour
 	// parties are the shards that some summary has in a loan.
 	parties    map[shard.ID]bool
@@ -38,11 +37,12 @@ func (n *news) overview(now unit.Instant) *overview {
 		if _, known := o.calm[b.Band]; !known {
 			o.calm[b.Band], o.rest[b.Band] = n.calm(now, b.Band), n.rest(now, b.Band)
 		}
-		epoch := b.Assignment.Epoch
-		i, found := slices.BinarySearchFunc(o.totals, epoch, func(t shard.Neighbour, epoch uint64) int { return cmp.Compare(t.Epoch, epoch) })
-		if !found {
-			o.totals = slices.Insert(o.totals, i, shard.Neighbour{Shard: shard.AllOthers, Epoch: epoch})
+		i := totalOf(o.totals, &b.Assignment)
+		if i < 0 {
+			i = len(o.totals)
+			o.totals = append(o.totals, shard.Neighbour{Shard: shard.AllOthers, Epoch: b.Assignment.Epoch, Product: b.Assignment.Terms.Product})
 		}
+		o.totals[i].Doubled += b.Spill.Doubled
 		o.totals[i].Share += b.Assignment.Share
 		o.totals[i].Overdue += b.overdue(now)
 		for _, taker := range b.Standby.Awaited {
@@ -88,10 +88,14 @@ func (o *overview) wakes(own *shard.Summary) bool {
 // others returns the totals less one shard's own part.
 func (o *overview) others(own *shard.Summary) []shard.Neighbour {
 	totals := slices.Clone(o.totals)
-	for i := range totals {
-		if t := &totals[i]; t.Epoch == own.Assignment.Epoch {
-			t.Share, t.Overdue = max(t.Share-own.Assignment.Share, 0), max(t.Overdue-own.Overdue, 0)
-		}
+	if i := totalOf(totals, &own.Assignment); i >= 0 {
+		t := &totals[i]
+		t.Share, t.Overdue, t.Doubled = max(t.Share-own.Assignment.Share, 0), max(t.Overdue-own.Overdue, 0), max(t.Doubled-own.Spill.Doubled, 0)
 	}
 	return totals
+}
+
+// totalOf returns which of the totals counts a shard, or -1.
+func totalOf(totals []shard.Neighbour, a *shard.Assignment) int {
+	return slices.IndexFunc(totals, func(t shard.Neighbour) bool { return t.Epoch == a.Epoch && t.Product == a.Terms.Product })
 }

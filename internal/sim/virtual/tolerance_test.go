@@ -29,6 +29,49 @@ func TestADipBesideACutOffRegionsFallbacksIsPaidInFull(t *testing.T) {
 		frequency: {points: [[0s, 50], [80s, 50], [81s, 49.5], [86s, 49.5], [87s, 50]]}}`)
 }
 
+// The north keeps over ten times the south's share. Each dip is paid in full, and the south has its 97% once it owes that.
+func TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	const one, two = "[15s, 50], [16s, 49.45], [50s, 49.45], [51s, 50]", ", [58s, 50], [59s, 49.45], [64s, 49.45], [65s, 50]"
+	for _, c := range []struct {
+		name, lease, dips string
+		moved             float64
+	}{
+		{"in a dip", "120s", one, 0.1},
+		{"in calm", "120s", "[24s, 50], [25s, 49.45], [35s, 49.45], [36s, 50]", 0.1},
+		{"in a dip that outlasts the lease", "12s", one, 0.06},
+		{"before a second dip", "120s", one + two, 0.06},
+		{"before a second dip that is after the lease", "12s", one + two, 0.04},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s := parsed(t, fmt.Sprintf(`{name: large-to-small, seed: 42, duration: 105s, contract: {lease: %s}, fleet: {mix: {battery: 1}},
+				regions: [{name: north, devices: 600, mw: 1}, {name: south, devices: 120, mw: 0.02}],
+				frequency: {points: [[0s, 50], %s]}, amendments: [{at: 20s, for: 1h, mw: {north: %.3f, south: %.3f}}]}`, c.lease, c.dips, 1-c.moved, 0.02+c.moved))
+			play(t, s, crash, at(s.Duration-10*time.Second), everyEventPaidInFull(t)).demandRecovery(t)
+		})
+	}
+}
+
+// Fallbacks of up to 5.5% of the contract leave a dip paid in full, whether their homes are cut off or have no power.
+func TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, fleet := range map[string]string{
+		"beside cover": `contract: {lease: 30s, cover_percent: 100},
+			regions: [{name: north, devices: 500, mw: 0.3}, {name: coast, devices: 200, mw: 0.3}], faults: [{at: 5s, for: 70s, do: %s, region: coast, share: 1}]`,
+		"beside a region that covers nothing": `contract: {lease: 30s},
+			regions: [{name: north, devices: 100, mw: 0.1}, {name: coast, devices: 700, mw: 0.25}], faults: [{at: 5s, for: 70s, do: %s, region: coast, share: 0.7}]`,
+	} {
+		for _, fault := range []string{"cut_region", "reboot_devices"} {
+			t.Run(name+" "+fault, func(t *testing.T) {
+				t.Parallel()
+				demandFullPay(t, fmt.Sprintf(`{name: many-fallbacks, duration: 130s, fleet: {mix: {battery: 1}}, `+fleet+`,
+					frequency: {points: [[0s, 50], [60s, 50], [61s, 49.5], [66s, 49.5], [67s, 50]]}}`, fault))
+			})
+		}
+	}
+}
+
 // At the nadir, each of north's contracts asks for 200 kW.
 func TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows(t *testing.T) {
 	depth.SkipUnlessLong(t)
