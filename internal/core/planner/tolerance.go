@@ -19,8 +19,9 @@ func Tolerated(p contract.Product, budget unit.Watts) unit.Watts {
 }
 
 // Beside fallbacks a shard cannot know that their homes have power, and must keep 97% without them. It aims at no less than
-// safeAim while the tolerance allows that, and never at less than leastAim. Plans rest within restsWithin of the aim. All are per mille.
-const safeAim, leastAim, restsWithin = 990, 973, 2
+// safeAim while the tolerance allows that, and never at less than leastAim. Plans rest within restsWithin of the aim, and
+// leave spareTolerance free if they can. All are per mille.
+const safeAim, leastAim, restsWithin, spareTolerance = 990, 973, 2, 3
 
 // MostSpill returns the most [Budget.Spill] for which the plans of a budget can make way.
 func MostSpill(budget unit.Watts) unit.Watts {
@@ -41,7 +42,7 @@ func (b Budget) besideSpill(percent int) unit.Watts {
 	}
 	top := b.markAlone(high) - restsWithin*perMille
 	least := max(b.Target*leastAim/1000, min(b.Target*safeAim/1000, top-spill))
-	lowered := max(min(aim, top)-spill, min(aim, least))
+	lowered := min(aim, max(min(top, max(aim, top-spareTolerance*perMille))-spill, least))
 	if percent == high {
 		return min(mark, lowered+max(restsWithin*perMille, mark-aim-spill))
 	}
