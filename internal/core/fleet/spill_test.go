@@ -19,7 +19,7 @@ func TestGrowthLeavesRoomForWhatADipGetsBeyondTheTolerance(t *testing.T) {
 		"with one":                            {14_000, 6000, 3000, 200, false, 10_800, 0},
 		"once the coast's ceiling has shrunk": {14_000, 6000, 0, 200, false, 13_800, 0},
 		"in full within the lease":            {14_000, 6000, 0, 2000, false, 12_000, 0},
-		"then no further than its 97% allows": {14_000, 6000, 0, 2000, true, 13_452, 1452},
+		"then no further than its 97% allows": {14_000, 6000, 0, 2000, true, 13_452, 1454},
 		"under a larger earlier contract":     {12_000, 6000, 0, 200, false, 12_000, 0},
 	} {
 		g := founded(t)

@@ -85,6 +85,16 @@ func (ff *foreignForms) add(c plan.Curve, sign unit.Watts) {
 	}
 }
 
+// LargestLeftover returns a size of curve that covers what is in force of any one earlier product. [Totals.Leftovers] can be
+// less: a home with curves of two products counts there only by its watts, though one may be a step on a line (promise 5).
+func (l *Ledger) LargestLeftover(present contract.Product) unit.Watts {
+	largest, anyForm := l.Leftovers(present), l.forms.unstated.Needs(contract.Droop)
+	for f, sum := range l.forms.sums {
+		largest = max(largest, sum.Needs(contract.Product{Shape: f.Shape})+anyForm)
+	}
+	return largest
+}
+
 // LeftoversByForm divides [Totals.Leftovers], in a fixed order. Any form may have anyForm more, even one that is not listed.
 func (l *Ledger) LeftoversByForm(present contract.Product) (all []Leftover, anyForm unit.Watts) {
 	note := func(f Form, sum *Sum) {
