@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 27 are said, 3 are shut out, one was not reproduced, and 21 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 rows here, 57 are mended, 29 are said, 3 are shut out, one was not reproduced, and 19 are partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -39,8 +39,8 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
 | [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEvent` | It can in an old gap, or while most homes are unheard. It can still hide one |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
-| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | **partly open** | `virtual.TestADipInWhichAShareMovesToAnotherRegionIsPaidInFull` | It still can if the shrinking region keeps over twice the growers' share. No rule keeps both the pay and the 97% |
-| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | **partly open** | `virtual.TestADipBesideACutOffRegionsFallbacksIsPaidInFull` | Beyond 4% of the contract no fix exists, and `fallbacks_beside_plans` says so |
+| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne` | That dip is mended for any shares. A second one, after the lease and before 2% of the responses have ended, [cannot be](tolerance.md#what-no-rule-can-keep). `growth_beside_responses` says so beforehand |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower` | It is mended up to 5.5% of the contract. Beyond that [two worlds need different plans](tolerance.md#what-no-rule-can-keep), and `fallbacks_beside_plans` says so beforehand |
 | [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |

@@ -10,9 +10,10 @@ A shard's *spill* is what a dip would get from it beyond the tolerance of the bu
 
 | who gains | how it leaves room | how far |
 |---|---|---|
-| a region that grows | the fleet group orders it less (`fleet/spill.go`) | 3.9% of its share and of what it waits for. More would take it under the 97% that promise 5 leaves it |
-| a borrower or a taker | the lender's news has the spill, and the borrower's marks come down (`shard/spill.go`) | to 99% of its target |
-| the shard's own connected homes | the same marks | the same |
+| a region that grows | the fleet group orders it less (`fleet/spill.go`) | by the whole spill, until the change's lease is nearly over. Then by what its 97% allows, and it withholds the rest in a dip |
+| the region that shrinks | the loads that come back first keep no plans (`Budget.Yielding`) | until what is in force is 102% of its new share |
+| a borrower | the lender's news has the spill of its plans, and the borrower's marks come down (`shard/spill.go`) | to 99% of its target, or to 97.3% if the tolerance needs that |
+| every shard of a product, beside lapsed homes' fallbacks | the same marks, each by the same part | the same |
 | a home that checks in during a dip | it is raised only within the tolerance, counting all that is in force | a load may still go to the ceiling, if no product is changing |
 | the next product | it gains the part of its share that the earlier one has lost of its own (`planner/tolerance.go`) | a larger share waits so for at most two check-in periods |
 
@@ -104,8 +105,45 @@ So the share comes back on that evidence, and otherwise waits for the fleet grou
 
 Counting the rise as held in the fleet group's own sums does not help. It already counts an unheard shard at its old share, and a stand-down orders no growth that it could withhold.
 
+## A large region and a small one
+
+This page used to prove that a large region could not pass a share to a small one in a dip and be paid. Take 1,000 kW that falls to 975, and 100 kW that rises to 125.
+The first gives 1,020 kW, and the second owes 121, which is 1,141 of 1,100. **That proof was wrong.** A region owes its 97% only after the change's lease, and never between a crossing and the release.
+
+These are single plays of 1 MW beside 20 kW, with 2 to 20% of the larger share moved. Over 3% loses pay.
+
+| step | what it mends | error before | after |
+|---|---|---|---|
+| Within the lease, growth waits for the whole spill | a move in a dip, or just before one | 4.2%, 3.9% | paid in full |
+| After it, the grower is ordered what it owes, but withholds the spill in a dip. Every home checks in at the release, so the rest is filled then | a dip that outlasts a lease of 12 s | 3.6% | paid in full |
+| The grower may lack the *peak* of the responses' excess, so it is ordered no more than the tolerance as they end | built with the last step, and not measured alone | | |
+| The shrinking region's first loads to come back keep no plans, down to 102% and not 105% | a second dip 3 to 8 s after the release | 7 of 30 plays lost pay, by up to 3.7% | none of 30, nor of 10 with a dip 1 s after the release |
+
+**A wrong guess.** We expected the last 2% to be back within a second of the release, since loads return at 2.2% a second. But a load that keeps a plan is as much in force when it is back.
+With a small move nearly all kept theirs, so the spill fell at only 0.05% a second.
+
+## Fallbacks beyond 4%
+
+Only the lapsed homes' own shard and its borrowers made way, and only to 99%. A region with no part in the loan stayed at 102%, and used up two points of the three.
+With 70% of a region of 250 kW cut off, beside one of 100 kW, the error was 3.5%. Now all the shards of a product make way alike, and that dip is paid in full whether those homes are cut off or dark.
+A cut of a whole region that is half of the contract was already paid in full, since its margin for sensors is not lent.
+
+Aiming the sum at 102% left a reserve of 98.8% in `TestRoomIsKeptForFalseResponsesInASilentRegion`, which wants 99%. It now aims at 102.5%.
+
+## What no rule can keep
+
+**Fallbacks of over 6%.** Let the contract be 100, and the lapsed homes' fallbacks *F*. In one world those homes are cut off, and in another they have no power. They send nothing in either, so the cluster makes the same plans *P*.
+A dip gets *P* + *F* in the first world, and *P* in the second. Full pay needs *P* + *F* ≤ 103 and *P* ≥ 97, and so *F* ≤ 6. We keep *P* ≥ 97, since that is also a promise.
+
+Plans move one home at a time, and rest anywhere in a band of 0.4, which we keep 0.1 above 97. So our limit is 5.5. A heater or a charger cannot give way in part, and a shard cuts at most half of its batteries' plans for this.
+`fallbacks_beside_plans` therefore also goes by what is truly planned. Smaller fallbacks would end the fault, but they are the operator's choice of what the grid gets when every node is lost.
+
+**A second dip beside responses that have not ended.** A share *A* has fallen to *A′* in a dip, others have risen to *B′*, and the change's lease is over. The responses give *X*, which no server can end.
+From the release and the target wait, the growers owe 0.97 *B′*, less whatever *X* is over 1.05 *A′*. If *X* ≥ 1.05 *A′*, a new dip then gets at least 1.05 *A′* + 0.97 *B′*. That is over 1.03 (*A′* + *B′*) exactly if *A′* > 3 *B′*.
+
+It ends once responses of 2% of *A′* have. At the promised rate of return that takes at least 0.8 s, and with `slow_restore` 1.5 s. The growers' plans go out in the replies at the release, which is sooner.
+Under a timed product it takes until the responses end. The promise comes first, and `growth_beside_responses` says so from the moment that the order is given, which is in the first dip.
+
 ## What is left
 
-- **A large region passes a share to a far smaller one in a dip.** Take 1,000 kW that falls to 975, and 100 kW that rises to 125. The first gives 1,020 kW, which is under 105% of its new share, so promise 5 lets the second lack nothing of its 97%. That is 1,141 kW of 1,100. No rule keeps both the promise and the pay, and the promise comes first.
-- **Fallbacks of over 4% of the contract.** The homes may be dark, so plans stay at 99%. The warning `fallbacks_beside_plans` says so.
 - **A turn with both a loan and a growing region.** The loan then goes back late, since returning it early would let the fleet group count the same room twice. With 8% of the earlier contract lent, four dips were paid in full, at errors of up to 2.1% of that contract. A far larger loan was not played.

@@ -54,3 +54,19 @@ func TestARestFreesOnlyTheRoomOfResponsesThatItEnds(t *testing.T) {
 		}
 	}
 }
+
+// The quiet spell begins only 25 s after its first evidence. The claim is of a stuck sensor, in a home that waits to move (V1604).
+func TestAClaimThatIsFirstHeardLateInACalmIsSoonBelied(t *testing.T) {
+	for calm, want := range map[time.Duration]bool{plan.ReleasedAfter: false, plan.QuietAfter: true} {
+		l, ask := oneBattery(contract.Static)
+		l.Now.Slow = l.Now.Slow.Add(time.Hour)
+		for since := range 3 {
+			l.Now.Slow = l.Now.Slow.Add(time.Second)
+			l.NoteCalm(Calm{For: calm + time.Duration(since)*time.Second, Age: 500 * time.Millisecond}, false)
+			ask(checkin.Request{Frozen: true, Unanswered: true}, plan.Curve{})
+		}
+		if got := l.Belied(l.Account(0)); got != want {
+			t.Errorf("first heard after %v of calm, it is belied: %v", calm, got)
+		}
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"prearm/protocol/plan"
 )
 
-// The load is off by a step at a sixth of one product's line, and has since taken a plan of another. A third is now sold (V1800).
+// The load is off by a step at a sixth of one product's line, and has since taken a plan of another. A third is now sold (C1810).
 func TestAStepKeepsItsSlopeBesideAPlanOfAnotherEarlierProduct(t *testing.T) {
 	held := Grant{Plan: plan.Plan{Curve: plan.Curve{Watts: 2000, Rules: contract.NordicFFR.GrantedRules()}}}
 	off := plan.Curve{Watts: 2000, Level: plan.Deepest / 6, Rules: contract.StaticFCRDUp.GrantedRules()}

@@ -60,7 +60,7 @@ func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
 		noRoom := lapsed > planner.RoomForFallbacks(r.Product, share) ||
 			lapsed > share.Percent(contract.TolerancePercent) && planned[r.Product]+lapsed > planner.Tolerated(r.Product, share)
 		if r.Lapsed > 0 && share > 0 && noRoom && r.Armed+r.Lent+r.Lapsed > planner.Tolerated(r.Product, r.Share) {
-			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A fallback_percent of 5 or less avoids it.",
+			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A fallback_percent of 5 avoids it, or of 3 with few batteries.",
 				"Homes in %s whose leases have ended would add %.3f MW to a dip if they have power, and nothing if they have none. Nobody can tell which, and plans cannot suit both, so a dip might not be paid in full.",
 				r.Name, r.Lapsed.MW())
 		}

@@ -45,7 +45,6 @@ func (m *mark) covers(l lapse) bool {
 // markedSchedules are the kept schedules that still fail.
 var markedSchedules = map[string]mark{
 	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000},
-	"TestEmptyingSchedules/2874773": {bug: "V1604", kind: unarmed, regions: []string{"added"}, from: 102, to: 102, most: 16_000, someOrders: true},
 	"TestHandOverSchedules/7400008": {bug: "V1602", regions: []string{"east"}, from: 22.8, to: 30, most: 22_000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
