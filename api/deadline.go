@@ -30,6 +30,9 @@ const ChangeHeader = "Prearm-Change"
 // contract does not end the time that a restore has forgotten.
 const PartialHeader = "Prearm-Partial"
 
+// OversellHeader is "true" on a contract or a booking that is to be taken although a region's homes could not meet it now.
+const OversellHeader = "Prearm-Oversell"
+
 // A Moment is a reading of one node's monotonic clock.
 type Moment struct {
 	Clock uint64

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,7 @@ type Client struct {
 	compared atomic.Pointer[time.Time] // when the nodes' telemetry last was
 
 	signingKey ed25519.PrivateKey
+	oversells  bool // sends the [api.OversellHeader]
 }
 
 // A Dialer opens TCP connections.
@@ -93,7 +95,7 @@ func (c *Client) At(i int) *Client { return c.Only(c.nodes[i]) }
 
 // Only returns a client that calls only the node whose API is at an address, and shares c's connections.
 func (c *Client) Only(address string) *Client {
-	return &Client{nodes: []string{address}, token: c.token, anchor: c.anchor, http: c.http}
+	return &Client{nodes: []string{address}, token: c.token, anchor: c.anchor, http: c.http, oversells: c.oversells}
 }
 
 // Addresses returns those of the nodes that c calls.
@@ -101,7 +103,17 @@ func (c *Client) Addresses() []string { return slices.Clone(c.nodes) }
 
 // WithToken returns a client that has another token, and shares c's connections.
 func (c *Client) WithToken(secret string) *Client {
-	return &Client{nodes: c.nodes, token: secret, anchor: c.anchor, http: c.http}
+	return &Client{nodes: c.nodes, token: secret, anchor: c.anchor, http: c.http, oversells: c.oversells}
+}
+
+// Overselling returns a client whose sales are taken even if the homes could not meet them now, and shares c's connections.
+func (c *Client) Overselling() *Client {
+	if c.oversells {
+		return c
+	}
+	other := &Client{nodes: c.nodes, token: c.token, anchor: c.anchor, http: c.http, signingKey: c.signingKey, oversells: true}
+	other.current.Store(c.current.Load())
+	return other
 }
 
 // Prefer makes c try the i-th node first, modulo the number of nodes. Many clients that start together
@@ -246,6 +258,9 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	}
 	if r.partial {
 		req.Header.Set(api.PartialHeader, "true")
+	}
+	if c.oversells && strings.HasPrefix(r.path, "/v1/contract") && r.body != nil {
+		req.Header.Set(api.OversellHeader, "true")
 	}
 	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })
 	resp, err := c.http.Do(req)

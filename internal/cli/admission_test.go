@@ -62,7 +62,7 @@ func TestASaleThatNeedsOtherEquipmentIsRefusedWithWhatCanBeSold(t *testing.T) {
 		north := api.Region{Name: "north", Product: c.before.Product, Sustain: 1800, Equipment: c.equipment, Unstated: 2500 * unit.Watts(c.oldAgents)}
 		north.Devices.OldAgents, north.OfferedByLoads = c.oldAgents, north.Pool().Loads(north.Product)
 		north.Offered = north.OfferedByLoads + north.Pool().Of(checkin.Battery).Offered
-		said := strings.Join(oversold(&api.Capacity{Regions: []api.Region{north}}, raises(c.before, c.next, 0), c.next.Sustain, 0), "; ")
+		said := raises(c.before, c.next, 0).Refusal(&api.Capacity{Regions: []api.Region{north}})
 		if said == "" != (c.says == nil) {
 			t.Errorf("%d W of %v from %v: %q", c.next.Shares["north"], c.next.Product, c.equipment, said)
 		}

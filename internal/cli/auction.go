@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/core/reserve"
-	"prearm/protocol/admission"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -72,10 +72,11 @@ from,to,region,product,mw
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		if err := s.refuseOverselling(withProducts(rows.results, scheduleOf(before.Contract, 0)), before.Contract.Sustain, 0, oversell); err != nil {
+		seller, err := s.selling(reserve.Booked(rows.results, scheduleOf(before.Contract, 0)), oversell)
+		if err != nil {
 			return err
 		}
-		status, err := s.Book(s.ctx, rows.results)
+		status, err := seller.Book(s.ctx, rows.results)
 		if err != nil {
 			return err
 		}
@@ -96,81 +97,20 @@ func (s session) marketZone() (*time.Location, error) {
 	return time.LoadLocation(cluster.TimeZone)
 }
 
-// An askedSale is a result that names its product, and is to be checked against the offers.
-type askedSale struct {
-	api.Result
-	// unchanged says that it was sold before, and only its lease grows.
-	unchanged bool
-	// easier, unless nil, is the sale that it replaces, which was no smaller. So it need only suit the equipment.
-	easier *contract.Sale
-}
-
-// losesHomes reports whether a sale turns to a product that some of its region's homes cannot serve.
-func (a askedSale) losesHomes(r api.Region) bool {
-	return a.easier != nil && r.OfferFor(*a.Product) < r.OfferFor(a.easier.Product)
-}
-
-// newlyMisfits reports whether a sale that does not fit its region's equipment is any worse than the one before.
-func (a askedSale) newlyMisfits(r api.Region) bool {
-	return !a.unchanged || a.easier != nil && (a.easier.Product != *a.Product || r.Fit(a.easier.Product, a.easier.Share) == a.easier.Share)
-}
-
-// refuseOverselling names each region's first sale that is over what it offers now, or that its equipment could not keep to.
-// margin is the [reserve.LeaseMargin].
-func (s session) refuseOverselling(results []askedSale, sustain api.Seconds, margin time.Duration, confirmed bool) error {
-	if confirmed || len(results) == 0 {
-		return nil
+// selling returns the client through which to make some sales, or why they are refused. The cluster makes the same
+// check, but not until an upgrade from a release without it has been committed.
+func (s session) selling(asked reserve.Asked, oversell bool) (*client.Client, error) {
+	if oversell {
+		return s.Overselling(), nil
+	}
+	if len(asked.Sales) == 0 {
+		return s.Client, nil
 	}
 	c, err := s.Capacity(s.ctx)
-	if over := oversold(&c, results, sustain, margin); over != nil {
-		return fmt.Errorf("nothing was changed: %s. To sell that all the same, add --oversell", strings.Join(over, "; "))
+	if why := asked.Refusal(&c); why != "" {
+		return nil, fmt.Errorf("nothing was changed: %s. To sell that all the same, add --oversell", why)
 	}
-	return err
-}
-
-// oversold says why, in clauses.
-func oversold(c *api.Capacity, results []askedSale, sustain api.Seconds, margin time.Duration) (over []string) {
-	for _, region := range c.Regions {
-		for _, r := range results {
-			product, terms := *r.Product, contract.Terms{Sustain: sustain.Duration()}.Under(*r.Product)
-			offered := region.OfferUnderLongerLease(terms, margin)
-			lost := region.OfferUnder(terms) - offered
-			if r.Region != region.Name || !r.To.After(c.Time) {
-				continue
-			}
-			if misfit := reserve.Misfit(region, product, r.Share); misfit != "" && r.Share <= offered && r.newlyMisfits(region) {
-				over = append(append(over, misfit), reserve.TurnedAway(region, product)...)
-				break
-			}
-			if r.Share > offered && (lost > 0 || !r.unchanged || r.losesHomes(region)) {
-				over = append(over, fmt.Sprintf("%s would owe %s MW, and is known to offer %s MW now", r.Region, megawatts(r.Share), megawatts(offered)))
-				if misfit := reserve.Misfit(region, product, offered); misfit != "" {
-					over = append(over, misfit)
-				}
-				over = append(over, reserve.TurnedAway(region, product)...)
-				if lost > 0 {
-					over = append(over, fmt.Sprintf("that allows %s MW for the longer lease, in which batteries may feed their houses", megawatts(lost)))
-				}
-				if region.Unsellable > 0 && !admission.BatteriesOnly(product) {
-					over = append(over, fmt.Sprintf("%s MW more is from loads that draw too far under their ratings to fill a share", megawatts(region.Unsellable)))
-				}
-				if region.Outlasted(terms) {
-					over = append(over, fmt.Sprintf("that is what would last for %v", terms.Sustain))
-					if region.Unstated > 0 {
-						over = append(over, fmt.Sprintf("homes that offer %s MW have not said how long it would last, as old agents never do, and count only for the energy that they offer now", megawatts(region.Unstated)))
-					}
-				}
-				if region.LosesOldAgents(product) {
-					over = append(over, fmt.Sprintf("%d of its homes cannot serve %v until their agents of release 0.1.0 are upgraded", region.Devices.OldAgents, product))
-				}
-				if region.Devices.Basic > 0 && !product.Basic() {
-					over = append(over, fmt.Sprintf("%d of its homes cannot serve %v until their agents are upgraded", region.Devices.Basic, product))
-				}
-				break
-			}
-		}
-	}
-	return over
+	return s.Client, err
 }
 
 // scheduleOf converts a contract that the cluster has shown, without the blocks that have ended.
@@ -178,53 +118,14 @@ func scheduleOf(shown api.Contract, now unit.UTC) contract.Schedule {
 	return reserve.ScheduleOf(shown, reserve.StandingOf(shown)).Without(func(b contract.Block) bool { return b.To <= now })
 }
 
-// raises returns the sales that setting a contract would change, and says which are harder to fill than what their region
-// has sold for the same time. If the cluster is going to refuse the contract, there are none.
-func raises(before, given api.Contract, now unit.UTC) (raised []askedSale) {
-	old, regions := scheduleOf(before, now), slices.Sorted(maps.Keys(before.Shares))
-	next, err := reserve.Merge(old, given, regions)
+// raises returns what setting a contract would ask of the homes. If the cluster is going to refuse the contract, that is nothing.
+func raises(before, given api.Contract, now unit.UTC) reserve.Asked {
+	old := scheduleOf(before, now)
+	next, err := reserve.Merge(old, given, slices.Sorted(maps.Keys(before.Shares)))
 	if err != nil {
-		return nil
+		return reserve.Asked{}
 	}
-	for _, change := range append(reserve.Resales(old, next, now), reserve.Prolonged(old, next)...) {
-		block, _ := next.BlockAt(change.From)
-		for _, region := range regions {
-			sale := change.After.SaleOf(region)
-			if _, own := block.Shares[region]; change.To != 0 && !own && sale == next.Standing.SaleOf(region) {
-				continue // it is judged with the standing contract
-			}
-			changed := harder(sale, change.Before.SaleOf(region), next.Standing.Terms, old.Standing.Terms)
-			asked := askedSale{Result: api.Result{To: cmp.Or(change.To, unit.LastUTC).Time(), Region: region, Product: &sale.Product, Share: sale.Share}, unchanged: !changed}
-			if was := change.Before.SaleOf(region); !changed && was != sale {
-				asked.easier = &was
-			}
-			if changed || sale.Share > 0 && (asked.easier != nil || next.Standing.Lease > old.Standing.Lease) {
-				raised = append(raised, asked)
-			}
-		}
-	}
-	return raised
-}
-
-// harder reports whether a sale is larger than another, or lasts longer, or fewer homes can serve its product.
-func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
-	p, q := sale.Product, than.Product
-	return sale.Share > than.Share ||
-		sale.Share > 0 && (admission.BatteriesOnly(p) && !admission.BatteriesOnly(q) || !p.Basic() && q.Basic() || terms.Under(p).Sustain > oldTerms.Under(q).Sustain)
-}
-
-// withProducts returns results that all name their product. One that names none is repeated for each that its region has in its time.
-func withProducts(results []api.Result, sold contract.Schedule) (named []askedSale) {
-	for _, r := range results {
-		from, to := unit.FromTime(r.From), unit.FromTime(r.To)
-		for _, t := range append(sold.Edges(from, to-1), from) {
-			block, _ := sold.BlockAt(t)
-			part := askedSale{Result: r}
-			part.Product = cmp.Or(r.Product, new(block.SaleOf(r.Region, sold.Standing).Product))
-			named = append(named, part)
-		}
-	}
-	return named
+	return reserve.Raises(old, next, now)
 }
 
 func printResults(t table, results []api.Result, status api.ContractStatus, zone *time.Location) {

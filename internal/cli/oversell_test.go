@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -51,15 +52,15 @@ func TestASaleIsCheckedIfItIsLargerOrFewerHomesCanServeIt(t *testing.T) {
 		{booked(0, to), booked(100, to), 1},
 		{booked(500, to), booked(400, to), 0},
 	} {
-		if got := slices.DeleteFunc(raises(c.before, c.next, 0), func(a askedSale) bool { return a.easier != nil }); len(got) != c.checked {
+		if got := slices.DeleteFunc(raises(c.before, c.next, 0).Sales, func(a reserve.AskedSale) bool { return a.Easier != nil }); len(got) != c.checked {
 			t.Errorf("case %d: %+v is checked", i, got)
 		}
 	}
-	if got := raises(inABlock, booked(101, to), 0); len(got) != 1 || *got[0].Product != fcr.Product {
+	if got := raises(inABlock, booked(101, to), 0).Sales; len(got) != 1 || got[0].Product != fcr.Product {
 		t.Errorf("a block that names no product is checked as %+v, and not as what is booked", got)
 	}
 	row := api.Result{From: from.Add(-time.Minute), To: to, Region: "north", Share: 50}
-	if got := withProducts([]api.Result{row}, scheduleOf(inABlock, 0)); len(got) != 2 || *got[0].Product != fcr.Product || *got[1].Product != contract.Static {
+	if got := reserve.Booked([]api.Result{row}, scheduleOf(inABlock, 0)).Sales; len(got) != 2 || got[0].Product != fcr.Product || got[1].Product != contract.Static {
 		t.Errorf("a row that names no product is checked as %+v, and not as what is sold in its time", got)
 	}
 }
@@ -98,7 +99,7 @@ func TestALongerSustainTimeIsCheckedLikeALargerSale(t *testing.T) {
 	before.Blocks = []api.Block{{From: time.Unix(3600, 0), To: time.Unix(7200, 0), Shares: map[string]unit.Watts{"north": 500}}}
 	longer := before
 	longer.Sustain, longer.Blocks = 3600, nil
-	if got := raises(before, longer, 0); len(got) != 2 {
+	if got := raises(before, longer, 0).Sales; len(got) != 2 {
 		t.Errorf("%+v is checked", got)
 	}
 }
@@ -109,7 +110,7 @@ func TestALongerLeaseIsCheckedLikeALargerSale(t *testing.T) {
 	for lease, checked := range map[api.Seconds]int{30: 0, 60: 0, 3600: 1} {
 		next := before
 		next.Lease = lease
-		if got := raises(before, next, 0); len(got) != checked {
+		if got := raises(before, next, 0).Sales; len(got) != checked {
 			t.Errorf("with a lease of %v s, %+v is checked", lease, got)
 		}
 	}

@@ -55,19 +55,12 @@ func Misfit(r api.Region, p contract.Product, share unit.Watts) string {
 		r.Name, share.MW(), p, why, strconv.FormatFloat(fit.MW(), 'f', -1, 64))
 }
 
-// misfitWarnings names each region's first changed sale that its homes offer, but could not keep within the tolerance.
-func misfitWarnings(changes []Resale, c *api.Capacity) []api.Warning {
+// misfitWarnings names each sale that would be refused, although its homes offer that much.
+func misfitWarnings(asked Asked, now unit.UTC, c *api.Capacity) []api.Warning {
 	w := health.Warnings{}
 	for _, r := range c.Regions {
-		for _, change := range changes {
-			sale := change.After.SaleOf(r.Name)
-			if r.Unknown > 0 || sale == change.Before.SaleOf(r.Name) || sale.Share > r.OfferUnder(change.After.TermsOf(r.Name)) {
-				continue
-			}
-			if misfit := Misfit(r, sale.Product, sale.Share); misfit != "" {
-				w.Add("share_misfit", api.Degraded, r.Name, misfitRemedy, "%s.", misfit)
-				break
-			}
+		if why, offers := asked.refusedIn(r, now); why != nil && offers && r.Unknown == 0 {
+			w.Add("share_misfit", api.Degraded, r.Name, misfitRemedy, "%s.", why[0])
 		}
 	}
 	return w

@@ -6,6 +6,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -16,7 +17,12 @@ func (s *Server) auctionRoutes() {
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract/arming", id: "set-arming", summary: "Stand regions down, or arm them again"}, s.setArming)
 }
 
-func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[api.ContractStatus], error) {
+type booking struct {
+	Overselling
+	Body api.Booking
+}
+
+func (s *Server) bookResults(ctx context.Context, in *booking) (*body[api.ContractStatus], error) {
 	results := each(in.Body.Results, func(r api.Result) contract.Result {
 		return contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share}
 	})
@@ -26,7 +32,8 @@ func (s *Server) bookResults(ctx context.Context, in *body[api.Booking]) (*body[
 			return nil, invalid("result %d is for %q from %v to %v: give one of the regions %q, and an end after the start", i+1, r.Region, r.From, r.To, regions)
 		}
 	}
-	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), func(old contract.Schedule) (contract.Schedule, error) {
+	asks := in.unlessConfirmed(func(old, _ contract.Schedule, _ unit.UTC) reserve.Asked { return reserve.Booked(in.Body.Results, old) })
+	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), asks, func(old contract.Schedule) (contract.Schedule, error) {
 		schedule, err := old.WithResults(results)
 		if err != nil {
 			return schedule, invalid("%v", err)

@@ -270,7 +270,7 @@ func (t *trial) trader() (clerk, unit.Watts) {
 		}
 		defer time.Sleep(time.Duration(d.dice.IntN(7000)) * time.Millisecond)
 		return d.insist(fmt.Sprint("sell ", want.Shares), func(ctx context.Context, node *client.Client) error {
-			_, err := node.SetContract(ctx, want)
+			_, err := node.Overselling().SetContract(ctx, want)
 			return err
 		})
 	}

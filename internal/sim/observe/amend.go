@@ -37,7 +37,10 @@ func (o *Observer) amend(ctx context.Context) {
 				Product: sale.Product, Products: ownProducts(o.scenario, sale), Shares: sale.Shares, Blocks: blocks,
 				Lease: api.InSeconds(o.scenario.Contract.Lease), Sustain: api.InSeconds(o.scenario.Contract.Sustain),
 			}
-			o.change(ctx, sale.At, func() (api.ContractStatus, error) { return o.client.SetContract(ctx, o.forRegionsSoFar(ctx, c)) })
+			// A scenario's sale is made when it is due, though homes may offer less in a dip or a cut.
+			o.change(ctx, sale.At, func() (api.ContractStatus, error) {
+				return o.client.Overselling().SetContract(ctx, o.forRegionsSoFar(ctx, c))
+			})
 		}
 	}
 }

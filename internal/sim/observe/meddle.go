@@ -144,7 +144,7 @@ func (m meddler) bookBlocks(ctx context.Context) error {
 		c.Blocks = append(c.Blocks, block)
 		from = block.To
 	}
-	_, err := m.client.SetContract(ctx, c)
+	_, err := m.client.Overselling().SetContract(ctx, c)
 	return err
 }
 

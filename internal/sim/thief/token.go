@@ -220,7 +220,7 @@ func (th *Token) oversell(ctx context.Context) error {
 		Shares: map[string]unit.Watts{"north": 100 * kW, "south": 60 * kW},
 		Blocks: []api.Block{{From: blockStart, To: blockStart.Add(24 * time.Hour), Shares: map[string]unit.Watts{"north": 40 * kW, "south": 25 * kW}}},
 	}
-	_, err := th.stolen.SetContract(ctx, theirs)
+	_, err := th.stolen.Overselling().SetContract(ctx, theirs)
 	if err == nil {
 		th.Sold = theirs
 		th.SoldAt = time.Now()

@@ -162,9 +162,13 @@ func (c *cluster) connect(disk vfs.FS) error {
 }
 
 func (c *cluster) dial(profile client.Profile) (*client.Client, error) {
-	return client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
+	dialled, err := client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return dialFromOutside(ctx, c.tcp, addr)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return dialled.Overselling(), nil // a schedule's sales are made when they are due, whatever the homes offer just then
 }
 
 func (c *cluster) logger() *slog.Logger {

@@ -185,6 +185,7 @@ function changeTable(regions) {
 async function preview(status, closeForm, contract) {
   const { terms, periods, warnings } = await ask("v1/contract/preview", contract);
   const changes = terms.length + periods.length > 0;
+  const oversold = warnings.some(({ code }) => ["cannot_fill", "share_misfit", "offer_unknown"].includes(code));
   dialog("What would change", el("div.stack", { id: "preview" },
     warnings.map((warning) => el("p.warning", reworded(warning.message))),
     !changes && el("p", "Nothing would change."),
@@ -194,7 +195,7 @@ async function preview(status, closeForm, contract) {
     label: warnings.length ? "Sell it anyway" : "Sell it",
     async run() {
       // The forms are filled in from the cluster's contract, so they cannot vouch for it after a restore.
-      await put("v1/contract", contract, { "Prearm-Partial": "true" });
+      await put("v1/contract", contract, { "Prearm-Partial": "true", "Prearm-Oversell": String(oversold) });
       closeForm();
       status.refresh();
     },
