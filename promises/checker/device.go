@@ -14,12 +14,16 @@ type grant struct {
 	curve                   curve
 }
 
+// givenUp reports whether a device may take the lease as ended. It is early by its drift margin, and by its own drift: 0.1% in all.
+func (g grant) givenUp(now int64) bool { return now >= g.expires-(g.expires-g.asked)/1000 }
+
 // An activation runs from the device's reading of a crossing to its reading of the release.
 type activation struct {
 	region, event                    int
 	began, ended                     int64 // ended is never if power or the run ended first
 	version                          int64
 	curve                            curve
+	named                            grant // the version and curve of its last "began"
 	joules                           float64
 	started, acted, excused, lostOut bool
 	kept                             span // in which its response must be whole, whatever its curve asks
@@ -252,6 +256,10 @@ func (w *world) replay(records []record, host hostFile) {
 				onSince = t // only now does its fallback come to be owed
 			}
 		}
+		// A response under what the last "began" named has no other. So the fallback comes back with none, as a lease ends.
+		if (r.kind == responds || r.kind == power && r.f[0] > asked) && open != nil && !open.started && open.named == (grant{curve: fallback}) && held.givenUp(now) {
+			open.version, open.curve = 0, fallback
+		}
 		switch f := r.f; r.kind {
 		case sent:
 			if f[0] <= lastRequest || f[1] < named || f[1] > newest {
@@ -387,8 +395,7 @@ func (w *world) replay(records []record, host hostFile) {
 			if f[0] == 0 && curve(f[1]) == undone && booted > held.asked {
 				fallback = undone
 			}
-			// A device may give a lease up early by its drift margin, and by its own drift: 0.1% in all.
-			if f[0] == 0 && (curve(f[1]) != fallback || now < held.expires-(held.expires-held.asked)/1000) {
+			if f[0] == 0 && (curve(f[1]) != fallback || !held.givenUp(now)) {
 				fail("lease", "its fallback is not the published one, or replaces a valid plan")
 			}
 			if open == nil {
@@ -406,6 +413,7 @@ func (w *world) replay(records []record, host hostFile) {
 				onSince = now // its lease ended or came back in mid-event: it has a second to follow the new curve
 			}
 			open.version, open.curve, open.acted = f[0], curve(f[1]), delivered > 0 || canHold == 0 // neither is timed
+			open.named = grant{version: f[0], curve: curve(f[1])}
 			open.started = open.started || open.curve.watts() > 0 && open.curve.threshold() == trigger
 			open.excused = open.excused || open.curve.watts() > 0 && canHold == 0
 		case ended:
