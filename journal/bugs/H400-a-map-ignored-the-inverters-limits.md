@@ -2,7 +2,11 @@
 
 The AlphaESS and FoxESS maps now read their batteries' limits, their states and their panels (`TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive`). The registers are from the tables of `SorX14/alphaess_modbus` and
 `senalse/ha-alphaess-modbus`, and from a copy of FoxESS's own. One by one AlphaESS's would take ten more requests, so near registers are read together, and it takes one more.
-A limit or a state that has only ever read zero counts as blank, but for a current beside a live voltage. AlphaESS shows no limit on its output, so its panels are taken off its rating. Its own reserve is still not read: we confirmed no register and scale for it.
+A limit or a state that has only ever read zero counts as blank, but for a current beside a live voltage. AlphaESS shows no limit on its output, so its panels are taken off its rating.
+
+AlphaESS's own reserve is read too (`TestAnAlphaESSKeepsItsOwnReserve`), in one more request every 2.5 s. Several public integrations agree on register 0x850, and not on its scale: the maker's table has tenths of a percent, and
+`impact0815/node-red-contrib-alphaess-modbus` reports systems that count whole ones. Tenths alone would read a reserve of 50% as 5%. Whole percent alone would read a reserve of 10% as 100%, and take the home out.
+The charge at which charging stops, at 0x855, has the same unit, so both are tenths if either is over 100. If neither is, whole percent keeps the more. Whether a dispatch would pass that reserve is not known: it is the owner's, so it is kept.
 
 Fixed. A tester of the connectors wrote mock inverters from the makers' tables. In each case the cluster reported 5,000 W.
 
@@ -35,7 +39,7 @@ The tests are `TestEveryLimitThatAnInverterPublishesIsRead`, `TestARateIsNeverOv
 
 About 170 lines, and up to four more requests every 2.5 s. A hybrid inverter sells less in sunshine, and one that may not charge from the grid sells little for rises.
 
-The AlphaESS and FoxESS maps still read no fault or derating, and AlphaESS no reserve of its own. We could not confirm those registers from a source, and a wrong one would take every such home out. None of this has met real equipment.
+None of this has met real equipment.
 
 ## Attacked
 

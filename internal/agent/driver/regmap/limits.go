@@ -47,10 +47,7 @@ func (b *Battery) readLimits(v *view) limits {
 	if !b.hasHoles {
 		b.hasHoles = !v.gather(b.Map.limitRegisters())
 	}
-	l := limits{discharge: b.least(v, b.Map.MaxExport), charge: b.least(v, b.Map.MaxImport), output: math.Inf(1), floorPercent: b.Map.StopsAtPercent}
-	if b.Map.FloorPercent != nil {
-		l.floorPercent = max(l.floorPercent, v.readOr(*b.Map.FloorPercent, 0))
-	}
+	l := limits{discharge: b.least(v, b.Map.MaxExport), charge: b.least(v, b.Map.MaxImport), output: math.Inf(1), floorPercent: max(b.Map.StopsAtPercent, b.Map.floor(v))}
 	if slices.Contains(b.Map.Held.Model, modelStorage) {
 		l.showsControls = b.limits.showsControls
 		l.readSunSpec(v)
@@ -69,6 +66,19 @@ func (b *Battery) readLimits(v *view) limits {
 	return l
 }
 
+// floor reads the percentage that the inverter keeps. It is taken for tenths only if a figure over 100 shows that, so
+// that any doubt keeps more (promise 7).
+func (m Map) floor(v *view) float64 {
+	if m.FloorPercent == nil {
+		return 0
+	}
+	floor := v.readOr(*m.FloorPercent, 0)
+	if m.FloorUnitLike != nil && max(floor, v.readOr(*m.FloorUnitLike, 0)) > 100 {
+		return floor / 10
+	}
+	return floor
+}
+
 // tighterThan passes over the drift of a limit that follows a voltage, or the sun.
 func (l limits) tighterThan(old limits) bool {
 	const drift = 200 // watts
@@ -84,8 +94,10 @@ func (m Map) limitRegisters() []Register {
 			all = append(all, *s.Times)
 		}
 	}
-	if m.FloorPercent != nil {
-		all = append(all, *m.FloorPercent)
+	for _, r := range []*Register{m.FloorPercent, m.FloorUnitLike} {
+		if r != nil {
+			all = append(all, *r)
+		}
 	}
 	return all
 }

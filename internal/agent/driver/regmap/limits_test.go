@@ -210,3 +210,17 @@ func TestTheMapOfModel124ReadsAnInverterThatHasFloats(t *testing.T) {
 		t.Errorf("it reads %g Hz", hz)
 	}
 }
+
+// H400. Some firmware counts the reserve in tenths of a percent, and some in whole ones.
+func TestAnAlphaESSKeepsItsOwnReserve(t *testing.T) {
+	for _, c := range []struct {
+		reserve, chargesTo uint16
+		percent            unit.Joules
+	}{{500, 1000, 50}, {50, 100, 50}, {100, 1000, 10}, {100, 100, 100}, {300, 0, 30}, {30, 0, 30}, {4, 100, 10}, {0, 0, 10}} {
+		m := new(memory)
+		m.words[0x850], m.words[0x855] = c.reserve, c.chargesTo
+		if s, err := m.battery(t, "alpha-ess-smile").Read(t.Context()); err != nil || s.Floor != s.Capacity*c.percent/100 {
+			t.Errorf("%+v: the floor is %d J of %d: %v", c, s.Floor, s.Capacity, err)
+		}
+	}
+}

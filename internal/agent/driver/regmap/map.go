@@ -46,6 +46,8 @@ type Map struct {
 	FloorPercent   *Register  `yaml:"floor_percent"`
 	StopsAtPercent float64    `yaml:"stops_at_percent"`
 	Hz             *Register  `yaml:"hz"`
+	// FloorUnitLike is for firmware that counts FloorPercent either in percent or in tenths. It is another percentage in the same unit.
+	FloorUnitLike *Register `yaml:"floor_unit_like"`
 	// Held is not zero while a command is in force, and Timer is then its revert timer in seconds.
 	Held  *Register `yaml:"held"`
 	Timer *Register `yaml:"timer_s"`
@@ -177,8 +179,8 @@ func parse(text []byte) (m Map, err error) {
 	if !(m.StopsAtPercent >= 0 && m.StopsAtPercent <= 100) {
 		errs = append(errs, field.Errorf("stops_at_percent", "stops_at_percent %g: use 0 to 100", m.StopsAtPercent))
 	}
-	names := []string{"charge_percent", "floor_percent", "hz", "held", "timer_s"}
-	for i, r := range []*Register{m.ChargePercent, m.FloorPercent, m.Hz, m.Held, m.Timer} {
+	names := []string{"charge_percent", "floor_percent", "floor_unit_like", "hz", "held", "timer_s"}
+	for i, r := range []*Register{m.ChargePercent, m.FloorPercent, m.FloorUnitLike, m.Hz, m.Held, m.Timer} {
 		if r != nil {
 			errs = append(errs, field.Wrap(names[i], r.check()))
 		}

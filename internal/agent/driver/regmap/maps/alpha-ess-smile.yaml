@@ -5,6 +5,9 @@ charge_percent: {at: 0x102, scale: 0.1}
 # The battery's limits, as a power and as a current at its voltage.
 max_export_w: [{at: 0x12d, may_be_blank: true}, {at: 0x112, scale: 0.1, times: {at: 0x100, scale: 0.1}}]
 max_import_w: [{at: 0x12c, may_be_blank: true}, {at: 0x111, scale: 0.1, times: {at: 0x100, scale: 0.1}}]
+# The owner's reserve. The maker's table counts it in tenths, and some firmware in percent, as it does the charge at which charging stops.
+floor_percent: {at: 0x850}
+floor_unit_like: {at: 0x855}
 faults:
   - {at: 0x440, unless: [1], may_be_blank: true}   # the inverter is not on line
   - {at: 0x11e, format: uint32}                    # the battery's
