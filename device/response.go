@@ -34,6 +34,9 @@ type response struct {
 	ending
 	released bool
 	test     bool // it answers a test's signal
+	// pauses counts the times that a sudden limit has stopped it. pausedUntil is zero unless one does now.
+	pauses      uint8
+	pausedUntil unit.Instant
 	// dipOver is set from each release until frequency crosses the curve's trigger again.
 	// lastLow is when frequency was last at or below that release, or was not being read.
 	dipOver bool
@@ -112,6 +115,21 @@ func (r *response) approach(now unit.Instant, f unit.Millihertz) {
 	if owed >= r.watts || now.Sub(r.wanted) >= wait {
 		r.watts, r.wanted = owed, now
 	}
+}
+
+// endedByLimit reports whether the owner's limits end the response, given whether they leave it nothing to give. One that
+// is sudden only pauses it, but no more often than a relay may be switched.
+func (r *response) endedByLimit(now unit.Instant, barred, giving, sudden bool) (ended bool) {
+	switch {
+	case !barred:
+		r.pausedUntil = 0
+		return false
+	case giving:
+		r.pauses, r.pausedUntil = r.pauses+1, now.Add(LongestPause)
+	case r.pausedUntil == 0:
+		return false
+	}
+	return !sudden || r.released || r.pauses > maxSheds || now >= r.pausedUntil
 }
 
 // runsItsTime reports whether the response must go on, whatever frequency does. Its activation then does too, so that all of it is measured.

@@ -38,8 +38,23 @@ A charge may move by 3 points between readings, and at twice the rating or the c
 | Resume a response that a reading has ended | Not built. Each crossing has at most one response, and the cluster has given its share away by then |
 | A list of sentinels in each driver | It would have mended the ten scripts, and not a wild value that is in range |
 
-**What is left.** A wild value that is no blank, and is given twice running, ends a response: nothing tells it from a gauge that has been recalibrated, and the owner's reserve comes first.
-A read that is under way as a dip begins is not repeated, since the command cannot wait. A thermometer that sticks at a value that is no blank is believed once the tank could have got there, which takes 5 minutes for 30 °C.
+**What is left.** A read that is under way as a dip begins is not repeated, since the command cannot wait. A thermometer that sticks at a value that is no blank is believed once the tank could have got there, which takes 5 minutes for 30 °C.
+
+## A reading that is repeated
+
+An inverter may measure only once a second, so a second read at once often repeats the wild value. That ended the response. We first called it unknowable, since nothing tells it from a gauge that has been recalibrated.
+That was a wrong conclusion: the agent need not know at once. It now stops the power at once, as the owner's limit asks, and the response only *pauses*. It goes on if the reading comes back within 10 s.
+It is still one response on one curve, as when a load on the staircase comes back and is shed again. The home states `holding` throughout, so no other is given its room, and the pause is not paid.
+
+| option | result |
+|---|---|
+| Go on for 10 s by the last sound reading, as for a blank | Not built. A battery that is truly under its reserve would be held, which failed the owner's limits above |
+| Read again for as long as those limits allow | Not built. That is under a second, and so may be within one measurement |
+| **Pause** | Of 15 cases (five wild values, for 2, 3 and 8 readings) 12 ended the response before, and none does now. The cost is that a battery which is truly at a new limit is replaced 10 s later |
+
+**What cannot be known.** A wild value that lasts 10 s gives the same readings as a true one. While the response waits, its share is neither given nor replaceable, so it must end at some time, and any time has a longer glitch.
+The home's page says that a charge or a temperature is in doubt (`agent.TestALeapThatLastsStopsAResponseAtOnceAndThenEndsIt`), and gives any other limit as the inverter's. A fourth pause also ends it, for a relay's sake.
+A command that twice reads as gone is the same as an owner's taking the equipment back. To command it again would overrule the owner, so that ends the response too.
 
 ## Messages
 

@@ -66,6 +66,59 @@ func TestAWildReadingNeitherEndsAResponseNorChangesItsPay(t *testing.T) {
 	}
 }
 
+// Promises 1, 7 and 10. An inverter may repeat a wild value until it next measures.
+func TestAResponseGoesOnOnceAWildReadingHasPassed(t *testing.T) {
+	for name, spoil := range map[string]func(*driver.State){
+		"little charge":      func(s *driver.State) { s.Stored /= 10 },
+		"a full floor":       func(s *driver.State) { s.Floor = s.Capacity },
+		"a limit of nothing": func(s *driver.State) { s.MaxExport = new(unit.Watts) },
+		"a low limit":        func(s *driver.State) { s.MaxExport = new(share / 2) },
+		"a tiny capacity":    func(s *driver.State) { s.Capacity, s.Stored = s.Capacity/10_000, s.Stored/10_000 },
+	} {
+		for _, readings := range []int64{2, 3, 8} {
+			inBubble(t, fmt.Sprint(name, ", ", readings), func(t *testing.T) {
+				h := newHome(t)
+				battery := &glitchy{home: h, spoil: spoil}
+				h.startOn(battery, 200*ms)
+				h.pass(10 * time.Second)
+				h.grid(dip, 3*time.Second)
+				given := 4 * time.Second // with the second in which the release is read
+				for battery.left.Store(readings); battery.left.Load() > -10; h.pass(10 * ms) {
+					given += 10 * ms * time.Duration(h.now().delivering()) / time.Duration(share)
+				}
+				for range 200 {
+					if h.pass(100 * ms); h.now().delivering() != share {
+						t.Fatalf("the response has ended: %+v", h.status())
+					}
+				}
+				h.grid(calm, time.Minute)
+				h.wantPaidFor(given + 20*time.Second)
+			})
+		}
+	}
+}
+
+// Promise 7. Nothing tells this from a gauge that has been recalibrated.
+func TestALeapThatLastsStopsAResponseAtOnceAndThenEndsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		battery := &glitchy{home: h, spoil: func(s *driver.State) { s.Stored /= 10 }}
+		h.startOn(battery, 200*ms)
+		h.pass(10 * time.Second)
+		h.grid(dip, 3*time.Second)
+		battery.left.Store(1 << 20)
+		h.pass(time.Second)
+		h.wantDelivering(0, "a second after the leap")
+		h.pass(11 * time.Second)
+		if notes := strings.Join(h.status().Notes, "; "); h.now().last.Holding.Watts != 0 || !strings.Contains(notes, "which is in doubt so soon after") {
+			t.Errorf("it still holds %v, and says %q", h.now().last.Holding, notes)
+		}
+		battery.left.Store(0)
+		h.pass(5 * time.Second)
+		h.wantDelivering(0, "once its response has ended")
+	})
+}
+
 // Promises 5 and 10.
 func TestAWildReadingJustBeforeADipIsNoBaseline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
