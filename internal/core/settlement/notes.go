@@ -14,6 +14,16 @@ import (
 // oldBaseline is an age that no baseline has, if its meter is quick and is read once a second.
 const oldBaseline = 1500 * time.Millisecond
 
+// muchDrift is how far a home's clock must be able to drift in an activation for that to show in its power at each tick.
+const muchDrift = 100 * time.Millisecond
+
+// drifted reports whether a crossing is dated little better than from the end of a long activation, as agents up to 0.1.0 date it.
+// Nothing tells a clock that drifted from a sensor that crossed a little sooner or later.
+func drifted(r *checkin.Report) bool {
+	drift := plan.Drift(r.Duration)
+	return drift > muchDrift && r.Dating.Uncertainty >= drift/2
+}
+
 // Notes sum the [checkin.Notes] of some records. A record counts only if all of its reports have them.
 type Notes struct {
 	Records          int
@@ -64,6 +74,9 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	}
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Solar }) {
 		words = append(words, "solar_baseline")
+	}
+	if revision.Stored == nil && slices.ContainsFunc(r.Reports, drifted) { // a revision from before the upgrade keeps its bytes
+		words = append(words, "loose_crossing")
 	}
 	stated := r.Main().Baseline
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool {

@@ -166,3 +166,23 @@ func TestARecordSaysThatItsBaselineIsOldOrMovesWithTheSun(t *testing.T) {
 		}
 	}
 }
+
+// B760. In a quarter of an hour, a home's clock can drift by 0.45 s.
+func TestARecordSaysThatALongActivationWasDatedFromItsEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		lasts, uncertainty time.Duration
+		loose              bool
+	}{
+		"dated at its end":      {15 * time.Minute, 510 * time.Millisecond, true},
+		"a minute before that":  {15 * time.Minute, 430 * time.Millisecond, true},
+		"dated at its crossing": {15 * time.Minute, 90 * time.Millisecond, false},
+		"a short one":           {9 * time.Second, 510 * time.Millisecond, false},
+	} {
+		report := &checkin.Report{Duration: c.lasts}
+		report.Dating.Uncertainty = c.uncertainty
+		record := Record{Reports: []*checkin.Report{report}}
+		if got := record.caveats(new(Revision)); slices.Contains(got, "loose_crossing") != c.loose {
+			t.Errorf("%s: it says %q", name, got)
+		}
+	}
+}
