@@ -8,7 +8,7 @@ contract: {product: static, lease: 120s, sustain: 15m}
 regions:
   - {name: north, devices: 72000, mw: 54}
   - {name: central, devices: 54000, mw: 40.5}
-  - {name: south, devices: 36000, mw: 27}
+  - {name: south, devices: 48000, mw: 27} # enough for 36 MW of droop, which cars cannot serve
   - {name: east, devices: 26000, mw: 19.5}
   - {name: west, devices: 20000, mw: 15}
   - {name: coast, devices: 14000, mw: 10.5}
@@ -29,4 +29,4 @@ amendments:
   - {at: 130s, mw: {north: 63, central: 40.5}}
   - {at: 250s, mw: {north: 54, south: 36}}
   - {at: 370s, for: 2m, mw: {north: 40.5, east: 24, islands: 2}}
-  - {at: 610s, product: droop, mw: {south: 27}} # the south's 36 MW need its cars, which cannot serve droop
+  - {at: 610s, product: droop}

@@ -34,3 +34,30 @@ func TestTheUsualMixSellsItsContractUnderStaticAndDroop(t *testing.T) {
 		}
 	}
 }
+
+// A region of the usual mix can sell about 820 W of droop a home, and 1,430 W of static. Neither needs to be oversold.
+func TestTheAmendedScenariosHaveTheHomesForEachSale(t *testing.T) {
+	for _, path := range []string{"amend.yaml", "small/amend.yaml"} {
+		s, err := scenario.Load("../../../scenarios/" + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := 0
+		for _, r := range s.Regions {
+			var pool admission.Pool
+			for i := range r.Devices {
+				h := New(s.Fleet, uint64(first+i), 0)
+				e := h.Equipment(s.Contract.Lease, s.Contract.Sustain)
+				if offer := min(e.Draw-max(e.Least, e.Lasting), h.Rating); offer > 0 {
+					pool = pool.Plus(admission.Pool{{Kind: h.Kind, Homes: 1, Offered: offer}})
+				}
+			}
+			first += r.Devices
+			for _, sale := range s.Sales() {
+				if share := sale.Shares[r.Name]; pool.Fit(sale.Product, share) < share {
+					t.Errorf("%s: at %v, %s can sell only %d W of %d", path, sale.At, r.Name, pool.Fit(sale.Product, share), share)
+				}
+			}
+		}
+	}
+}
