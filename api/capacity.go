@@ -175,16 +175,17 @@ func (r Reserve) Sold() unit.Watts { return r.Share + r.StoodDownSales }
 
 // A Headcount sorts devices by what the ledger knows of them.
 type Headcount struct {
-	Enrolled   int `json:"enrolled"`
-	Leased     int `json:"leased" doc:"Surely hold a valid plan."`
-	Armed      int `json:"armed" doc:"Leased, with a share."`
-	Fallback   int `json:"fallback" doc:"May be on their fallback: enrolled and not leased."`
-	Pending    int `json:"pending" doc:"Were sent new terms, and have not yet acknowledged them."`
-	Responding int `json:"responding" doc:"Last said that they see a dip, for a product that their shard sells, or that they are responding."`
-	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
-	Suspended  int `json:"suspended"`
-	Basic      int `json:"basic,omitempty" doc:"Leased, and have sent no telemetry. They follow only the basic protocol, and so serve only static and droop."`
-	OldAgents  int `json:"old_agents,omitempty" doc:"Leased, and run an agent of release 0.1.0. They serve only static, and only while the envelope allows no shallower product."`
+	Enrolled      int `json:"enrolled"`
+	Leased        int `json:"leased" doc:"Surely hold a valid plan."`
+	Armed         int `json:"armed" doc:"Leased, with a share."`
+	Fallback      int `json:"fallback" doc:"May be on their fallback: enrolled and not leased."`
+	Pending       int `json:"pending" doc:"Were sent new terms, and have not yet acknowledged them."`
+	Responding    int `json:"responding" doc:"Last said that they see a dip, for a product that their shard sells, or that they are responding."`
+	Suspect       int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
+	Suspended     int `json:"suspended"`
+	Basic         int `json:"basic,omitempty" doc:"Leased, and have sent no telemetry. They follow only the basic protocol, and so serve only static and droop."`
+	OldAgents     int `json:"old_agents,omitempty" doc:"Leased, and run an agent of release 0.1.0. They serve only static, and only while the envelope allows no shallower product."`
+	EarlierAgents int `json:"earlier_agents,omitempty" doc:"Leased, and run an agent of release 0.2.0. They play no prequalification test, and are not counted on for a turn to a longer product."`
 }
 
 // LastKnown holds the last figures from shards that did not answer. They are not added to the current ones.

@@ -72,7 +72,7 @@ from,to,region,product,mw
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		seller, err := s.selling(reserve.Booked(rows.results, scheduleOf(before.Contract, 0)), oversell)
+		seller, err := s.selling(reserve.Booked(rows.results, scheduleOf(before.Contract, 0), unit.FromTime(time.Now())), oversell)
 		if err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (s session) selling(asked reserve.Asked, oversell bool) (*client.Client, er
 	if oversell {
 		return s.Overselling(), nil
 	}
-	if len(asked.Sales) == 0 {
+	if asked.Nothing() {
 		return s.Client, nil
 	}
 	c, err := s.Capacity(s.ctx)

@@ -60,7 +60,7 @@ func TestASaleIsCheckedIfItIsLargerOrFewerHomesCanServeIt(t *testing.T) {
 		t.Errorf("a block that names no product is checked as %+v, and not as what is booked", got)
 	}
 	row := api.Result{From: from.Add(-time.Minute), To: to, Region: "north", Share: 50}
-	if got := reserve.Booked([]api.Result{row}, scheduleOf(inABlock, 0)).Sales; len(got) != 2 || got[0].Product != fcr.Product || got[1].Product != contract.Static {
+	if got := reserve.Booked([]api.Result{row}, scheduleOf(inABlock, 0), 0).Sales; len(got) != 2 || got[0].Product != fcr.Product || got[1].Product != contract.Static {
 		t.Errorf("a row that names no product is checked as %+v, and not as what is sold in its time", got)
 	}
 }

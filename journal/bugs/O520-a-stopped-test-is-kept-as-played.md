@@ -1,6 +1,7 @@
 # O520: a test that was stopped is filed as played
 
-Fixed.
+Fixed. An agent of 0.2.0 still names only its first plan, so its shard no longer tells it of a test (`shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest`). `prearm status` counts such homes, and `prequalify` stops if they are over 2% of the region's.
+They are known by their program's name. A new flag would also have shut out sound firmware that follows the released protocol.
 
 - **Found by** a tester of homes and their connectors.
 - **Symptom.** After `prequalify stop`, the running command slept on, wrote the grid operator's file with 0 MW for 11 minutes, and ordered the next test. A rerun skipped it. The same followed a real 49.895 Hz at the home, which the meter read as 49.905.

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"strings"
+
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -18,3 +20,10 @@ func OldAgent(q *checkin.Request) bool { return q.Telemetry.Given && !q.OwnRelea
 func OldAgentServes(p contract.Product, fleet plan.Band) bool {
 	return p.Shape == plan.Step && p.Rules.Manner != plan.Timed && p.Rules.Band() >= fleet
 }
+
+// EarlierAgent reports whether a program is the agent of release 0.2.0. Only its name tells it from firmware that may be sound.
+//   - Once its response has served its time, it gives nothing for a longer product in the same dip.
+//   - Its report of a test does not name a plan that was too large to play, so a sound fleet would fail.
+//
+// An [OldAgent] has both faults too.
+func EarlierAgent(program string) bool { return strings.HasPrefix(program, "prearm-agent/v0.2.") }

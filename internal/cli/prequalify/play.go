@@ -132,13 +132,15 @@ func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region,
 	return nil
 }
 
-// checkSameSale returns an error if a region's homes are now planned for anything but what is tested.
+// checkSameSale returns an error if a region's homes are now planned for anything but what is tested, or too many could not play it.
 func checkSameSale(tested api.Region, now []api.Region) error {
 	for _, r := range now {
 		switch {
 		case r.Name != tested.Name:
 		case r.Share != tested.Share || r.Product != tested.Product:
 			return fmt.Errorf("%s was to play %g MW of %v, and now has %g MW of %v", r.Name, tested.Share.MW(), tested.Product, r.Share.MW(), r.Product)
+		case 100*r.Devices.EarlierAgents > mostAbsentPercent*r.Devices.Leased:
+			return fmt.Errorf("%d homes in %s run an agent of release 0.2.0, which plays no test: upgrade them, as prearm device list v0.2.0 shows", r.Devices.EarlierAgents, r.Name)
 		case r.Borrowed > tested.Share.Percent(mostAbsentPercent):
 			return fmt.Errorf("%s was to play %g MW, and now also covers %g MW for others", r.Name, tested.Share.MW(), r.Borrowed.MW())
 		}

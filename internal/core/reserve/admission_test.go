@@ -67,7 +67,10 @@ func TestHomesThatAreLeftOutForTheirAgentsAreNamed(t *testing.T) {
 	says(t, selling(contract.Static, 1000, old).Warnings, "old_agents", "")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "old_agents", "no part in its share of droop: elm-1, elm-2, and 1 more.")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "agents_unknown", "")
+	old.Metered.EarlierAgents = 2
+	says(t, selling(contract.Droop, 1000, old).Warnings, "earlier_agents", "")
 	old.Assignment.Test.End, old.UnknownAgents = 2000, 4
+	says(t, selling(contract.Static, 1000, old).Warnings, "earlier_agents", "2 homes in north run an agent of release 0.2.0")
 	says(t, selling(contract.Static, 1000, old).Warnings, "old_agents", "no part in its prequalification test: elm-1")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "agents_unknown", "4 homes in north name no program. Nobody can tell")
 }

@@ -12,15 +12,15 @@ import (
 func warnOfOldAgents(w *health.Warnings, region api.Region, readings []Reading) {
 	const mostNamed = 5
 	var named []string
-	from, unknown := "prequalification test", 0
+	from, unknown, tested := "prequalification test", 0, false
 	for i := range readings {
 		r := &readings[i]
 		if r.Region != region.Name || !r.Heard {
 			continue
 		}
 		unknown += r.UnknownAgents
-		shutOut := r.Assignment.ShutsOutOldAgents()
-		if !shutOut && r.Assignment.Test.End < r.Time {
+		shutOut, testing := r.Assignment.ShutsOutOldAgents(), r.Assignment.Test.End >= r.Time
+		if tested = tested || testing; !shutOut && !testing {
 			continue
 		}
 		if named = append(named, r.NamedOldAgents...); shutOut {
@@ -33,6 +33,10 @@ func warnOfOldAgents(w *health.Warnings, region api.Region, readings []Reading) 
 		}
 		w.Add("old_agents", api.Notice, region.Name, "Upgrade their agents. prearm device list v0.1.0 lists them all.",
 			"Homes in %s run an agent of release 0.1.0, which would answer wrongly, so they have no part in its %s: %s.", region.Name, from, strings.Join(named, ", "))
+	}
+	if n := region.Devices.EarlierAgents; n > 0 && tested {
+		w.Add("earlier_agents", api.Notice, region.Name, "Upgrade their agents. prearm device list v0.2.0 lists them.",
+			"%d homes in %s run an agent of release 0.2.0, whose reports could fail a sound fleet, so they have no part in its prequalification test.", n, region.Name)
 	}
 	if unknown > 0 {
 		w.Add("agents_unknown", api.Notice, region.Name, "Upgrade any that run prearm-agent. Other firmware needs nothing, and is not counted once it names its program.",

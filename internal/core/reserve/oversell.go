@@ -16,11 +16,16 @@ import (
 
 // Asked is what a change of the schedule asks of the homes, and is to be checked against their offers.
 type Asked struct {
-	Sales   []AskedSale
+	Sales []AskedSale
+	// turns are the [longerTurns].
+	turns   []AskedSale
 	sustain time.Duration
 	// margin is the [LeaseMargin].
 	margin time.Duration
 }
+
+// Nothing reports whether there is nothing to check.
+func (a Asked) Nothing() bool { return len(a.Sales)+len(a.turns) == 0 }
 
 // An AskedSale is what one region would owe for a time.
 type AskedSale struct {
@@ -36,7 +41,7 @@ type AskedSale struct {
 // Raises returns the sales that one schedule changes in another, and says which are harder to fill than what their
 // region has sold for the same time.
 func Raises(old, next contract.Schedule, now unit.UTC) Asked {
-	raised := Asked{sustain: next.Standing.Sustain, margin: LeaseMargin(old.Standing.Lease, next.Standing.Lease)}
+	raised := Asked{turns: longerTurns(old, next, now), sustain: next.Standing.Sustain, margin: LeaseMargin(old.Standing.Lease, next.Standing.Lease)}
 	regions := slices.Sorted(maps.Keys(next.Standing.Shares))
 	for _, change := range append(Resales(old, next, now), Prolonged(old, next)...) {
 		block, _ := next.BlockAt(change.From)
@@ -66,8 +71,11 @@ func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
 }
 
 // Booked returns the sales of an auction's results. One that names no product is repeated for each that its region has in its time.
-func Booked(results []api.Result, sold contract.Schedule) Asked {
+func Booked(results []api.Result, sold contract.Schedule, now unit.UTC) Asked {
 	booked := Asked{sustain: sold.Standing.Sustain}
+	if next, err := sold.WithResults(ResultsOf(results)); err == nil { // otherwise the booking is refused
+		booked.turns = longerTurns(sold, next, now)
+	}
 	for _, r := range results {
 		from, to := unit.FromTime(r.From), unit.FromTime(r.To)
 		for _, t := range append(sold.Edges(from, to-1), from) {
@@ -77,6 +85,14 @@ func Booked(results []api.Result, sold contract.Schedule) Asked {
 		}
 	}
 	return booked
+}
+
+// ResultsOf converts an auction's results.
+func ResultsOf(given []api.Result) (results []contract.Result) {
+	for _, r := range given {
+		results = append(results, contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share})
+	}
+	return results
 }
 
 // Refusal names each region's first sale that is over what it offers now, or that its equipment could not keep to, with
@@ -104,6 +120,14 @@ func (a Asked) refusedIn(region api.Region, now unit.UTC) (why []string, offers 
 		}
 		if misfit := Misfit(region, s.Product, s.Share); misfit != "" && s.Share <= offered && s.newlyMisfits(region) {
 			return append([]string{misfit}, TurnedAway(region, s.Product)...), true
+		}
+	}
+	for _, s := range a.turns {
+		if s.Region != region.Name || s.To <= now {
+			continue
+		}
+		if why := s.needsEarlierAgents(region, contract.Terms{Sustain: a.sustain}.Under(s.Product)); why != "" {
+			return []string{why}, true
 		}
 	}
 	return nil, true

@@ -175,5 +175,6 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 	h.Suspect += s.Suspects
 	h.Suspended += s.Suspended
 	h.OldAgents += s.Metered.OldAgents
+	h.EarlierAgents += s.Metered.EarlierAgents
 	h.Basic += max(s.Leased-s.Metered.Homes, 0)
 }

@@ -214,3 +214,23 @@ func TestAnOldAgentsDrawCountsOnlyIfItWasMeasured(t *testing.T) {
 		}
 	}
 }
+
+// O520.
+func TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest(t *testing.T) {
+	w := newWorld(t, 1, static, 10)
+	start := unit.UTC(1_800_000_000_000).Add(w.now + time.Minute)
+	w.reorder(w.regions[0], func(o *shard.Assignment) {
+		o.Test = shard.Test{Signed: "signal", Start: start, End: start.Add(time.Minute)}
+	})
+	for i, c := range []struct {
+		program string
+		earlier bool
+	}{{"prearm-agent/v0.2.0+631aee1e", true}, {"", true}, {"prearm-agent/v0.3.0", false}, {"prearm-agent/v0.20.0", false}, {"maker/v0.2.0", false}} {
+		q := checkin.Request{Number: checkin.Number(i + 1), OwnRelease: true, Telemetry: checkin.Telemetry{Given: true}}
+		q.Status.Program = c.program
+		_, a, _ := w.ask(q)
+		if counted := w.regions[0].Summary().Metered.EarlierAgents; a.Test == "" != c.earlier || counted == 1 != c.earlier {
+			t.Errorf("%+v: it is told of %q, and %d are counted", c, a.Test, counted)
+		}
+	}
+}

@@ -9,6 +9,11 @@ import (
 
 // Agents of release 0.1.0 get no share of what they would answer wrongly, and play no test: see [admission.OldAgentServes].
 
+// runsEarlierAgent reports whether a home runs that of 0.2.0, which plays no test either.
+func (s *Shard) runsEarlierAgent(position int) bool {
+	return admission.EarlierAgent(s.roster.labels[position].program)
+}
+
 // mostNamedAgents is how many of them a summary names.
 const mostNamedAgents = 5
 

@@ -109,14 +109,15 @@ func (s *Shard) speaks(q *checkin.Request, a *ledger.Account, oldAgent bool) boo
 }
 
 // addWarrants adds to a reply what the authority has signed, and the device lacks.
-func (s *Shard) addWarrants(reply *checkin.Reply) {
+func (s *Shard) addWarrants(position int, reply *checkin.Reply) {
 	if !s.request.Telemetry.Given {
 		return
 	}
 	if s.lacksWidening(&s.request) {
 		reply.Widening = string(s.assignment.Widening.Signed)
 	}
-	if admission.OldAgent(&s.request) { // it would report the test's power in a real dip that ended it (promise 10)
+	// An old agent would report the test's power in a real dip that ended it (promise 10).
+	if admission.OldAgent(&s.request) || s.runsEarlierAgent(position) {
 		reply.StopTest = s.request.Telemetry.Test != 0
 	} else {
 		s.tellOfTest(reply)

@@ -13,9 +13,9 @@ type Metered struct {
 	_ struct{} `cbor:",toarray"`
 
 	Homes int
-	// OldAgents counts those that run one.
-	OldAgents       int
-	Draw, Delivered unit.Watts
+	// OldAgents and EarlierAgents count those that run one.
+	OldAgents, EarlierAgents int
+	Draw, Delivered          unit.Watts
 	// Unplanned is the part of Delivered that comes from responses whose plans have since been cut. No floor has it.
 	Unplanned unit.Watts
 	// Age is the mean time since those readings arrived.
@@ -31,15 +31,18 @@ type reading struct {
 	draw, delivered, unplanned int32
 	at                         uint32
 	// offer is zero unless percent says how much of it would last.
-	offer    int32
-	percent  [len(checkin.LongSustains)]uint8
-	switched bool
-	oldAgent bool // a copy of the contact's
+	offer        int32
+	percent      [len(checkin.LongSustains)]uint8
+	switched     bool
+	oldAgent     bool // a copy of the contact's
+	earlierAgent bool // by the label's program
 }
 
 func (m *Metered) addOffer(r *reading, sign unit.Watts) {
 	if r.oldAgent {
 		m.OldAgents += int(sign)
+	} else if r.earlierAgent {
+		m.EarlierAgents += int(sign)
 	}
 	m.Stated += sign * unit.Watts(r.offer)
 	for i, percent := range r.percent {
@@ -83,6 +86,7 @@ func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts)
 	}
 	about := &s.contacts[position].about
 	r := reading{draw: int32(min(max(measuredDraw(q, about), -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second(), oldAgent: about.oldAgent}
+	r.earlierAgent = s.runsEarlierAgent(position)
 	a := s.ledger.Account(position)
 	if q.Stamina.Given && a.Offer > 0 {
 		r.offer, r.percent, r.switched = int32(a.Offer), q.Stamina.Percent, a.Switched
@@ -120,6 +124,7 @@ func (s *Shard) readSelling(r *wire.Reader) {
 	for i := range s.readings.each {
 		read := readReading(r)
 		read.oldAgent = read.at != 0 && s.contacts[i].about.oldAgent
+		read.earlierAgent = read.at != 0 && s.runsEarlierAgent(i)
 		s.readings.set(i, read)
 	}
 }

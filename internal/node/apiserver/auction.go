@@ -23,16 +23,16 @@ type booking struct {
 }
 
 func (s *Server) bookResults(ctx context.Context, in *booking) (*body[api.ContractStatus], error) {
-	results := each(in.Body.Results, func(r api.Result) contract.Result {
-		return contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share}
-	})
+	results := reserve.ResultsOf(in.Body.Results)
 	regions := s.cfg.FleetConfig().Regions()
 	for i, r := range results {
 		if r.From <= 0 || r.To <= r.From || !slices.Contains(regions, r.Region) {
 			return nil, invalid("result %d is for %q from %v to %v: give one of the regions %q, and an end after the start", i+1, r.Region, r.From, r.To, regions)
 		}
 	}
-	asks := in.unlessConfirmed(func(old, _ contract.Schedule, _ unit.UTC) reserve.Asked { return reserve.Booked(in.Body.Results, old) })
+	asks := in.unlessConfirmed(func(old, _ contract.Schedule, now unit.UTC) reserve.Asked {
+		return reserve.Booked(in.Body.Results, old, now)
+	})
 	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), asks, func(old contract.Schedule) (contract.Schedule, error) {
 		schedule, err := old.WithResults(results)
 		if err != nil {

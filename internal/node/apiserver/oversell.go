@@ -28,7 +28,7 @@ func (o Overselling) unlessConfirmed(asks asking) asking {
 
 // refuseOverselling reads the shards only if something is asked, so that a change which sells nothing waits for none.
 func (s *Server) refuseOverselling(ctx context.Context, asked reserve.Asked) error {
-	if len(asked.Sales) == 0 {
+	if asked.Nothing() {
 		return nil
 	}
 	c := s.capacity(ctx)
