@@ -47,6 +47,27 @@ func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
 	}
 }
 
+// Promise 1. A plan that is taken below its threshold is a new crossing, under its own lease. That of no watts is taken
+// only if it was asked for in a calm, and it ends no response.
+func TestAPlanOfNoWattsThatWasAskedForInACalmCountsFromWhenItIsTaken(t *testing.T) {
+	for hz, want := range map[unit.Millihertz]unit.Watts{49_750: 0, 49_600: 300} {
+		r := newRig(1)
+		r.config.Fallback = plan.Curve{Watts: 300, Level: 16}
+		r.boot()
+		for r.request.Calm == 0 {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		r.run(200*time.Millisecond, hz)
+		r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Lease: 3 * time.Second, Sustain: time.Hour}})
+		if r.run(time.Second, 49_600); r.plan.Version != 1 || r.Setpoint() != want {
+			t.Errorf("it had read %d mHz, holds version %d, and gives %d W", hz, r.plan.Version, r.Setpoint())
+		}
+		if r.run(3*time.Second, 49_600); r.Setpoint() != 300 {
+			t.Errorf("once the lease has ended it gives %d W, not its fallback's 300", r.Setpoint())
+		}
+	}
+}
+
 func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
 	const slow = 6 * time.Second
 	r := armedRig(1, plan.Curve{Watts: 2500})

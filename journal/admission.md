@@ -76,6 +76,23 @@ Loads of a size or a number that no sale counts on still get shares when more wa
 
 The forecast's past offers of droop counted cars, and nothing says how many. So the upgrade drops them, and the forecast says `UNKNOWN` for nine days.
 
+## Who refuses a sale
+
+At first only the command line did, and the API's preview warned. So a script or the console could sell what would lose its pay. Now `reserve.Asked.Refusal` is the one check, and the server answers 422 unless the request has `Prearm-Oversell: true`.
+That breaks scripts which book homes that are yet to come, and an earlier `prearm` with `--oversell`, so the changelog has the step. We refuse a sale that is merely too large as well: two rules would have given two answers.
+
+The command line still calls the check itself. Until an upgrade is committed the nodes run the last release, which would take a slip of the unit in silence.
+The simulator and the promise check send the header, since they sell at set times, in dips and cuts too.
+
+The two `amend` scenarios turn to droop with the south at 1,000 W a home, which needed its cars. We first lowered those sales. They sell as much as before again, and the south has the homes for it:
+
+| scenario | sold | the south could sell | its homes, before and now |
+|---|---|---|---|
+| `amend` | 36 MW | 30.0 MW | 36,000 and 48,000 |
+| `small/amend` | 0.8 MW | 0.63 MW | 800 and 1,070 |
+
+`home.TestTheAmendedScenariosHaveTheHomesForEachSale` holds every sale of both to the rules above.
+
 ## The loads' margin
 
 A load still sheds at 5% over its rating, and the ceiling counted only the rating ([C491](bugs/C491-loads-just-over-their-ratings.md)). The trouble is that the 105% and the 97% are eight points apart, and the margin of loads alone takes five of them.
@@ -106,7 +123,9 @@ The device code of 0.1.0 is the only one that sends telemetry without the flag `
 | [B413](bugs/B413-a-tests-power-is-paid-in-a-real-event.md) | a test | it is not told, and drops one that it holds |
 | [O1027](bugs/O1027-telemetry-serves-a-dead-inverters-last-power.md) | telemetry, when it cannot read its equipment | its draw counts as 0 while it says that, or gives a reason that would hide it |
 
-That leaves it `static` in the usual band, which is what lets a fleet be upgraded under its contract. A very long dip there is still misdated, by up to 0.03 s a minute.
+That leaves it `static` in the usual band, which is what lets a fleet be upgraded under its contract. A very long dip there is still misdated, by up to 0.03 s a minute, and its record says so.
 A shard used to wait for calm in the fleet's whole band if it had one such agent. That is deleted.
 
 The first release's agent has C1021 too, under droop. Everything that it leaves out of a request is optional, so shutting it out would shut out sound firmware. The status counts such homes, and says that nobody can tell.
+
+The agent of 0.2.0 is known only by its program's name. It plays no test ([O520](bugs/O520-a-stopped-test-is-kept-as-played.md)), and is not counted on for a turn to a longer product ([B1495](bugs/B1495-spent-homes-owe-the-next-product.md)).

@@ -17,11 +17,11 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | | **Scores guessed from copies of the contract: [the ledger of sales](ledger-of-sales.md)** | | | |
 | [B1490](bugs/B1490-a-lowered-sustain-excuses-running-responses.md) | A briefly lowered sustain time paid a short fleet | mended | `fleet.TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse` | |
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
-| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | **partly open** | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull` | The fix is in the device, so earlier agents still fall short |
+| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | mended | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | A turn to a longer product is refused if it needs agents of 0.2.0 or earlier |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
 | [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | **partly open** | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions it needs a declaration, and `pay` says so |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
-| [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | **partly open** | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt` | Earlier agents still name only their first plan |
+| [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
 | [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | **partly open** | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | With no copy of the audit log it says `region_unknown`. See B1751 and B1752 too |
@@ -53,7 +53,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
-| [H400](bugs/H400-a-map-ignored-the-inverters-limits.md) | AlphaESS and FoxESS offered power though derated | **partly open** | `regmap.TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive` | AlphaESS's own reserve is not read |
+| [H400](bugs/H400-a-map-ignored-the-inverters-limits.md) | AlphaESS and FoxESS offered power though derated | mended | `regmap.TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive`, `regmap.TestAnAlphaESSKeepsItsOwnReserve` | No real inverter has been tried |
 | [H593](bugs/H593-a-summed-current-named-one-phase.md) | A charger with one current shed wrongly | mended | `ocpp.TestACarWhoseCurrentMayBeASumIsOnlyPaused` | |
 | | **Small and unrelated** | | | |
 | [B350](bugs/B350-three-from-starved-trials.md) | A slow node was called dead | **partly open** | `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` | It still can be for a moment of the first storm, which the test does not judge |
@@ -69,7 +69,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | P702 | A charger's mean was taken for an override | mended | `ocpp.TestOnlyASampleOfThePresentShowsAnOverride` | |
 | P706 | The probe left a revert timer behind | mended | `regmap.TestEverySettingThatACommandWroteOverIsPutBack` | What an earlier release wrote over cannot be put back |
 | P709 | An unknown frame ended a connection | mended | `ocpp.TestNoFrameEndsTheConnection` | |
-| P712 | One wild reading ended a response | **partly open** | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay` | One that is no blank, and is given twice running, still does |
+| P712 | One wild reading ended a response | mended | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay`, `agent.TestAResponseGoesOnOnceAWildReadingHasPassed` | One that is repeated pauses the response. [Nothing tells](believing-readings.md#a-reading-that-is-repeated) one of over 10 s from the truth, and the home's page says that it is in doubt |
 | P703 | Two units could not share a connection | mended | `modbus.TestUnitsAtOneAddressShareItsOnlyConnection` | |
 | P705 | Two chargers could not share a port | mended | `ocpp.TestTwoChargersShareAPort` | Only one connector of a charger is served |
 | P707 | An idle charger was shown as faulty | mended | `ocpp.TestAnIdleChargerIsAskedItsStatusAndKeepsItsMeasurands` | |
@@ -120,9 +120,9 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B9](bugs/B9-revoked-device-has-a-record.md), [B71](bugs/B71-enrolled-again-and-no-record.md) | A device may have been no member | said | `virtual.TestMembershipIsUnknownOnlyInTheForgottenTime` | `membership_unknown` |
 | | **[Old agents](admission.md#old-agents)** | | | |
 | [C408](bugs/C408-a-dead-plan-answered-a-second-crossing.md) | An expired plan answered a second dip | shut out | `shard.TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly` | |
-| [C1021](bugs/C1021-a-touch-of-49.9-hz-uses-up-fcr-d.md) | A rest used up a line's endurance | **partly open** | `shard.TestDevicesThatMayRunTheFirstReleaseAreCountedOnALine` | 0.1.0 is shut out. Nothing tells 7561ec7a from sound firmware, and the status says so |
+| [C1021](bugs/C1021-a-touch-of-49.9-hz-uses-up-fcr-d.md) | A rest used up a line's endurance | said | `shard.TestDevicesThatMayRunTheFirstReleaseAreCountedOnALine`, `reserve.TestHomesThatAreLeftOutForTheirAgentsAreNamed` | 0.1.0 is shut out. Nothing tells 7561ec7a from sound firmware, and the status says so |
 | [B413](bugs/B413-a-tests-power-is-paid-in-a-real-event.md) | A test's power was paid in a real dip | shut out | `shard.TestAnOldAgentPlaysNoTest` | |
-| [B760](bugs/B760-a-long-activation-was-dated-from-its-end.md) | A long activation was misdated | **partly open** | `shard.TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly` | Under `static`, by up to 0.03 s for each minute of a dip |
+| [B760](bugs/B760-a-long-activation-was-dated-from-its-end.md) | A long activation was misdated | said | `shard.TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly`, `settlement.TestARecordSaysThatALongActivationWasDatedFromItsEnd` | Shut out of timed products. Under `static` the record says `loose_crossing` |
 | [O1027](bugs/O1027-telemetry-serves-a-dead-inverters-last-power.md) | Telemetry repeated a dead inverter's power | shut out | `shard.TestAnOldAgentsDrawCountsOnlyIfItWasMeasured` | |
 | | **Found while the list was worked on** | | | |
 | [B1606](bugs/B1606-a-reply-just-after-the-release-dated-nothing.md) | A reply just after the release dated nothing | mended | `device.TestAReplyThatJustMissesTheReleaseStillDatesTheReport` | |
