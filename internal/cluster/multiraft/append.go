@@ -60,7 +60,7 @@ func (rep *Replica) follow(leader int, q appendRequest) appendReply {
 
 // awaitReply returns the reply once all that it vouches for is synced (promise 4).
 func (in *incoming) awaitReply(ctx context.Context, peer NodeID) appendReply {
-	if in.rep == nil || in.unsynced.Wait(ctx) != nil || in.rep.checkFence(in.from, peer) != nil {
+	if in.rep == nil || in.unsynced.Wait(ctx) != nil || !in.rep.remember() || in.rep.checkFence(in.from, peer) != nil {
 		return appendReply{outcome: refused}
 	}
 	return in.reply

@@ -176,5 +176,6 @@ func (rep *Replica) serveVote(ctx context.Context, from int, r *wire.Reader) ([]
 		node.step(from, raftpb.MsgVote, q.term, &raftpb.Message{LogTerm: &q.last.Term, Index: &q.last.Index})
 	})
 	vote := voteReply{rep.term(), answer != nil && !answer.GetReject()}
+	rep.remember() // the term, or it falls silent
 	return vote.encode(), rep.store.Log.Unsynced().Wait(ctx)
 }

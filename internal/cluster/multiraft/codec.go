@@ -175,6 +175,9 @@ type peerStatus struct {
 	appliedSinceStart bool   // it has applied a new entry since it started
 	badlyConnected    bool   // see links.go
 	pledge            pledge // that the asker made before it restarted
+	run               uint64
+	note              note
+	holders           holders
 }
 
 func (s peerStatus) encode() []byte {
@@ -182,7 +185,7 @@ func (s peerStatus) encode() []byte {
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
-	b = wire.Uint(wire.Uint(b, s.move), s.leaver)
+	b = s.holders.append(s.note.append(wire.Fixed(wire.Uint(wire.Uint(b, s.move), s.leaver), s.run)))
 	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected, s.whole)
 }
 
@@ -193,6 +196,7 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
 	s.move, s.leaver = r.Uint(), NodeID(r.UpTo(math.MaxUint16))
+	s.run, s.note, s.holders = r.Fixed(), readNote(&r), readHolders(&r)
 	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected, &s.whole)
 	return s, r.End()
 }

@@ -181,6 +181,7 @@ func (rep *Replica) routeResponses(node raftNode, responses []*raftpb.Message) (
 			unsynced := rep.store.Log.Unsynced()
 			rep.work.Go(func() {
 				if unsynced.Wait(rep.ctx) == nil {
+					rep.remember() // or it falls silent
 					rep.drive(func(node raftNode) { _ = node.Step(m) })
 				}
 			})

@@ -96,8 +96,9 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 	if rep.elector.quiet() {
 		return nil, errNotReady
 	}
-	status := rep.elector.ownStatus()
-	status.pledge = rep.testimony.show(from, r.Fixed())
+	run, status := r.Fixed(), rep.elector.ownStatus()
+	status.pledge = rep.testimony.show(from, run)
+	rep.notebook.hearFrom(from, run)
 	return status.encode(), r.End()
 }
 
@@ -120,6 +121,8 @@ func (e *elector) ownStatus() peerStatus {
 		s.electable = s.electable && !s.last.Before(required)
 		s.appliedSinceStart = required.Before(rep.lastApplied())
 	}
+	s.run = e.run
+	s.note, s.holders = rep.readNotebook() // last, so that a replica which has passed shows no older run's
 	return s
 }
 

@@ -105,6 +105,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodPeerStatus, (*Replica).servePeerStatus)
 	h.serve(methodHeld, (*Replica).serveHeld)
 	h.serve(methodPledge, (*Replica).servePledge)
+	h.serve(methodClaim, (*Replica).serveClaim)
 	h.serve(methodTakeOver, (*Replica).serveTakeOver)
 	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
@@ -192,6 +193,11 @@ func (h *Host) Close(id GroupID) {
 // empties its shelf afterwards, never before.
 func (h *Host) Drop(id GroupID) error {
 	h.Close(id)
+	if h.Locker != nil {
+		if err := h.Locker.Keep(id, nil); err != nil {
+			return err
+		}
+	}
 	wal, err := h.openWAL()
 	if err != nil {
 		return err

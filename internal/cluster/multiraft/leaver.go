@@ -117,6 +117,7 @@ func (rep *Replica) promiseEstate(q heirsRequest) bool {
 func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, error) {
 	w := &rep.will
 	w.left.Store(true)
+	rep.dropNote()
 	p := w.promise.Load()
 	// A pledge would bind an heir that took no census, which could not take it back.
 	entitled := q.want == wantDisk || p != nil && p.move == q.move && p.run == q.run && rep.bond.Load() == nil

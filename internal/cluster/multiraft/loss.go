@@ -93,7 +93,7 @@ func (s *survey) dropGivenUp() {
 	newest := s.loss()
 	for seat, a := range s.answers {
 		if a != nil && a.loss.Number < newest.Number && newest.GivesUp(a.last) {
-			s.answers[seat] = &peerStatus{seats: a.seats}
+			s.answers[seat] = &peerStatus{seats: a.seats, run: a.run, holders: a.holders}
 		}
 	}
 }

@@ -37,6 +37,7 @@ type network struct {
 	ports   map[NodeID]*port
 	held    func(message) bool
 	changed chan struct{}
+	dropped int // how often all that was held has been lost
 }
 
 func (n *network) hold(rule func(message) bool) {
@@ -45,6 +46,13 @@ func (n *network) hold(rule func(message) bool) {
 	n.held = rule
 	close(n.changed)
 	n.changed = make(chan struct{})
+}
+
+// drop loses what is held back, as when connections time out. It takes effect at the next change of the rule.
+func (n *network) drop() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dropped++
 }
 
 func (n *network) heal() { n.hold(nil) }
@@ -58,10 +66,14 @@ func (n *network) carry(m message) bool {
 	if m.method == methodVote {
 		time.Sleep(time.Duration(n.voteDelay.Load()))
 	}
-	for {
+	for since := -1; ; {
 		n.mu.Lock()
-		held, changed := n.held, n.changed
+		held, changed, dropped := n.held, n.changed, n.dropped
 		n.mu.Unlock()
+		if since >= 0 && since != dropped {
+			return false
+		}
+		since = dropped
 		if held == nil || !held(m) {
 			return clock.Sleep(n.ctx, 500*time.Microsecond+time.Duration(float64(n.jitter.Load())*math.Pow(rand.Float64(), 4)))
 		}

@@ -83,6 +83,7 @@ func (h *Host) recentPeers(seats topology.Seats) []NodeID {
 
 // keepPledge renews a pledge, since a witness may restart, until another holder is within reach. It then takes it back.
 func (rep *Replica) keepPledge(b *bond) {
+	rep.remember() // its note must tell of the pledge before a witness holds that
 	id, tokens := rand.Uint64()|1, map[NodeID]uint64{}
 	outsider := func(node NodeID) bool { return b.shuns(node) && rep.host.reaches(node) }
 	for tick := 0; ; tick++ {
@@ -108,6 +109,7 @@ func (rep *Replica) keepPledge(b *bond) {
 		}
 	}
 	rep.bond.Store(nil)
+	rep.remember()
 }
 
 // renewPledge reports whether both witnesses hold the pledge.

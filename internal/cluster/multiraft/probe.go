@@ -98,6 +98,7 @@ func (h *Host) runTicker() {
 		h.checkLinks()
 		h.probePeers()
 		h.checkPledges()
+		h.repeatClaims()
 		h.checkLeavers()
 		signal(h.rollCallDue)
 		select {

@@ -9,13 +9,17 @@ import (
 	"prearm/internal/sys/mutant"
 )
 
-// here and inStore name a function of this package, or of raftstore.
+// here, inStore and inLocker name a function of this package, of raftstore or of locker.
 func here(function, old, new string) mutant.Edit {
 	return mutant.Edit{In: "internal/cluster/multiraft:" + function, Old: old, New: new}
 }
 
 func inStore(function, old, new string) mutant.Edit {
 	return mutant.Edit{In: "internal/cluster/raftstore:" + function, Old: old, New: new}
+}
+
+func inLocker(function, old, new string) mutant.Edit {
+	return mutant.Edit{In: "internal/cluster/locker:" + function, Old: old, New: new}
 }
 
 // A safeguard comes with the edits that take it out, and a test that must then fail.
@@ -40,7 +44,7 @@ var safeguards = []safeguard{
 	without("the expiry of votes", "TestAVoteDoesNotOutlive/late", here("voteTally.count", "<= voteTimeout", ">= 0")),
 	without("the limit on a round", "TestACensusThatSpans", here("elector.censusRound", "> voteTimeout", "< 0")),
 	without("the limit on empty disks", "TestThreeEmptyDisks", here("survey.missingDisks", "> maxFaults", "> 5")),
-	without("counting a damaged disk as lost", "TestADamagedLogCounts", here("survey.missingDisks", " || !a.whole", "")),
+	without("counting a damaged disk as lost", "TestADamagedLogCounts", here("survey.lostDisks", " || !a.whole", "")),
 	without("the same, for one that is half refilled", "TestADiskThatIsHalf", appliesBeforeTheBarrier),
 	without("the same, for an heir's copy", "TestACopyOfADamaged", here("Replica.adopt", "(e.whole)", "(true)")),
 	without("applying nothing before the barrier", "TestAHeldSeatThatLoses", appliesBeforeTheBarrier),
@@ -51,6 +55,15 @@ var safeguards = []safeguard{
 	without("the expiry of a declaration", "TestAPledgeThatHasEnded/renewed", here("Replica.keepPledge", "b.void.Store(false)", "")),
 	without("the log in a pledge", "TestAPledgeTells", here("survey.pledgedBarrier", "a.pledge.barrier.last", "b.last")),
 	without("the token of a pledge", "TestAPledgeThatComesLate", here("Replica.servePledge", " || token != t.seats[from].token", "")),
+	without("the note before an acknowledgement", "TestNoNoteExcuses/the_machine", here("incoming.awaitReply", " || !in.rep.remember()", "")),
+	without("the note before a leader's copy counts", "TestNoNoteExcuses/it_led", here("Replica.routeResponses", "rep.remember()", "")),
+	without("vouching for a note", "TestNoNoteExcuses/a_clone", here("survey.isVouchedFor", " && slices.Contains(n.runs, s.answers[other].holders[seat])", "")),
+	without("the second voucher", "TestNoNoteExcuses/a_clone", here("survey.isVouchedFor", ">= maxFaults", ">= 1")),
+	without("the check of the machine's clock", "TestNoNoteExcuses/a_snapshot", inLocker("slip", "by > maxSlip", "false")),
+	without("one place for a note", "TestNoNoteExcuses/a_note", inLocker("Locker.withdraw", "l.put(item{key: it.key}) != nil", "it.note == nil"), inLocker("Locker.Leave", "len(l.pick(all)) > 0 && ", "")),
+	without("the count of starts", "TestAVoucherWhoseDisk", inLocker("Locker.accept", "it.start < l.start-1", "false")),
+	without("the pledge in a note", "TestANoteDoesNotOutlive", here("survey.isVouchedFor", "!nobody(witness)", "false")),
+	without("the order of claims", "TestAClaimThatComesLate", here("Replica.takeClaim", "return false", "continue")),
 	without("barring a leaver's census", "TestALeaverThatIsRolledBack", here("survey.isLeaving", "a.leaver == self", "false")),
 	without("the heir's consent", "TestALeaverNeverServesBeside", here("Host.serveConsent", " || layout.Seats(id)[move.Seat] != node", "")),
 	without("counting a stopped heir's disk", "TestALeaverNeverServesBeside", here("elector.holdLeaver", "s.answers[s.self].whole = false", "")),

@@ -22,8 +22,8 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 			return nil, err
 		}
 		defer rep.work.Done()
-		// Those three change no log, and a replica that was given up needs them to be emptied.
-		if method != methodPledge {
+		// Those four change no log, and a replica that was given up needs them to be emptied.
+		if method != methodPledge && method != methodClaim {
 			if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash {
 				return nil, err
 			}

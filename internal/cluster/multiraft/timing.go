@@ -24,6 +24,8 @@ const (
 	// A replica pledges once two seats have been silent for pledgeTicks, and so count as down. It tells its witnesses again every renewalTicks.
 	pledgeTicks  = lostPeerTicks
 	renewalTicks = 10
+	// claimTicks pass between two tries to tell a peer which run holds a seat.
+	claimTicks = 5
 )
 
 // Detecting failures. These waits are counted in ticks of the node's own ticker, one

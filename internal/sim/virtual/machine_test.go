@@ -39,6 +39,7 @@ type machine struct {
 	build    format.Build // nil until it is upgraded
 
 	disk   *vfs.MemFS
+	memory *vfs.MemFS // outlasts the process, but not the boot
 	booted boot
 	copies map[int]*vfs.MemFS
 	ahead  atomic.Int64         // of the wall clock
@@ -66,8 +67,9 @@ type boot struct {
 // the process does afterwards can be seen.
 type life struct {
 	*machine
-	node *node.Node
-	disk *vfs.MemFS
+	node   *node.Node
+	disk   *vfs.MemFS
+	memory *vfs.MemFS
 	boot
 
 	// fuse, if positive, counts the syncs until the one that the process dies in.
@@ -84,12 +86,13 @@ type life struct {
 func (m *machine) Start() (err error) {
 	fresh := boot{born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6}
 	if m.booted.born.IsZero() || m.death.silent { // a silent death is a loss of power
-		m.booted = fresh
+		m.booted, m.memory = fresh, vfs.NewCrashableMem()
 	}
-	l := &life{machine: m, disk: m.disk, boot: m.booted, dead: make(chan struct{})}
+	l := &life{machine: m, disk: m.disk, memory: m.memory, boot: m.booted, dead: make(chan struct{})}
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP}
+	world.Memory = func() (vfs.FS, string, error) { return l.memory, "", nil }
 	if m.traffic != nil {
 		world = m.countTraffic(world)
 	}
@@ -179,7 +182,7 @@ func (m *machine) stop() {
 		return
 	}
 	m.Resume()
-	l.node.Close()
+	l.node.Leave()
 	l.die(crash)
 	m.disk = l.left
 	m.life = nil
@@ -216,6 +219,7 @@ func (l *life) die(how death) {
 		_ = cable.Close() // most have been closed already
 	}
 	l.left = l.image(l.disk, how.unsyncedKept)
+	l.machine.memory = l.image(l.memory, 100)
 	l.wake()
 	close(l.dead)
 }

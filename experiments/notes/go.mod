@@ -1,0 +1,3 @@
+module prearm/experiments/notes
+
+go 1.26.8
