@@ -3,7 +3,7 @@
 **Today** every replica takes a census at every start, by the five rules below, and votes only afterwards. That is safe with up to two old or empty disks in a group.
 It costs 1.1 s at each start, and after a power cut of all five nodes the group waits for all five, or for the operator.
 
-With two nodes down for over 5 s, [a pledge](pledges.md) stands in for rule 2.
+If too few answer, [a note](notes.md) or [a pledge](pledges.md) stands in for rule 2. So what is said below of waiting now holds only after a loss of power.
 
 **The problem.** Raft's proof assumes that a disk remembers. Let three nodes save something while two lag. Wipe one of the three
 and lose touch with the other two: the wiped node and the laggards are a majority, and elect a log without it. All three Raft

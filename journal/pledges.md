@@ -2,6 +2,8 @@
 
 **Today** a replica that has reached only two others for 0.5 s *pledges* to deal with those two alone. If it then restarts, even with an old disk, their word is its census, and it votes again after the usual 1.1 s. A node whose whole disk is empty still waits, since it takes the fleet config only from three peers.
 
+[Notes](notes.md) have since taken over every restart but one after a loss of power. That page answers the objections to a mark in tmpfs below, and says why pledges stay.
+
 **The problem.** With one of three sites lost, many groups have three seats. A restart of one more node stopped them until an operator ran `cluster decide`: on 15 nodes, the reserve stayed at 68% for six minutes.
 The [census](census.md) must wait, because of this history: A and B are down, and C restarts. A, B and C may have saved a report that D and E never saw, and C's disk may be older than that report ([N14](bugs/N14-two-failures-while-a-seat-moves.md)).
 

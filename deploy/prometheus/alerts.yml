@@ -106,7 +106,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: Restart nothing. If any of {{ $value }} nodes restarts, its groups stay stopped until the absent nodes are back.
+          summary: If any of {{ $value }} nodes loses power, its groups stay stopped until the absent nodes are back.
 
       - alert: PrearmZoneNeeded
         expr: max by (zone) (prearm_zone_loss_stops_groups and on (instance) prearm_cluster_spare_nodes == scalar(max(prearm_cluster_spare_nodes))) > 0

@@ -76,12 +76,16 @@ type world struct {
 	nodes                   [5]node
 	runs, committed, byNote int
 	lost                    bool
+	among                   set // unless zero, who can hear each other, in a written history
 }
 
 func (w *world) own(i int) *note { return &w.nodes[i].memory().notes[i] }
 
 // side returns a seat and some of the others that run.
 func (w *world) side(i int) (s set) {
+	if w.among != 0 {
+		return w.among
+	}
 	want := []int{3, 3, 3, 3, 4, 4, 5}[w.IntN(7)]
 	s = 1 << i
 	for _, j := range w.Perm(5) {
@@ -233,7 +237,7 @@ func (w *world) census(i int) {
 		}
 	}
 	for j := range s.each {
-		if j != i && w.IntN(12) == 0 { // the claim is lost, and the round with it
+		if j != i && w.among == 0 && w.IntN(12) == 0 { // the claim is lost, and the round with it
 			return
 		}
 		if w.without != "the claim" {
@@ -409,13 +413,18 @@ func (w *world) kind() (k [5]uint16) {
 	return k
 }
 
-// search takes short random walks, each from a world of a kind that it has met, until one loses an entry. A plain random walk is too blunt.
-func search(without string, walks int) (lostAt, kinds, byNote int) {
+func newWorld(without string) world {
 	w := world{Rand: rand.New(rand.NewPCG(1, 0)), without: without, committed: 1}
 	for i := range w.nodes {
 		w.nodes[i].disk.log, w.nodes[i].copy.log = 1, 1
 		w.start(i)
 	}
+	return w
+}
+
+// search takes short random walks, each from a world of a kind that it has met, until one loses an entry. A plain random walk is too blunt.
+func search(without string, walks int) (lostAt, kinds, byNote int) {
+	w := newWorld(without)
 	met, index := []world{w}, map[[5]uint16]int{}
 	for walk := 1; walk <= walks; walk++ {
 		w = met[w.IntN(len(met))]
@@ -446,8 +455,7 @@ func (w *world) passed() (seats int) {
 
 func TestEachSafeguard(t *testing.T) {
 	for _, without := range []string{
-		"nothing", "the barrier in a note", "vouching", "the second voucher", "doubting the vouchers", "the claim", "claiming for doubted peers",
-		"one place for a note", "the count of starts", "the check of the clock", "the pledge in a note",
+		"nothing", "the barrier in a note", "vouching", "the second voucher", "the claim", "one place for a note", "the check of the clock", "the pledge in a note",
 	} {
 		t.Run(without, func(t *testing.T) {
 			t.Parallel()
@@ -457,5 +465,76 @@ func TestEachSafeguard(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+const a, b, c, d, e = 0, 1, 2, 3, 4
+
+func of(seats ...int) (s set) {
+	for _, i := range seats {
+		s |= 1 << i
+	}
+	return s
+}
+
+// meet has some seats take their census, and commit if they can, with no word to the rest.
+func (w *world) meet(seats ...int) {
+	w.among = of(seats...)
+	for _, i := range seats {
+		w.census(i)
+	}
+	w.commit(seats[0])
+}
+
+// move restarts seats on their other machines, with their disks or with the copies from their last move.
+func (w *world) move(withCopy bool, seats ...int) {
+	for _, i := range seats {
+		n := &w.nodes[i]
+		if withCopy && w.mayAge(i) {
+			n.disk = n.copy
+		}
+		n.process, n.on, n.copy = process{}, 1-n.on, n.disk
+		w.start(i)
+	}
+}
+
+// The search did not reach these three, which take a dozen particular steps each.
+func TestWrittenHistories(t *testing.T) {
+	for safeguard, play := range map[string]func(*world){
+		"the count of starts": func(w *world) {
+			w.move(false, a, b, c, d, e)
+			w.meet(a, b, c, d, e)
+			w.meet(a, b, c)
+			w.move(true, c)
+			w.move(false, d, e)
+			w.meet(d, e, c)
+		},
+		"doubting the vouchers": func(w *world) {
+			w.move(false, d)
+			w.meet(a, b, d, e)
+			w.move(false, c)
+			w.meet(a, b, c, d)
+			w.meet(b, c, d)
+			w.move(true, c, d)
+			w.meet(a, c, d, e)
+		},
+		"claiming for doubted peers": func(w *world) {
+			w.move(false, c, d, e)
+			w.among = of(a, b, c, d, e)
+			w.census(c)
+			w.move(true, d, e)
+			w.meet(a, b, d, e)
+			w.meet(a, b, c)
+			w.move(true, c)
+			w.meet(d, e, c)
+		},
+	} {
+		for _, without := range []string{"nothing", safeguard} {
+			w := newWorld(without)
+			w.meet(a, b, c, d, e)
+			if play(&w); w.lost != (without == safeguard) {
+				t.Errorf("the history for %s, without %s: lost is %v", safeguard, without, w.lost)
+			}
+		}
 	}
 }

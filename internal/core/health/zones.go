@@ -71,7 +71,7 @@ func absentNodes(g api.Group) []int {
 	return nodes
 }
 
-// restartWaitsFor returns the absent nodes that a node would wait for if it restarted now.
+// restartWaitsFor returns the absent nodes that a node would wait for if it lost power now, and with that its notes.
 //
 // A seat that starts runs a census, which needs either three running peers or an answer from every
 // holder (journal/census.md). In a group that is down to three seats, a restarted one has neither. The
@@ -119,14 +119,14 @@ func (w *Warnings) restarts(c *api.Cluster) {
 			absent = append(absent, absentNodes(g)...)
 		}
 	}
-	const remedy = "Restart nothing until the absent nodes are back or replaced. If it happens, make sure that they are off, and use prearm cluster decide --stopped."
+	const remedy = "Bring the absent nodes back, or replace them. Until then, stop a node cleanly before its machine reboots. If a group does wait, make sure that they are off, and use prearm cluster decide --stopped."
 	switch {
 	case len(needed) > 0:
 		w.Add("restart_would_wait", api.Critical, "", remedy,
-			"If any of %s restarts, its groups stay stopped, even once it is back, and wait for %s.", nodeNames(c, needed), nodeNames(c, awaited))
+			"If any of %s restarts after a loss of power, its groups stay stopped, even once it is back, and wait for %s.", nodeNames(c, needed), nodeNames(c, awaited))
 	case len(absent) > 0:
 		w.Add("power_cut_would_wait", api.Notice, "", remedy,
-			"If two more nodes of a group restart together, as in a power cut, it stays stopped and waits for %s.", nodeNames(c, absent))
+			"If two more nodes of a group lose power together, it stays stopped and waits for %s.", nodeNames(c, absent))
 	}
 }
 

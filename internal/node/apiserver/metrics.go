@@ -140,7 +140,7 @@ func (m metricWriter) cluster(c api.Cluster) {
 			m.gauge("node_packet_capacity", "The packets a second that this machine was measured to carry, or 0.", float64(n.PacketsPerSecond))
 			m.gauge("build_info", "This node's version.", 1, "version", n.Version)
 			m.gauge("build_format", "The newest format that this node's program has.", float64(n.NewestFormat))
-			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
+			m.flag("restart_would_wait", "Whether a loss of power on this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
 		}
 	}
 	zones := c.Zones

@@ -49,6 +49,7 @@ func (v *volume) Kill() {
 	v.Pause()
 	v.t.ok(v.fail())
 	v.Node.Kill()
+	v.t.ok(v.EraseMemory())
 	v.t.ok(v.remount())
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type Node struct {
 	lives   []*proc.Process
 	current *proc.Process
 	stops   []string
+	memory  string // a folder that stands for its machine's
 }
 
 // Data returns the node's data folder.
@@ -49,12 +51,17 @@ func (n *Node) Stops() []string {
 
 // Start starts the node on whatever its folder holds.
 func (n *Node) Start() error {
-	p, err := proc.Start(n.command)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.memory == "" {
+		n.memory, _ = os.MkdirTemp("/dev/shm", "prearm-rig-") // with none, the node says so and does without
+	}
+	command := n.command
+	command.Env = append(slices.Clone(command.Env), "RUNTIME_DIRECTORY="+n.memory)
+	p, err := proc.Start(command)
 	if err != nil {
 		return err
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	n.lives = append(n.lives, p)
 	n.current = p
 	return nil
@@ -92,6 +99,15 @@ func (n *Node) Kill() {
 	}
 }
 
+// EraseMemory takes from a node that is not running what a loss of power would: all that it keeps outside its disk.
+func (n *Node) EraseMemory() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	dir := n.memory
+	n.memory = ""
+	return os.RemoveAll(dir)
+}
+
 // Upgrade sends SIGTERM. From then on the node starts as the stand-in for the next release.
 func (n *Node) Upgrade() error {
 	switch {
@@ -111,7 +127,7 @@ func (n *Node) terminate() error {
 }
 
 func (n *Node) stop() error {
-	if err := n.terminate(); err != nil {
+	if err := errors.Join(n.terminate(), n.EraseMemory()); err != nil {
 		return err
 	}
 	var crashed error
