@@ -14,10 +14,11 @@ func TestARegionGrowsAtOnceIntoItsOwnResponses(t *testing.T) {
 		responses [3]unit.Watts
 		want      unit.Watts
 	}{
-		"they fill its share":          {[3]unit.Watts{500, 500, 0}, 1000},
-		"one shard has none":           {[3]unit.Watts{500, 0, 0}, 500},
-		"the coast is over its own":    {[3]unit.Watts{500, 500, 300}, 700},
-		"by more than the north wants": {[3]unit.Watts{500, 500, 1200}, 0},
+		"they fill its share":           {[3]unit.Watts{500, 500, 0}, 1000},
+		"one shard has none":            {[3]unit.Watts{500, 0, 0}, 1000},
+		"and the coast is over its own": {[3]unit.Watts{500, 0, 300}, 401},
+		"the coast is over its own":     {[3]unit.Watts{500, 500, 300}, 700},
+		"by more than the north wants":  {[3]unit.Watts{500, 500, 1200}, 0},
 	} {
 		for _, coast := range []contract.Product{contract.Static, contract.Droop} {
 			g := founded(t)

@@ -86,6 +86,9 @@ func (r Rollout) watts() contract.Contract {
 	return contract.Contract{Shares: shares}
 }
 
+// Swapping reports whether some region waits for room in its product, and holds another meanwhile.
+func (r Rollout) Swapping() bool { return r.watts().Total() > r.Ordered.Total() }
+
 // turning cuts the shares of the regions that turn to a product, to what the due contract has room for
 // while every region may still hold all that it has had of it.
 func (r Rollout) turning(shares map[string]unit.Watts, due contract.Contract) map[string]unit.Watts {

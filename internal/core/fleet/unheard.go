@@ -73,7 +73,7 @@ const mostGuesses = 64
 //
 // An unheard shard needs no room to grow back to what it may hold anyway. So its excess depends on the step, and the step on
 // its excess. The first guess is that all grow in full, and each next is what the last allowed, until one bears itself out.
-func (c *Config) growthBesideUnheard(heard Advance, summaries []shard.Summary) *Advance {
+func (c *Config) growthBesideUnheard(heard Advance, summaries []shard.Summary, harmless unit.Watts) *Advance {
 	r := c.Rollout
 	guess := r
 	guess.Ordered = r.Due
@@ -86,6 +86,7 @@ func (c *Config) growthBesideUnheard(heard Advance, summaries []shard.Summary) *
 			step.Excess += watts
 		}
 		step.MostGrowth = c.mostGrowth(summaries, allowed)
+		step.Occupied = c.occupied(step, summaries, harmless)
 		grown, grew := r.grow(&step)
 		if !grew {
 			return nil

@@ -32,6 +32,17 @@ func (s *Server) whileLeading(ctx context.Context, every time.Duration, step fun
 	}
 }
 
+// leadConfig advances the fleet config once, or twice while regions swap products. A swap takes some 35 steps, each of
+// which waits for the last, and all must fit in one lease.
+func (s *Server) leadConfig(ctx context.Context) error {
+	half := time.Now().Add(leaderInterval / 2)
+	err := s.advanceConfig(ctx)
+	if config := s.committed(); err != nil || config == nil || !config.Rollout.Swapping() || !clock.Sleep(ctx, time.Until(half)) {
+		return err
+	}
+	return s.advanceConfig(ctx)
+}
+
 // advanceConfig commits the next change to the fleet config that needs no operator, if one is due: a
 // new epoch after an accepted loss, the first config, or the next step of a contract's rollout.
 func (s *Server) advanceConfig(ctx context.Context) error {

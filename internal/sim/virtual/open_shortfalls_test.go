@@ -28,7 +28,6 @@ func TestARegionKeepsItsReserveThoughLoadsThatAreOffAreRerated(t *testing.T) {
 
 func TestASwapUnderAShortLeaseKeepsBothReserves(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	mark{bug: "V1070", regions: []string{"north", "south"}, from: 9, to: 12, most: 15_000}.place(t)
 	playSeeds(t, 3, `name: hurried-swap, duration: 22s, contract: {lease: 12s}, fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}},
 		regions: [{name: north, devices: 400, mw: 0.06, product: droop}, {name: south, devices: 400, mw: 0.06, product: nordic-fcr-d-up}],
 		amendments: [{at: 5s, products: {north: nordic-fcr-d-up, south: droop}}]`)

@@ -1,0 +1,28 @@
+name: block-5100035
+seed: 5100035
+duration: 2m26s
+cluster: {nodes: 5}
+contract: {product: droop, lease: 12s, sustain: 15m0s, cover_percent: 100}
+regions:
+  - {name: north, devices: 100, mw: 0.06}
+  - {name: south, devices: 70, mw: 0.04}
+fleet:
+  mix: {battery: 0.4, water_heater: 0.35, ev_charger: 0.25}
+  drift: 0.15
+  noise_hz: 0.005
+  chatty: {share: 0.0, factor: 1}
+  clock: {skew: 0s, drift_ppm: 0.0}
+network: {rtt: 0s, rtt_p99: 0s, loss: 0.0, duplicate: 0.0}
+frequency:
+  points: [[0s, 50.0], [38s, 50.0], [38.5s, 49.6], [58s, 49.6], [58.5s, 50.0]]
+amendments:
+  - at: 46s
+    product: static
+    mw:
+      north: 0.035
+      south: 0.05
+  - at: 47s
+    product: droop
+    mw:
+      north: 0.06
+      south: 0.04
