@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -71,7 +72,7 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 		share := c.Rollout.Ordered.Shares[r.Name]
 		var heard []shard.Summary
 		for _, id := range r.Shards {
-			if s, known := summary(id); known && c.Shrunk(&s) && s.Doubt == 0 && s.Assignment.Share == c.partOf(r, id, share) {
+			if s, known := summary(id); known && (c.Shrunk(&s) || c.turnsWithinPart(r, &s)) && s.Doubt == 0 && s.Assignment.Share == c.partOf(r, id, share) {
 				heard = append(heard, s)
 			}
 		}
@@ -87,6 +88,19 @@ func (c *Config) NextDivision(now Now, summary func(shard.ID) (shard.Summary, bo
 		return nil
 	}
 	return &d
+}
+
+// turnsWithinPart reports whether a shard is within its part, though it still has plans of an earlier product. Its loads may
+// be unable to serve the new one, and keep those until their part has gone to other shards. They must fit its part of the
+// earlier share too, since that product may come back (promise 5).
+func (c *Config) turnsWithinPart(r topology.Region, s *shard.Summary) bool {
+	a := &s.Assignment
+	earlier := a.Share
+	if c.Rollout.Earlier != nil {
+		earlier = c.partOf(r, s.Shard, c.Rollout.Earlier[r.Name])
+	}
+	return c.isCurrent(s) && !s.Learning && a.Kept == 0 && s.OwnExcess == 0 && s.Excess <= a.Leeway &&
+		s.Borrowed <= a.Share.Percent(a.Cover) && 0 < s.Leftovers && s.Leftovers <= earlier+s.Borrowed
 }
 
 // steady reports whether shards have just what the rollout orders. A change may still be waiting for some region, but that
@@ -121,17 +135,31 @@ func (p Parts) towards(shards []shard.Summary, share unit.Watts) Parts {
 func (p Parts) shed(due Parts, shards []shard.Summary, share unit.Watts) {
 	excess, sum := make(Parts, len(p)), 0
 	for i := range p {
-		if over := p[i] - due[i]; p[i]*100 > due[i]*unevenPercent && (share == 0 || handover.Portion(share, unit.Watts(over), allParts) > leastUneven) {
+		if over := p[i] - due[i]; p[i]*100 > due[i]*unevenPercent && (share == 0 || shards[i].Leftovers > 0 || handover.Portion(share, unit.Watts(over), allParts) > leastUneven) {
 			excess[i], sum = over, sum+over
 		}
+	}
+	pace := partStep
+	if awaitsTakers(shards, share) {
+		pace = 0
 	}
 	for i, over := range excess {
 		step := over
 		if share > 0 && over > 0 {
-			step = portion(partStep, over, sum) + int(handover.Portion(allParts, min(unfillable(&shards[i]), share), share))
+			step = portion(pace, over, sum) + int(handover.Portion(allParts, min(unfillable(&shards[i]), share), share))
 		}
 		p[i] -= min(over, step)
 	}
+}
+
+// awaitsTakers reports whether a region that is changing its product has yet to fill what the last steps freed.
+func awaitsTakers(shards []shard.Summary, share unit.Watts) bool {
+	var lacking, leftovers unit.Watts
+	for i := range shards {
+		s := &shards[i]
+		lacking, leftovers = lacking+max(0, min(s.Assignment.Share-s.Lent, s.Offered)-s.Planned), leftovers+s.Leftovers
+	}
+	return leftovers > 0 && lacking > share.Percent(1)
 }
 
 // unfillable returns how much of its budget a shard could not fill even with its absent homes. Those may have arrived since
@@ -141,7 +169,12 @@ func unfillable(s *shard.Summary) unit.Watts {
 		return 0
 	}
 	absent := handover.Portion(max(s.Offered, 0), unit.Watts(max(s.Enrolled-s.Present, 0)), unit.Watts(max(s.Present, 1)))
-	return max(s.Assignment.Share-s.Lent-s.Offered-absent, 0)
+	a := &s.Assignment
+	unfilled := max(a.Share-s.Lent-s.Offered-absent, 0)
+	if earlier := cmp.Or(a.Resale.From, a.Share); s.Leftovers > 0 { // its loads would have to leave, to fit a smaller part of that
+		return min(unfilled, handover.Portion(a.Share, max(earlier-s.Leftovers, 0), earlier))
+	}
+	return unfilled
 }
 
 // dueParts returns the parts that would load a region's shards evenly, which add up to the whole.

@@ -38,7 +38,7 @@ func dividingConfig(t *testing.T, w *world, lag time.Duration) (*fleet.Config, f
 	late := make([]shard.Summary, lag/tick+1)
 	return config, func() {
 		for _, r := range w.regions {
-			if next := config.Assignment(r.id); next.Supersedes(r.assignment) {
+			if next := config.AssignmentAt(r.id, fleet.Now{Cluster: 1}); next.Supersedes(r.assignment) {
 				r.assignment, r.shrinking = next, true
 			}
 		}

@@ -53,30 +53,43 @@ func TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds(t *testing.T) {
 
 // The first shard has only loads, and the second has batteries enough for the whole region.
 func TestASplitRegionTurnsToAProductForBatteriesWithNoGap(t *testing.T) {
-	if known.Bug(t, "C1303", "the region fell to") {
-		return
-	}
-	w := newWorld(t, 1, static, 400, 400)
-	for i, r := range w.regions {
-		offering(r, 5000*unit.Watts(i), 100*(1-i))
-		for _, h := range r.homes {
-			h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.OwnRelease = true, true }
-		}
-	}
-	config, divide := dividingConfig(t, w, tick)
-	w.run(5*time.Minute, divide)
-	product := contract.Droop
-	product.BatteriesOnly = true
-	config.Schedule.Standing.Product, config.Rollout.Due.Product, config.Rollout.Ordered.Product = product, product, product
-	config.Rollout.Revision++
-	least, share := w.floor(), config.Rollout.Due.Total()
-	w.run(static.Lease, divide, func() {
-		least = min(least, w.inForce(w.regions[0], plan.Full)+w.inForce(w.regions[1], plan.Full))
-	})
-	if w.floor() < share.Percent(97) {
-		t.Fatalf("a lease after the turn, %d W of %d W are armed", w.floor(), share)
-	}
-	if least < share.Percent(93) {
-		t.Errorf("the region fell to %d W of %d W", least, share)
+	for name, c := range map[string]struct {
+		percent, dark int
+		lease         time.Duration
+	}{"the same share": {100, 0, static.Lease}, "a smaller one": {70, 0, static.Lease}, "a larger one": {120, 0, static.Lease}, "loads off line": {100, 8, static.Lease}, "a short lease": {100, 0, 30 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, static, 400, 400)
+			for i, r := range w.regions {
+				offering(r, 5000*unit.Watts(i), 100*(1-i))
+				for _, h := range r.homes {
+					h.speaks = func(q *checkin.Request) { q.Telemetry.Given, q.OwnRelease = true, true }
+				}
+			}
+			config, divide := dividingConfig(t, w, tick)
+			config.Schedule.Standing.Lease, config.Schedule.Standing.CheckIn = c.lease, c.lease/6
+			config.Rollout.Due.Terms, config.Rollout.Ordered.Terms = config.Schedule.Standing.Terms, config.Schedule.Standing.Terms
+			config.Rollout.Revision++
+			w.run(5*time.Minute, divide)
+			for _, h := range w.regions[0].homes[:c.dark] {
+				h.dark = true
+			}
+			r, next := &config.Rollout, config.Schedule.Standing
+			before, share := next.Total(), next.Total().Percent(c.percent)
+			next.Product, next.Shares = contract.Droop, map[string]unit.Watts{"north": share}
+			next.Product.BatteriesOnly = true
+			r.Earlier, r.Before, r.Limit = r.Due.Shares, before, map[string]unit.Watts{"north": max(before, share)}
+			config.Schedule.Standing, r.Due, r.Ordered, r.Shrinking = next, next, next, true
+			r.Revision++
+			least := w.floor()
+			w.run(c.lease, divide, func() {
+				least = min(least, w.inForce(w.regions[0], plan.Full)+w.inForce(w.regions[1], plan.Full))
+			})
+			if w.floor() < share.Percent(97) {
+				t.Errorf("a lease after the turn, %d W of %d W are armed", w.floor(), share)
+			}
+			if least < min(before, share).Percent(97)-11*unit.Kilowatt { // less one car
+				t.Errorf("the region fell to %d W of %d W", least, min(before, share))
+			}
+		})
 	}
 }

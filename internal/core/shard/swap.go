@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"prearm/internal/core/handover"
@@ -124,4 +125,22 @@ func (s *Shard) mayKeep(a *ledger.Account, b planner.Budget, suited bool) bool {
 func (s *Shard) mostEarlier(target unit.Watts) unit.Watts {
 	ramp := s.assignment.Terms.Lease / 6
 	return handover.Portion(target, unit.Watts(min(max(0, s.renewableFor()), ramp)), unit.Watts(ramp))
+}
+
+// earlierWithinPart returns how many watts of earlier products, as steep as those in force, fit the shard's part of their share beside one more home.
+// The fleet group passes a part on to its region's other shards only once they do.
+func (s *Shard) earlierWithinPart() unit.Watts {
+	l, a := &s.ledger, &s.assignment
+	part, needs := max(0, cmp.Or(a.Resale.From, a.Share)+s.loans.borrowed().outstanding-s.away()-l.Flattened), s.leftovers()
+	if needs <= part {
+		return ledger.Unbounded
+	}
+	return handover.Portion(l.Ceiling.Total-l.ByShape[a.Terms.Product.Shape].Total, part, needs) - s.roster.largest
+}
+
+// passesPart reports whether loads keep an earlier product's plans here, until the region's other shards have their part.
+// A loan would count against that product's share too, and drive them out.
+func (s *Shard) passesPart() bool {
+	l, a := &s.ledger, &s.assignment
+	return a.Split && a.Kept == 0 && s.renewableFor() > 0 && l.PlannedEarlier(a.Terms.Product) > 0 && !s.handingOver()
 }
