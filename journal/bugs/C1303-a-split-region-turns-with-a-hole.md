@@ -1,6 +1,6 @@
 # C1303: a split region that turns to a product for batteries loses half of its plans
 
-Open. One fix was tried, and left out.
+Fixed, by a second attempt.
 
 - **Found by** a tester of the core, on five real nodes with 780 simulated homes and the default lease, in three runs of three.
 - **Symptom.** A region's first shard had heaters and chargers, and its second batteries. A block turned it from `static` to `nordic-fcr-d-up`, at a share of 60% of the batteries' offer. The valid plans of both products fell to 51% of the share, and were under 97% for 10 s.
@@ -11,4 +11,19 @@ Open. One fix was tried, and left out.
   - `Excess` counts an earlier product only by its watts. A steep staircase can need more than the shard's smaller part, so if droop came back the region could pass 105% of the line (promise 5).
   - A block that also shrinks the share has `Leeway`, under which an excess may rise again. No part could move, so the loads would keep the old product for the whole lease, and the gap would only come later.
   - A shard does not know whether its region has others. A lone one would also keep its loads for the whole lease, and lend their share that much later.
-- **Test.** `shard.TestASplitRegionTurnsToAProductForBatteriesWithNoGap` is marked. The region falls to 47% in it.
+- **Fix.** Parts now move while a shard has leftovers, and each objection has an answer.
+  - The leftovers, by their slope, must fit the shard's part of the *earlier* share, and the shard lets loads go until they do. So that product can come back.
+  - An excess within `Leeway` may stand, since that moves with the part.
+  - `Assignment.Split` tells a shard that it has siblings. A lone one behaves as before.
+- **What else it took.** The least that the region had, of the lesser share, in the shard's own test:
+
+| | the same share | 70% of it | 120% of it |
+|---|---|---|---|
+| before | 47% | | |
+| the three answers, and a step waits until the last is filled | 94.1% | 93.2% | 72.0% |
+| and loads that have yet to hear of the turn count as no spare power, even in a turn by depth | 96.3% | 96.5% | 96.3% |
+| and the shard lends nothing meanwhile, since a loan counts as a leftover and drove its loads out | 96.3% | 96.5% | 100.9% |
+
+  One car is 1.8% of that share, and a region may lack one. With 2% of the loads off line it had 96.8%, and with a lease of 30 s, 97.0%.
+- **Not covered.** While the region also waits for its new product in a swap, no part moves. No whole cluster was played with such shards, since a scenario has one mix for all.
+- **Test.** `shard.TestASplitRegionTurnsToAProductForBatteriesWithNoGap`.
