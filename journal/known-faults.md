@@ -69,7 +69,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Solar panels move a battery's baseline | Tried twice, and each fix was wrong elsewhere. Said: `solar_baseline` |
 | **Wrong figure or answer** | | |
 | K25 | A leader whose state differs answers for a minute | Open. It breaks line 57, and [five replicas cannot rule it out](endorsements.md). One try, with a device planted in a leader's state alone, did not show it |
-| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed, but for a moment of the first storm |
+| [B350](bugs/B350-three-from-starved-trials.md) | A node with a slow link is shown as unreachable | Fixed |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) rest | A mover is on two pages, or none | Fixed. A split between two pages changes no home's place. A stale node's old region was tried, and not shown |
 | [K26](bugs/K26-small-corrections-count-time-twice.md) | Small corrections count armed time twice | Fixed |
 | [C140](bugs/C140-availability-by-the-shards-product.md) rest | One answer counts a cut-off shard | Fixed |

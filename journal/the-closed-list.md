@@ -56,7 +56,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [H400](bugs/H400-a-map-ignored-the-inverters-limits.md) | AlphaESS and FoxESS offered power though derated | mended | `regmap.TestAnAlphaESSAndAFoxESSOfferOnlyWhatTheySayTheyCanGive`, `regmap.TestAnAlphaESSKeepsItsOwnReserve` | No real inverter has been tried |
 | [H593](bugs/H593-a-summed-current-named-one-phase.md) | A charger with one current shed wrongly | mended | `ocpp.TestACarWhoseCurrentMayBeASumIsOnlyPaused` | |
 | | **Small and unrelated** | | | |
-| [B350](bugs/B350-three-from-starved-trials.md) | A slow node was called dead | **partly open** | `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` | It still can be for a moment of the first storm, which the test does not judge |
+| [B350](bugs/B350-three-from-starved-trials.md) | A slow node was called dead | mended | `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` | In a storm, a node that has lost power is `congested` for 5 s |
 | [B72](bugs/B72-scored-on-a-mean.md) | A resent report was scored on its mean | mended | `device.TestAnOlderReceiptKeepsItsShape` | Beyond 12,288 points, or with no second file, the statement says that it is estimated |
 | [B1451](bugs/B1451-late-requests-with-no-lease-left.md) | Delayed requests made honest homes suspects | mended | `virtual.TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects` | Earlier agents are covered in all but one case |
 | [O1431](bugs/O1431-absent-homes-let-a-move-look-like-a-cut.md) | A large move raised `region_silent` | mended | `shard.TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone` | The old rule holds for one lease after the upgrade |

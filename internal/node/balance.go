@@ -10,6 +10,7 @@ import (
 	"prearm/internal/node/gateway"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/storm"
@@ -33,6 +34,7 @@ const (
 type homePlan struct {
 	config        *fleet.Config
 	absent        []topology.NodeID
+	slow          []multiraft.SlowNode
 	divided, live *balance.Plan
 	counted       unit.Instant
 }
@@ -42,11 +44,11 @@ func (n *Node) homePlan() *balance.Plan {
 	c, now := n.fleetConfig.Load(), n.cfg.World.Clock.Now()
 	cached := n.cachedHomePlan.Load()
 	current := cached != nil && cached.config == c
-	if current && now.Sub(cached.counted) < recountInterval {
+	if current && now.Sub(cached.counted) < recountInterval && slices.Equal(cached.slow, n.host.SlowNodes()) {
 		return cached.live
 	}
-	next := &homePlan{config: c, absent: n.host.AbsentPeers(), counted: now}
-	for _, slow := range n.host.SlowNodes() {
+	next := &homePlan{config: c, absent: n.host.AbsentPeers(), slow: n.host.SlowNodes(), counted: now}
+	for _, slow := range next.slow {
 		next.absent = append(next.absent, slow.ID)
 	}
 	if current && slices.Equal(cached.absent, next.absent) {

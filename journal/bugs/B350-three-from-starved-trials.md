@@ -1,6 +1,6 @@
 # B350: three wrong answers that the promise check found on slow machines and links
 
-Fixed. [The trials](../promise-check/starved-trials.md) has how each was traced.
+Fixed, in [the first storm](#the-first-storm) too. [The trials](../promise-check/starved-trials.md) has how each was traced.
 
 | what was wrong | cause | fix | test |
 |---|---|---|---|
@@ -38,4 +38,15 @@ The other costs: a response just after a hand-back may wait for one more reading
 ## It failed again
 
 At 631aee1e the test failed at 1,100 packets a second, under order 2. We did not trace that run. Since [a slow node is passed over](../slow-nodes.md), the node gives up its homes in the first storm, and its link is not full in the second.
-All five rates then passed under orders 1 and 2. In the *first* storm after a link slows, its node can still be shown as unreachable for a moment, which the test does not judge.
+All five rates then passed under orders 1 and 2. The test did not judge the *first* storm after a link slows.
+
+## The first storm
+
+The test now judges it, and all five rates failed. A storm fills such a link within a fraction of a second, so its node is silent for up to 4 s before it can ask for anything. There were two causes.
+
+| cause | fix |
+|---|---|
+| After 2 s of silence both ends hung up. No handshake gets through a queue of 2 s each way, so the node was then truly cut off, for 3 s more in one run | A silent connection is kept until another works, or for 10 s |
+| Only a node that had asked for slack was `congested` | In a dip or a storm, so is any that is connected and has been heard within 5 s |
+
+Nothing can tell a full link from a loss of power until the queue would have passed. So in a storm a machine without power is `congested` for 5 s. Its seats are unknown meanwhile, and count as lost. A killed process is noticed at once, and outside a storm silence is noticed after a second, as before.

@@ -1,193 +1,288 @@
-// Package laggard tells a node that it is far slower than the others, by what it sees of them under the same load.
+// Package laggard finds a node that is far slower than the others are at the same moment.
 //
-// The others then treat it as they would a dead one: it serves no homes, leads no group and is asked last for anything. It still
-// copies the logs and votes. Each node judges only itself, so all agree on who is slow, and none can have another passed over.
-// There is no clock here. Time is counted in ticks, so a pause of any length is one tick. See journal/slow-nodes.md.
+// Each node compares its peers with each other, and tells them which it doubts. A node is slow if most say so. So no one node can have
+// another passed over, nor can one bad link, and a load that all bear alike accuses nobody. There is no clock here. Time is
+// counted in ticks, so a pause of any length is one tick. See journal/slow-nodes.md.
 package laggard
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"prearm/protocol/wire"
+	"prearm/api/topology"
 )
 
 // Tick is the time between two readings.
 const Tick = 100 * time.Millisecond
 
+// A Cause is why a node is slow.
+type Cause uint8
+
+// The causes. Where several hold, the first counts.
 const (
-	// An answer is late if it took lateRatio times as long as the peer's own calls to the others then did, and lateMargin more.
-	// In a storm every link has a queue, and distance alone may account for 200 ms.
-	lateRatio, lateMargin = 2, 700 * time.Millisecond
-	// An answer's verdict counts for freshTicks. A peer that is silent for heardTicks is dead, and says nothing of this node's delay.
-	freshTicks, heardTicks = 30, 100
-	peakTicks              = 10
+	None Cause = iota
+	Processor
+	Network
+	Late // it is behind with its answers, and may yet turn out to be paused or dead
+	Disk
+	causes
+)
+
+func (c Cause) String() string { return [causes]string{"", "processor", "network", "late", "disk"}[c] }
+
+// A peer is doubted once so many readings in a row have had it wait farRatio times as long as is usual, and the margin
+// more. The doubt lasts for so many ticks after the last.
+var rules = [causes]struct {
+	margin   time.Duration
+	readings int
+	lasts    uint64
+}{
+	Processor: {300 * time.Millisecond, 3, 100},
+	Network:   {700 * time.Millisecond, 3, 100}, // the answers that a pause has held up come at once, and make one reading
+	Late:      {400 * time.Millisecond, 1, 10},
+	Disk:      {200 * time.Millisecond, 50, 100}, // one stall is no slow disk
+}
+
+const (
+	farRatio = 2
+	// An answer tells of a queue that may since have gone, so it is compared with the most that was usual in the last answerTicks.
+	// Once a storm has filled most links, sound ones take turns to have a queue. So a late node must also be beyond the most in peakTicks.
+	answerTicks, peakTicks = 10, 60
+	// A peer's word counts for freshTicks.
+	freshTicks = 10
 	// For unevenTicks after a dead node returns, the others still have its homes, and send it what it missed.
 	unevenTicks = 400
 
-	// A node is starved if its ticks, averaged over about Smoothing, run minStrain late, and strainRatio times later than most nodes' do, for StarvedTicks.
-	Smoothing    = 16
-	minStrain    = 20 * time.Millisecond
-	strainRatio  = 4
-	StarvedTicks = 50
-
-	// A node with no work shows nothing, so after HoldTicks it is tried again. If it is slow again within
+	// A link with no work shows nothing, so after holdTicks it is tried again. If it is slow again within
 	// longestHold, it is held relapseFactor times as long. A wrong verdict thus costs little, and a right one few storms.
-	HoldTicks     = 600
+	holdTicks     = 600
 	relapseFactor = 4
 	longestHold   = 9600
 )
 
-// A Cause is why a node is slow.
-type Cause uint8
-
-// The causes.
-const (
-	None    Cause = iota
-	Lagging       // its calls take far longer than its peers' do
-	Starved       // it waits far longer for a processor
-)
-
-func (c Cause) String() string { return [...]string{"", "network", "processor"}[c] }
-
-// A Pace is what a node tells its peers of itself.
-type Pace struct {
-	// Delay is the longest that most of its calls have taken, at any of the last peakTicks.
-	Delay time.Duration
-	// Strain is how long its work has lately waited for a processor.
-	Strain time.Duration
-	Slow   Cause
+// A Verdict says that a node is slow.
+type Verdict struct {
+	ID    topology.NodeID
+	Cause Cause
 }
 
-// A Peer is what a node has seen of another, which it calls again and again, one call at a time.
-type Peer struct {
-	// Pace is as of its last answer.
-	Pace
-	answeredAt uint64 // a tick, or zero
-	evenAt     uint64 // the tick by which it has its work back
-	waiting    bool
-	since      uint64 // the tick of the first call after that answer
-	took       time.Duration
-	late       bool
+// A Link is what a node sees of its way to a peer.
+type Link struct {
+	// Heard says that the peer is connected, and has not been silent for longer than a full link can explain.
+	Heard bool
+	// Answers counts its answers. The last one Took so long, and the next has been Owed for so long.
+	Answers    uint64
+	Took, Owed time.Duration
 }
 
-// Asked notes that a call to the peer begins.
-func (g *Gauge) Asked(p *Peer) {
-	if !p.waiting {
-		p.waiting, p.since = true, g.now
-	}
+type peer struct {
+	Link
+	Word
+	saidAt   uint64 // a tick
+	evenAt   uint64 // the tick by which it has its work back
+	distance time.Duration
+
+	waits  [causes]time.Duration
+	news   [causes]bool
+	streak [causes]int
+	until  [causes]uint64
 }
 
-// Answered notes the answer to a call that took so long. It judges the call before: when every link fills
-// at once, a peer's word on its own delay is out of date by the time that it arrives.
-func (g *Gauge) Answered(p *Peer, took time.Duration, theirs Pace) {
-	p.late = p.took > lateRatio*theirs.Delay+lateMargin
-	if p.answeredAt != 0 && g.now-p.answeredAt >= heardTicks {
-		p.late, p.evenAt = false, g.now+unevenTicks
-	}
-	p.took = min(took, g.waited(p)+Tick)
-	p.Pace, p.answeredAt, p.waiting = theirs, max(g.now, 1), false
-}
-
-func (g *Gauge) waited(p *Peer) time.Duration {
-	if !p.waiting {
-		return 0
-	}
-	return time.Duration(g.now-p.since) * Tick
-}
-
-// A Gauge is one node's judge of itself. The zero value has seen nothing.
+// A Gauge is one node's judge of all. The zero value has seen nothing.
 type Gauge struct {
-	now        uint64
-	strain     time.Duration
-	starvedFor int
-	delays     [peakTicks]time.Duration
+	now   uint64
+	peers map[topology.NodeID]*peer
+	peaks [peakTicks]time.Duration // what has been usual on the links, newest first
+	own   Word
 
-	cause       Cause
 	hold, until uint64
 }
 
-// Note takes one tick's readings: how late the tick itself was, and the peers. It reports whether the node has just become slow.
-func (g *Gauge) Note(tick uint64, lateness time.Duration, peers []*Peer) (became bool) {
-	g.now = tick
-	cause := g.evidence(lateness, peers)
-	if cause == None {
-		return false
+// Hear takes a peer's word.
+func (g *Gauge) Hear(id topology.NodeID, w Word) {
+	if p := g.peers[id]; p != nil {
+		p.Word, p.saidAt = w, g.now
+		p.waits[Processor], p.waits[Disk] = w.Processor, w.Disk
+		p.news[Processor], p.news[Disk] = true, true
 	}
-	if became = g.slow() == None; became {
-		g.cause = cause
-		if g.hold == 0 || g.now-g.until > longestHold {
-			g.hold = HoldTicks
-		} else {
-			g.hold = min(relapseFactor*g.hold, longestHold)
-		}
-	}
-	g.until = g.now + g.hold
-	return became
 }
 
-func (g *Gauge) evidence(lateness time.Duration, peers []*Peer) Cause {
-	g.strain += (min(lateness, Tick) - g.strain) / Smoothing
-	strains, delays := []time.Duration{g.strain}, []time.Duration{0}
-	var fresh, late, returned int
-	for _, p := range peers {
-		age := g.now - p.answeredAt
-		if p.answeredAt == 0 || age >= heardTicks {
+// Word returns what the node has to tell its peers.
+func (g *Gauge) Word() Word { return g.own }
+
+// Readings are what a node sees in one tick.
+type Readings struct {
+	Self topology.NodeID
+	// Processor and Disk are its own waits, as in a [Word].
+	Processor, Disk time.Duration
+	Links           map[topology.NodeID]Link
+}
+
+// Note takes a tick's readings, and returns the nodes that are slow, by cause and then by id.
+func (g *Gauge) Note(tick uint64, r Readings) []Verdict {
+	g.now = tick
+	g.follow(r.Links)
+	g.own = Word{Processor: r.Processor, Disk: r.Disk, Doubts: g.doubts(r)}
+	return g.verdicts(r.Self)
+}
+
+func (g *Gauge) follow(links map[topology.NodeID]Link) {
+	if g.peers == nil {
+		g.peers = map[topology.NodeID]*peer{}
+	}
+	maps.DeleteFunc(g.peers, func(id topology.NodeID, _ *peer) bool { _, member := links[id]; return !member })
+	for id, link := range links {
+		p := g.peers[id]
+		if p == nil {
+			p = new(peer)
+			g.peers[id] = p
+		}
+		if !link.Heard {
+			*p = peer{Link: link}
+			if link.Answers > 0 {
+				p.evenAt = g.now + unevenTicks
+			}
 			continue
 		}
-		if g.now < p.evenAt {
-			returned++
+		if p.news[Network] = link.Answers != p.Answers; p.distance == 0 || link.Took < p.distance {
+			p.distance = link.Took
 		}
-		delays = append(delays, max(p.took, g.waited(p)))
-		if age < freshTicks {
-			strains, fresh = append(strains, p.Strain), fresh+1
-			if p.late {
-				late++
+		p.Link, p.news[Late] = link, true
+		p.waits[Network], p.waits[Late] = link.Took-p.distance, max(link.Took, link.Owed)-p.distance
+	}
+}
+
+// usual returns what the median node waits for each thing.
+func (g *Gauge) usual(r Readings) (usual [causes]time.Duration) {
+	waits := [causes][]time.Duration{Processor: {r.Processor}, Disk: {r.Disk}}
+	for _, p := range g.peers {
+		if p.Heard {
+			for _, cause := range []Cause{Processor, Late, Disk} {
+				waits[cause] = append(waits[cause], p.waits[cause])
 			}
 		}
 	}
-	g.delays[g.now%peakTicks] = median(delays)
-	if g.starvedFor++; g.strain < max(minStrain, strainRatio*median(strains)) {
-		g.starvedFor = 0
+	for cause, all := range waits {
+		if slices.Sort(all); len(all) > 0 {
+			usual[cause] = all[(len(all)-1)/2]
+		}
 	}
+	copy(g.peaks[1:], g.peaks[:])
+	g.peaks[0] = usual[Late]
+	usual[Network], usual[Late] = slices.Max(g.peaks[:answerTicks]), max(usual[Late], slices.Max(g.peaks[:])/farRatio)
+	return usual
+}
+
+// doubts judges each peer beside the others.
+func (g *Gauge) doubts(r Readings) (doubts []Verdict) {
+	usual, returned := g.usual(r), g.returned()
+	for id, p := range g.peers {
+		var first Cause
+		uneven := slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
+		for cause := causes - 1; cause > None; cause-- {
+			rule := rules[cause]
+			switch far := p.waits[cause] > farRatio*usual[cause]+rule.margin; {
+			case !p.news[cause]:
+			case !far, cause == Network && uneven:
+				p.streak[cause] = 0
+			default:
+				if p.streak[cause]++; p.streak[cause] >= rule.readings {
+					p.until[cause] = g.now + rule.lasts
+				}
+			}
+			if p.news[cause] = false; g.now < p.until[cause] {
+				first = cause
+			}
+		}
+		if first != None {
+			doubts = append(doubts, Verdict{id, first})
+		}
+	}
+	return sorted(doubts)
+}
+
+// returned lists the peers that have lately come back. If most have, it is this node that was away, and it lists none.
+func (g *Gauge) returned() (back []*peer) {
+	for _, p := range g.peers {
+		if p.Heard && g.now < p.evenAt {
+			back = append(back, p)
+		}
+	}
+	if 2*len(back) > len(g.peers) {
+		return nil
+	}
+	return back
+}
+
+// verdicts counts the doubts of this node and of those that it has lately heard. A node keeps
+// the verdict on its own link, so that all agree on when it is to be tried again.
+func (g *Gauge) verdicts(self topology.NodeID) (slow []Verdict) {
+	voters, doubts := map[topology.NodeID]bool{}, map[topology.NodeID][]Cause{}
+	count := func(voter topology.NodeID, w Word) {
+		voters[voter] = true
+		for _, d := range w.Doubts {
+			doubts[d.ID] = append(doubts[d.ID], d.Cause)
+		}
+	}
+	count(self, g.own)
+	for id, p := range g.peers {
+		if p.saidAt != 0 && g.now-p.saidAt < freshTicks {
+			count(id, p.Word)
+		}
+	}
+	judge := func(id topology.NodeID) Cause {
+		others := len(voters)
+		if voters[id] {
+			others--
+		}
+		if majority := max(others/2+1, 2); len(doubts[id]) >= majority { // one bad link has two ends
+			return slices.Sorted(slices.Values(doubts[id]))[majority-1]
+		}
+		return None
+	}
+	add := func(id topology.NodeID, cause Cause, held bool) {
+		if held && cause != Processor {
+			cause = Network
+		}
+		if cause != None {
+			slow = append(slow, Verdict{id, cause})
+		}
+	}
+	own := judge(self)
+	g.own.Held = g.keep(own == Network)
+	add(self, own, g.own.Held)
+	for id, p := range g.peers {
+		if p.Heard {
+			add(id, judge(id), p.Held)
+		}
+	}
+	return sorted(slow)
+}
+
+// keep reports whether the node is still held for its link.
+func (g *Gauge) keep(accused bool) bool {
 	switch {
-	case g.starvedFor >= StarvedTicks:
-		return Starved
-	case returned > 0 && 2*returned <= len(peers): // if most have, it is this node that was not heard
-		return None
-	case late > 1 && 2*late > fresh: // one bad link has two ends
-		return Lagging
+	case !accused:
+		return g.now < g.until
+	case g.hold == 0 || g.now > g.until+longestHold:
+		g.hold = holdTicks
+	case g.now >= g.until:
+		g.hold = min(relapseFactor*g.hold, longestHold)
 	}
-	return None
+	g.until = g.now + g.hold
+	return true
 }
 
-func median(all []time.Duration) time.Duration {
-	slices.Sort(all)
-	return all[len(all)/2]
+func sorted(all []Verdict) []Verdict {
+	slices.SortFunc(all, func(a, b Verdict) int { return cmp.Or(cmp.Compare(a.Cause, b.Cause), cmp.Compare(a.ID, b.ID)) })
+	return all
 }
 
-func (g *Gauge) slow() Cause {
-	if g.now >= g.until {
-		return None
-	}
-	return g.cause
+// PassedOver returns those of the verdicts whose nodes leave their homes and their leading to the others. A slow disk holds up
+// neither, since a commit needs any three. Two nodes in five are the most: the rest get their work, and so may come to seem slow in turn.
+func PassedOver(slow []Verdict, present int) []Verdict {
+	passed := slices.DeleteFunc(slices.Clone(slow), func(v Verdict) bool { return v.Cause == Disk })
+	return passed[:min(len(passed), 2*present/5)]
 }
-
-// Pace returns the node's own.
-func (g *Gauge) Pace() Pace {
-	return Pace{Delay: slices.Max(g.delays[:]), Strain: max(g.strain, 0), Slow: g.slow()}
-}
-
-// Append appends the encoded pace to b.
-func (p Pace) Append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, p.Delay), p.Strain), p.Slow)
-}
-
-// ReadPace reads what [Pace.Append] wrote.
-func ReadPace(r *wire.Reader) Pace {
-	return Pace{Delay: time.Duration(r.UpTo(uint64(time.Hour))), Strain: time.Duration(r.UpTo(uint64(Tick))), Slow: Cause(r.UpTo(uint64(Starved)))}
-}
-
-// Spared returns how many of the nodes that are present may be passed over at once. The rest get their
-// work, and so may come to seem slow in turn.
-func Spared(present int) int { return 2 * present / 5 }

@@ -1,134 +1,174 @@
 package laggard
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/protocol/wire"
 )
 
-// A watcher is one node, with six peers.
-type watcher struct {
-	Gauge
-	peers []*Peer
+const (
+	nodes = 7
+	ms    = time.Millisecond
+)
+
+// A state is how one machine is. A ping takes the queues at both of its ends.
+type state struct {
+	queue, processor, disk time.Duration
+	silent, dead           bool
 }
 
-func newWatcher() *watcher {
-	w := new(watcher)
-	for range 6 {
-		w.peers = append(w.peers, new(Peer))
-	}
-	w.calm(5)
-	return w
+// A cluster is nodes that ping each other, and hear each other's word, at every tick.
+type cluster struct {
+	now    uint64
+	states [nodes]state
+	broken map[[2]int]time.Duration // what one link adds
+	gauges [nodes]Gauge
+	links  [nodes][nodes]Link
+	slow   [nodes][]Verdict
+	// ever has each verdict that any node has reached.
+	ever map[Verdict]bool
 }
 
-// call has some peers answer after so long, and say that their own calls take theirs. The rest are silent.
-func (w *watcher) call(peers []*Peer, took, theirs time.Duration) {
-	for _, p := range w.peers {
-		w.Asked(p)
-	}
-	for range took / Tick {
-		w.Note(w.now+1, 0, w.peers)
-	}
-	for _, p := range peers {
-		w.Answered(p, took, Pace{Delay: theirs})
-	}
-	w.Note(w.now+1, 0, w.peers)
+func newCluster() *cluster {
+	c := &cluster{ever: map[Verdict]bool{}}
+	c.run(5)
+	return c
 }
 
-func (w *watcher) calm(ticks int) {
+func (c *cluster) ping(from, to int) {
+	l, a, b := &c.links[from][to], c.states[from], c.states[to]
+	if l.Heard = !b.dead; a.silent || b.silent || b.dead {
+		l.Owed += Tick
+		return
+	}
+	l.Answers, l.Took, l.Owed = l.Answers+1, max(l.Owed, ms+a.queue+b.queue+c.broken[[2]int{min(from, to), max(from, to)}]), 0
+	c.gauges[from].Hear(topology.NodeID(to), c.gauges[to].Word())
+}
+
+func (c *cluster) run(ticks int) {
 	for range ticks {
-		w.call(w.peers, time.Millisecond, time.Millisecond)
+		c.now++
+		for i, s := range c.states {
+			r := Readings{Self: topology.NodeID(i), Processor: s.processor, Disk: s.disk, Links: map[topology.NodeID]Link{}}
+			for peer := range nodes {
+				if peer != i {
+					c.ping(i, peer)
+					r.Links[topology.NodeID(peer)] = c.links[i][peer]
+				}
+			}
+			c.slow[i] = c.gauges[i].Note(c.now, r)
+			for _, v := range c.slow[i] {
+				c.ever[v] = true
+			}
+		}
 	}
 }
 
-func (w *watcher) lag() {
-	w.call(w.peers, 2400*time.Millisecond, 40*time.Millisecond)
-	w.call(w.peers, 300*time.Millisecond, 300*time.Millisecond)
+// spell has some nodes be in a state for so many ticks.
+func (c *cluster) spell(s state, ticks int, who ...int) {
+	for _, i := range who {
+		c.states[i] = s
+	}
+	c.run(ticks)
+	for _, i := range who {
+		c.states[i] = state{}
+	}
 }
 
-func TestOnlyANodeThatLagsAloneIsSlow(t *testing.T) {
-	for name, c := range map[string]struct {
-		story func(*watcher)
-		want  Cause
+var all = []int{0, 1, 2, 3, 4, 5, 6}
+
+func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		story func(*cluster)
+		want  []Verdict
 	}{
-		"its link is full": {(*watcher).lag, Lagging},
-		"every link fills at once": {func(w *watcher) {
-			w.call(w.peers, 2400*time.Millisecond, 40*time.Millisecond) // which was true when they said it
-			w.call(w.peers, time.Second, 2*time.Second)
-		}, None},
-		"it is far from the others": {func(w *watcher) {
-			for range 20 {
-				w.call(w.peers, 400*time.Millisecond, time.Millisecond)
-			}
-		}, None},
-		"its process was paused": {func(w *watcher) {
-			for _, took := range []time.Duration{time.Minute, time.Millisecond} {
-				for _, p := range w.peers {
-					w.Asked(p)
-					w.Answered(p, took, Pace{})
-				}
-				w.Note(w.now+1, took, w.peers)
-			}
-		}, None},
-		"it was cut off": {func(w *watcher) {
-			w.call(nil, 5*time.Second, 0)
-			w.calm(5)
-		}, None},
-		"it hears one peer, slowly": {func(w *watcher) {
-			for range 5 {
-				w.call(w.peers[:1], 2*time.Second, time.Millisecond)
-			}
-		}, None},
-		"it still has the homes of a site that has come back": {func(w *watcher) {
-			for range heardTicks {
-				w.call(w.peers[:3], time.Millisecond, time.Millisecond)
-			}
-			w.calm(100)
-			w.lag()
-		}, None},
-		"it lags while a site is lost": {func(w *watcher) {
-			for range heardTicks {
-				w.call(w.peers[:3], time.Millisecond, time.Millisecond)
-			}
-			w.call(w.peers[:3], 2400*time.Millisecond, 40*time.Millisecond)
-			w.call(w.peers[:3], 300*time.Millisecond, 300*time.Millisecond)
-		}, Lagging},
-		"it waits for a processor": {func(w *watcher) {
-			for range 2 * StarvedTicks {
-				w.Note(w.now+1, 50*time.Millisecond, w.peers)
-				for _, p := range w.peers {
-					w.Answered(p, time.Millisecond, Pace{Strain: time.Millisecond})
-				}
-			}
-		}, Starved},
+		"its link is full":          {func(c *cluster) { c.spell(state{queue: time.Second}, 5, 3) }, []Verdict{{3, Network}, {3, Late}}},
+		"it waits for a processor":  {func(c *cluster) { c.spell(state{processor: 600 * ms}, 5, 3) }, []Verdict{{3, Processor}}},
+		"its disk is slow":          {func(c *cluster) { c.spell(state{disk: 300 * ms}, 60, 3) }, []Verdict{{3, Disk}}},
+		"its disk stalls once":      {func(c *cluster) { c.spell(state{disk: 3 * time.Second}, 30, 3) }, nil},
+		"it was paused":             {func(c *cluster) { c.spell(state{silent: true}, 30, 3) }, []Verdict{{3, Late}}},
+		"every link fills at once":  {func(c *cluster) { c.spell(state{queue: time.Second}, 50, all...) }, nil},
+		"every machine is starved":  {func(c *cluster) { c.spell(state{processor: 700 * ms, disk: time.Second}, 100, all...) }, nil},
+		"the link between two lags": {func(c *cluster) { c.broken = map[[2]int]time.Duration{{1, 2}: 3 * time.Second} }, nil},
+		"it is far from the others": {func(c *cluster) {
+			c.gauges = [nodes]Gauge{}
+			c.spell(state{queue: 800 * ms}, 50, 3)
+		}, nil},
+		"it still has the homes of a site that has come back": {func(c *cluster) {
+			c.spell(state{dead: true}, 100, 0, 1)
+			c.run(100)
+			c.spell(state{queue: time.Second}, 30, 3)
+		}, []Verdict{{3, Late}}},
+		"its link is full while a site is lost": {func(c *cluster) {
+			c.states[0].dead, c.states[1].dead = true, true
+			c.run(100)
+			c.spell(state{queue: time.Second}, 30, 3)
+		}, []Verdict{{3, Network}, {3, Late}}},
 	} {
-		w := newWatcher()
-		if c.story(w); w.Pace().Slow != c.want {
-			t.Errorf("if %s, the verdict is %q, want %q", name, w.Pace().Slow, c.want)
+		c := newCluster()
+		test.story(c)
+		c.run(20)
+		var got []Verdict
+		for v := range c.ever {
+			got = append(got, v)
+		}
+		if !slices.Equal(sorted(got), test.want) {
+			t.Errorf("if %s, the verdicts are %v, want %v", name, got, test.want)
 		}
 	}
 }
 
-func TestANodeThatIsSlowAgainIsPassedOverForLonger(t *testing.T) {
-	w := newWatcher()
-	for _, c := range []struct{ after, minutes int }{{0, 1}, {100, 4}, {100, 16}, {100, 16}, {2 * longestHold, 1}} {
-		w.calm(c.after)
-		w.lag()
+func TestALateNodeIsPassedOverAtOnceAndOnlyWhileItIsLate(t *testing.T) {
+	c := newCluster()
+	if c.spell(state{silent: true}, 6, 3); !slices.Equal(c.slow[0], []Verdict{{3, Late}}) {
+		t.Errorf("after 0.6 s the verdicts are %v", c.slow[0])
+	}
+	if c.run(15); len(c.slow[0]) > 0 {
+		t.Errorf("1.5 s after it answered, the verdicts are %v", c.slow[0])
+	}
+}
+
+func TestOneNodeCannotHaveAnotherPassedOver(t *testing.T) {
+	c := newCluster()
+	lie := Word{Doubts: slices.Repeat([]Verdict{{3, Network}}, nodes)}
+	c.gauges[0].Hear(1, ReadWord(new(wire.NewReader(lie.Append(nil)))))
+	if slow := c.gauges[0].verdicts(0); len(slow) > 0 {
+		t.Errorf("the verdicts are %v", slow)
+	}
+}
+
+func TestALinkThatIsSlowAgainIsPassedOverForLonger(t *testing.T) {
+	c := newCluster()
+	for _, test := range []struct{ after, minutes int }{{0, 1}, {100, 4}, {100, 16}, {100, 16}, {longestHold + 100, 1}} {
+		c.run(test.after)
+		c.spell(state{queue: time.Second}, 10, 3)
 		held := time.Duration(0)
-		for ; w.Pace().Slow != None; held += Tick {
-			w.calm(1)
+		for ; len(c.slow[0]) > 0; held += Tick {
+			c.run(1)
 		}
-		if held.Round(time.Second) != time.Duration(c.minutes)*time.Minute {
-			t.Errorf("it was passed over for %v, want %d minutes", held, c.minutes)
+		if held.Round(time.Minute) != time.Duration(test.minutes)*time.Minute {
+			t.Errorf("it was passed over for %v, want %d minutes", held, test.minutes)
 		}
 	}
 }
 
-func TestAPaceSurvivesItsEncoding(t *testing.T) {
-	want := Pace{Delay: 3 * time.Second, Strain: Tick, Slow: Starved}
+func TestAtMostTwoNodesInFiveArePassedOverAndNoneForItsDisk(t *testing.T) {
+	slow := []Verdict{{4, Processor}, {2, Network}, {1, Late}, {3, Disk}}
+	for present, want := range map[int]int{2: 0, 4: 1, 5: 2, 7: 2, 15: 3} {
+		if got := PassedOver(slow, present); !slices.Equal(got, slow[:want]) {
+			t.Errorf("of %d nodes, %v are passed over", present, got)
+		}
+	}
+}
+
+func TestAWordSurvivesItsEncoding(t *testing.T) {
+	want := Word{Processor: 700 * ms, Disk: 3 * time.Second, Held: true, Doubts: []Verdict{{4, Processor}, {900, Disk}}}
 	r := wire.NewReader(want.Append(nil))
-	if got := ReadPace(&r); got != want || r.End() != nil {
+	if got := ReadWord(&r); !reflect.DeepEqual(got, want) || r.End() != nil {
 		t.Errorf("got %+v: %v", got, r.End())
 	}
 }

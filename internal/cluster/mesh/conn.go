@@ -22,6 +22,7 @@ type conn struct {
 	hangUp context.CancelCauseFunc
 	missed atomic.Int32 // ticks since the last frame came
 	wake   chan struct{}
+	silent chan struct{} // is signalled at each tick beyond replacePings
 	slack  func() time.Duration
 
 	mu     sync.Mutex
@@ -31,7 +32,7 @@ type conn struct {
 }
 
 func (m *Mesh) newConn(ctx context.Context, c *tls.Conn, peer NodeID) *conn {
-	k := &conn{tls: c, slack: func() time.Duration { return m.Slack(peer) }, wake: make(chan struct{}, 1)}
+	k := &conn{tls: c, slack: func() time.Duration { return m.Slack(peer) }, wake: make(chan struct{}, 1), silent: make(chan struct{}, 1)}
 	k.decoder = newDecoder(c, k.hear)
 	k.ctx, k.hangUp = context.WithCancelCause(ctx)
 	// Closing the TLS connection would first write to a peer that may not be reading.

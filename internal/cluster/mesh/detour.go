@@ -98,21 +98,55 @@ type tunnel struct{ *tls.Conn }
 
 func (t tunnel) Close() error { return t.NetConn().Close() }
 
-// awaitDirect ends a detour, and returns the connection that is to replace it. It returns nil if the detour ends first.
-func (l *link) awaitDirect(detour *conn) *tls.Conn {
-	for clock.Sleep(detour.ctx, directInterval) {
-		direct, err := l.dial(detour.ctx)
-		if err != nil {
-			continue
+// A way is a new connection to the peer.
+type way struct {
+	*tls.Conn
+	detour bool
+}
+
+// awaitBetter ends a connection that is silent or takes a detour, and returns the one that is to replace it. It returns none if c ends first.
+// A silent one is kept until then. If a full link is the cause, its answers will come, and no handshake would get through.
+func (l *link) awaitBetter(c *conn, detour bool) way {
+	var tryDirect <-chan time.Time
+	for {
+		if detour {
+			tryDirect = time.After(directInterval)
 		}
-		lull, cancel := context.WithTimeout(detour.ctx, lullTimeout)
-		for l.inUse() && clock.Sleep(lull, minRedialDelay) {
+		select {
+		case <-c.ctx.Done():
+			return way{}
+		case <-c.silent:
+			next, err := l.dialAnyWay(c.ctx)
+			if err == nil && c.missed.Load() > replacePings {
+				c.hangUp(errSilent)
+				return next
+			} else if err == nil {
+				_ = next.NetConn().Close() // nothing was sent on it
+			}
+		case <-tryDirect:
+			if direct, err := l.dial(c.ctx); err == nil {
+				l.awaitLull(c.ctx)
+				c.hangUp(errDirect)
+				return way{Conn: direct}
+			}
 		}
-		cancel()
-		detour.hangUp(errDirect)
-		return direct
 	}
-	return nil
+}
+
+// dialAnyWay tries a detour first, since a direct dial would most likely be met by the same silence.
+func (l *link) dialAnyWay(ctx context.Context) (way, error) {
+	if secured, err := l.dialDetour(ctx, l.nextWay()); err == nil {
+		return way{secured, true}, nil
+	}
+	direct, err := l.dial(ctx)
+	return way{Conn: direct}, err
+}
+
+func (l *link) awaitLull(ctx context.Context) {
+	lull, cancel := context.WithTimeout(ctx, lullTimeout)
+	defer cancel()
+	for l.inUse() && clock.Sleep(lull, minRedialDelay) {
+	}
 }
 
 func (l *link) inUse() bool {

@@ -32,7 +32,7 @@ func (e *elector) runElection() {
 			lastResort, timeout = rep.nextResort(), voteTimeout
 		}
 		asked := time.Now()
-		s := e.surveyPeers(timeout, func(survey) bool { return false })
+		s := e.surveySound(timeout)
 		underWay := latest.age(max(s.voteBarrier().term, rep.term()), asked) < min(rep.slack(), voteTimeout)
 		early := time.Since(began) < yieldDelay
 		due := time.Since(backOffUntil) >= rep.electionTime() || early && e.lostToRival(s, surveyedTerm)

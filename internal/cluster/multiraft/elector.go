@@ -127,8 +127,8 @@ func (e *elector) ownStatus() peerStatus {
 }
 
 func (e *elector) needsLeader() bool {
-	_, led := e.rep.host.Leader(e.rep.id)
-	return !led
+	r := e.rep.host.currentRoute(e.rep.id)
+	return !r.live || r.ousted
 }
 
 // whyLeaderless explains to an operator why a replica that has passed its census has no leader.

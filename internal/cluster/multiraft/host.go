@@ -31,7 +31,8 @@ type Host struct {
 	ticks           atomic.Uint64
 	wellConnectedAt atomic.Uint64 // a tick: see links.go
 	disk            diskGauge
-	slow            atomic.Pointer[[]SlowNode]
+	slow            atomic.Pointer[slowNodes]
+	starved         atomic.Int64 // see watchProcessor
 	roundTrip       atomic.Int64
 	calm            atomic.Bool // all of its logs have grown slowly for calmWait
 	fatal           sync.Once
@@ -112,6 +113,9 @@ func newHost(cfg Config, l limits) *Host {
 	h.HandleLeader(methodBackupPart, h.serveBackupPart)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.runTicker)
+	if h.Nap != nil {
+		h.work.Go(h.watchProcessor)
+	}
 	h.work.Go(h.runRollCalls)
 	h.work.Go(h.runTransfers)
 	h.work.Go(h.runSnapshots)

@@ -19,6 +19,8 @@ type route struct {
 	node NodeID // the last known to lead, or Nobody
 	term uint64
 	live bool // the node answers, and still says so
+	// ousted says that it is slow, and the others are to elect another.
+	ousted bool
 
 	// ctx ends when another leader is known.
 	ctx      context.Context
@@ -62,9 +64,10 @@ func (h *Host) reroute() {
 	}
 	for id, r := range h.routes {
 		r.live = best[id].term > 0
+		r.ousted = r.live && h.ousts(id, r.node, layout.Seats(id))
 	}
 	for id, rep := range h.replicas {
-		if best[id].term == 0 {
+		if best[id].term == 0 || h.routes[id].ousted {
 			signal(rep.elector.leaderLost)
 		}
 	}

@@ -7,11 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/depth"
 )
@@ -183,32 +181,39 @@ func TestANodeThatReturnsIsGivenItsShareOfTheLeading(t *testing.T) {
 func TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading(t *testing.T) {
 	for name, test := range map[string]struct {
 		late  []NodeID
-		ticks int
+		lasts time.Duration
 		want  int
 	}{
-		"one is starved": {[]NodeID{1}, 2 * laggard.StarvedTicks, 0},
-		"all are busy":   {everyone, 2 * laggard.StarvedTicks, 2},
-		"one was paused": {[]NodeID{1}, 1, 2},
+		"one is starved": {[]NodeID{1}, time.Minute, 0},
+		"all are busy":   {everyone, time.Minute, 2},
+		"one was paused": {[]NodeID{1}, probeInterval, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				c.addGroups(9)
 				time.Sleep(wellPeerTicks * probeInterval)
-				// No tick is late in virtual time, so the late ones are played between two others: first for the probes to carry.
-				for _, ticks := range []int{min(test.ticks, laggard.Smoothing), test.ticks} {
-					synctest.Wait()
-					for _, id := range test.late {
-						for range ticks {
-							c.node(id).checkPace(time.Minute)
-						}
-					}
-					time.Sleep(2 * probeInterval)
-				}
-				time.Sleep(5 * time.Second)
+				until := time.Now().Add(test.lasts)
+				c.starved.Store(new(func(id NodeID) bool { return among(id, test.late...) && time.Now().Before(until) }))
+				time.Sleep(2 * time.Second)
 				if led, _ := c.led(); led[0] != test.want {
 					t.Errorf("the nodes lead %v groups", led)
 				}
 			})
 		})
 	}
+}
+
+// The others would elect another if they could. They must not leave the group without the one that it has.
+func TestASlowLeaderGoesOnIfTheOthersCannotDoWithoutIt(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, others := c.settle()
+		c.kill(others[0], others[1])
+		term := c.status(leader).Term
+		c.starved.Store(new(func(id NodeID) bool { return id == leader }))
+		time.Sleep(10 * time.Second)
+		if slow, s := c.node(others[2]).Slow(leader), c.status(leader); !slow || s.Term != term || s.Phase != Leader {
+			t.Errorf("slow: %v. It led in term %d, and now is %+v", slow, term, s)
+		}
+		c.mustSave(others[2], 3)
+	})
 }

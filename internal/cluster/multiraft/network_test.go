@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 )
 
@@ -118,6 +119,12 @@ func (p *port) listen() {
 func (p *port) Self() NodeID                    { return p.id }
 func (p *port) Handle(method string, h handler) { p.handlers[method] = h }
 func (p *port) OnReset(f func(NodeID))          { p.onReset = f }
+
+// Lag sees no slow link: those are played on a real mesh, in package virtual.
+func (p *port) Lag(to NodeID) laggard.Link {
+	peer := p.net.port(to)
+	return laggard.Link{Heard: peer != nil && peer.alive.Err() == nil}
+}
 
 func (p *port) Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error) {
 	peer := p.net.port(to)

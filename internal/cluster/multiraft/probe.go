@@ -31,7 +31,7 @@ type probeReply struct {
 	// steadyReach is how many of those are steady.
 	steadyReach int
 	leaders     int // see [Host.leadersInReach]
-	pace        laggard.Pace
+	word        laggard.Word
 	sees        int // see [presence]
 }
 
@@ -48,9 +48,9 @@ type peer struct {
 	askedAt    time.Time
 	took       time.Duration // the last probe that was answered
 	doubtedAt  uint64        // the tick at which it was last reported for being late
+	soundAt    uint64        // the tick by which it has not been slow for wellPeerTicks
 	probeReply
 	presence presence
-	seen     laggard.Peer
 	hasNews  bool     // our own claims have changed, and it should ask for them now
 	doubted  []NodeID // and it should probe these
 }
@@ -102,9 +102,9 @@ func (h *Host) runTicker() {
 		h.checkLeavers()
 		signal(h.rollCallDue)
 		select {
-		case due := <-ticker.C:
+		case <-ticker.C:
 			h.ticks.Add(1)
-			h.checkPace(time.Since(due))
+			h.checkPace()
 		case <-h.ctx.Done():
 			return
 		}
@@ -185,7 +185,6 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		}
 		p.hasNews, p.doubted, p.asked = false, nil, true
 		p.askedAt = time.Now()
-		h.gauge.Asked(&p.seen)
 		h.mu.Unlock()
 
 		answer, err := h.probe(ctx, id, request)
@@ -197,7 +196,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		p.probeReply = answer
 		if err == nil {
 			p.took = time.Since(p.askedAt)
-			h.gauge.Answered(&p.seen, p.took, answer.pace)
+			h.gauge.Hear(id, answer.word)
 			p.presence.note(answer.sees, h.ticks.Load())
 		} else if !errors.Is(err, context.DeadlineExceeded) {
 			p.presence.end()
@@ -222,7 +221,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 		return probeReply{}, cmp.Or(context.Cause(ctx), err)
 	}
 	r := wire.NewReader(reply)
-	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), pace: laggard.ReadPace(&r)}
+	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), word: laggard.ReadWord(&r)}
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
@@ -248,7 +247,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	reply = wire.Uint(nil, h.disk.lag())
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	reply = h.gauge.Pace().Append(reply)
+	reply = h.gauge.Word().Append(reply)
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
 	reply = wire.Uint(wire.Uint(reply, h.leadersInReach()), h.peersThere())
 	for group, term := range h.ownClaims() {

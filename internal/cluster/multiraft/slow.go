@@ -1,51 +1,121 @@
 package multiraft
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/cluster/laggard"
 )
 
+// A slow leader is replaced by an election among the others, as a dead one is. A transfer would have to go through
+// the very link or processor that is slow. Until they have elected one it goes on serving, so a group that needs it loses nothing.
+
+// A SlowNode is one that is far slower than the others: see package [laggard].
+type SlowNode = laggard.Verdict
+
+// slowNodes are one tick's verdicts.
+type slowNodes struct{ passedOver, named []SlowNode }
+
 // checkPace gives the node's gauge one tick's readings.
-func (h *Host) checkPace(lateness time.Duration) {
+func (h *Host) checkPace() {
+	r := laggard.Readings{Self: h.self, Processor: time.Duration(h.starved.Load()), Disk: h.disk.lag(), Links: map[NodeID]laggard.Link{}}
+	for _, id := range h.ring() {
+		r.Links[id] = h.Mesh.Lag(id)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	peers := make([]*laggard.Peer, 0, len(h.peers))
-	for _, p := range h.peers {
-		peers = append(peers, &p.seen)
-	}
-	if h.gauge.Note(h.ticks.Load(), lateness, peers) {
-		h.Log.Warn("this node is far slower than the others, so it leaves its homes and its leading to them", "limit", h.gauge.Pace().Slow)
-	}
-	var slow []SlowNode
-	if cause := h.gauge.Pace().Slow; cause != laggard.None {
-		slow = append(slow, SlowNode{h.self, cause})
-	}
-	for id, p := range h.peers {
-		if p.presence.there && p.seen.Slow != laggard.None {
-			slow = append(slow, SlowNode{id, p.seen.Slow})
+	slow := h.gauge.Note(h.ticks.Load(), r)
+	for _, n := range slow {
+		if p := h.peers[n.ID]; p != nil {
+			p.soundAt = h.ticks.Load() + wellPeerTicks
 		}
 	}
-	slices.SortFunc(slow, func(a, b SlowNode) int { return int(a.ID) - int(b.ID) })
-	h.slow.Store(new(slow[:min(len(slow), laggard.Spared(h.peersThere()+1))]))
+	next := slowNodes{passedOver: laggard.PassedOver(slow, h.peersThere()+1)}
+	next.named = slices.DeleteFunc(slow, func(n SlowNode) bool {
+		return n.Cause == laggard.Late || n.Cause != laggard.Disk && !slices.Contains(next.passedOver, n)
+	})
+	for _, n := range next.named {
+		if !slices.Contains(h.NamedSlow(), n) {
+			h.Log.Warn("a node is far slower than the others", "slow", n.ID, "limit", n.Cause)
+		}
+	}
+	for _, n := range next.passedOver {
+		if !h.Slow(n.ID) && n.Cause == laggard.Late {
+			h.Log.Info("a node is far behind the others, and is passed over meanwhile", "late", n.ID, "others_take", h.RoundTrip())
+		}
+	}
+	h.slow.Store(&next)
 }
 
-// A SlowNode is one that is passed over: see package [laggard].
-type SlowNode struct {
-	ID    NodeID
-	Cause laggard.Cause
+// watchProcessor works out for how much of each second other programs keep this one from running. Its
+// naps are of random lengths, or they could keep in step with another program's turns.
+func (h *Host) watchProcessor() {
+	for mean := time.Duration(0); h.ctx.Err() == nil; h.starved.Store(int64(mean)) {
+		if mean -= mean / napsAveraged; h.Nap(rand.N(probeInterval)) {
+			mean += time.Second / napsAveraged
+		}
+	}
 }
 
-// SlowNodes returns those that are passed over, in order. This node may be one. It takes no lock.
-func (h *Host) SlowNodes() []SlowNode {
+func (h *Host) verdicts() slowNodes {
 	if slow := h.slow.Load(); slow != nil {
 		return *slow
 	}
-	return nil
+	return slowNodes{}
 }
+
+// SlowNodes returns those that are passed over now. This node may be one. It takes no lock.
+func (h *Host) SlowNodes() []SlowNode { return h.verdicts().passedOver }
+
+// NamedSlow returns those that the operator is told of. It leaves out any that has only been late for a moment.
+func (h *Host) NamedSlow() []SlowNode { return h.verdicts().named }
 
 // Slow reports whether a node is one of the SlowNodes.
 func (h *Host) Slow(id NodeID) bool {
 	return slices.ContainsFunc(h.SlowNodes(), func(n SlowNode) bool { return n.ID == id })
+}
+
+// ousts reports whether a group's leader is slow, and a majority could do without it. No home waits for
+// the fleet group, whose leader has long jobs, so that one may be late for a moment. The caller holds h.mu.
+func (h *Host) ousts(group GroupID, leader NodeID, seats topology.Seats) bool {
+	if leader == h.self || !h.Slow(leader) || group == topology.Fleet && slices.Contains(h.SlowNodes(), SlowNode{ID: leader, Cause: laggard.Late}) {
+		return false
+	}
+	unfit := func(id NodeID) bool { return h.Slow(id) || id != h.self && (h.peers[id] == nil || !h.peers[id].up) }
+	return len(slices.DeleteFunc(seats[:], unfit)) > maxFaults
+}
+
+// surveySound surveys the seats for an election. If those that are not slow could hold it, it
+// neither waits for the others nor heeds them, and a slow asker leaves it to the rest.
+func (e *elector) surveySound(timeout time.Duration) survey {
+	h, seats := e.rep.host, e.rep.seats()
+	suffice := func(s survey) bool {
+		voters, electable := 0, false
+		for seat, a := range s.answers {
+			switch {
+			case h.Slow(seats[seat]):
+			case a == nil && h.reaches(seats[seat]):
+				return false
+			case a != nil && a.passedCensus:
+				voters, electable = voters+1, electable || a.electable
+			}
+		}
+		return voters > maxFaults && electable
+	}
+	s := e.surveyPeers(timeout, suffice)
+	if !suffice(s) {
+		return s
+	}
+	for seat, node := range seats {
+		switch {
+		case !h.Slow(node):
+		case seat == s.self:
+			s.answers[seat].electable = false
+		default:
+			s.answers[seat] = nil
+		}
+	}
+	return s
 }

@@ -5,37 +5,30 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/laggard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
 
 // A leader does more work than its followers, and elections come only when one is lost. So a node that is new, or
 // has restarted, would lead nothing. In calm, a node that leads two groups more than a peer transfers one to it.
-// A node that is slow transfers all of its own, calm or not, and takes none.
+// A node that is slow takes none.
 
 // runTransfers moves one group at a time. Its pauses are random, or all nodes would choose the same peer at once.
 func (h *Host) runTransfers() {
 	for pause := transferInterval; clock.Sleep(h.ctx, pause/2+rand.N(pause)); {
-		slow := h.Slow(h.self)
-		if pause = transferInterval; !slow && !h.calm.Load() {
+		if pause = transferInterval; !h.calm.Load() {
 			continue
 		}
-		switch rep, seat := h.chooseTransfer(slow); {
-		case rep == nil, rep.slack() > transferTimeout:
-		case !rep.transfer(seat):
+		if rep, seat := h.chooseTransfer(); rep != nil && rep.slack() <= transferTimeout && !rep.transfer(seat) {
 			pause = transferRetryDelay
-		case slow:
-			pause = time.Millisecond
 		}
 	}
 }
 
 // chooseTransfer returns a replica that leads and the seat that should, or nil.
-func (h *Host) chooseTransfer(slow bool) (*Replica, int) {
+func (h *Host) chooseTransfer() (*Replica, int) {
 	type option struct {
 		rep       *Replica
 		seat, led int
@@ -46,20 +39,17 @@ func (h *Host) chooseTransfer(slow bool) (*Replica, int) {
 	defer h.mu.Unlock()
 	own, reach, now := h.ownClaims(), h.reach(), h.ticks.Load()
 	// With a link broken, leaders go where they can be reached (links.go), and must not be moved back.
-	if !slow && reach < len(h.peers) {
+	if reach < len(h.peers) {
 		return nil, 0
 	}
 	for id := range own {
-		if id == topology.Fleet && !slow {
+		if id == topology.Fleet {
 			continue // its leader has long jobs, and makes a new secret if it lacks the last
-		}
-		if slow && !h.hasMajorityOfPeers(layout.Seats(id)) {
-			continue // every commit waits for this node, whoever leads
 		}
 		for seat, holder := range layout.Seats(id) {
 			p := h.peers[holder]
 			node, _ := layout.Node(holder)
-			if p != nil && p.well(now, reach) && p.seen.Slow == laggard.None && node.State == topology.Active && (slow || len(p.claims)+2 <= len(own)) {
+			if p != nil && p.well(now, reach) && now >= p.soundAt && node.State == topology.Active && len(p.claims)+2 <= len(own) {
 				options = append(options, option{h.replicas[id], seat, len(p.claims)})
 			}
 		}
@@ -70,12 +60,6 @@ func (h *Host) chooseTransfer(slow bool) (*Replica, int) {
 	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] }) // so that one which fails holds up no other
 	best := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.led, b.led) })
 	return best.rep, best.seat
-}
-
-// hasMajorityOfPeers reports whether a group could commit without this node. The caller holds h.mu.
-func (h *Host) hasMajorityOfPeers(seats topology.Seats) bool {
-	down := func(id NodeID) bool { return h.peers[id] == nil || !h.peers[id].up }
-	return len(slices.DeleteFunc(seats[:], down)) > maxFaults
 }
 
 // transfer has another seat elected, and reports whether this one has ceased to lead. New proposals wait

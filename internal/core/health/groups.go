@@ -23,8 +23,8 @@ func OfGroups(c *api.Cluster) []api.Warning {
 			versions[n.Version] = true
 		}
 		if n.Slow != "" {
-			w.Add("node_slow", api.Degraded, "", "Give that machine more of it, or use prearm cluster replace. Otherwise the node is tried again within 16 minutes.",
-				"Node %s has been far slower than the others, for want of %s. They serve its homes, so storms take longer.", n.Name, n.Slow)
+			w.Add("node_slow", api.Degraded, "", "Mend that machine, or use prearm cluster replace. This ends within 17 minutes of the node's being well.",
+				"Node %s has been far slower than the others in its %s. %s", n.Name, n.Slow, slowCost(n.Slow))
 			w.About(n.Name)
 		}
 		if n.Reachable {
@@ -67,6 +67,13 @@ func OfGroups(c *api.Cluster) []api.Warning {
 		w.Add("mixed_versions", api.Notice, "", "Finish the upgrade, one node at a time.", "The nodes run %d different versions.", len(versions))
 	}
 	return w.WorstFirst()
+}
+
+func slowCost(cause string) string {
+	if cause == "disk" {
+		return "Reports are saved on the others meanwhile, but would wait for it if two of them were lost."
+	}
+	return "They serve its homes, so storms take longer."
 }
 
 // hungAfter is how long an entry must have kept most of a group's seats at work before it is to blame, and not their machines.

@@ -31,6 +31,7 @@ import (
 type bug func(group topology.GroupID, entry []byte) []byte
 
 func (m *machine) intercept(group topology.GroupID, entry []byte) []byte {
+	m.processor.apply(entry)
 	if planted := m.bug.Load(); planted != nil {
 		return (*planted)(group, entry)
 	}

@@ -73,6 +73,8 @@ type cluster struct {
 	recording bool
 	// limited says that each machine is behind a link of package uplink.
 	limited bool
+	// starved says that one is also starved, so that each has a [processor].
+	starved bool
 	// crowded says that each node finds so little of a core spare that a small storm crowds it.
 	crowded bool
 	// congested says that elections are counted.
@@ -100,6 +102,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 	}
 	c.recording = s.Name == "recorded"
 	c.limited, c.crowded = s.LimitsPackets(), isCrowded(s)
+	c.starved = c.limited && s.Uses(scenario.Starve)
 	c.congested = strings.HasPrefix(s.Name, congested)
 	if s.Name == counted {
 		c.traffic = &traffic{counts: map[string]int{}}
@@ -138,7 +141,7 @@ func site(i int) topology.Site {
 func (c *cluster) newMachine(i int, disk *vfs.MemFS) (m *machine, err error) {
 	m = &machine{cluster: c, id: topology.NodeID(i + 1), name: site(i).Name, copies: map[int]*vfs.MemFS{}}
 	m.random, m.disk = rand.New(rand.NewPCG(c.seed, uint64(i))), m.image(disk, 0)
-	m.link = uplink.NewVirtual()
+	m.link, m.processor.packets = uplink.NewVirtual(), uplink.NewVirtual()
 	m.link.SetRate(c.layout.Rate(i))
 	m.identity, err = nodedir.LoadIdentity(m.disk, nodedir.IdentityPath(folder, m.name))
 	return m, err

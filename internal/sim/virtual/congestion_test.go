@@ -128,7 +128,7 @@ func allReachable(from, until time.Duration) chore {
 	}
 }
 
-// B350. The node measured its link when that was sound, and nothing tells it of the change but the storms.
+// B350. The node measured its link when that was sound, and nothing tells it of the change but the storms, of which the first is judged too.
 func TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
@@ -138,7 +138,7 @@ func TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable(t *testing.T) {
 			s := withDips(t, "small/uneven", 12*time.Second, 52*time.Second).Scaled(1.3)
 			s.Cluster.PacketsPerS, s.Duration = []int{60_000}, 90*time.Second
 			s.Faults = []scenario.Fault{{At: 11 * time.Second, Do: scenario.Throttle, Node: scenario.Targets{scenario.Number(rate / 100 % 5)}, PacketsPerS: rate, For: new(70 * time.Second)}}
-			play(t, s, crash, allReachable(52*time.Second, 80*time.Second))
+			play(t, s, crash, allReachable(10*time.Second, 80*time.Second))
 		})
 	}
 }

@@ -31,12 +31,13 @@ import (
 // A machine is one node's disk, clock and cables. It is a fault.Node.
 type machine struct {
 	*cluster
-	id       topology.NodeID
-	name     string
-	identity nodedir.Identity
-	random   *rand.Rand
-	link     *uplink.Link
-	build    format.Build // nil until it is upgraded
+	id        topology.NodeID
+	name      string
+	identity  nodedir.Identity
+	random    *rand.Rand
+	link      *uplink.Link
+	processor processor
+	build     format.Build // nil until it is upgraded
 
 	disk   *vfs.MemFS
 	memory *vfs.MemFS // outlasts the process, but not the boot
@@ -91,7 +92,7 @@ func (m *machine) Start() (err error) {
 	l := &life{machine: m, disk: m.disk, memory: m.memory, boot: m.booted, dead: make(chan struct{})}
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
-	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP}
+	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP, Nap: l.nap}
 	world.Memory = func() (vfs.FS, string, error) { return l.memory, "", nil }
 	if m.traffic != nil {
 		world = m.countTraffic(world)
@@ -101,6 +102,9 @@ func (m *machine) Start() (err error) {
 	}
 	if m.limited {
 		world = m.link.Wrap(world, m.site().Mesh)
+	}
+	if m.starved {
+		world = m.processor.wrap(world, m.site().Mesh)
 	}
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: nodedir.DataPath(folder, m.name), World: world,
@@ -264,6 +268,14 @@ func (l *life) running() {
 	if awake != nil {
 		<-awake
 	}
+}
+
+// nap sleeps, and then waits until the process runs again. It reports whether it had to.
+func (l *life) nap(d time.Duration) bool {
+	time.Sleep(d)
+	due := time.Now()
+	l.running()
+	return time.Since(due) > 0
 }
 
 func (m *machine) SetClock(ahead time.Duration) error {

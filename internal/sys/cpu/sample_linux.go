@@ -10,8 +10,8 @@ import (
 // takeSample returns the zero sample if the kernel does not say.
 func takeSample() sample {
 	var allowed unix.CPUSet
-	var own unix.Rusage
-	if unix.SchedGetaffinity(0, &allowed) != nil || unix.Getrusage(unix.RUSAGE_SELF, &own) != nil {
+	own, known := used()
+	if unix.SchedGetaffinity(0, &allowed) != nil || !known {
 		return sample{}
 	}
 	proc, err := procfs.NewDefaultFS()
@@ -23,7 +23,7 @@ func takeSample() sample {
 		return sample{}
 	}
 
-	s := sample{available: time.Duration(own.Utime.Nano() + own.Stime.Nano())}
+	s := sample{available: own}
 	for number, core := range stat.CPU {
 		if !allowed.IsSet(int(number)) {
 			continue
@@ -35,6 +35,13 @@ func takeSample() sample {
 		s.total += seconds(free + core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal)
 	}
 	return s
+}
+
+// used returns the processor time of this process so far.
+func used() (_ time.Duration, known bool) {
+	var own unix.Rusage
+	err := unix.Getrusage(unix.RUSAGE_SELF, &own)
+	return time.Duration(own.Utime.Nano() + own.Stime.Nano()), err == nil
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
