@@ -105,14 +105,14 @@ var ownForgeries = map[string][]forgery{
 	"links": {
 		{141, "a slow node is called unreachable", func(f forger) {
 			f.edit("GET cluster", func(c *Call) {
-				if f.inLaterStorm(c) {
+				if f.onSlowLink(c) {
 					replace(`"reachable":true`, `"reachable":false`)(c)
 				}
 			})
 		}},
 		{141, "or raises that alarm", func(f forger) {
 			f.edit("GET cluster", func(c *Call) {
-				if f.inLaterStorm(c) {
+				if f.onSlowLink(c) {
 					replace(`^\{`, `{"code":"node_unreachable",`)(c)
 				}
 			})

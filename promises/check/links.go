@@ -20,17 +20,17 @@ func (t *trial) links() {
 	}
 }
 
-// inLaterStorm reports whether a call was made while a link was slow, and had already carried a storm.
-func (r *record) inLaterStorm(c *Call) bool {
+// onSlowLink reports whether a call was made while a link was slow.
+func (r *record) onSlowLink(c *Call) bool {
 	return slices.ContainsFunc(r.run.Faults, func(f fault) bool {
-		return f.Do == "throttle" && f.From+secondDipAfter*second < c.Start && c.End < f.Until
+		return f.Do == "throttle" && f.From < c.Start && c.End < f.Until
 	})
 }
 
 // fullLinks expects the nodes to go on calling each other reachable, and to raise no alarm of a dead one.
 func (j *judge) fullLinks() {
 	for _, c := range j.confirmed("GET cluster") {
-		if !j.inLaterStorm(c) {
+		if !j.onSlowLink(c) {
 			continue
 		}
 		j.check(141, !bytes.Contains(c.Answer, []byte(`"node_unreachable"`)), "a full link raises the alarm of a dead node", "%s", j.name(c))
