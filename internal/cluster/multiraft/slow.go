@@ -53,7 +53,7 @@ func (h *Host) checkPace() {
 // naps are of random lengths, or they could keep in step with another program's turns.
 func (h *Host) watchProcessor() {
 	for mean := time.Duration(0); h.ctx.Err() == nil; h.starved.Store(int64(mean)) {
-		if mean -= mean / napsAveraged; h.Nap(rand.N(probeInterval)) {
+		if mean -= mean / napsAveraged; h.Nap(h.ctx, rand.N(probeInterval)) {
 			mean += time.Second / napsAveraged
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"prearm/internal/sim/next"
 	"prearm/internal/sim/uplink"
 	"prearm/internal/sim/witness"
+	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
 )
@@ -271,8 +272,8 @@ func (l *life) running() {
 }
 
 // nap sleeps, and then waits until the process runs again. It reports whether it had to.
-func (l *life) nap(d time.Duration) bool {
-	time.Sleep(d)
+func (l *life) nap(ctx context.Context, d time.Duration) bool {
+	clock.Sleep(ctx, d)
 	due := time.Now()
 	l.running()
 	return time.Since(due) > 0
