@@ -1,7 +1,7 @@
 # A slow node is passed over
 
-**Today** a node that is far slower than the others finds that out from its own calls, and says so. The others then serve its homes, lead its groups and ask it last for a voucher.
-The code is [`laggard`](../internal/cluster/laggard/laggard.go). The first storm after a machine loses its *processor* is still long: see [separate machines](#on-separate-machines).
+**Today** a node's peers compare it with each other, by one rule for its link, its processor and its disk, and a majority decides. They then serve its homes, elect other leaders and ask it last for a voucher.
+The code is [`laggard`](../internal/cluster/laggard/laggard.go). That is [the second design](#judged-by-its-peers), and has not run on separate machines. In the first, which this page tells of first, each node judged itself.
 
 ## The problem
 
@@ -97,3 +97,75 @@ In calm its ticks ran under the 20 ms that counts as starved.
 
 **Starved from 5 ms** named it 6 s after it slowed, in calm, and the first storm took 7.0 s. But that run also named three other nodes. Two of them were then truly losing 56 to 66% to other tenants, so the later storms say nothing either way. The third was named while the homes joined.
 We kept 20 ms, for lack of a clean run. To try it, change `minStrain`. The better signal may be the packets that a node's kernel drops, or its stolen time.
+
+## Judged by its peers
+
+### The problem
+
+The runs above fill every link for 8 s, which hides a few seconds of delay. So we added a *short* storm: 2,100 homes on seven links of 1,000 packets a second, which takes 3.1 s. There a slow link cost 1.3 times a dead node, and a slow processor 2 to 4 times. The logs gave four causes.
+
+- A node learnt that it was slow from two rounds of answers, each of which crossed its own full link. That took 3.4 s at 30% of the rate and 8.6 s at 7%. At 15% it did not happen in the first storm, since its probes timed out.
+- It handed over its groups by transfers, one at a time and through that same link, and not at all while it had asked for a second of slack. Its peers honoured that slack, and so waited for it longer than for a dead node.
+- After 2 s of silence both ends hung up, and no handshake got through. That is [B350](bugs/B350-three-from-starved-trials.md#the-first-storm).
+- Virtual time could not slow a processor, so nothing tested that rule.
+
+**The model of a processor.** A starved machine runs for its share of every 40 ms. Its homes' packets and its log's entries queue for that share of the link's rate, and calls between nodes wait only for its next turn. That is what the real machines showed: prompt calls, and homes unanswered. The sound machines compute in no time.
+
+### The design
+
+A node doubts a peer that waits twice as long as the median node does, and a margin more. It says so in its answers to probes. A node is slow if most of the others doubt it, and at least two.
+
+| what it waits for | how that is read | margin | in a row | what follows |
+|---|---|---|---|---|
+| anything: it is *late* | the age of its oldest unanswered ping | 0.4 s | 1 | It is passed over until it has been prompt for a second, and is not named |
+| its link | the round trips of pings that were answered | 0.7 s | 3 | It is named, and passed over for 1, 4 or 16 minutes |
+| its processor | the part of its naps from which it woke 2 ms late, unless it was using two thirds of its cores itself | 0.3 | 3 | It is named, and passed over until 10 s after that ends |
+| its disk | the time of a sync | 0.2 s | 50 | It is named, and given no more groups to lead |
+
+Pings do not time out, and several can be on their way, so they measure a link that is too full for probes. The answers that a pause has held up come at once, and so count as one.
+The peers replace a slow leader by an election, for which they do not wait for it. It serves until they have, so a group that cannot do without it loses nothing. That deleted the slow node's transfers.
+
+| option | result |
+|---|---|
+| Late by the median *now* | **Failed** where all links are full. Sound nodes there take turns to have a queue of a second, and each was passed over in turn: 34 to 68 elections in place of 20, and storms of up to 12.4 s against 10.1 dead |
+| Also beyond *twice* the median's peak in the last 6 s | One false verdict in the storms of five such runs. But every short storm begins with half a second of queue everywhere, so a link at 27% was late only after 2.1 s |
+| Also beyond that peak itself | Chosen. On four drawn links the worst storm was 3 to 6% shorter than with twice the peak, and on a fifth the same. A sound node was late once as the homes joined, and none in a storm |
+| Name a node by that same threshold | **Failed.** It named the sound node that was late as the homes joined, and cost the next storm a second |
+| Judge a processor by how late its ticks are, from 5 ms | Not built. The lateness depends on the other program's turns, and a tick of 100 ms keeps in step with turns of 40. A node that is busy by itself is late too. The *part* of random naps that are late is the part of the processor that is taken |
+| Pass over a slow disk | Not built. With syncs of 3 s a storm is as short as with none slow, so it would only cost a gateway |
+| Let a late node be given groups as soon as it is prompt | **Failed.** It led none, so five were transferred to it within a second, and taken away again. It now waits 10 s |
+
+### What it gains
+
+These are the p99 waits of the first two storms, in seconds, from one run each. "At the peak" is 0.7 s before the release in the short storms, and 0.2 s before it in the long.
+
+| that node keeps | short, before | short, after | long, before | long, after |
+|---|---|---|---|---|
+| all | 3.2, 3.1 | 3.1, 2.9 | 9.1, 8.6 | 9.0, 8.6 |
+| nothing: it is killed at the peak | 3.9, 3.5 | 3.4, 3.6 | 10.0, 10.0 | 9.9, 9.6 |
+| 30% of its link, from the peak | **5.0**, 3.4 | 3.7, 3.4 | 9.8, 9.7 | 10.8, 9.9 |
+| 15%; 10% in the long | **4.5, 4.3** | 3.6, 3.3 | 9.8, 9.8 | 10.4, 10.0 |
+| 7% | **4.3**, 3.7 | 3.4, 3.4 | | |
+| 2% | **4.7**, 3.8 | 3.5, 3.3 | | |
+| 30% of its processor, from calm | **7.5, 6.9** | 3.5, 3.4 | **12.0, 12.6** | 9.9, 9.5 |
+| 30%, from the peak | **7.5, 7.3** | 3.8, 3.4 | **13.2**, 11.1 | 10.8, 10.1 |
+| 10%, from calm | **14.0, 11.5** | 3.6, 3.5 | | |
+| syncs of 3 s | 3.3, 3.2 | 3.0, 3.0 | 9.2, 8.5 | 9.4, 8.9 |
+
+The runs "after" were made as the threshold for lateness was being chosen, under the first or second of those options. The processor's "before" overstates the old rule's fault, since no tick is late in virtual time. **In the long storms a slow link now costs up to a second more than it did,** which is within what one order differs from another.
+
+On real processes, seven nodes shared five cores with 14,000 homes, on links of 5,000 packets a second. One node was struck 2 s before the release, and starved by stopping it for 28 ms of every 40. Old and new took turns, once each.
+
+| that node | before | after |
+|---|---|---|
+| is killed | | 3.9, 3.7 |
+| keeps 30% of its processor and its link | **5.2**, 3.7 | 3.9, 3.8 |
+| keeps 30% of its processor | 3.6, 3.4, and never named | **3.8, 3.8** |
+
+The last row is the price. So small a fleet needs little of a processor, and the node was worth keeping. No sound node was late or named in those runs.
+
+### What is left
+
+- **A link at a quarter to a half of its rate can still cost 1.3 times a dead node in a short storm.** `TestSlowMachineSchedules/21` takes 4.1 s against 3.2, where it took 6.5. Its peers pass it over within a second or two. We suppose that the rest is its homes, which get its late replies and acknowledge to it, since it hears the verdict only through its own queue.
+- Such a node may never be named, since passing it over clears its queue before three answers are 0.7 s late.
+- A node that is slow by its own work, as in a long settlement, is not doubted unless its pings are late.
