@@ -124,7 +124,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | **Other promises** | | |
 | K55 | A region was planned at 80% | Fixed, as [B441](bugs/B441-leftovers-charged-to-every-product.md) |
 | [C7](bugs/C7-loan-grew-as-a-cut-healed.md) | A dip begins as a cut heals | Attempt failed. Marked |
-| K56, K57 | Regions are short in a change of product round a dip | No time. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse`. K57 did not show in four changes between static and droop, each just before a second dip |
+| [K56](bugs/K56-a-swap-in-a-timed-response.md), K57 | Regions are short in a change of product round a dip | Promise 5 forces K56. Only K56 is marked: `virtual.TestRegionsKeepTheirReserveThroughASwapInATimedResponse`. K57 did not show in four changes between static and droop, each just before a second dip |
 | [C22](bugs/C22-growth-waits-for-responses.md) | A share that moves in a dip grows late | Attempt failed. Marked |
 | [C2](bugs/C2-no-block-without-the-fleet-group.md) | No share grows without the fleet group | No fix is possible while a stand-down waits for no shard. Marked |
 | [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed. Marked: `virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` |

@@ -1,6 +1,9 @@
 # A share grew late, because another region's responses held the room
 
-- **Status.** Mended in part: under the static product a share now grows into all the room that promise 5 leaves. **Open** for the rest.
+- **Status.** Mended as far as running responses allow. **The rest is forced, and promise 5 allows it:** "other regions may fall short only by that excess". Its test stays marked, since it demands the whole 97%.
+- **The proof.** In that test the north's responses give 141.8 kW, and the limit is 105% of 280 kW, or 294 kW. So the south can have 152 kW, where it would need 164 kW: 97% of 180, less its largest car.
+  Each response ends in a slot that was fixed when it began, and no server ends one (promise 1). One second after the release, when the south's 97% is owed again, 140.5 kW were still in force. No plan can close that gap.
+  The south also leaves the last 2 to 3% of the limit free, since [a second dip must be paid](../tolerance.md). It had 164 kW 3.5 s after the release. The checker finds no unforced shortfall in that run, and a second dip would meanwhile have got over 110% of the new contract.
 - **Found by.** A tester of the core, in [random runs](C21-droop-beside-static-loads.md#the-testers-random-runs) on real processes.
 - **Symptom.** One share shrank and another grew, in or just after a dip. When the change's lease was over, the growing region had 78 to 91% of its new share, for up to 10 s. In virtual time it is 82% with a lease of 12 s, and 81% with the default lease and a dip of two minutes. It keeps all of its old share.
 - **Cause.** The shrinking region's responses run on, so others grow only by [all but their excess](../contract-changes.md). The checker excuses that in `waits_count`, but promise 15 has no such exception.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"math/bits"
 	"slices"
+	"time"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
@@ -22,6 +23,9 @@ const (
 	maxUnanswered = 2 * len(checkin.Gateways{})
 	// maxGivenUp is how many unanswered requests are remembered: 40 s of them, at the shortest life.
 	maxGivenUp = 32
+	// A device that is asked again for a hello which it has sent checks in after helloRetryDelay, and so is soon asked once more.
+	// It does that at most quickHellos times for one key, in case no hello of the whole fleet is getting through.
+	helloRetryDelay, quickHellos = 2 * time.Second, 3
 )
 
 // Config is a device's own key, and what its credential says of the cluster.
@@ -93,6 +97,8 @@ type Client struct {
 	partial map[int][]byte
 	// strangers counts the replies that have named a node which the directory lacks.
 	strangers uint
+	// invited counts the replies that have asked it to renew its key, since its last welcome.
+	invited int
 	// seeking says that the hellos under way are for a newer directory alone, since the key is good.
 	seeking bool
 }
@@ -266,6 +272,9 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	}
 	switch {
 	case first && reply.Renew:
+		if c.invited++; 1 < c.invited && c.invited <= 1+quickHellos {
+			reply.Next = min(reply.Next, helloRetryDelay)
+		}
 		c.seeking, result.Send = false, c.appendHello(nil, gateway)
 	case first && c.kept.Directory != nil:
 		if c.renewing && c.lacksNodes(reply) {
@@ -405,7 +414,7 @@ func (c *Client) receiveWelcome(message []byte, gateway int) Result {
 	if !ok {
 		return Result{}
 	}
-	c.nonce = Nonce{}
+	c.nonce, c.invited = Nonce{}, 0
 	result := Result{Changed: key != c.kept.Key}
 	c.useKey(key)
 	if c.waiting {

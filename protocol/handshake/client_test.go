@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
@@ -162,6 +163,27 @@ func TestAWelcomeCannotBeReplayed(t *testing.T) {
 	client.Receive(gateway(hello), 0, nil)
 	if client.Kept().Key.Epoch != c.Secret.Epoch {
 		t.Error("the old welcome, with the new nonce written in, took the true one's place")
+	}
+}
+
+// Only a reply leads to a hello, so each that is lost would cost a whole check-in period (N1670).
+func TestAHomeWhoseHellosAreLostSoonAsksAgainAFewTimes(t *testing.T) {
+	const usual, soon = 20 * time.Second, 2 * time.Second
+	c := newCluster(5)
+	client := newClient(c, handshake.Kept{Directory: c.Directory})
+	getsIn(client, asking(c, checkin.Reply{}))
+	gateway := asking(c, checkin.Reply{Renew: true, Next: usual})
+	var hello []byte
+	for i, want := range []time.Duration{usual, soon, soon, soon, usual, 0, usual, soon} {
+		if want == 0 { // that hello gets through
+			client.Receive(gateway(hello), 0, nil)
+			continue
+		}
+		var reply checkin.Reply
+		client.Open(&checkin.Request{})
+		if hello = client.Receive(gateway(client.Send(nil, 0)), 0, &reply).Send; !handshake.IsHello(hello) || reply.Next != want {
+			t.Errorf("at step %d it checks in after %v, want %v", i, reply.Next, want)
+		}
 	}
 }
 
