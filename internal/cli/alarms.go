@@ -30,6 +30,9 @@ func alarmsCommand() *cobra.Command {
 			for _, a := range alarms {
 				t.row(alarmNumber(a), a.Severity, when(a.Began), when(a.Ended), cmp.Or(a.AcknowledgedBy, "-"), a.Message)
 			}
+			if history > 0 {
+				t.line("\nthe cluster is looked at every 4 s, so a briefer alarm that nobody was shown may be missing")
+			}
 		})
 	})
 	cmd.Flags().IntVar(&history, "history", 0, "list the latest `N` that were recorded, ended or not")

@@ -61,6 +61,25 @@ func (l *Log) Record(changes []Alarm) (worse []uint64) {
 		}
 		a.Ended = change.Ended
 	}
+	l.trim()
+	return worse
+}
+
+// RecordShown takes in ended alarms from a node that does not keep the log. It leaves out any that the log has from about that time.
+func (l *Log) RecordShown(shown []Alarm) {
+	for _, s := range shown {
+		if !slices.ContainsFunc(l.Alarms, func(a Alarm) bool {
+			return a.Key == s.Key && a.Began <= s.Ended.Add(endAfter) && (a.Ended == 0 || s.Began <= a.Ended.Add(endAfter))
+		}) {
+			l.LastID++
+			s.ID = l.LastID
+			l.Alarms = append(l.Alarms, s)
+		}
+	}
+	l.trim()
+}
+
+func (l *Log) trim() {
 	excess := len(l.Alarms) - maxLog
 	l.Alarms = slices.DeleteFunc(l.Alarms, func(a Alarm) bool {
 		if excess <= 0 || a.Ended == 0 {
@@ -69,7 +88,6 @@ func (l *Log) Record(changes []Alarm) (worse []uint64) {
 		excess--
 		return true
 	})
-	return worse
 }
 
 // Find returns the alarm with an id, or nil.

@@ -24,11 +24,11 @@ func play(w *Watcher, l *Log, from unit.UTC, severities string) unit.UTC {
 	return from
 }
 
-func TestAFlickeringWarningIsOneAlarmAndAFleetingOneIsNone(t *testing.T) {
+func TestAFlickeringWarningIsOneAlarmAndAFleetingOneIsAnother(t *testing.T) {
 	var w Watcher
 	var l Log
 	play(&w, &l, 0, "1......11..1.1......")
-	if len(l.Alarms) != 1 || l.Alarms[0].Began != 16_000 || l.Alarms[0].Ended != 28_000 {
+	if len(l.Alarms) != 2 || l.Alarms[0].Began != 2000 || l.Alarms[0].Ended != 2000 || l.Alarms[1].Began != 16_000 || l.Alarms[1].Ended != 28_000 {
 		t.Errorf("the log is %+v", l)
 	}
 }
@@ -116,5 +116,22 @@ func TestACriticalAlarmThatOneLookFoundIsInTheHistory(t *testing.T) {
 	}
 	if len(log.Alarms) == 0 {
 		t.Error("the shortfall is not in the history")
+	}
+}
+
+// K29. Only another node's user saw the first, and the log already has the others.
+func TestAnAlarmThatAnotherNodeShowedIsRecordedOnce(t *testing.T) {
+	var w Watcher
+	var l Log
+	l.Record([]Alarm{{Key: Key{Code: "ended"}, Began: 3000, Ended: 7000}, {Key: Key{Code: "open"}, Began: 3000}})
+	w.Shown(2000, w.Standing(2000, []api.Warning{{Code: "brief"}, {Code: "ended"}, {Code: "open"}}, nil))
+	if early := w.Unrecorded(4000); early != nil {
+		t.Errorf("before they have ended, %+v are to be recorded", early)
+	}
+	for range 2 { // as after a lost answer
+		l.RecordShown(w.Unrecorded(20_000))
+	}
+	if len(l.Alarms) != 3 || l.Alarms[1].Ended != 0 || l.Alarms[2] != (Alarm{ID: 3, Key: Key{Code: "brief"}, Began: 2000, Ended: 2000}) {
+		t.Errorf("the log is %+v", l)
 	}
 }

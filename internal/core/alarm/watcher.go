@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// recordAfter is how long a warning must stand to be recorded, unless it is critical.
-	recordAfter = 1500 * time.Millisecond
 	// endAfter is how long a warning must be gone for its alarm to end, so that one that flickers is one alarm.
 	endAfter = 10 * time.Second
 	// maxSightings bounds what a watcher remembers while nothing can be recorded, unless more than that stand. The oldest that have gone go first.
@@ -28,6 +26,8 @@ type sighting struct {
 	Alarm
 	// last is when the warning was last seen, and missed, unless zero, is the first look after that.
 	last, missed unit.UTC
+	// unrecorded says that it had no number when a user was last given it.
+	unrecorded bool
 }
 
 // See notes that a warning stands now, and returns when the watcher first saw it.
@@ -62,9 +62,31 @@ func (w *Watcher) beginLook(now unit.UTC) {
 // over reports whether the warning has gone. It has if the clock has leapt, either way.
 func (s *sighting) over(now unit.UTC) bool { return now.Sub(s.last).Abs() > endAfter }
 
-// fleeting reports whether the warning is too slight to record. One look is enough for a critical one, which may have stood for most of two intervals.
-func (s *sighting) fleeting() bool {
-	return s.Severity < severityOf(api.Warning{Severity: api.Critical}) && s.last.Sub(s.Began) < recordAfter
+// ended returns the alarm of a warning that has gone.
+func (s *sighting) ended() Alarm {
+	a := s.Alarm
+	a.Ended = cmp.Or(s.missed, s.last)
+	return a
+}
+
+// Shown notes that a user has been given some standing alarms. The history must have each, whichever node gave it.
+func (w *Watcher) Shown(now unit.UTC, alarms []api.Alarm) {
+	for _, a := range alarms {
+		key := Key{Code: a.Code, Region: a.Region, Subject: a.Subject}
+		if i := slices.IndexFunc(w.sightings, func(s sighting) bool { return s.Key == key && !s.over(now) }); i >= 0 {
+			w.sightings[i].unrecorded = a.ID == 0
+		}
+	}
+}
+
+// Unrecorded returns the alarms that a user was last given with no number, and that have since ended: see [Log.RecordShown].
+func (w *Watcher) Unrecorded(now unit.UTC) (alarms []Alarm) {
+	for _, s := range w.sightings {
+		if s.unrecorded && s.over(now) {
+			alarms = append(alarms, s.ended())
+		}
+	}
+	return alarms
 }
 
 // Changes returns what a log with the given open alarms has yet to record. An open alarm that
@@ -78,10 +100,8 @@ func (w *Watcher) Changes(now unit.UTC, open []Alarm) (changes []Alarm) {
 	for _, s := range w.sightings {
 		i := slices.IndexFunc(open, func(a Alarm) bool { return a.Key == s.Key })
 		switch {
-		case i < 0 && s.fleeting():
 		case s.over(now):
-			s.Ended = cmp.Or(s.missed, s.last)
-			changes = append(changes, s.Alarm)
+			changes = append(changes, s.ended())
 		case i < 0 || s.Severity > open[i].Severity:
 			changes = append(changes, s.Alarm)
 		}

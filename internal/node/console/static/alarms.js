@@ -75,7 +75,8 @@ export function alarmsPage(context) {
   const history = follow(() => get(`v1/alarms/history?limit=${HISTORY_SHOWN}`), 5);
   const [standing, past] = [el("div.scroll", { id: "standing" }), el("div.scroll", { id: "past" })];
   const outcome = el("p.alarm", { role: "alert" });
-  const panels = [panel(".warnings", "Standing now", "", outcome, standing), panel("", "History", "", past)];
+  const panels = [panel(".warnings", "Standing now", "", outcome, standing), panel("", "History", "", past,
+    el("p.note", "The cluster is looked at every 4 s, so a briefer alarm that nobody was shown may be missing."))];
 
   const item = (alarm) => el(`li.${TONES[alarm.severity]}`,
     el("p", reworded(alarm.message)), el("p.remedy", alarm.remedy),
