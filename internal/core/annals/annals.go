@@ -11,6 +11,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -23,15 +24,13 @@ type Fact struct {
 // Key returns what the fact with a number is filed under. That is above any audit entry's number, and below any statement's key.
 func Key(id shard.ID, number uint64) int64 { return int64(1<<61 | uint64(id)<<44 | number) }
 
-// maxErasable bounds [Annals.Erasable], in devices, to about 2 MB.
-const maxErasable = 20_000
-
 // Annals are the part of the record that the fleet group's state holds.
 type Annals struct {
 	// Unfiled are the facts that the next page will have.
 	Unfiled []Fact `json:",omitempty"`
-	// Erasable are the latest facts with tags or reports, whole. A page is never changed, so it has none of those.
-	Erasable []Fact `json:",omitempty"`
+	// Tags has each shard's taggings, and Resaved the latest facts with salvaged reports. No page has either.
+	Tags    map[shard.ID][]Tagging `json:",omitempty"`
+	Resaved []Fact                 `json:",omitempty"`
 	// Itineraries have the moves that were read from a copy of the audit log.
 	Itineraries Itineraries `json:",omitempty"`
 	// Recoveries are those in the same copies. Relapses are what they came to, once no copy was heeded any more.
@@ -42,22 +41,15 @@ type Annals struct {
 // Add notes a fact. Tags that the shard has erased are erased here too.
 func (a *Annals) Add(f Fact) {
 	if f.Edit != nil && f.Edit.Forget {
-		for i := range a.Erasable {
-			a.Erasable[i].Order = a.Erasable[i].Without(f.Edit.Devices)
+		forgotten := slices.Sorted(slices.Values(f.Edit.Devices))
+		for id := range a.Tags {
+			a.untag(id, func(device checkin.DeviceID) bool { _, found := slices.BinarySearch(forgotten, device); return found })
 		}
 	}
-	lasting, weight := f.Lasting()
+	lasting, tags := f.Lasting()
 	a.Unfiled = append(a.Unfiled, Fact{f.Shard, lasting})
-	if weight == 0 {
-		return
-	}
-	a.Erasable = append(a.Erasable, f)
-	for i, room := len(a.Erasable)-1, maxErasable; i >= 0; i-- {
-		_, weight := a.Erasable[i].Lasting()
-		if room -= max(weight, 1); room < 0 {
-			a.Erasable = slices.Delete(a.Erasable, 0, i+1)
-			break
-		}
+	if a.retag(&f, tags); len(f.Resave) > 0 {
+		a.keepResaved(f)
 	}
 }
 
@@ -72,15 +64,4 @@ func (a *Annals) File() (keys []int64, page []byte) {
 	page, _ = json.Marshal(a.Unfiled) // they came from JSON
 	a.Unfiled = nil
 	return keys, page
-}
-
-// ErasableOf returns a shard's erasable facts, by their places.
-func (a *Annals) ErasableOf(id shard.ID) map[shard.Place]shard.Order {
-	whole := make(map[shard.Place]shard.Order)
-	for _, f := range a.Erasable {
-		if f.Shard == id {
-			whole[f.Place] = f.Order
-		}
-	}
-	return whole
 }

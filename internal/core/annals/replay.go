@@ -14,7 +14,7 @@ type Replay struct {
 	// Facts is how many it has had. Format 3 kept only its latest, so some numbers may have no page.
 	Facts uint64
 	// Erasable is [Annals.ErasableOf].
-	Erasable map[shard.Place]shard.Order
+	Erasable map[shard.Place]Erasable
 	// First returns the first page that is filed under a key in a range, both ends included, or nil.
 	First func(from, to int64) ([]byte, error)
 }
@@ -60,11 +60,8 @@ func (r *Replay) from(number uint64) (facts []shard.Order, _ error) {
 		return nil, fmt.Errorf("reading the changes to shard %d from number %d: %w", r.Shard, number, err)
 	}
 	for _, f := range all {
-		if whole, kept := r.Erasable[f.Place]; kept {
-			f.Order = whole
-		}
 		if f.Shard == r.Shard && f.Place.Number >= number {
-			facts = append(facts, f.Order)
+			facts = append(facts, r.Erasable[f.Place].restore(f.Order))
 		}
 	}
 	return facts, nil

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -88,14 +90,45 @@ func TestNothingKeepsTheTagsOfAForgottenDevice(t *testing.T) {
 	}
 }
 
+// K1. All of 60,000 homes are tagged, some of them again, and one is cleared.
+func TestAShardThatHasLostEntriesIsGivenEveryTagAgain(t *testing.T) {
+	g, want := founded(t), map[checkin.DeviceID]string{}
+	tag := func(first, count int, tags string) {
+		edit := &shard.Edit{Retag: true, Tags: tags}
+		for i := range count {
+			id := 1<<48 | checkin.DeviceID(first+i)*0x9e3779b97f4a7c15>>16 // as an id is a hash
+			edit.Devices, want[id] = append(edit.Devices, id), tags
+		}
+		g.obeyed(shard.Order{Edit: edit})
+	}
+	for i := range 12 {
+		tag(5000*i, 5000, fmt.Sprint("town-", i))
+	}
+	tag(4000, 2000, "street")
+	tag(7, 1, "")
+	if size := len(g.JSON()); size > 8*len(want) {
+		t.Errorf("the state has %d bytes", size)
+	}
+	g.goBack(g.Snapshot(), false)
+	got := map[checkin.DeviceID]string{}
+	for _, o := range g.replayed(shard.Place{}) {
+		for _, id := range cmp.Or(o.Edit, new(shard.Edit)).Devices {
+			got[id] = o.Edit.Tags
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("%d homes are tagged again, of %d, or some wrongly", len(got), len(want))
+	}
+}
+
 func TestNoNumberOfEditsPushesOutARevocation(t *testing.T) {
 	g := founded(t)
 	revoked := g.obeyed(shard.Order{Revoke: []shard.Revoked{{Device: 1}}})
 	for range 9 {
 		g.obeyed(shard.Order{Edit: &shard.Edit{Devices: make([]checkin.DeviceID, maxClaim/2), Retag: true, Tags: "street"}})
 	}
-	if n := len(g.Annals.Erasable); n != 4 {
-		t.Errorf("the state keeps %d edits", n)
+	if kept := g.Annals.Tags[1]; len(kept) != 1 {
+		t.Errorf("the state keeps %d edits", len(kept))
 	}
 	g.goBack(g.Snapshot(), false)
 	if got := g.replayed(shard.Place{})[0].Place; got != revoked.Place {

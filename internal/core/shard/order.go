@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"prearm/protocol/checkin"
@@ -59,44 +60,54 @@ func (o *Order) Devices() []checkin.DeviceID {
 	return slices.DeleteFunc(named, func(id checkin.DeviceID) bool { return id == 0 })
 }
 
-// Without returns the order with no tag of some devices.
-func (o Order) Without(devices []checkin.DeviceID) Order {
-	o, _ = o.untagged(func(id checkin.DeviceID) bool { return slices.Contains(devices, id) })
+// Lasting returns the order without what may have to be erased, which is tags and reports. It also returns the tags that it
+// gives each device, which may be none.
+func (o Order) Lasting() (_ Order, tags map[checkin.DeviceID]string) {
+	tags, o.Resave = make(map[checkin.DeviceID]string), nil
+	if e := o.Edit; e != nil && e.Retag {
+		for _, id := range e.Devices {
+			tags[id] = e.Tags
+		}
+		if e.Tags != "" {
+			if o.Edit = new(*e); e.Rating == 0 {
+				o.Edit = nil
+			} else {
+				o.Edit.Retag, o.Edit.Tags = false, ""
+			}
+		}
+	}
+	return o.withParcelsTagged(func(id checkin.DeviceID, own string) string {
+		tags[id] = own
+		return ""
+	}), tags
+}
+
+// Tagged gives a lasting order some of its tags back.
+func (o Order) Tagged(tags map[checkin.DeviceID]string) Order {
+	if len(tags) == 0 || o.Transfer != nil {
+		return o.withParcelsTagged(func(id checkin.DeviceID, _ string) string { return tags[id] })
+	}
+	devices := slices.Sorted(maps.Keys(tags))
+	e := *cmp.Or(o.Edit, &Edit{Devices: devices}) // a rating is for all that it named, and a later order corrects the tags of the others
+	e.Retag, e.Tags, o.Edit = true, tags[devices[0]], &e
 	return o
 }
 
-// Lasting returns the order without what may have to be erased, which is tags and reports. weight is about how many devices' room that took.
-func (o Order) Lasting() (_ Order, weight int) {
-	const deviceBytes = 64
-	o, weight = o.untagged(func(checkin.DeviceID) bool { return true })
-	weight += (len(o.Resave) + deviceBytes - 1) / deviceBytes
-	o.Resave = nil
-	return o, weight
-}
-
-// untagged returns the order with no tag of the devices that are picked, and their weight. A parcel counts for ten.
-func (o Order) untagged(picked func(checkin.DeviceID) bool) (_ Order, weight int) {
-	if e := o.Edit; e != nil && e.Retag && e.Tags != "" {
-		o.Edit = new(*e)
-		o.Edit.Devices = slices.DeleteFunc(slices.Clone(e.Devices), picked)
-		if weight = len(e.Devices) - len(o.Edit.Devices); len(o.Edit.Devices) == 0 {
-			o.Edit.Devices, o.Edit.Retag, o.Edit.Tags = e.Devices, false, ""
-			if e.Rating == 0 {
-				o.Edit = nil
+func (o Order) withParcelsTagged(retag func(checkin.DeviceID, string) string) Order {
+	if o.Transfer == nil {
+		return o
+	}
+	o.Transfer = new(*o.Transfer)
+	o.Transfer.Adopt = slices.Clone(o.Transfer.Adopt)
+	for i, packed := range o.Transfer.Adopt {
+		if p, err := unpack(packed); err == nil {
+			if tags := retag(p.member.ID, p.label.tags); tags != p.label.tags {
+				p.label.tags = tags
+				o.Transfer.Adopt[i] = p.pack(&p.stubs)
 			}
 		}
 	}
-	if o.Transfer != nil {
-		o.Transfer = new(*o.Transfer)
-		o.Transfer.Adopt = slices.Clone(o.Transfer.Adopt)
-		for i, packed := range o.Transfer.Adopt {
-			if p, err := unpack(packed); err == nil && p.label.tags != "" && picked(p.member.ID) {
-				p.label.tags = ""
-				o.Transfer.Adopt[i], weight = p.pack(&p.stubs), weight+10
-			}
-		}
-	}
-	return o, weight
+	return o
 }
 
 // LastOrder returns the place of the last order that the shard obeyed.
