@@ -94,7 +94,7 @@ func printMonth(t table, m *api.Month) {
 // printDoubts says why figures are unknown or estimated.
 func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Sold == nil }); i >= 0 {
-		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region", when(m.Hours[i].From))
+		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region; prearm audit lists each contract that was set", when(m.Hours[i].From))
 	}
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
 		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)

@@ -25,3 +25,15 @@ func TestTheStatementOfOneHomeShowsItsEnergy(t *testing.T) {
 		}
 	}
 }
+
+// S10 and B1751.
+func TestAStatementSaysWhyItHasNoPayFactor(t *testing.T) {
+	for want, statement := range map[string]api.Statement{"THE DIP MAY BE INVENTED": {Unwitnessed: true}, "THE ROSTER IS NOT KNOWN": {RosterUnconfirmed: true}} {
+		var text strings.Builder
+		w := tabwriter.NewWriter(&text, 0, 0, 1, ' ', 0)
+		printStatement(table{w}, statement)
+		if err := w.Flush(); err != nil || !strings.Contains(text.String(), want) || !strings.Contains(text.String(), "pay factor UNKNOWN") {
+			t.Errorf("no %q in:\n%s (%v)", want, &text, err)
+		}
+	}
+}

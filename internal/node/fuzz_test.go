@@ -74,7 +74,7 @@ func FuzzPeer(f *testing.F) {
 			for _, method := range []string{"extract", "order", "vet", "device", "members"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 1, "shard/"+method, message)
 			}
-			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.await-orders", "fleet.edition", "fleet.case", "fleet.events", "fleet.availability", "fleet.audit", "fleet.frequency"} {
+			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.await-orders", "fleet.shown", "fleet.edition", "fleet.case", "fleet.events", "fleet.availability", "fleet.audit", "fleet.frequency"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 0, method, message)
 			}
 			time.Sleep(time.Second)

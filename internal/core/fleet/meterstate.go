@@ -13,8 +13,8 @@ type MeterState struct {
 	ImportsOnly bool
 	// HoldsRefused says that the live meter has a recording which the operator must date and import.
 	HoldsRefused bool
-	// Deniable are the recent events that the homes may yet deny: see [Deny]. Denied is the start of the last that they have, or zero.
-	Deniable []settlement.Event
+	// Deniable are the events that the homes may yet deny: see [Deny]. Denied is the start of the last that they have, or zero.
+	Deniable []Deniable
 	Denied   unit.UTC
 }
 

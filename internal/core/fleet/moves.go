@@ -88,7 +88,8 @@ func (s *State) CaseIn(b *Books, id settlement.EventID) (Case, *Refusal) {
 	if c.Forgotten {
 		times := s.Sales.Timeline.Map(s.Meter.Evidence())
 		onTrace := func(t unit.UTC) unit.UTC { return times.Locate(s.momentAt(t)).Best }
-		c.Moving, c.PutBack = s.movesHomes(), s.Annals.PutBack(c.Event.Start, c.Event.End, onTrace)
+		c.Moving, c.Unconfirmed = s.movesHomes(), s.Config.RosterUnconfirmed
+		c.PutBack = s.Annals.PutBack(c.Event.Start, c.Event.End, onTrace)
 	}
 	return c, refusal
 }

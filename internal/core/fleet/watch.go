@@ -30,21 +30,26 @@ func isOffers(name string) bool { return strings.Contains(name, " ") }
 type Minute struct {
 	Reserve   map[string]trend.Bucket
 	Frequency trend.Bucket `json:",omitzero"`
+	// Calm, unless zero, is the latest that most homes have stated.
+	Calm settlement.Calm `json:",omitzero"`
 }
 
 // Seen is what the leader has to add to the log of alarms, and to the History.
 type Seen struct {
 	Alarms []alarm.Alarm `json:",omitempty"`
 	Minute *Minute       `json:",omitempty"`
+	// Shown may come from any node: see [alarm.Log.RecordShown].
+	Shown []alarm.Alarm `json:",omitempty"`
 }
 
 func (s *State) recordSeen(seen *Seen) {
 	for _, id := range s.Alarms.Record(seen.Alarms) {
 		s.Fence.mark(alarmSubject(id), AuthorityActor) // an acknowledgement that is on its way is of the lesser trouble
 	}
-	if seen.Minute == nil {
+	if s.Alarms.RecordShown(seen.Shown); seen.Minute == nil {
 		return
 	}
+	s.Calms = s.Calms.With(seen.Minute.Calm)
 	if s.History == nil {
 		s.History = new(History)
 	}

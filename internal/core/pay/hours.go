@@ -204,7 +204,11 @@ func delivered(events []*fleet.Case, region topology.Region, hour settlement.Spa
 			return nil, 0
 		}
 		for _, cut := range r.Cuts {
-			if regionUnknown += int64(cut.Totals.RegionUnknownEnergy); slices.Contains(region.Shards, cut.Shard) {
+			doubted := cut.Totals.RegionUnknownEnergy
+			if r.RegionsInDoubt() {
+				doubted = cut.Totals.Energy
+			}
+			if regionUnknown += int64(doubted); slices.Contains(region.Shards, cut.Shard) {
 				millijoules += int64(cut.Totals.Energy)
 			}
 		}

@@ -244,3 +244,23 @@ func TestAnHourSaysIfItsPayDependsOnAnAssumedCover(t *testing.T) {
 		}
 	}
 }
+
+// O402. Either region may have sold most of it.
+func TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay(t *testing.T) {
+	books := fleet.Month{Sales: []sales.Stretch{sold(0, map[string]unit.Watts{"": 1000}, contract.Static)}}
+	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: start, WattMillis: 600 * shard.Period.Milliseconds()}}}
+	regions := []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}
+	if h := Month(settlement.Span{From: start, To: minute(60)}, regions, &books, floors).Hours[0]; h.Held != 300 || h.Sold != nil || h.Payable != nil {
+		t.Errorf("the north's hour is %+v", h)
+	}
+}
+
+// B1751.
+func TestAllOfAnEventsEnergyMayBeAnotherRegionsUntilTheRosterIsConfirmed(t *testing.T) {
+	event := settlement.Event{ID: 1, Crossing: minute(10), End: minute(11), Over: true}
+	r := settlement.Revision{Number: 1, Event: event, Unconfirmed: true, Cuts: []settlement.Cut{{Shard: 1, Totals: settlement.Totals{Energy: 10}}}}
+	books := fleet.Month{Events: []fleet.Case{{Event: event, Revisions: []settlement.Revision{r}}}}
+	if h := Month(settlement.Span{From: start, To: minute(60)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}}, &books, nil).Hours[0]; h.RegionUnknown != 10 {
+		t.Errorf("the hour is %+v", h)
+	}
+}

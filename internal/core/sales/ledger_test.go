@@ -171,3 +171,17 @@ func TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed(t *testing.T) {
 		}
 	}
 }
+
+// B1704. The contract that is set again is the backup's, so the ledger has no change.
+func TestAForgottenSaleMayExcuseADipInTheNextLease(t *testing.T) {
+	var l Ledger
+	standing := contract.Contract{Terms: contract.Terms{Lease: time.Minute, Sustain: time.Hour}, Shares: map[string]unit.Watts{"north": 100}}
+	l.Set(contract.Schedule{Standing: standing}, checkin.Moment{Time: minute(0)}, minute(0))
+	h := l.History(asDated, []contract.Period{{From: minute(1), To: minute(10)}})
+	for after, want := range map[time.Duration]bool{30 * time.Second: true, 90 * time.Second: false} {
+		crossing := minute(10).Add(after)
+		if got := h.Terms(crossing, crossing, crossing.Add(5*time.Second)); got.MayExcuse != want || got.Source != "" {
+			t.Errorf("%v after the forgotten time, the terms are %+v", after, got)
+		}
+	}
+}

@@ -1,7 +1,11 @@
 package settlement
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
+	"sort"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/plan"
@@ -10,23 +14,33 @@ import (
 
 // Each home says in its check-ins for how long frequency has been normal. Together they can deny a dip that the meter posted.
 
-// maxDenied bounds Meter.Denied. The oldest go first.
-const maxDenied = 1024
+// Bounds on Meter.Denied and on [PastCalms]. The oldest go first.
+const maxDenied, maxCalms = 1024, 4096
+
+// A Calm is a time in which frequency stayed above a band's release.
+type Calm struct {
+	Span
+	Band plan.Band `json:",omitempty"`
+}
+
+func (c Calm) denies(e Event) bool {
+	stay := e.stay().widened(maxStep)
+	return c.Band >= e.Band && c.Holds(stay.From) && c.Holds(stay.To)
+}
 
 // Calms has the latest unbroken calm that each shard's homes have stated.
-type Calms map[shard.ID]calm
+type Calms map[shard.ID]statedCalm
 
-type calm struct {
-	Span
-	band  plan.Band
+type statedCalm struct {
+	Calm
 	homes int
 }
 
 // Hear takes in a shard's summary. A few homes cannot change what that says of calm (promise 8).
 func (calms Calms) Hear(id shard.ID, summary *shard.Summary) {
 	until := summary.Time.Add(-summary.Calm.Age)
-	next := calm{Span{until.Add(-summary.Calm.For), until}, summary.Calm.Band, summary.Present}
-	if last := calms[id]; last.band == next.band && last.Holds(next.From) {
+	next := statedCalm{Calm{Span{until.Add(-summary.Calm.For), until}, summary.Calm.Band}, summary.Present}
+	if last := calms[id]; last.Band == next.Band && last.Holds(next.From) {
 		next.From = last.From
 	}
 	if summary.Calm.For > 0 {
@@ -36,14 +50,57 @@ func (calms Calms) Hear(id shard.ID, summary *shard.Summary) {
 
 // Deny reports whether most of a fleet's homes saw calm throughout an event, which must be over or no longer posted.
 func (calms Calms) Deny(e Event, fleet int, now unit.UTC) bool {
-	stay, homes := e.stay().widened(maxStep), 0
+	homes := 0
 	for _, c := range calms {
-		if c.band >= e.Band && c.Holds(stay.From) && c.Holds(stay.To) {
+		if c.denies(e) {
 			homes += c.homes
 		}
 	}
-	return 2*homes > fleet && homes >= leastWitnesses && (e.Over || now.Sub(e.End) > MaxGap)
+	return mostOf(fleet, homes) && (e.Over || now.Sub(e.End) > MaxGap)
 }
+
+func mostOf(fleet, homes int) bool { return 2*homes > fleet && homes >= leastWitnesses }
+
+// Common returns the calm that the most recently heard half of a fleet's homes share, or the zero Calm.
+func (calms Calms) Common(fleet int) Calm {
+	ids := slices.SortedFunc(maps.Keys(calms), func(a, b shard.ID) int { return cmp.Or(cmp.Compare(calms[b].To, calms[a].To), cmp.Compare(a, b)) })
+	common, homes := Calm{Span{0, endOfTime}, math.MaxInt16}, 0
+	for _, id := range ids {
+		c := calms[id]
+		common, homes = Calm{common.overlap(c.Span), min(common.Band, c.Band)}, homes+c.homes
+		if mostOf(fleet, homes) && common.From < common.To {
+			return common
+		}
+	}
+	return Calm{}
+}
+
+// PastCalms are those that most homes have shared, in order of time. They outlast a leader, so they deny a dip that is put into an old gap of the trace.
+type PastCalms []Calm
+
+// With adds a calm. Any that are later were by a clock that has since been set back, and go.
+func (past PastCalms) With(c Calm) PastCalms {
+	if c == (Calm{}) {
+		return past
+	}
+	for ; len(past) > 0; past = past[:len(past)-1] {
+		if last := past[len(past)-1]; last.Band == c.Band && last.Holds(c.From) {
+			c.From = last.From
+		} else if last.From < c.From {
+			break
+		}
+	}
+	return append(past[max(len(past)+1-maxCalms, 0):], c)
+}
+
+// Deny reports whether one of them holds an event.
+func (past PastCalms) Deny(e Event) bool {
+	next := sort.Search(len(past), func(i int) bool { return past[i].From > e.Start })
+	return next > 0 && past[next-1].denies(e)
+}
+
+// Unwitnessed reports whether the event rests on a meter's token alone. A true dip in which the homes were dark looks just like an invented one.
+func (r *Revision) Unwitnessed() bool { return r.Unvouched && !r.Witnessed() }
 
 // Witnessed reports whether as many homes may have reported the revision's event as would tell of a [MissedDip].
 func (r *Revision) Witnessed() bool {
@@ -79,4 +136,12 @@ func (m *Meter) Vouch(samples Trace) {
 			m.review(ended, nil)
 		}
 	}
+}
+
+// EventsIn returns the events that a recording has a sample in.
+func (m *Meter) EventsIn(samples Trace) []Event {
+	if len(samples) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.EventsMeeting(samples.span())), func(e Event) bool { return samples.search(e.Start) == samples.search(e.End+1) })
 }

@@ -52,6 +52,12 @@ func (r *Revision) Digest() Sum {
 	if r.Moving {
 		gave = append(gave, "moving")
 	}
+	if r.Unconfirmed {
+		gave = append(gave, "unconfirmed")
+	}
+	if r.Unwitnessed() {
+		gave = append(gave, "unwitnessed")
+	}
 	return sumOf(gave...)
 }
 

@@ -59,3 +59,17 @@ func (d date) within(stay Span) bool {
 	stay = stay.widened(edgeMargin)
 	return stay.Holds(d.From) && stay.Holds(d.To)
 }
+
+// restsOnLength reports whether the loose dates of a home's reports in an event meet another, in which it has none.
+// A sensor that stuck in that one can send the very same.
+func (p *Placer) restsOnLength(placements []Placement, e EventID) bool {
+	dates := Span{endOfTime, 0}
+	for i := range placements {
+		if this := &placements[i]; this.Event == e && this.date.loose {
+			dates = dates.Hull(this.date.Span)
+		}
+	}
+	return slices.ContainsFunc(p.look(dates), func(d Dip) bool {
+		return !slices.ContainsFunc(placements, func(other Placement) bool { return other.Event == d.Event })
+	})
+}

@@ -31,6 +31,27 @@ func TestDepthAloneChoosesNoEventForAnUndatedReport(t *testing.T) {
 	}
 }
 
+// B271. A sensor that stuck in the first dip for 14 s more can send just what a sound one does in the second.
+func TestARecordSaysIfOnlyItsLengthChoseItsEvent(t *testing.T) {
+	first, longer := square{100, 6, 49.6}, square{200, 20, 49.6}
+	for name, c := range map[string]struct {
+		report checkin.Report
+		want   string
+	}{
+		"its date has both dips": {longer.between(1, 250), "event_by_length"},
+		"it has only the second": {longer.between(150, 250), ""},
+		"it is good":             {longer.dated(200, 0.02), ""},
+	} {
+		var x extract
+		x.device("home", c.report)
+		around := surroundingsOf(first, longer)
+		r := &Revision{Event: Event{ID: 2, Start: around.Dips[1].Stay.From, End: around.Dips[1].Stay.To}, Around: around}
+		if row := new(Sheet).Rows(r, "north", r.Fold(&x.Extract).Records, 0)[0]; row.Activations != 1 || row.Caveats != c.want {
+			t.Errorf("%s: its row is %+v", name, row)
+		}
+	}
+}
+
 // Promise 10. However far out a sensor is, and whichever of some dips of one length it answered, it is paid in no other.
 func TestNoErrorInDepthMovesAReportToAnotherEvent(t *testing.T) {
 	dips := []square{{100, 6, 49.75}, {200, 6, 49.6}, {300, 6, 49.54}, {400, 6, 49.3}}

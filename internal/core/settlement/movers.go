@@ -24,6 +24,8 @@ type Movers struct {
 	byRoute map[string]*shard.Extract
 	// visits are those of the devices whose records the shard has.
 	visits map[checkin.DeviceID][]visit
+	// savedElsewhere has those of them with a report in another shard.
+	savedElsewhere map[checkin.DeviceID]bool
 }
 
 // A visit is a stay, and the extract of its shard.
@@ -78,6 +80,7 @@ func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool
 func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
 	visits, reports := r.visitsIn(extracts), reportsAfterGaps(extracts)
 	m := &Movers{own: own, devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
+	m.savedElsewhere = make(map[checkin.DeviceID]bool)
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
 		visits[id] = genuine(id, visits[id])
 		r.recallMoves(visits[id], reports[id])
@@ -97,6 +100,7 @@ func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers 
 				x.Parts = append(x.Parts, journeys.Along(f))
 			default:
 				x.Reports = append(x.Reports, journeys.Along(f))
+				m.savedElsewhere[f.Device] = m.savedElsewhere[f.Device] || extracts[i].Shard != own
 			}
 		}
 	}
@@ -238,6 +242,18 @@ func (m *Movers) Post(f *Folded, regionOf func(shard.ID) string) *Folded {
 		}
 	}
 	return f
+}
+
+// Guests returns the movers whose records make each a [Guest].
+func (m *Movers) Guests(moved []*Folded) (homes []checkin.DeviceID) {
+	for _, f := range moved {
+		for _, home := range f.looselyDated {
+			if m.savedElsewhere[home] {
+				homes = append(homes, home)
+			}
+		}
+	}
+	return homes
 }
 
 // LeaveOut takes the movers out of a shard's own extract.

@@ -57,8 +57,14 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	if r.regionUnknown() {
 		words = append(words, "region_unknown")
 	}
+	if revision.RegionsInDoubt() {
+		words = append(words, "roster_pending")
+	}
 	if len(r.Reports) == 0 {
 		return words
+	}
+	if r.byLength {
+		words = append(words, "event_by_length")
 	}
 	if r.revocationUndated {
 		words = append(words, "revocation_undated")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"prearm/internal/core/shard"
@@ -33,8 +34,43 @@ type Offset struct {
 // Offsets are of any eras and events.
 type Offsets []Offset
 
-// For returns those by which a shard's reports were placed. A home that moved may have been placed by a partner's,
-// which count where the shard has none of its own.
+// A Guest is a home whose record in an event is one shard's, though another saved a poorly dated report of it from about then.
+type Guest struct {
+	Home  checkin.DeviceID
+	Event EventID
+	Shard shard.ID // that has the record
+}
+
+// Guests are in order of home.
+type Guests []Guest
+
+// Sort puts them so.
+func (all Guests) Sort() {
+	slices.SortStableFunc(all, func(a, b Guest) int { return cmp.Compare(a.Home, b.Home) })
+}
+
+// hostOf returns the shard that has a home's record in an event, given one that saved a report of it.
+func (all Guests) hostOf(home checkin.DeviceID, event EventID, savedIn shard.ID) shard.ID {
+	for i := sort.Search(len(all), func(i int) bool { return all[i].Home >= home }); i < len(all) && all[i].Home == home; i++ {
+		if all[i].Event == event {
+			return all[i].Shard
+		}
+	}
+	return savedIn
+}
+
+// offsetsOf returns those by which the statements placed a report.
+func (p *Placer) offsetsOf(f *shard.Filed) Offsets {
+	if p.SavedIn == nil || len(p.around.Offsets) == 0 {
+		return p.around.Offsets
+	}
+	savedIn := p.SavedIn(f)
+	return slices.DeleteFunc(slices.Clone(p.around.Offsets), func(o Offset) bool {
+		return o.Shard != 0 && o.Shard != p.around.Guests.hostOf(f.Device, o.Event, savedIn)
+	})
+}
+
+// For returns a shard's own, and its partners' where it has none. A statement takes those for the other events in its movers' histories.
 func (all Offsets) For(id shard.ID, partners []shard.ID) Offsets {
 	return slices.DeleteFunc(slices.Clone(all), func(o Offset) bool {
 		own := func(other Offset) bool { return other.Shard == id && other.Era == o.Era && other.Event == o.Event }
@@ -48,6 +84,15 @@ func (all Offsets) UpdatedBy(newer Offsets) Offsets {
 		return slices.ContainsFunc(newer, func(n Offset) bool { return n.Event == o.Event })
 	}
 	return append(slices.DeleteFunc(slices.Clone(all), outdated), newer...)
+}
+
+// UpdateOffsets takes newer offsets, with their guests, in the place of those of the same events.
+func (s *Surroundings) UpdateOffsets(newer *Surroundings) {
+	outdated := func(g Guest) bool {
+		return slices.ContainsFunc(newer.Offsets, func(n Offset) bool { return n.Event == g.Event })
+	}
+	s.Offsets, s.Guests = s.Offsets.UpdatedBy(newer.Offsets), append(slices.DeleteFunc(slices.Clone(s.Guests), outdated), newer.Guests...)
+	s.Guests.Sort()
 }
 
 // A vote is one home's report, by one era's time. Unless event is zero, its shape puts it there, and its time needs an offset in by.
@@ -145,11 +190,11 @@ func (o Offset) carriedBy(votes []vote) bool {
 	return 2*(len(inFavour)-1) > len(all)-1
 }
 
-// narrowed cuts a loose date to what its offsets allow, if they are all of one event. A mover may have one from each of its shards.
+// narrowed cuts a loose date to what its offsets allow, if they are all of one event. A mover's history may have one from each of its shards.
 // It stays loose, so a false trip beside an event stays out of it.
 func (p *Placer) narrowed(d date) date {
 	applies := func(o Offset) bool { return o.Era == d.told.Era && o.Told.Holds(d.told.Time) }
-	offsets := p.around.Offsets
+	offsets := p.offsets
 	i := slices.IndexFunc(offsets, applies)
 	if !d.loose || i < 0 {
 		return d
@@ -177,6 +222,7 @@ func (p *Placer) narrowed(d date) date {
 func (s *Surroundings) TakeOffsets(r *Revision) {
 	stands := slices.ContainsFunc(s.meeting(r.Event.stay()), func(d Dip) bool { return d.Event == r.Event.ID && d.Stay.From == r.Event.Start })
 	if stands && !slices.ContainsFunc(s.Offsets, func(o Offset) bool { return o.Event == r.Event.ID }) {
-		s.Offsets = append(s.Offsets, r.Around.Offsets...)
+		s.Offsets, s.Guests = append(s.Offsets, r.Around.Offsets...), append(s.Guests, r.Around.Guests...)
+		s.Guests.Sort()
 	}
 }

@@ -82,19 +82,25 @@ func TestAnEraThatShardsShareDatesAReportAsItsStatementDid(t *testing.T) {
 	told := Span{r.Crossing - 1000, r.Crossing + 1000}
 	// The first leaves the report only just in the event, and the second does not.
 	all := Offsets{{7, 1, told, Span{by - 850, by - 300}, 1}, {7, 1, told, Span{by - 950, by - 300}, 2}}
+	around.Offsets = all
 	for name, c := range map[string]struct {
-		id       shard.ID
-		partners []shard.ID
-		want     EventID
+		savedIn shard.ID
+		guests  Guests
+		want    EventID
 	}{
-		"by its own shard's":       {1, nil, 1},
-		"and not by a partner's":   {1, []shard.ID{1, 2}, 1},
-		"in the other shard":       {2, nil, 0},
-		"in a shard that has none": {3, nil, 0},
-		"unless it came from one":  {3, []shard.ID{1, 3}, 1},
+		"by its own shard's":                       {1, nil, 1},
+		"in the other shard":                       {2, nil, 0},
+		"in a shard that has none":                 {3, nil, 0},
+		"unless it came from one":                  {3, Guests{{9, 1, 1}}, 1},
+		"which counts over that which saved it":    {2, Guests{{9, 1, 1}}, 1},
+		"even if that leaves it out":               {1, Guests{{9, 1, 2}}, 0},
+		"or has none":                              {1, Guests{{9, 1, 3}}, 0},
+		"but not for another home, or another dip": {1, Guests{{8, 1, 2}, {9, 2, 2}}, 1},
 	} {
-		around.Offsets = all.For(c.id, c.partners)
-		if got := NewPlacer(around, new(shard.Extract)).Place([]*shard.Filed{{Report: r}})[0].Event; got != c.want {
+		around.Guests = c.guests
+		placer := NewPlacer(around, new(shard.Extract))
+		placer.SavedIn = func(*shard.Filed) shard.ID { return c.savedIn }
+		if got := placer.Place([]*shard.Filed{{Device: 9, Report: r}})[0].Event; got != c.want {
 			t.Errorf("%s: it is placed in event %d", name, got)
 		}
 	}

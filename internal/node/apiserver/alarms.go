@@ -23,9 +23,9 @@ func (s *Server) alarmRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/alarms", id: "list-alarms", summary: "List the alarms that stand now, worst first"},
 		func(ctx context.Context, in *freshness) (*body[[]api.Alarm], error) {
 			v, err := s.look(ctx, *in)
-			return reply(s.alarms(&v), err)
+			return reply(s.showAlarms(&v), err)
 		})
-	serve(s, route{role: fleet.Read, pattern: "GET /v1/alarms/history", id: "list-past-alarms", summary: "List the latest recorded alarms, oldest first"},
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/alarms/history", id: "list-past-alarms", summary: "List the latest recorded alarms, oldest first. One of under 4 s that nobody was shown may be missing"},
 		func(ctx context.Context, in *alarmHistoryQuery) (*body[[]api.Alarm], error) {
 			history, err := s.cfg.Fleet.AlarmHistory(ctx, in.Limit)
 			return reply(each(history, alarm.Alarm.Shown), err)
@@ -56,6 +56,15 @@ func (s *Server) alarms(v *view) []api.Alarm {
 	s.watching.Lock()
 	defer s.watching.Unlock()
 	return s.watcher.Standing(now, slices.Concat(v.cluster.Warnings, v.capacity.Warnings), open)
+}
+
+// showAlarms is [Server.alarms], for a user. Each is then sure to be in the history.
+func (s *Server) showAlarms(v *view) []api.Alarm {
+	alarms, now := s.alarms(v), s.now()
+	s.watching.Lock()
+	defer s.watching.Unlock()
+	s.watcher.Shown(now, alarms)
+	return alarms
 }
 
 func (m metricWriter) alarms(alarms []api.Alarm) {

@@ -132,3 +132,30 @@ func TestAnAcknowledgementThatIsSentAgainIsNotOfAWorseAlarm(t *testing.T) {
 		w.ok(w.Acknowledge(w.ctx, notice.ID))
 	})
 }
+
+// K29. A token has expired for a moment when it is revoked. Each comes a second later in the leader's round than the last.
+func TestAnAlarmThatWasShownIsInTheHistory(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 6, func(w *world) {
+		w.armedFleet()
+		names, seatless := []string{"first", "second", "third", "fourth"}, w.At(5)
+		for _, name := range names {
+			must(w.authority.RequestToken(w.ctx, api.TokenRequest{Name: name, Role: "read", Life: 60}))
+			time.Sleep(time.Minute + time.Second)
+			if shown := w.alarm(seatless, "token_expired"); shown.Subject != name {
+				w.Fatalf("the alarm of the %s token is %+v", name, shown)
+			}
+			w.ok(w.authority.RevokeToken(w.ctx, name))
+		}
+		time.Sleep(20 * time.Second)
+		var recorded []string
+		for _, a := range must(w.AlarmHistory(w.ctx, 100)) {
+			if a.Code == "token_expired" && !a.Ended.IsZero() {
+				recorded = append(recorded, a.Subject)
+			}
+		}
+		if slices.Sort(recorded); !slices.Equal(recorded, slices.Sorted(slices.Values(names))) {
+			w.Errorf("the history has those of %q", recorded)
+		}
+	})
+}

@@ -2,10 +2,13 @@ package apiserver
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
+	"prearm/internal/node/settler"
 	"prearm/internal/sys/clock"
 )
 
@@ -15,9 +18,11 @@ const denialInterval = 10 * time.Second
 // DenyDips withdraws each event that the homes deny, until ctx ends: see [fleet.Deny]. Only the fleet group's leader does so.
 func (s *Server) DenyDips(ctx context.Context) {
 	calms := settlement.Calms{}
+	var reported []settlement.Event // those need no second look
 	for clock.Sleep(ctx, denialInterval) {
 		if s.cfg.Fleet.Leader() != s.cfg.Self {
 			clear(calms)
+			s.calm.Store(nil)
 			continue
 		}
 		homes := 0
@@ -26,29 +31,39 @@ func (s *Server) DenyDips(ctx context.Context) {
 			calms.Hear(id, &summary)
 			homes += summary.Enrolled
 		}
+		s.calm.Store(new(calms.Common(homes)))
 		meter, _ := s.cfg.Fleet.MeterState(ctx)
-		for _, e := range meter.Deniable {
-			if !calms.Deny(e, homes, s.now()) {
+		known := reported
+		reported = nil
+		for _, d := range meter.Deniable {
+			e := d.Event
+			if !d.InCalm && !calms.Deny(e, homes, s.now()) {
 				continue
 			}
-			if err := s.deny(ctx, e); err != nil {
-				s.cfg.Log.Warn("an event that the homes deny could not be withdrawn", "event", e.ID, "error", err)
+			if slices.Contains(known, e) || s.stands(ctx, e) {
+				reported = append(reported, e)
 			}
 		}
 	}
 }
 
-// deny first looks for the event's reports, since the dip may be real and its time wrong.
-func (s *Server) deny(ctx context.Context, e settlement.Event) error {
+// stands tries to withdraw an event, and reports whether that is ruled out. It first looks for its reports, since the dip may be real and its time wrong.
+func (s *Server) stands(ctx context.Context, e settlement.Event) bool {
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	c, err := s.caseOf(ctx, e.ID)
+	var draft settler.Charted
+	if err == nil {
+		draft, err = s.draft(ctx, &c)
+	}
+	if errors.Is(err, settler.ErrExpired) || err == nil && len(draft.Revision.Lacking) == 0 && draft.Revision.Witnessed() {
+		return true
+	}
+	if err == nil && !draft.Revision.Witnessed() {
+		err = s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &fleet.Deny{Event: e}})
+	}
 	if err != nil {
-		return err
+		s.cfg.Log.Warn("an event that the homes deny could not be withdrawn", "event", e.ID, "error", err)
 	}
-	draft, err := s.draft(ctx, &c)
-	if err != nil || draft.Revision.Witnessed() {
-		return err
-	}
-	return s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &fleet.Deny{Event: e}})
+	return false
 }

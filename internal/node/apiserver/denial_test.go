@@ -64,3 +64,57 @@ func TestAMetersDipStandsUnlessTheHomesDenyIt(t *testing.T) {
 		})
 	}
 }
+
+// S10. The homes' calm is from long ago, and no leader has it in memory.
+func TestAStolenMeterTokenInventsNoEventInAnOldGap(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes, thief := w.armedFleet(), w.token("stolen", "meter")
+		w.live(homes, 20*time.Second)
+		from := time.Now()
+		w.live(homes, 100*time.Second)
+		w.restartAfter(11*time.Minute, 0)
+		w.ok(thief.PostMeter(w.ctx, recording(time.Now().Add(-5*time.Second), steady(50, 5)...)))
+		w.ok(thief.PostMeter(w.ctx, aDipAfter(from)))
+		time.Sleep(25 * time.Second)
+		if events := must(w.Events(w.ctx)); len(events) > 0 || w.audited("most homes saw no dip") != 1 {
+			w.Errorf("the invented dip was not withdrawn: %+v", events)
+		}
+	})
+}
+
+// S10. No home is heard, so the dip may be true or invented.
+func TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		meter, from := w.token("meter", "meter"), time.Now().Add(5*time.Second)
+		time.Sleep(40 * time.Second)
+		w.ok(meter.PostMeter(w.ctx, aDipAfter(from)))
+		if st := must(w.Settle(w.ctx, 1)); !st.Unwitnessed || st.Score.K != nil {
+			w.Errorf("the statement is %+v", st)
+		}
+		w.ok(w.ImportMeter(w.ctx, aDipAfter(from)))
+		if st := must(w.Settle(w.ctx, 1)); st.Unwitnessed || st.Score.K == nil || *st.Score.K != 0 {
+			w.Errorf("once an operator has imported it, the statement is %+v", st)
+		}
+	})
+}
+
+// S10. The thief posts calm first. No trace of the dip is left to make an event of.
+func TestTheReportsOfADipThatAMetersTokenHidAreListed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes, thief, from := w.armedFleet(), w.token("stolen", "meter"), time.Now()
+		time.Sleep(30 * time.Second)
+		w.ok(thief.PostMeter(w.ctx, recording(from, steady(50, 25)...)))
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, from.Add(5*time.Second)))
+		}
+		strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations
+		if len(strays) != len(homes) || slices.ContainsFunc(strays, func(a api.Activation) bool { return a.Stray != "no_event" }) {
+			w.Errorf("the strays are %+v", strays)
+		}
+		w.refused(w.ImportMeter(w.ctx, aDipAfter(from)), 409, "prearm meter import --replace")
+	})
+}

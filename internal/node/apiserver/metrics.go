@@ -52,7 +52,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	var err error
 	if v.capacity, err = c.tick(ctx); err == nil {
 		m.capacity(v.capacity)
-		m.alarms(c.alarms(&v))
+		m.alarms(c.showAlarms(&v))
 	}
 	now := c.now()
 	if trace, err := c.cfg.Fleet.Frequency(ctx, 0); err == nil && len(trace) > 0 {

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"prearm/internal/core/alarm"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/reserve"
+	"prearm/internal/core/settlement"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 )
@@ -24,7 +26,7 @@ func (s *Server) Record(ctx context.Context) {
 		config, leader := s.cfg.FleetConfig(), s.cfg.Fleet.Leader()
 		mayLead := config != nil && (leader == s.cfg.Self || leader == topology.Nobody && holdsSeat(config.Topology, s.cfg.Self))
 		if !mayLead {
-			s.dropEndedAlarms(s.now())
+			s.recordShown(ctx)
 			continue
 		}
 		v, err := s.look(ctx, freshness{})
@@ -52,9 +54,23 @@ func (s *Server) recordSeen(ctx context.Context, open []alarm.Alarm, minute *fle
 	if minute != nil {
 		trace, _ := s.cfg.Fleet.Frequency(ctx, 0) // without it, the minute has no frequency
 		reserve.AddFrequency(minute, trace)
+		minute.Calm = *cmp.Or(s.calm.Load(), new(settlement.Calm))
 	}
 	// After an error the same alarms are tried again.
 	if seen.Alarms == nil && minute == nil || s.cfg.Fleet.Do(ctx, fleet.ClusterActor, fleet.Command{Change: &seen}) == nil {
+		s.dropEndedAlarms(now)
+	}
+}
+
+// recordShown commits the alarms that only this node's users may have seen, since they came and went between two of the leader's looks.
+func (s *Server) recordShown(ctx context.Context) {
+	now := s.now()
+	s.watching.Lock()
+	shown := s.watcher.Unrecorded(now)
+	s.watching.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, recordInterval)
+	defer cancel()
+	if s.cfg.Fleet.RecordShown(ctx, shown) == nil {
 		s.dropEndedAlarms(now)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/core/fleet"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
@@ -47,6 +48,11 @@ func (f *forgottenDip) goBack(audit ...api.AuditEntry) uint64 {
 	f.restore(f.backup.Bytes(), audit...)
 	time.Sleep(10 * time.Second)
 	f.confirm()
+	return f.declare()
+}
+
+// declare gives a restored cluster its contract and the dip, and returns the event.
+func (f *forgottenDip) declare() uint64 {
 	must(f.authority.SetContract(f.ctx, must(f.Contract(f.ctx)).Contract))
 	f.ok(f.authority.DeclareSale(f.ctx, api.Declaration{From: f.from, To: time.Now(), Product: contract.Static, Share: 2 * share, Sustain: 900, Reason: "the old log"}))
 	f.ok(f.authority.ImportMeter(f.ctx, f.trace.Samples))
@@ -345,4 +351,55 @@ func TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack(t *testing.T
 			})
 		})
 	}
+}
+
+// B1751. For all that the cluster knows, any home was moved.
+func TestAStatementHasNoPayFactorUntilTheRosterIsConfirmed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		f := w.backUpBeforeADip()
+		f.strike([]*home{h})
+		w.restore(f.backup.Bytes())
+		time.Sleep(10 * time.Second)
+		w.ok(w.authority.Confirm(w.ctx, api.Confirmation{Tokens: []string{fleet.FirstToken}}))
+		event := f.declare()
+		w.checkIn(h, f.reports[h])
+		early := must(w.Settle(w.ctx, event))
+		if cells, _ := w.records(event, "caveats"); !early.RosterUnconfirmed || early.Score.K != nil || cells[h.Name] != "roster_pending" {
+			w.Errorf("its record says %q, and the statement is %+v", cells[h.Name], early)
+		}
+		w.confirm()
+		_, err := w.CloseStatement(w.ctx, event, early.Revision)
+		w.refused(err, 409, "from before prearm device confirm")
+		if st := must(w.Settle(w.ctx, event)); st.RosterUnconfirmed || st.Score.K == nil {
+			w.Errorf("once the roster is confirmed, the statement is %+v", st)
+		}
+	})
+}
+
+// B1704. The homes give a part of the backup's contract, which may be all of one that was forgotten.
+func TestAShortDipJustAfterARestoreHasNoPayFactorUntilTheSaleBeforeIsDeclared(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		f := w.backUpBeforeADip()
+		w.restore(f.backup.Bytes())
+		time.Sleep(2 * time.Second)
+		w.confirm()
+		must(w.authority.SetContract(w.ctx, must(w.Contract(w.ctx)).Contract))
+		restored := time.Now()
+		w.checkIn(h, h.report(1, w.dip()))
+		event := must(w.Events(w.ctx))[0].ID
+		st := must(w.Settle(w.ctx, event))
+		if st.ShareSource != api.ShareAssumed || st.Score.K != nil {
+			w.Errorf("the statement is %+v", st)
+		}
+		_, err := w.CloseStatement(w.ctx, event, st.Revision)
+		w.refused(err, 409, "what was sold in the lease before")
+		w.ok(w.authority.DeclareSale(w.ctx, api.Declaration{From: f.from, To: restored, Product: contract.Static, Share: 2 * share, Sustain: 900, Reason: "the old log"}))
+		if st := must(w.Settle(w.ctx, event)); st.ShareSource == api.ShareAssumed || st.Score.K == nil {
+			w.Errorf("once it is declared, the statement is %+v", st)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package settler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -49,8 +50,9 @@ func (s *Settler) findings(ctx context.Context, r *settlement.Revision, p *porti
 	if err != nil {
 		return nil, err
 	}
-	around.Offsets = around.Offsets.For(p.Cut.Shard, s.FleetConfig().Topology.Routes.Partners(p.Cut.Shard)).UpdatedBy(p.Offsets)
+	others := slices.DeleteFunc(slices.Clone(around.Offsets), func(o settlement.Offset) bool { return o.Event == r.Event.ID })
 	if r.IsJoint(p.Cut.Shard) {
+		around.Offsets = others.For(p.Cut.Shard, s.FleetConfig().Topology.Routes.Partners(p.Cut.Shard)).UpdatedBy(p.Offsets)
 		movers, err := s.readMovers(ctx, r, p.Cut.Shard, func(_ *settlement.Revision, cut settlement.Cut) shard.Query {
 			joint := q
 			joint.Through, joint.Expired, joint.NoMembers = cut.Through, cut.Expired, false
@@ -63,7 +65,7 @@ func (s *Settler) findings(ctx context.Context, r *settlement.Revision, p *porti
 			lookup.Add(around, x)
 		}
 	}
-	q.Through, q.Expired = p.Cut.Through, p.Cut.Expired
+	q.Through, q.Expired, around.Offsets = p.Cut.Through, p.Cut.Expired, others.For(p.Cut.Shard, nil).UpdatedBy(p.Offsets)
 	if err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) { lookup.Add(around, x) }); errors.Is(err, ErrUndated) {
 		err = nil // no clock dates that history, so it can add nothing
 	}
@@ -76,6 +78,8 @@ type Placed struct {
 	// Beside are the home's reports that it was placed with, from the extract In.
 	Beside []*shard.Filed
 	In     *shard.Extract
+	// SavedIn is [settlement.Placer.SavedIn].
+	SavedIn func(*shard.Filed) shard.ID
 }
 
 // A savedReport names one copy of a report.
@@ -91,21 +95,22 @@ func savedAs(f *shard.Filed) savedReport {
 // Placements visits, once each, the reports in a shard that are of a span or may be: one device's, or with zero, all.
 func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span, around settlement.Surroundings, visit func(Placed)) error {
 	routes := s.FleetConfig().Topology.Routes
-	partners := routes.Partners(id)
+	partners, elsewhere := routes.Partners(id), map[savedReport]shard.ID{}
+	savedIn := func(f *shard.Filed) shard.ID { return cmp.Or(elsewhere[savedAs(f)], id) }
 	place := func(x *shard.Extract, take func(*settlement.Placement) bool) {
 		placer, reports := settlement.NewPlacer(around, x), settlement.ByDevice(x)
+		placer.SavedIn = savedIn
 		for _, home := range slices.Sorted(maps.Keys(reports)) {
 			placements := placer.Place(reports[home])
 			for i := range placements {
 				if p := &placements[i]; p.Meets(span) && take(p) {
-					visit(Placed{p, reports[home], x})
+					visit(Placed{p, reports[home], x, savedIn})
 				}
 			}
 		}
 	}
 	var doubts settlement.Doubts
 	put := map[savedReport]bool{} // off, until their homes' histories are read
-	around.Offsets = around.Offsets.For(id, partners)
 	err := s.eachStretch(ctx, id, shard.Query{Device: only, NoMembers: true, NoParts: true, Clocks: around.Clocks}, span, func(x *shard.Extract, part settlement.Span) {
 		place(x, func(p *settlement.Placement) bool {
 			if doubts.Note(p, len(partners) > 0 && len(routes.Of(p.Device).Shards) > 1) {
@@ -122,13 +127,13 @@ func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.Devi
 	if err != nil {
 		return err
 	}
-	whole.Offsets = whole.Offsets.For(id, partners).UpdatedBy(around.Offsets)
+	whole.UpdateOffsets(&around)
 	around, q.Device = whole, only
-	return s.joinedHistories(ctx, id, q, func(x *shard.Extract) { place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] }) })
+	return s.joinedHistories(ctx, id, q, elsewhere, func(x *shard.Extract) { place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] }) })
 }
 
-// joinedHistories is [Settler.Standing] for some homes, with the reports that their other shards have saved.
-func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+// joinedHistories is [Settler.Standing] for some homes, with the reports that their other shards have saved. It notes which of them saved each.
+func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Query, savedIn map[savedReport]shard.ID, visit func(*shard.Extract)) error {
 	routes, asked := s.FleetConfig().Topology.Routes, q
 	before, after := map[checkin.DeviceID][]shard.Filed{}, map[checkin.DeviceID][]shard.Filed{}
 	for _, other := range routes.Partners(id) {
@@ -143,7 +148,7 @@ func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Quer
 					side = before
 				}
 				f.Index, f.Report = 0, shard.CopyOf(&f.Report) // its index is of another log
-				side[f.Device] = append(side[f.Device], f)
+				side[f.Device], savedIn[savedAs(&f)] = append(side[f.Device], f), other
 			}
 		})
 		if err != nil {

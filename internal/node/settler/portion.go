@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 )
 
 // This file has what a shard's leader does for a statement.
@@ -43,6 +45,8 @@ type portion struct {
 	// Offsets and Findings are those by which its reports were placed.
 	Offsets  settlement.Offsets  `json:",omitempty"`
 	Findings settlement.Findings `json:",omitempty"`
+	// Guests are [settlement.Movers.Guests].
+	Guests []checkin.DeviceID `json:",omitempty"`
 	// Series is an encoded [settlement.Series], and TooSoon is [settlement.Turnout.TooSoon].
 	Series  []byte `json:",omitempty"`
 	TooSoon bool   `json:",omitempty"`
@@ -61,6 +65,9 @@ func (p *portion) addClues(to *settlement.Surroundings, event settlement.EventID
 		if o.Shard = p.Cut.Shard; o.Event == event {
 			to.Offsets = append(to.Offsets, o)
 		}
+	}
+	for _, home := range p.Guests[:min(len(p.Guests), topology.MaxRoutes)] {
+		to.Guests = append(to.Guests, settlement.Guest{Home: home, Event: event, Shard: p.Cut.Shard})
 	}
 	for _, f := range p.Findings {
 		f.Shard = p.Cut.Shard
@@ -164,7 +171,7 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 			return err
 		}
 	}
-	p.Reach = p.Reach.Hull(tally.Reach)
+	p.Reach, p.Guests = p.Reach.Hull(tally.Reach), p.movers.Guests(p.moved)
 
 	finish := func(f *settlement.Folded) {
 		tally.Apply(f)
