@@ -28,7 +28,7 @@ A date travels apart from the change that it dates. So it does not matter whethe
 | | **in the history, by shard and number** | Chosen. After 90,000 enrolments, revocations and ratings the state is under 20 kB. Format 3 kept up to 6 MB, and had dropped more than half of them |
 | what `device forget` must reach | rewrite a page | No: replicas compare hashes of their histories, and incremental backups rest on them |
 | | a key for each device, which is then destroyed | That puts a secret for each home in the state |
-| | **keep tags and salvaged reports out of the pages** | Chosen. The state has the latest, under one bound. Names stay in the pages, since the audit log already has each revoked home's |
+| | **keep tags and salvaged reports out of the pages** | Chosen. The state has each home's last tags, and the latest reports. Names stay in the pages, since the audit log already has each revoked home's |
 | a shard that lacks a revocation ([B1003](bugs/B1003-a-loss-misdates-moves-and-revocations.md)) | grant nothing until the replay | Measured before: with the fleet group away, a region fell to 0% where it kept 77% |
 | | list every revocation in the fleet config | It grows for ever, and every change of the config is written on every node |
 | | **list each shard's latest 250, and one mark for the rest** | Chosen. A shard that lacks some of the 250 answers all its other homes. Only one that lacks more answers nobody |

@@ -12,7 +12,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 |---|---|---|
 | **Lost data** | | |
 | [S13a](bugs/S13-what-a-stolen-node-leaves.md) | A stolen node throws a saved report away | [Attempt failed](endorsements.md). Marked |
-| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed, but for older tags and salvaged reports |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md) | A shard's loss undoes confirmed changes | Fixed |
 | [O168](bugs/O168-export-takes-a-dip-that-is-no-event.md) rest, [O201](bugs/O201-export-takes-an-undated-dip.md) rest | An export deletes the reports of a missed dip | Fixed |
 | [K2](bugs/K2-salvaged-reports-reach-no-statement.md) | Salvaged reports reach no statement | Fixed |
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
@@ -76,7 +76,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) rest | Offers are published over a smaller cover | No fix exists. The loan is shown as unknown: `reserve.TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown` |
 | [B74](bugs/B74-numbers-used-again.md) rest | A revision's number is used again | A revision's number is exempt: line 93 promises only its name. Events were tried, and not shown: two restores of one backup, by clocks an hour slow, shared no number |
 | K27 | A plan version is granted again | Tried, and not shown. A card that lies was not tried |
-| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. A critical alarm is recorded from one look |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | The history of alarms has gaps, and droop time can count as zero | Droop time is exempt: line 36 promises a lower bound. Every alarm that was seen or shown is recorded |
 | K28 | Homes with no power count as armed, and a staircase is coarse | The first is exempt: promise 2. The second is fixed: [no sale counts on a step that is too large](admission.md) |
 | **Security** | | |
 | [S13c](bugs/S13-what-a-stolen-node-leaves.md) | One stolen node commands the fleet | [Attempt failed](endorsements.md). Marked |

@@ -99,7 +99,8 @@ A stolen meter token could invent events ([S10](bugs/S10-forged-readings-of-cloc
 The fleet group's leader joins each shard's statements of calm, every 10 s. If most homes' calm covers an event that only a meter's token posted, it drafts the event, since the dip may be real and its time wrong.
 If too few have reported it to tell of a missed dip, it is withdrawn. The samples stay, a warning is raised, and an operator's import undoes it.
 
-A home states at most 50 s of calm, and a new leader knows no more. So a dip that is put into an old gap of the trace stays an event, with every record `missing`.
+A home states at most 50 s of calm, and a new leader knows no more. So the calm that most homes share goes into the fleet group's log with each minute of the history, which takes no further entry. The latest 4,096 unbroken stretches are kept, and deny a dip that is put into an old gap.
+Where they were not heard, the event stays, and has no pay factor until a home or an operator vouches for it.
 
 ## Receipts
 

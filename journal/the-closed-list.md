@@ -19,25 +19,25 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | mended | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | A turn to a longer product is refused if it needs agents of 0.2.0 or earlier |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
-| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | **partly open** | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions it needs a declaration, and `pay` says so |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | mended | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
-| [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | **partly open** | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | With no copy of the audit log it says `region_unknown`. See B1751 and B1752 too |
+| [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | said | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | Mended with a copy of the audit log. With none no fix exists, and it says `region_unknown` |
 | [B1341](bugs/B1341-a-revoked-home-is-paid-after-a-loss.md) | A home that was revoked again by hand was paid | mended | `apiserver.TestAHomeThatIsRevokedAgainByHandKeepsItsFirstDate` | With no date it says `revocation_undated` |
 | [B1003](bugs/B1003-a-loss-misdates-moves-and-revocations.md) | A shard armed homes whose revocation it had lost | mended | `apiserver.TestAHomeWhoseRevocationWasLostGetsNoPlan` | |
-| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md), [O573](bugs/O573-a-loss-revived-a-forgotten-mover.md) | Older enrolments and revocations were lost | **partly open** | `fleet.TestAShardThatHasLostEntriesIsGivenEveryOrderAgain` | Tags and salvaged reports keep a bound of 20,000 |
-| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss readmitted a stolen node | **partly open** | `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted` | It needs `--audit`. With no copy no fix exists, and the command says so |
+| [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md), [O573](bugs/O573-a-loss-revived-a-forgotten-mover.md) | Older enrolments and revocations were lost | mended | `fleet.TestAShardThatHasLostEntriesIsGivenEveryTagAgain` | A second loss can take salvaged reports, as it can any others |
+| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss readmitted a stolen node | said | `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted` | Mended with `--audit`. With no copy no fix exists, and the command says so |
 | [O1040](bugs/O1040-a-movers-reports-are-listed-twice.md) | Deleted reports returned after a restore | mended | `apiserver.TestAMoversDeletedReportDoesNotComeBackAfterARestore` | The copy is stored, unseen, until the next export |
 | [B74](bugs/B74-numbers-used-again.md) | A revision's number was used again | mended | `apiserver.TestAForgottenRevisionsNameClosesNoOther` | The number still can be. Its name cannot |
 | | **Each reader placed reports from its own window: [the index](placing-index.md)** | | | |
 | [B1233](bugs/B1233-a-blank-cards-report-is-unplaced.md) | A home that lost its state went unpaid | mended | `settler.TestABlankCardsReportIsPaidLongAfterALikeDip` | Beside a like dip that it missed, it says `unplaced` |
 | [H724](bugs/H724-an-old-cards-report-is-paid-again.md) | An old card turned `missing` into `unplaced` | mended | `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` | |
-| [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | **partly open** | `settlement.TestAnEraThatShardsShareDatesAReportAsItsStatementDid` | Strays place a mover's report by the offsets of the shard that saved it |
+| [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | mended | `apiserver.TestAMoversReportIsAStrayJustIfItsStatementLeavesItOut` | |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
 | [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
-| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEvent` | It can in an old gap, or while most homes are unheard. It can still hide one |
+| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. A hidden dip's reports say `no_event` |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
 | [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne` | That dip is mended for any shares. A second one, after the lease and before 2% of the responses have ended, [cannot be](tolerance.md#what-no-rule-can-keep). `growth_beside_responses` says so beforehand |
 | [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower` | It is mended up to 5.5% of the contract. Beyond that [two worlds need different plans](tolerance.md#what-no-rule-can-keep), and `fallbacks_beside_plans` says so beforehand |
@@ -61,7 +61,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1451](bugs/B1451-late-requests-with-no-lease-left.md) | Delayed requests made honest homes suspects | mended | `virtual.TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects` | Earlier agents are covered in all but one case |
 | [O1431](bugs/O1431-absent-homes-let-a-move-look-like-a-cut.md) | A large move raised `region_silent` | mended | `shard.TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone` | The old rule holds for one lease after the upgrade |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) | A split listed a home twice, or never | not reproduced | `apiserver.TestAHomeFromAnotherRegionIsListedOnceThoughItsRegionSplits` | The test passes with no fix, since a split moves no home |
-| [K29](bugs/K29-the-history-missed-short-alarms.md) | Short alarms missed the history | **partly open** | `alarm.TestACriticalAlarmThatOneLookFoundIsInTheHistory` | So does one between two looks, or a lesser one of under 8 s |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | Short alarms missed the history | said | `apiserver.TestAnAlarmThatWasShownIsInTheHistory` | Mended for any that was seen or shown. Nothing sees one between two looks, and the history says so |
 | [K31](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief's plans outlasted its replacement, uncounted | mended | `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` | |
 | [K37](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief on a home's line keeps it | said | `reserve.TestHomesThatAreNotBackFromAThiefAreCounted` | All of it: no fix exists. It says `homes_not_back` |
 | | **Readings and messages were believed one at a time: [the rule](believing-readings.md)** | | | |
@@ -96,7 +96,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | | A longer sustain time raised an alarm, with no warning | mended | `apiserver.TestAPreviewWarnsOfOversellingAndChangesNothing` | The gap stays, and the preview warns of it |
 | | Double clicks, refusals, blocks, tags and gaps in the console | mended | `console.TestTheConsoleTellsItsOperatorWhatIsSo` | |
 | | **What cannot be known. The last column has the words, and the fault itself stays** | | | |
-| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report was paid in another dip | **partly open** | `settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` | `unplaced`. A sensor that misreads the length too can still be paid in a dip of that length |
+| [B271](bugs/B271-scored-outside-its-own-date.md) | A faulty sensor's report was paid in another dip | said | `settlement.TestARecordSaysIfOnlyItsLengthChoseItsEvent` | `unplaced`. If the sensor misreads the length too no fix exists, and the record says `event_by_length` |
 | [B305](bugs/B305-one-sensor-outvoted-a-shard.md) | Five liars made a home `missing` | said | `settlement.TestFiveLiarsDoNotMakeASavedReportMissing` | `unplaced` |
 | [H70](bugs/H70-battery-resumes-gradually.md) | A slow meter underpays a battery | said | `device.TestABatteryWithASlowMeterSaysHowOldItsBaselineIs` | The baseline's age, and `old_baseline` |
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Sunshine moves a baseline | said | `sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter` | `solar_baseline`, but only if the inverter shows its panels |
@@ -130,7 +130,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1701](bugs/B1701-an-excluded-record-names-a-doubtful-region-as-sure.md) | An excluded record lost its doubt | mended | `settlement.TestAnExcludedRecordStillSaysThatItsRegionIsNotKnown` | |
 | [B1702](bugs/B1702-a-home-that-a-restore-leaves-out-never-gets-its-date.md) | A home that a restore left out never got its date | mended | `apiserver.TestAHomeThatARestoreLeavesOutGetsItsFirstDate` | |
 | [B1703](bugs/B1703-a-forgotten-sales-event-is-left-out-of-another-products-pay.md) | A forgotten sale's event was left out of pay | mended | `pay.TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided` | |
-| [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md) | A repeated raise got a second lease of grace | **partly open** | `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed` | If the contract that is set again equals the backup's, the next lease is scored by that alone |
+| [B1704](bugs/B1704-a-repeated-raise-gets-a-second-lease-of-grace.md) | A repeated raise got a second lease of grace | mended | `apiserver.TestAShortDipJustAfterARestoreHasNoPayFactorUntilTheSaleBeforeIsDeclared` | Less than full pay in the next lease is `assumed`, until the forgotten time is declared |
 | [B1750](bugs/B1750-a-replayed-move-reaches-into-remembered-time.md) | A replayed move reached into remembered time | mended | `apiserver.TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed` | |
-| [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | **partly open** | `apiserver.TestAStatementHasNoPayFactorWhileAForgottenMoveWaits` | While they wait there is no pay factor, and it says `homes_moving`. A revision from before `device confirm` has no caveat |
+| [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | mended | `apiserver.TestAStatementHasNoPayFactorUntilTheRosterIsConfirmed` | There is no pay factor before `device confirm`, or while moves wait |
 | [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | said | `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack` | `region_unknown`, unless the plan shows the product. It needs the later copy of the audit log |

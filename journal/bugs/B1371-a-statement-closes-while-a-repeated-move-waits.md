@@ -1,6 +1,13 @@
 # B1371: a statement closes while a repeated move waits
 
-Fixed. `device confirm --audit` replays forgotten moves under their first dates, and no statement of that time closes before it: see [the annals](../annals.md), and `apiserver.TestForgottenMovesAreReplayedUnderTheirDates`. The rest of this page is from before that.
+Fixed. `device confirm --audit` replays forgotten moves under their first dates, and no statement of that time closes before it: see [the annals](../annals.md), and `apiserver.TestForgottenMovesAreReplayedUnderTheirDates`.
+
+**With no copy of the audit log, no fix exists.** Take two histories that part after the backup. In one a home moves just before a dip, and in the other just after, between regions that sell one product, with the same share in both.
+The backup is the same in both. So is the home's report: it names no region, and its era names only a leader's clock, which the two shards can share. No rule can book the home rightly in both.
+So a move that is repeated by hand says `region_unknown` (`apiserver.TestForgottenMovesAreReplayedUnderTheirDates`). One that nobody repeats leaves no trace at all: there is no pay factor until the authority says that none is left,
+and `device confirm --none-left` says what that means (`cli.TestConfirmingWithNoCopySaysThatMovesHaveNoDates`).
+
+The rest of this page is from before that.
 
 *Then:* Fixed.
 

@@ -6,5 +6,7 @@ Fixed: such a statement is `assumed`, so it has no pay factor and cannot be clos
 - **Symptom.** A block raised a share from 3 to 6 kW, and a restore forgot it. It was booked again 22 s after its start, and a dip came 11 s later, under a lease of 30 s. The homes gave 2.9 kW. The statement had a pay factor of 1, where the truth was 0, and did not say that anything was assumed.
 - **Cause.** The score allows the earlier sale for one lease after a change. It took the date of the repeat for that of the change, though the time before it was only assumed.
 - **Fix.** `History.Terms` gives the source as assumed if it rests on such a change.
-- **What is left.** If the contract that is set again equals the backup's, a dip in the next lease is scored by that alone. A forgotten change just before the restore could have excused some of its error. Declaring it gives a new revision.
-- **Test.** `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed`.
+- **The rest.** If the contract that is set again equals the backup's, the ledger has no change, and a dip in the next lease was scored by that alone. A forgotten change just before the restore could have excused some of its error.
+  The terms now note that plans from assumed time may have lasted into the event (`Terms.MayExcuse`). An earlier sale only widens the tolerance, so full pay stands. Any less is `assumed`, until that time is declared.
+  The lease is the one that the log has, since a declaration gives none.
+- **Tests.** `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed`, and `apiserver.TestAShortDipJustAfterARestoreHasNoPayFactorUntilTheSaleBeforeIsDeclared`.

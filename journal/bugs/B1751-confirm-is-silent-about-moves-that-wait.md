@@ -1,6 +1,6 @@
 # B1751: `device confirm` says nothing of moves that wait for a forgotten region
 
-Fixed: it names each such region, and says what to do. While moves wait, a statement of the forgotten time has no pay factor, and says why. Open for a revision that is made before `device confirm`.
+Fixed: it names each such region, and says what to do. Until the roster is confirmed, and while moves wait, a statement of the forgotten time has no pay factor, and says why.
 
 - **Found by** a tester who played an aggregator on five real nodes.
 - **Symptom.** The copy of the audit log had 25 moves to a region that was added after the backup. The command printed only "confirmed the roster, and revoked 0 devices again", and `prearm status` had no word of them.
@@ -8,6 +8,6 @@ Fixed: it names each such region, and says what to do. While moves wait, a state
 - **Cause.** The command spoke only of moves that were under way. One that waits for its region has no route yet.
 - **Fix.** It compares the copy's moves with the cluster's regions. The guide is rewritten.
 - **The statement.** It still gave a pay factor meanwhile: 0.00, for a true 1.00. Only closing knew that homes were moving. A revision now keeps that same fact (`Revision.Moving`), and it is in the digest, so the arrival makes a new revision even if no figure changes.
-  Its records and totals are still by the old regions, under the statement's `homes_moving`. Its files have no such word. Any move between regions counts, since one by hand may repeat a forgotten one.
-- **What is left.** Before it is given a copy, the cluster knows of no move, and a revision has a pay factor. Withholding that until the roster is confirmed was not tried.
-- **Tests.** `cli.TestConfirmingTheRosterNamesARegionThatMovesWaitFor` and `apiserver.TestAStatementHasNoPayFactorWhileAForgottenMoveWaits`.
+  Its records and totals are still by the old regions, under the statement's `homes_moving`. Its files say `roster_pending`, and `pay` counts all of its energy as `region_unknown`. Any move between regions counts, since one by hand may repeat a forgotten one.
+- **Before `device confirm`.** The cluster knows of no move until it is given a copy, and a revision had a pay factor. It now keeps that fact too (`Revision.Unconfirmed`), says `roster_unconfirmed`, and can never be closed.
+- **Tests.** `cli.TestConfirmingTheRosterNamesARegionThatMovesWaitFor`, `apiserver.TestAStatementHasNoPayFactorWhileAForgottenMoveWaits` and `apiserver.TestAStatementHasNoPayFactorUntilTheRosterIsConfirmed`.

@@ -1,7 +1,13 @@
 # A faulty sensor's report was scored 20 s outside its own date
 
 Said, since it cannot be known: [depth chooses no event](../placing-index.md#depth-and-polls), so such a record says `unplaced`, and some sound homes lose by that.
-`settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` passes. The third cause's fix has been deleted, and the rest of this page is from before that.
+`settlement.TestDepthAloneChoosesNoEventForAnUndatedReport` passes.
+
+**A sensor that misreads the length too: no fix exists.** Take a home with no date, which answers one of two dips, of 6 s and 20 s, and is off in the other. In one history its sensor sticks in the first, for 14 s more. In the other it is sound, in the second.
+It sends the same bytes in both, and the meter and every other home say the same. Calling both `unplaced` would leave unpaid every sound home whose date takes in a second event, which promise 10 forbids where the length tells them apart.
+So the record is paid, and says `event_by_length` (`settlement.TestARecordSaysIfOnlyItsLengthChoseItsEvent`).
+
+The third cause's fix has been deleted, and the rest of this page is from before that.
 
 - **Found by** reading the placements of `TestRebootSchedules/5200032`, under order 1 at d483b892.
 - **Cause.** A report's neighbours can narrow its loose date. If its shape then fits nothing, it goes to the event that holds the whole of that date. But it kept the best guess from before the narrowing, so its power was charted outside the event.

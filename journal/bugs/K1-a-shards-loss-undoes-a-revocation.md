@@ -1,6 +1,13 @@
 # K1: a shard's loss undid revocations, suspensions and enrolments
 
-Fixed. Every order is kept on disk, in [the annals](../annals.md) (`fleet.TestAShardThatHasLostEntriesIsGivenEveryOrderAgain`). Only tags and salvaged reports still have a bound, so that they can be erased. The rest of this page is from before that.
+Fixed. Every order is kept on disk, in [the annals](../annals.md) (`fleet.TestAShardThatHasLostEntriesIsGivenEveryOrderAgain`).
+
+Tags must be erasable, so they are in the state and not in the pages. They had a bound of 20,000 changes. A shard that loses an order loses every later one, so only each home's last tagging is needed, and the state now has that for all
+(`fleet.TestAShardThatHasLostEntriesIsGivenEveryTagAgain`). Homes that were tagged together take under 8 bytes each, and one that was tagged alone about 100. No fleet of millions was measured.
+
+Salvaged reports are reports, not orders: an accepted loss takes any report that it cannot find, says so, and leaves its record `missing`. The latest megabyte is still given again, and the rest can be saved again from the same folder.
+
+The rest of this page is from before that.
 
 *Then:* Fixed for the latest orders, and open for older ones.
 

@@ -1,6 +1,12 @@
 # K29: the history of alarms missed short ones
 
-Fixed for critical alarms: one look is enough. One that falls between two looks, and a lesser one of under 8 s, can still be left out, as the guide says. The fix was undone once, and has been landed again unchanged.
+Fixed. One look is enough for an alarm of any severity. A node that is not the leader commits each alarm that it showed to a user with no number, once that has ended, and the log takes it unless it has the same from about that time.
+The tests are `apiserver.TestAnAlarmThatWasShownIsInTheHistory` and `alarm.TestAnAlarmThatAnotherNodeShowedIsRecordedOnce`. A node that dies within about 14 s of showing one takes it along.
+
+**What cannot be known.** A warning is worked out from all the shards' and nodes' answers at a look, and exists nowhere in between. Two clusters that differ only between two looks give the same answers, however often they are asked.
+So the command, the console and the API say that such an alarm may be missing (`cli.TestTheHistoryOfAlarmsSaysWhatItCanMiss`).
+
+The rest of this page is from when only critical alarms had been mended.
 
 - **Found by** reading the documents.
 - **Symptom.** The contract was short at one of the leader's looks, and the history had no alarm. The guide allows that for one of under 8 s.
