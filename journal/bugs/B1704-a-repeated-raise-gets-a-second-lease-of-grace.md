@@ -8,5 +8,6 @@ Fixed: such a statement is `assumed`, so it has no pay factor and cannot be clos
 - **Fix.** `History.Terms` gives the source as assumed if it rests on such a change.
 - **The rest.** If the contract that is set again equals the backup's, the ledger has no change, and a dip in the next lease was scored by that alone. A forgotten change just before the restore could have excused some of its error.
   The terms now note that plans from assumed time may have lasted into the event (`Terms.MayExcuse`). An earlier sale only widens the tolerance, so full pay stands. Any less is `assumed`, until that time is declared.
+  We first doubted any dip whose prelude reached into that lease. The plain sum's seeds 1, 7 and 281 then failed, rightly: an earlier dip's responses can excuse only too much power, so only that is now doubted there.
   The lease is the one that the log has, since a declaration gives none.
 - **Tests.** `sales.TestADipInTheLeaseAfterAForgottenChangeIsOnlyAssumed`, and `apiserver.TestAShortDipJustAfterARestoreHasNoPayFactorUntilTheSaleBeforeIsDeclared`.

@@ -183,5 +183,8 @@ func TestAForgottenSaleMayExcuseADipInTheNextLease(t *testing.T) {
 		if got := h.Terms(crossing, crossing, crossing.Add(5*time.Second)); got.MayExcuse != want || got.Source != "" {
 			t.Errorf("%v after the forgotten time, the terms are %+v", after, got)
 		}
+		if got := h.Terms(minute(10), crossing, crossing.Add(5*time.Second)); got.MayExcuse != want || !got.MayExcuseExcess {
+			t.Errorf("%v after it, with an earlier dip in its lease, the terms are %+v", after, got)
+		}
 	}
 }

@@ -18,8 +18,10 @@ type Terms struct {
 	// Source is that of the crossing, unless any of the event's time is only assumed.
 	Source Source `json:",omitempty"`
 	// MayExcuse says that plans from a time that is only assumed may have lasted into the event. A forgotten sale could then lower its error.
-	MayExcuse bool   `json:",omitempty"`
-	Parts     []Part `json:",omitempty"`
+	MayExcuse bool `json:",omitempty"`
+	// MayExcuseExcess says that responses under such plans may have, from an earlier dip. Those can only excuse too much power.
+	MayExcuseExcess bool   `json:",omitempty"`
+	Parts           []Part `json:",omitempty"`
 	// Overrun says that the sales changed too often in the event, and that the last changes are left out.
 	Overrun bool `json:",omitempty"`
 }
@@ -56,7 +58,10 @@ func (h History) Terms(since, crossing, end unit.UTC) Terms {
 	if t.Source == Declared && t.Endurance == 0 || slices.ContainsFunc(all[at:], func(s Stretch) bool { return s.Source == Assumed }) {
 		t.Source = Assumed
 	}
-	t.MayExcuse = slices.ContainsFunc(all[:at], func(s Stretch) bool { return s.Source == Assumed && h.plansEnd(s.To) > since })
+	assumedAt := func(t unit.UTC) bool {
+		return slices.ContainsFunc(all[:at], func(s Stretch) bool { return s.Source == Assumed && h.plansEnd(s.To) > t })
+	}
+	t.MayExcuse, t.MayExcuseExcess = assumedAt(crossing), assumedAt(since)
 	groups := partition(all[at:])
 	first := at
 	for first > 0 && h.plansEnd(all[first].From) > since && h.vouchesFor(all[first-1], all[first]) && (len(groups) == 1 || all[first-1].ByRegion()) {
@@ -150,7 +155,8 @@ func (s Stretch) parts(region string, others []string) bool {
 // Same reports whether two terms ask for the same on the same word, allowing for times that later readings of the clocks have sharpened.
 func (t Terms) Same(other Terms) bool {
 	near := func(a, b unit.UTC) bool { return a.Sub(b).Abs() <= time.Second }
-	return t.Duty == other.Duty && t.Source == other.Source && t.MayExcuse == other.MayExcuse && t.Overrun == other.Overrun && slices.EqualFunc(t.Parts, other.Parts, func(a, b Part) bool {
+	alike := t.Source == other.Source && t.MayExcuse == other.MayExcuse && t.MayExcuseExcess == other.MayExcuseExcess
+	return alike && t.Duty == other.Duty && t.Overrun == other.Overrun && slices.EqualFunc(t.Parts, other.Parts, func(a, b Part) bool {
 		return slices.Equal(a.Regions, b.Regions) && slices.EqualFunc(a.Steps, b.Steps, func(a, b Step) bool {
 			return near(a.From, b.From) && near(a.Armed, b.Armed) && slices.Equal(a.Duties, b.Duties)
 		})

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -178,6 +180,21 @@ func TestClosingComparesTheListsOfWhatIsPaid(t *testing.T) {
 		reads = 0
 		if err := s.CheckPaidOnce(t.Context(), second); !errors.Is(err, ErrPaidTwice) || reads != want {
 			t.Errorf("after %d reads the error is %v", reads, err)
+		}
+	}
+}
+
+// B1704. An earlier dip's responses, under a forgotten sale, can excuse too much power and never too little.
+func TestOnlyAnExcessIsDoubtedAfterADipUnderAForgottenSale(t *testing.T) {
+	for sold, doubted := range map[unit.Watts]bool{500: true, 2000: false} {
+		r := ofADip(1, 1, crossing)
+		r.Power, r.Energy = []checkin.Breakpoint{{}, {After: 100 * time.Millisecond, Watts: 1000}, {After: dip, Watts: 1000}}, 20_000_000
+		f := oneHome(r).measured(time.Hour, dip)
+		c, duty := f.event(settlement.Measured), sales.Duty{Product: contract.Static, Endurance: time.Hour, Watts: sold}
+		c.Terms = sales.Terms{Duty: duty, MayExcuseExcess: true, Parts: []sales.Part{{Steps: []sales.Step{{Duties: []sales.Duty{duty}}}}}}
+		d, err := f.settler(1).Draft(t.Context(), c, nil)
+		if err != nil || d.Revision.Score.K() != 0 || d.Revision.Assumed() != doubted {
+			t.Errorf("with %d W sold, the score is %v and the excess %v (%v)", sold, d.Revision.Score, d.Revision.Excess, err)
 		}
 	}
 }
