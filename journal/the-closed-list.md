@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 rows here, 63 are mended, 31 are said, 3 are shut out, one was not reproduced, and 11 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 rows here, 68 are mended, 36 are said, 3 are shut out, one was not reproduced, and one is partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
