@@ -1,12 +1,11 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 rows here, 68 are mended, 36 are said, 3 are shut out, one was not reproduced, and one is partly open. The last nine were found meanwhile.
+No row is still open. Of the 109 here, 69 are mended, 36 are said, 3 are shut out, and one was not reproduced. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
 - *Said* means that the truth cannot be known, and the output says so.
-- *Partly open* means that the test's case is right, and some case of the same fault is not. Few of those remainders have a test.
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
 A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
