@@ -16,7 +16,7 @@ func (d *decision) wasteful() bool {
 		return false
 	}
 	offered, alike := d.others.Thriftier(d.a)
-	return offered.Percent(ledger.BatteryUse)+alike >= d.Target.Percent(Aim)-d.displaced()
+	return (offered-d.shutOut()).Percent(ledger.BatteryUse)+alike >= d.Target.Percent(Aim)-d.displaced()
 }
 
 // thrifty takes the share from such a load.
