@@ -16,7 +16,7 @@ func (d *decision) wasteful() bool {
 		return false
 	}
 	offered, alike := d.others.Thriftier(d.a)
-	return (offered-d.shutOut()).Percent(ledger.BatteryUse)+alike >= d.Target.Percent(Aim)-d.displaced()
+	return offered-d.shutOut()+alike >= d.Target.Percent(Aim)-d.displaced()
 }
 
 // thrifty takes the share from such a load.
@@ -68,12 +68,21 @@ func (d *decision) risksPromise() bool {
 }
 
 // waitsToMakeWay reports whether a load that has kept a curve for that reason should soon be asked again. Few loads
-// are large, and the others wait only as long as batteries take, so this causes no storm.
+// are large or have much headroom, and the others wait only as long as batteries take, so this causes no storm.
 func (d *decision) waitsToMakeWay(c plan.Curve) bool {
-	if c.Watts == 0 || d.a.Frozen || d.a.Holding.Watts > 0 || !d.keepsShardShort() || !d.risksPromise() {
+	if c.Watts == 0 || d.a.Frozen || d.a.Holding.Watts > 0 || !d.keepsShardShort() {
 		return false
 	}
-	return d.isLarge(c.Watts) || d.isClosing(d.mark(low)-d.others.Floor.Total-c.Watts)
+	return d.isLarge(8*d.a.Headroom(c.Watts)) || d.risksPromise() && (d.isLarge(c.Watts) || d.isClosing(d.mark(low)-d.others.Floor.Total-c.Watts))
+}
+
+// recalledAhead returns the spare power that has been recalled, and would fill a gap as well as this device's.
+// Where room is scarce, no load does so as well as a battery.
+func (d *decision) recalledAhead() unit.Watts {
+	if !d.a.Switched && d.displaced() > 0 {
+		return max(0, d.others.Recalled-d.others.RecalledLoads)
+	}
+	return d.others.Recalled
 }
 
 func (d *decision) isLarge(share unit.Watts) bool { return share > d.Target.Percent(largeLoss) }

@@ -152,7 +152,7 @@ func (d *decision) weigh(sum *ledger.Sum, earlier unit.Watts) unit.Watts {
 
 // owed returns what the plans must come to before homes with spare power are left in peace.
 func (d *decision) owed() unit.Watts {
-	switch owed := d.Target - d.displaced(); {
+	switch owed := min(d.Target, d.Target.Percent(high)-d.displaced()-d.Target.Percent(high-Aim)/4); {
 	case d.turnsByDepth(): // each home that turns brings the next part of the share
 		return 0
 	case d.Spill > 0:

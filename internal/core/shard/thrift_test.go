@@ -1,10 +1,12 @@
 package shard_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // wastefulLoads returns a region of 100 kW whose ceiling is full of loads that draw a part of their ratings.
@@ -48,5 +50,61 @@ func TestALoadThatComesToDrawMoreKeepsAShareWhileAGapIsOpen(t *testing.T) {
 	}
 	if got := r.Summary().Planned; got < before-7000 {
 		t.Errorf("the plans fell from %d W to %d W", before, got)
+	}
+}
+
+// unsteadyRegion has few batteries, and cars and heaters whose draws change every two minutes or so.
+func unsteadyRegion(t *testing.T, seed uint64, share unit.Watts) (w *world, change func()) {
+	w = newWorld(t, seed, static, 300)
+	r, dice := w.regions[0], rand.New(rand.NewPCG(seed, 1))
+	r.assignment.Share = share
+	draw := func(h *home) {
+		least := []unit.Watts{checkin.WaterHeater: 2640, checkin.EVCharger: 1400}[h.Kind]
+		h.offer = least + unit.Watts(dice.Int64N(int64(h.Rating-least)))
+	}
+	for _, h := range r.homes {
+		if h.offer = 0; dice.Float64() < []float64{0.33, 0.15, 0.7}[h.Kind] {
+			draw(h)
+		}
+	}
+	return w, func() {
+		for _, h := range r.homes {
+			if !h.Kind.Switched() || h.offer == 0 || dice.IntN(1200) > 0 {
+				continue
+			}
+			if draw(h); h.offer < h.curve(w.now).Watts || h.curve(w.now).OutgrownBy(h.offer) {
+				h.open, h.confirm, h.next = nil, false, w.now
+			}
+		}
+	}
+}
+
+// The best choice of homes at each moment would arm about 100%.
+func TestARegionOfUnsteadyLoadsIsArmedNearlyAsWellAsItCouldBe(t *testing.T) {
+	var sum, samples float64
+	for seed := range uint64(12) {
+		w, change := unsteadyRegion(t, seed, 200_000)
+		w.run(4 * time.Second)
+		w.run(time.Minute, change, func() { sum, samples = sum+w.deliverable(w.regions[0]), samples+1 })
+	}
+	if t.Logf("%.1f%% is deliverable on average", sum/samples); sum/samples < 97 {
+		t.Fail()
+	}
+}
+
+// C235. Every battery is full, and only cars have power to spare. Each is a quarter of the share.
+func TestBatteriesMakeRoomForACarThatIsAQuarterOfTheShare(t *testing.T) {
+	w := newWorld(t, 1, static, 40)
+	r := w.regions[0]
+	offering(r, 900, 0)
+	w.run(10 * time.Second)
+	for _, h := range r.homes {
+		if h.Kind == checkin.EVCharger {
+			h.offer = h.Rating
+		}
+	}
+	w.run(5 * time.Second)
+	if least := w.leastDeliverable(time.Minute); r.floor() < 100 || least < 97-100*7/30.0 {
+		t.Errorf("the region fell to %.1f%%, and %.1f%% is armed", least, r.floor())
 	}
 }

@@ -49,7 +49,6 @@ var markedSchedules = map[string]mark{
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
-	"TestSellingSchedules/2874759":  {bug: "V1605", regions: []string{"north"}, from: 48.7, to: 58, most: 17_000, someOrders: true},
 	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000, someOrders: true},
 
 	"TestStaircaseSchedules/emptying/4": {bug: "V1661", regions: []string{"added"}, from: 102.8, to: 103.3, most: 5300, someOrders: true},
