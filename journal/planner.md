@@ -3,6 +3,8 @@
 **Today** the [`planner`](../internal/core/planner/planner.go) decides a device's share as it checks in, from the ledger's running totals. It aims at 102% of the shard's budget, or at 104.9%
 during [a hand-over](hand-over.md) and [while load is being restored](fresh-power.md). Under 101%, whoever checks in fills the gap. Otherwise duty is evened out, and switched loads take turns over 10 minutes.
 
+Its [limits](../internal/core/planner/limits.go) are safety, and its [preferences](../internal/core/planner/preferences.go) choose within them.
+
 **Problem.** Offers drift (15% of what is armed is stranded in 10 minutes), and after an event many change at once. The
 plans must stay between 97 and 105% of the share, while old and new versions overlap.
 
