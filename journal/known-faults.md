@@ -130,7 +130,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C20](bugs/C20-cut-off-region-delays-a-change.md) | Shares grow late beside a cut-off region | Attempt failed. Marked: `virtual.TestAShareMovesWithinALeaseFromARegionThatIsCutOff` |
 | [C24](bugs/C24-refill-waits-for-a-cut-off-region.md) | The same under droop, after a dip | No time. Marked: `virtual.TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses` |
 | [C171](bugs/C171-two-stuck-sensors-left-a-region-short.md), [C340](bugs/C340-a-car-left-beside-false-responses.md) | Stuck sensors leave a small region short | Attempt failed. Only C171 is marked |
-| [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Exempt: a very small region |
+| [C235](bugs/C235-a-small-region-fell-to-72-percent.md) | A region of a few cars stays short | Fixed for a load of up to 30% of the share |
 | [C321](bugs/C321-two-new-schedules-break-contained.md) | A lender waits for the borrower's largest loads | No time. Marked: `planner.TestALenderWaitsForNoLargeLoadOfItsBorrower`, in the planner alone |
 | K58 | Cut-off loads draw less | Exempt: line 15 covers connected regions, and promise 2 goes by plans. The alarm `region_silent` says so: `reserve.TestTheAlarmOfACutOffRegionSaysThatItsLoadsMayDrawLess` |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Loads that stop under a long product are not replaced | Fixed: [it takes no loads](admission.md) |

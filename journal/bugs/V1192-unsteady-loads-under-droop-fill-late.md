@@ -1,11 +1,11 @@
 # V1192: under droop, a new region of unsteady loads stays short for some seconds
 
-Open on a line that takes cars, where `virtual.TestUnsteadyCarsFillALineThatEases` is marked. [Droop takes none](../admission.md), and its test below now has heaters in their place, and passes.
+Open in part on a line that takes cars, where `virtual.TestUnsteadyCarsFillALineThatEases` is marked. [Closer thrift](../thrift.md) took away about four fifths of the missing energy, and that page says what forces some of the rest.
+[Droop takes no cars](../admission.md), and its test below now has heaters in their place, and passes.
 
 - **Found by** `TestFaultSchedules/28`, at 837baba6.
 - **Symptom.** With no fault and no dip yet, the north stood at 128 kW of 140 for over 11 s, with 268 kW on offer. That was reported.
 - **Cause.** Not fully traced. Every load's draw was unsteady, and the 13 with shares drew 10.4 kW under their ratings, which the ceiling counts. That is [V805](V805-refilling-an-emptied-region-is-late-or-short.md)'s kind.
   In the marked test's seed 23, loads that drew far under their ratings took shares as the region started, with 17 kW of headroom in 210 kW. They leave one at a time, each at its own check-in. The room that one frees goes to the next heater that fits, and is too little for a car that is near its rating. So after 15 s the headroom had not fallen.
   It is not [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md)'s cause, and that fix does not cure it.
-- **Tried.** No cure.
 - **Test.** `virtual.TestUnsteadyLoadsFillARegionUnderDroop` is marked. About a quarter of its 24 fleets show a shortfall in calm, so it does under each of orders 1 to 4.

@@ -1,8 +1,10 @@
 # V1605: a region that is armed again after a dip stays short while its loads are off
 
-Open. No fix has been tried. It is reported.
+Fixed. The schedule is kept, and has no mark.
 
 - **Found by** `TestSellingSchedules/2874759`, under three orders of four.
 - **Symptom.** The north sold `nordic-fcr-d-up-static`, and was stood down from mid-dip until 7 s after the release. It then stayed at 49.5 kW of 63 for 18 s, with 235 kW on offer, and 15 kW free in its ceiling.
-- **Cause.** Loads that had shed 9 kW were still off. By reading, their steps fill the product's curve at a shallow level, so no line can be raised. That was not confirmed.
-- **Test.** The schedule is kept, and marked.
+- **Cause,** traced. Loads that had shed 11 kW were still off, at levels 3 to 8. New steps were placed by the *planned* staircase, which leaves those out. The first went to level 9, and the line then had room for only 5 kW of batteries, with a third of the ceiling free.
+  Loads could have filled that at the deep end. But they were called wasteful, since the batteries had enough on offer. So each kind waited for the other.
+- **Fix.** While loads are off, no new step may make the staircase in force steeper. And offers that have no room on the line no longer make a load wasteful. We did not try either alone.
+- **Test.** The schedule failed under order 1 just before, and passed under orders 1 to 3 after.

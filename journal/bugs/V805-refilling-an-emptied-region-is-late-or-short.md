@@ -2,6 +2,8 @@
 
 Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They are kept. Under order 2, seed 9 of both families once left the north 593 W short for 0.2 s. It has passed since other changes moved its timing, which mends nothing.
 
+[Closer thrift](../thrift.md) has the latest attempt, and what forces a gap where the best choice of homes is itself short.
+
 ## The late refill: fixed
 
 In 11 the added region had no reserve 61 s after its share began. One of the homes that were leaving had a stuck sensor and no share. No home moves in a dip, and its claim of one was believed for 80 s. The operator's next move waited for that one.

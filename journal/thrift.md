@@ -1,0 +1,44 @@
+# Choosing homes when the ceiling is full
+
+**Today** loads are ranked by the part of their ratings that they do not draw, in 32nds. A load gives way once thriftier homes could fill the ceiling without it. While that headroom
+leaves no surplus, the planner's marks close up under the ceiling, batteries are recalled whatever loads have been, and a load with much headroom that must wait to leave is asked back each second.
+
+## The problem
+
+The ceiling counts a load at its rating ([C239](bugs/C239-relays-that-rise-together-in-a-cut.md)), so a region of unsteady cars is full before it is armed.
+[V1192](bugs/V1192-unsteady-loads-under-droop-fill-late.md) stood at 93% with a sixth of its batteries' offers unused. A trace of every grant showed why:
+
+- The marks kept their usual distance, so nobody was recalled until the plans were three points under what would fit.
+- Classes of waste doubled, so a car at 67% of its rating was as good as one at 80%.
+- Only nine tenths of the thriftier offers were counted on, so wasteful loads stayed.
+- Recalled loads that did not fit used up the allowance of recalls.
+
+## Options
+
+These are 30 seeds of a minute in the shard's simulated world: 300 homes, few batteries, and cars that draw from 1.4 to 7 kW. The best choice at each moment, with loads divisible, would arm 99.8% on the line and 100.5% on the step.
+*Short* is the time more than one car under 97% though that choice would have reached 97%, in the first 20 s and in the rest.
+
+| each row adds to the one before | on a line that eases: mean, short | on a step: mean, short |
+|---|---|---|
+| before | 95.6%, 17.9 and 6.7% | 96.6%, 10.7 and 6.8% |
+| classes of a 32nd | 95.8%, 13.7 and 6.1% | 96.8%, 10.5 and 3.9% |
+| all thriftier offers count | 96.1%, 10.3 and 5.6% | 97.1%, 7.2 and 4.9% |
+| **closer marks, and the recalls** | 97.0%, 4.4 and 2.4% | 98.0%, 3.4 and 1.5% |
+| no load leaves if that would break the promise | 97.0%, 3.2 and 1.2% | 98.0%, 1.1 and 1.0% |
+
+The last row lost: a region of 60 kW then stayed at 87% for good, which is just within one car of 97%.
+
+In whole clusters, V1192's twelve fleets lacked 217 and 222 kJ beyond the promise under two orders, and now lack 23 and 72. V805's eight lacked 14 and 39 kJ, and now 37 and 38, so they gained nothing.
+
+**What failed.**
+
+- *Batteries take every free watt.* That was our first guess. They took each sliver that a leaver freed, so no thrifty load ever fitted, and V1192 lacked 353 kJ.
+- *Closing up the mark of 97% too.* No load could then leave, and an oversold region fell from 86.8 to 84.3%.
+- *No turns while room is scarce; asking back the wasteful loads that were armed at the start; no room made for a car while a wasteful one is about to leave.* None gained anything that we could measure.
+
+## What is forced
+
+A car that slows from 7.4 to 1.4 kW takes 6 kW from the region at once, and frees no room: it may speed up again. Another home can have that room only once the car has given up the rest, and said so (promise 5).
+So with a full ceiling the region is for one round trip without all 7.4 kW. If the best choice of homes was under 97% beforehand, that is more than one device under it, whatever the planner does. Two cars that slow within one exchange do the same from above 97%.
+
+That does not cover all that is left. The mean is still 2.5 to 3 points under the best choice, of which whole loads explain some. The table's last figures are gaps that a better planner might close.
