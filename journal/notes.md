@@ -15,6 +15,7 @@ etcd trusts its disks, and promise 6 forbids that. [N14's proof](bugs/N14-two-fa
 | all five are killed on machines that stay up, and four return | waited | goes on |
 | a zone is down, and the rest restart by `/readyz`, or one is killed twice | went on | goes on |
 
+The first, third and fourth took as long when every start also erased the node's memory, as a reboot does. The fifth then waited.
 Each was run once, with six other such clusters on the same four cores. The quiet start is 1.1 s of each figure.
 
 ## The rules
@@ -75,7 +76,7 @@ All of these fell to an argument, and were not built.
 - **Deleting pledges.** We wanted one rule. But let a zone be down, and a third machine lose power, or its container be killed with its memory. No note is left, and by N14's proof only a promise made beforehand can tell the histories apart.
   That goes on today, and is the likeliest second fault in a long outage. A pledge can be recast as a note that is lodged in advance, but it still needs the shunning and the taking back, which are most of its code. So pledges stay, for that case alone.
 
-**What it costs.** One write of 256 bytes to memory for each group in each sync. One more round trip and one more synced file at a start. A node that holds a stopped peer's notes and then loses power loses those too. So a node chooses a peer in its own zone first.
+**What it costs.** One write of 256 bytes to memory for each group in each sync: 11 µs on a machine with twice as much work as cores (`BenchmarkKeep`). One more round trip and one more synced file at a start. A node that holds a stopped peer's notes and then loses power loses those too. So a node chooses a peer in its own zone first.
 
 **Not covered.** A machine that is resumed from a snapshot of a *running* node has not restarted, and takes no census, as before. Rule 6 assumes that a snapshot brings the monotonic clock back with the memory.
 If a hypervisor advances that clock, rules 3 and 4 are all that is left: they miss a snapshot of a running node that is put back and killed at once. We tried no real hypervisor.

@@ -62,8 +62,9 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if len(p.Nodes) == 0 {
 		return nil, errors.New("the profile names no nodes: list their API addresses under nodes")
 	}
+	finder := &finder{dial: dial}
 	transport := &http.Transport{
-		DialContext:         dial,
+		DialContext:         finder.find,
 		TLSClientConfig:     &tls.Config{RootCAs: roots, ServerName: p.ServerName, MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 8,
@@ -72,7 +73,7 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if p.Authority != nil {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
-	web := &http.Client{Transport: &deadlineTransport{Transport: transport}, CheckRedirect: onlySameRequest}
+	web := &http.Client{Transport: &deadlineTransport{Transport: transport, finder: finder}, CheckRedirect: finder.checkRedirect}
 	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web, signingKey: p.SigningKey}, nil
 }
 

@@ -25,6 +25,7 @@ func givingUpIn(ctx context.Context, timeout time.Duration) context.Context {
 // to, and an [api.TurnHeader]. A redirect passes through it again.
 type deadlineTransport struct {
 	*http.Transport
+	finder *finder
 	// turn is the last that a node gave.
 	turn atomic.Pointer[string]
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"runtime"
@@ -125,8 +126,9 @@ func (n *Node) probePeers() (peers []netip.AddrPort) {
 	if resolve == nil {
 		resolve = netip.ParseAddrPort
 	}
+	moved := n.movedSites()
 	for _, peer := range n.topology().Members() {
-		if addr, err := resolve(peer.Mesh); err == nil && peer.ID != n.self.ID {
+		if addr, err := resolve(cmp.Or(moved[peer.ID].Mesh, peer.Mesh)); err == nil && peer.ID != n.self.ID {
 			peers = append(peers, addr)
 		}
 	}

@@ -19,6 +19,8 @@ import (
 
 var OfferMethod, SurveyMethod, SecretsMethod = offerMethod, surveyMethod, secretsMethod
 
+var SignpostMethod = signpostMethod
+
 func (n *Node) Self() topology.Node              { return n.self }
 func (n *Node) Config() Config                   { return n.cfg }
 func (n *Node) Topology() topology.Topology      { return n.topology() }

@@ -95,6 +95,8 @@ type Client struct {
 	// partial has the start of a newer directory from each gateway. On a slow line several are sending
 	// at once, and neither they nor a stolen node may make the device start another's again.
 	partial map[int][]byte
+	// moved has the nodes that signposts have shown to be elsewhere than the directory says.
+	moved map[uint16]movedNode
 	// strangers counts the replies that have named a node which the directory lacks.
 	strangers uint
 	// invited counts the replies that have asked it to renew its key, since its last welcome.
@@ -122,7 +124,9 @@ func NewClient(config *Config, kept Kept) *Client {
 func (c *Client) Kept() Kept { return c.kept }
 
 // Gateway returns the node behind one of the device's gateways.
-func (c *Client) Gateway(gateway int) *directory.Node { return c.gateways[gateway%len(c.gateways)] }
+func (c *Client) Gateway(gateway int) *directory.Node {
+	return c.whereIs(c.gateways[gateway%len(c.gateways)])
+}
 
 // Protocol returns the version that the device now speaks.
 func (c *Client) Protocol() checkin.Protocol { return c.protocol }
@@ -264,6 +268,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	if first && c.renewing {
 		c.prepareToReport(reply.Seats, message)
 	}
+	c.followSignpost(reply)
 	result := Result{Replied: true}
 	if reply.Avoid != (checkin.Avoid{}) {
 		for i, n := range c.gateways {
@@ -391,7 +396,7 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 
 // useDirectory keeps the gateways that are still listed, and replaces the rest.
 func (c *Client) useDirectory(d *directory.Directory) {
-	c.kept.Directory, c.strangers = d, 0
+	c.kept.Directory, c.strangers, c.moved = d, 0, nil
 	if c.pairs.from != nil {
 		c.pairs.follow(c.exchanger(), c.pairs.seats, d) // after a restore every node has a new key
 	}

@@ -78,7 +78,7 @@ func (l *link) dialDetour(ctx context.Context, via *link) (*tls.Conn, error) {
 	if via == nil || !via.leadsTo(l.peer) {
 		return nil, errNoDetour
 	}
-	outer, err := via.dial(ctx)
+	outer, err := via.dial(ctx, via.foundAt())
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (l *link) awaitBetter(c *conn, detour bool) way {
 				_ = next.NetConn().Close() // nothing was sent on it
 			}
 		case <-tryDirect:
-			if direct, err := l.dial(c.ctx); err == nil {
+			if direct, err := l.find(c.ctx); err == nil {
 				l.awaitLull(c.ctx)
 				c.hangUp(errDirect)
 				return way{Conn: direct}
@@ -138,7 +138,7 @@ func (l *link) dialAnyWay(ctx context.Context) (way, error) {
 	if secured, err := l.dialDetour(ctx, l.nextWay()); err == nil {
 		return way{secured, true}, nil
 	}
-	direct, err := l.dial(ctx)
+	direct, err := l.find(ctx)
 	return way{Conn: direct}, err
 }
 
@@ -165,7 +165,7 @@ func (in *inbound) carry(to NodeID) error {
 	}
 	dialling, cancel := context.WithTimeout(context.WithValue(in.ctx, originKey{}, in.peer), dialTimeout)
 	defer cancel()
-	onward, err := m.dial(dialling, l.addr)
+	onward, err := m.dial(dialling, l.at(l.foundAt()))
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,11 @@ func OfGroups(c *api.Cluster) []api.Warning {
 		if n.Version != "" {
 			versions[n.Version] = true
 		}
+		if n.MovedTo != nil {
+			w.Add("node_moved", api.Notice, "", "If it is to stay there, stop it and use prearm cluster replace with its new addresses. Until then, homes that restart must first reach a node that has not moved.",
+				"Node %s answers at %s, and not at %s.", n.Name, n.MovedTo.Mesh, n.Mesh)
+			w.About(n.Name)
+		}
 		if n.Slow != "" {
 			w.Add("node_slow", api.Degraded, "", "Mend that machine, or use prearm cluster replace. This ends within 17 minutes of the node's being well.",
 				"Node %s has been far slower than the others in its %s. %s", n.Name, n.Slow, slowCost(n.Slow))

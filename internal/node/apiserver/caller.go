@@ -10,6 +10,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
@@ -148,6 +149,9 @@ func (s *Server) redirectToLeader(ctx context.Context, w http.ResponseWriter, r 
 	leader, known := s.cfg.FleetConfig().Topology.Node(s.cfg.Fleet.Leader())
 	if !known || leader.ID == s.cfg.Self {
 		return false, nil
+	}
+	if site, moved := s.cfg.Moved()[leader.ID]; moved {
+		w.Header().Set(api.MovedHeader, site.API)
 	}
 	http.Redirect(w, r, "https://"+leader.API+r.URL.RequestURI(), http.StatusTemporaryRedirect)
 	return true, nil

@@ -71,7 +71,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		c.StolenSince = append(c.StolenSince, since.Time())
 	}
 	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
-	slow := map[topology.NodeID]string{}
+	slow, moved := map[topology.NodeID]string{}, s.cfg.Moved()
 	for _, n := range s.cfg.SlowNodes() {
 		slow[n.ID] = n.Cause.String()
 	}
@@ -85,6 +85,9 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 			Reachable: answered || s.cfg.Congested(n.ID), Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
 			Slow: slow[n.ID], HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
 		})
+		if site, ok := moved[n.ID]; ok {
+			c.Nodes[len(c.Nodes)-1].MovedTo = &api.Addresses{Mesh: site.Mesh, API: site.API, Gateway: site.Gateway}
+		}
 	}
 	if enrolled, known := s.enrolled(config.Topology); known {
 		c.ExpectedStorm = api.InSeconds(homes.With(enrolled).Storm(costs))

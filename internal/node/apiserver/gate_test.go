@@ -128,6 +128,7 @@ func TestAFloodOfReadinessChecksSharesOneSurvey(t *testing.T) {
 			Clocks:      func() mesh.Clocks { return mesh.Clocks{Cluster: 1} },
 			HomePlan:    func() *balance.Plan { return new(balance.Plan) },
 			SlowNodes:   func() []multiraft.SlowNode { return nil },
+			Moved:       func() map[topology.NodeID]topology.Site { return nil },
 			Survey:      func(context.Context) map[topology.NodeID]NodeStatus { surveys.Add(1); return nil },
 		})
 		for range 1000 {

@@ -53,8 +53,14 @@ func (s *Server) keys() (api.Keys, error) {
 	if heard := s.cfg.ForgottenSerial(); keys.Skip > 0 && heard > listed.Serial {
 		keys.Skip = max(keys.Skip, heard-listed.Serial)
 	}
+	moved := map[string]string{}
+	for id, site := range s.cfg.Moved() {
+		if n := listed.Node(uint16(id)); n != nil && n.HTTPS != site.API {
+			moved[n.HTTPS] = site.API
+		}
+	}
 	return api.Keys{
-		Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Skip: keys.Skip, Nodes: listed.Nodes,
+		Moved: moved, Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Skip: keys.Skip, Nodes: listed.Nodes,
 		Secrets: each(keys.Secrets, func(name fleet.SecretName) api.Secret { return api.Secret{Epoch: name.Epoch, Made: timeOf(name.Made)} }),
 	}, nil
 }

@@ -117,12 +117,19 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Gateways = r.redirection(to)
 	reply.Avoid = r.plan.Avoid(to.sender.Device, cmp.Or(topology.NodeID(reply.Gateways[0]), r.gateway.cfg.Self))
 	reply.Seats = r.seats(to)
+	if signpost := r.gateway.cfg.Signpost; signpost != nil && (to.renewing || reply.Gateways[0] != 0) {
+		reply.Signpost = signpost()
+	}
 	r.body = reply.Append(r.body[:0])
 	for !r.seal(&a) {
-		if reply.Widening == "" && reply.Test == "" {
+		switch {
+		case reply.Signpost != "":
+			reply.Signpost, reply.Gateways = "", checkin.Gateways{}
+		case reply.Widening == "" && reply.Test == "":
 			return Limited
+		default:
+			reply.Widening, reply.Test, reply.Next = "", "", min(reply.Next, warrantDelay)
 		}
-		reply.Widening, reply.Test, reply.Next = "", "", min(reply.Next, warrantDelay)
 		r.body = reply.Append(r.body[:0])
 	}
 	r.out = to.deliver(r.out, r.sealed)

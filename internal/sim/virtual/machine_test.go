@@ -39,6 +39,7 @@ type machine struct {
 	link      *uplink.Link
 	processor processor
 	build     format.Build // nil until it is upgraded
+	bind      string       // empty until it is given another address
 
 	disk   *vfs.MemFS
 	memory *vfs.MemFS // outlasts the process, but not the boot
@@ -108,7 +109,7 @@ func (m *machine) Start() (err error) {
 		world = m.processor.wrap(world, m.site().Mesh)
 	}
 	l.node, err = node.Start(node.Config{
-		Identity: m.identity, Data: nodedir.DataPath(folder, m.name), World: world,
+		Identity: m.identity, Data: nodedir.DataPath(folder, m.name), World: world, Bind: m.bind,
 		Build: m.build, Log: m.logger(), SnapshotEvery: m.snapshotEvery(), Intercept: m.intercept,
 	})
 	if err != nil {
