@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [field, audit]
+  build-tags: [field, audit, kubernetes]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
