@@ -44,6 +44,7 @@ type pod struct {
 		NodeName   string
 		Containers []struct {
 			Args  []string
+			Env   []struct{ Name, Value string }
 			Ports []struct {
 				Name          string
 				ContainerPort int
@@ -54,12 +55,16 @@ type pod struct {
 			}
 		}
 		Volumes []struct {
-			Name   string
-			Secret struct{ SecretName string }
+			Name     string
+			Secret   struct{ SecretName string }
+			EmptyDir struct{ Medium string }
 		}
 		ServiceName string `json:"subdomain"`
 	}
 }
+
+// memory is the folder that stands for the pod's volume in memory.
+func (p pod) memory() string { return filepath.Join("/dev/shm", p.Metadata.UID) }
 
 func startKubelet(t *testing.T, dir string) *kubelet {
 	said := bufio.NewScanner(clitest.Start(t, "kubectl", "proxy", "--port", "0"))
@@ -122,7 +127,8 @@ func (k *kubelet) play(p pod) {
 	for !k.call("GET", "services/"+p.Spec.ServiceName, "", &service) && k.tick() {
 	}
 	ip := service.Spec.ClusterIP
-	args := k.mount(p, home, ip)
+	args, env := k.mount(p, home, ip)
+	defer func() { k.must(os.RemoveAll(p.memory())) }()
 
 	var stop func()
 	for ready := false; k.tick(); {
@@ -136,7 +142,7 @@ func (k *kubelet) play(p pod) {
 			stop()
 			stop = nil
 		case err != nil && stop == nil:
-			stop = k.start(home, args)
+			stop = k.start(home, args, env)
 		}
 		if ready != (stop != nil && k.probe(p, ip)) {
 			ready = !ready
@@ -149,13 +155,20 @@ func (k *kubelet) play(p pod) {
 	k.call("DELETE", "pods/"+name+"?gracePeriodSeconds=0", "", nil)
 }
 
-// mount makes the pod's volumes, waits for its secret as the first container would, and returns the node's arguments.
-func (k *kubelet) mount(p pod, home, ip string) []string {
+// mount makes the pod's volumes, waits for its secret as the first container would, and returns the node's arguments and environment.
+func (k *kubelet) mount(p pod, home, ip string) (args, env []string) {
 	node := p.Spec.Containers[0]
 	swaps := []string{"$(POD_IP)", ip}
+	folders := map[string]string{}
+	for _, volume := range p.Spec.Volumes {
+		folders[volume.Name] = filepath.Join(home, volume.Name)
+		if volume.EmptyDir.Medium == "Memory" {
+			folders[volume.Name] = p.memory()
+		}
+		k.must(os.MkdirAll(folders[volume.Name], 0o700))
+	}
 	for _, mount := range node.VolumeMounts {
-		k.must(os.MkdirAll(filepath.Join(home, mount.Name), 0o700))
-		swaps = append(swaps, mount.MountPath, filepath.Join(home, mount.Name))
+		swaps = append(swaps, mount.MountPath, folders[mount.Name])
 	}
 	k.call("PATCH", "pods/"+p.Metadata.Name+"/status", `{"status": {"initContainerStatuses": [{"name": "install", "state": {"running": {}}}]}}`, nil)
 	for _, volume := range p.Spec.Volumes {
@@ -163,23 +176,26 @@ func (k *kubelet) mount(p pod, home, ip string) []string {
 		for volume.Secret.SecretName != "" && !k.call("GET", "secrets/"+volume.Secret.SecretName, "", &secret) && k.tick() {
 		}
 		for file, text := range secret.Data {
-			k.must(os.WriteFile(filepath.Join(home, volume.Name, file), text, 0o640))
+			k.must(os.WriteFile(filepath.Join(folders[volume.Name], file), text, 0o640))
 		}
 	}
-	var args []string
+	here := strings.NewReplacer(swaps...).Replace
 	for _, arg := range node.Args {
-		args = append(args, strings.NewReplacer(swaps...).Replace(arg))
+		args = append(args, here(arg))
 	}
-	return args
+	for _, variable := range node.Env {
+		env = append(env, variable.Name+"="+here(variable.Value))
+	}
+	return args, env
 }
 
-func (k *kubelet) start(home string, args []string) (stop func()) {
+func (k *kubelet) start(home string, args, env []string) (stop func()) {
 	log, err := os.OpenFile(filepath.Join(home, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	k.must(err)
 	ctx, cancel := context.WithCancel(k.t.Context())
 	cmd := exec.CommandContext(ctx, k.program, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.Stderr, cmd.WaitDelay = log, time.Minute
+	cmd.Env, cmd.Stderr, cmd.WaitDelay = append(os.Environ(), env...), log, time.Minute
 	k.must(cmd.Start())
 	return func() {
 		cancel()

@@ -57,6 +57,7 @@ spec:
           args: {{ concat (list "node" "--identity" "/etc/prearm/identity.json" "--data" "/var/lib/prearm/data" "--bind" "$(POD_IP)" "--json") $.Values.flags | toJson }}
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: RUNTIME_DIRECTORY, value: /run/prearm}
           ports:
             - {name: mesh, containerPort: {{ include "port" .mesh }}}
             - {name: gateway, containerPort: {{ include "port" .gateway }}, protocol: UDP}
@@ -82,7 +83,11 @@ spec:
           volumeMounts:
             - {name: identity, mountPath: /etc/prearm, readOnly: true}
             - {name: disk, mountPath: /var/lib/prearm}
+            - {name: memory, mountPath: /run/prearm}
       volumes:
+        # It outlasts a crash of the container, and so shows the next one that its disk is not old.
+        - name: memory
+          emptyDir: {medium: Memory, sizeLimit: 8Mi}
         - name: identity
           secret: {secretName: prearm-{{ .name }}, optional: true, defaultMode: 0440}
   volumeClaimTemplates:
