@@ -1,14 +1,14 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-No row is still open. Of the 109 here, 69 are mended, 36 are said, 3 are shut out, and one was not reproduced. The last nine were found meanwhile.
+No row is still open. Of the 109 here, 68 are mended, 37 are said, 3 are shut out, and one was not reproduced. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
 - *Said* means that the truth cannot be known, and the output says so.
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
-A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
+A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them. Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -18,7 +18,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | mended | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | A turn to a longer product is refused if it needs agents of 0.2.0 or earlier |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
-| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | mended | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
