@@ -55,7 +55,7 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 		// A gap stays open until a device with spare power checks in, so in a small shard those check
 		// in more often.
 		period = min(period, max(2*recallDelay, time.Duration(s.enrolled())*maxCheckInGap))
-		if s.loans.fleetHandingOver || s.waitsToFill() {
+		if s.loans.fleetHandingOver || s.loans.recalling || s.waitsToFill() {
 			period = min(period, max(2*recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 		}
 	}
