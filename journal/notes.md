@@ -56,7 +56,7 @@ By rule 5, a node with a wrong note also has an old disk, so at most two have. T
 | rule 3 | 33,398 | only that a late claim undoes a newer one |
 | rule 4, vouching | 10,047 | a loss |
 | rule 4, the second voucher | 21,265 | a loss |
-| rule 4, doubting the vouchers | a written history | not played |
+| rule 4, doubting the vouchers | a written history | a loss |
 | rule 5 | a written history | a loss |
 | rule 6 | 26,203 | a loss |
 | rule 7 | a written history | not played |

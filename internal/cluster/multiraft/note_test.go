@@ -292,6 +292,44 @@ func TestAVoucherWhoseDiskHasRunElsewhereIsNotTrusted(t *testing.T) {
 	})
 }
 
+// Nodes 3 and 4 both go back to old machines and disks. Node 5 knows that of 4, but missed the move of 3.
+func TestAVoucherThatIsDoubtedVouchesForNobody(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.settle()
+		time.Sleep(time.Second)
+		disks, machines := map[NodeID]*vfs.MemFS{}, map[NodeID]boot{}
+		for _, id := range []NodeID{4, 3} {
+			c.end(id)
+			disks[id], machines[id] = c.image(id), c.boots[id].frozen()
+			c.setBoot(id, newBoot())
+			if id == 3 {
+				c.cutOff(5)
+			}
+			c.start(id)
+			c.await("the census", 3*time.Second, func() bool { return c.status(id).CaughtUp })
+			time.Sleep(time.Second)
+		}
+		c.net.hold(func(m message) bool {
+			return m.from == 5 || m.to == 5 || m.to == 1 && m.method == methodAppend || m.from == 1 && m.method == methodVote
+		})
+		if c.status(2).Leader == 1 {
+			c.node(2).Replica(group).campaign(0)
+			time.Sleep(time.Second)
+		}
+		c.mustSave(2, 3)
+		c.end(3, 4)
+		c.kill(2)
+		maps.Copy(c.disks, disks)
+		maps.Copy(c.boots, machines)
+		c.cutOff()
+		c.start(3, 4)
+		if c.save(5, 10*time.Second) {
+			t.Error("a log that lacks saved reports was elected")
+		}
+		c.recover()
+	})
+}
+
 // Node 3 pledges to 4 and 5 and crashes. If it then went on with 1 and 2 alone, the pledge would excuse a later run.
 func TestANoteDoesNotOutliveAPledge(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {

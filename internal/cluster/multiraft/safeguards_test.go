@@ -62,6 +62,7 @@ var safeguards = []safeguard{
 	without("the check of the machine's clock", "TestNoNoteExcuses/a_snapshot", inLocker("slip", "by > maxSlip", "false")),
 	without("one place for a note", "TestNoNoteExcuses/a_note", inLocker("Locker.withdraw", "l.put(item{key: it.key}) != nil", "it.note == nil"), inLocker("Locker.Leave", "len(l.pick(all)) > 0 && ", "")),
 	without("the count of starts", "TestAVoucherWhoseDisk", inLocker("Locker.accept", "it.start < l.start-1", "false")),
+	without("doubting the vouchers", "TestAVoucherThatIsDoubted", here("survey.trusted", "s.isVouchedFor(seat, seats)", "s.isVouchedFor(seat, slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(i int) bool { return s.answers[i] == nil }))")),
 	without("the pledge in a note", "TestANoteDoesNotOutlive", here("survey.isVouchedFor", "!nobody(witness)", "false")),
 	without("the order of claims", "TestAClaimThatComesLate", here("Replica.takeClaim", "return false", "continue")),
 	without("barring a leaver's census", "TestALeaverThatIsRolledBack", here("survey.isLeaving", "a.leaver == self", "false")),
