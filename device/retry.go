@@ -40,6 +40,8 @@ const (
 	// fit in its lease, and in the longest stay with one gateway. A stolen one can name any spread (promise 9).
 	maxResendDelay = 7 * time.Second
 	sparedWaits    = 5
+	// A spread of over longSpread says that the links have nothing to spare.
+	longSpread = 3 * time.Second
 	// The back-off stops at maxBackoffFactor times the first wait, or at outageInterval if that is
 	// longer. So that is how soon after an outage the cluster hears from every device.
 	maxBackoffFactor = 4
@@ -66,6 +68,8 @@ type retry struct {
 	avoided    [len(checkin.Gateways{})]bool // as the last reply said, less those that resends have tried since
 	// misled says that a try to leave the last gateway has failed. The next does not go by avoided, which may be a thief's word.
 	misled bool
+	// overdue says that the home gateway answered a report only after a long wait had run out. The next request goes to another.
+	overdue bool
 	// first is the wait before a request's first resend.
 	first     time.Duration
 	roundTrip time.Duration // from the first sending of the last request that was answered, in time or late
@@ -83,6 +87,7 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 		r.since = now
 		r.misled = false
 	}
+	r.overdue = gateway == r.home && r.unanswered > 1 && d.leavesSlowGateways() && d.exchange.fresh == 0
 	r.home = gateway
 	r.unanswered = 0
 	if resend > 0 {
@@ -99,7 +104,9 @@ func (d *Device) turnToReport(now unit.Instant) unit.Instant {
 }
 
 // Prefer makes a gateway the home gateway, as the last reply asked.
-func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateways }
+func (d *Device) Prefer(gateway int) {
+	d.retry.home, d.retry.overdue = gateway%d.config.Gateways, false
+}
 
 // Avoid says which gateways the last reply told the device to avoid. The first sends of a request pass them over.
 func (d *Device) Avoid(gateways [len(checkin.Gateways{})]bool) { d.retry.avoided = gateways }
@@ -149,6 +156,10 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	if try == 0 {
 		r.leaving = d.mustChangeGateway(now, routine)
 		r.detour = d.intn(max(gateways-1, 1) * max(gateways-2, 1)) // even, whether or not one is avoided
+		if r.overdue && r.spread <= longSpread {                   // under a long spread every gateway is late
+			r.home = d.other(r.home, 0, true)
+		}
+		r.overdue = false
 		switch {
 		case r.leaving:
 			// r.first came from the gateway that is being left, so cap it. A stolen node would name
@@ -195,19 +206,18 @@ func (d *Device) reportsInAWave() bool {
 	return d.exchange.rearming && d.exchange.fresh == 0 && d.retry.spread == 0
 }
 
-// turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. In a storm
-// that gateway is more likely slow than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are long
-// it gets only one. In a wave that is resend 3, since many homes may have lost it with its site, and then a packet too.
-// If waits are quick it gets only resend 2: by resend 4 a gateway that could serve the storm would have done so.
+// leavesSlowGateways reports whether the device is in a storm whose waits are long. A gateway that lets one pass is dead or slow.
+func (d *Device) leavesSlowGateways() bool { return d.exchange.rearming && d.retry.first > longWait }
+
+// turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. After a short wait in a storm
+// that gateway is more likely busy than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are quick it gets only
+// resend 2: by resend 4 a gateway that could serve the storm would have done so.
 func (d *Device) turnOf(try int) int {
-	if !d.exchange.rearming {
+	if !d.exchange.rearming || d.leavesSlowGateways() {
 		return try
 	}
 	homeward := []int{2, 4}
-	switch first := d.retry.first; {
-	case first > longWait && d.reportsInAWave():
-		homeward = []int{3}
-	case first > longWait, first <= quickWait:
+	if d.retry.first <= quickWait {
 		homeward = []int{2}
 	}
 	before, found := slices.BinarySearch(homeward, try)
@@ -223,7 +233,7 @@ func (d *Device) resendLimit(now unit.Instant, try int) time.Duration {
 	most := min(max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
 	if d.exchange.rearming {
 		doublings, longest := try+1-steadyResends, maxResendDelay
-		if d.retry.spread > 0 { // the cluster has said that its links have nothing to spare
+		if d.retry.spread > longSpread {
 			doublings, longest = doublings+1, max(longest, min(d.expires.Sub(now), 2*d.config.Envelope.Silence)/sparedWaits)
 		}
 		return min(first<<min(max(doublings, 0), 10), most, longest)
@@ -258,6 +268,20 @@ func (d *Device) requestLife() time.Duration {
 func (d *Device) NoteLateReply(now unit.Instant) {
 	if x := &d.exchange; x.open {
 		d.retry.roundTrip = max(d.retry.roundTrip, now.Sub(x.waitingSince))
+	}
+}
+
+// A reminder is a gateway's word that the open request has not reached it.
+type reminder struct {
+	heeded, due bool
+	gateway     int
+}
+
+// NoteReminder tells the device that a gateway has sent its last reply again, as a reminder. If the open request went there it was lost, and
+// goes again at once. Only one is heeded for each request, and it puts off no other send. So a stolen gateway gains nothing by it (promise 9).
+func (d *Device) NoteReminder(now unit.Instant, gateway int) {
+	if x := &d.exchange; x.open && !x.reminder.heeded && x.sentTo[gateway%len(x.sentTo)] != 0 {
+		x.reminder, d.due = reminder{heeded: true, due: true, gateway: gateway}, now
 	}
 }
 

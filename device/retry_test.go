@@ -107,7 +107,7 @@ func TestTheFirstResendsOfAStormComeInNoWave(t *testing.T) {
 }
 
 func TestTheBackOffEasesAsTheLeaseRunsDown(t *testing.T) {
-	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay, Spread: time.Second})
+	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay, Spread: longSpread + time.Second})
 	lastSend, longest := r.now, time.Duration(0)
 	r.sent = func(Send, int) {
 		if left, gap := r.expires.Sub(lastSend), r.now.Sub(lastSend); left < 35*time.Second && gap > maxResendDelay+SamplePeriod {
@@ -121,11 +121,11 @@ func TestTheBackOffEasesAsTheLeaseRunsDown(t *testing.T) {
 }
 
 // A lost site may have had two of a home's five gateways.
-func TestInALargeStormTheFirstThreeSendsGoToThreeGateways(t *testing.T) {
+func TestInALargeStormTheFirstFiveSendsGoToFiveGateways(t *testing.T) {
 	for seed := range uint64(20) {
 		times, gateways := sendsAfterARelease(seed, 3300*time.Millisecond)
-		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:3]))); len(tried) != 3 || gateways[3] != gateways[0] || times[2]-times[0] > 9*time.Second {
-			t.Errorf("it went to the gateways %v, at %v", gateways[:4], times[:4])
+		if tried := slices.Compact(slices.Sorted(slices.Values(gateways[:5]))); len(tried) != 5 || gateways[5] != gateways[0] || times[2]-times[0] > 9*time.Second {
+			t.Errorf("it went to the gateways %v, at %v", gateways[:6], times[:6])
 		}
 	}
 }
@@ -239,5 +239,22 @@ func TestNoGatewayKeepsADeviceByAnsweringLateAndCallingTheOthersDown(t *testing.
 	}
 	if !tried[1] || !tried[3] {
 		t.Errorf("in an hour it tried only %v", tried)
+	}
+}
+
+func TestAHomeAcknowledgesElsewhereIfItsGatewayLetALongWaitPass(t *testing.T) {
+	for _, c := range []struct {
+		resend, took time.Duration
+		leaves       bool
+	}{{3 * time.Second, 4 * time.Second, true}, {3 * time.Second, 2 * time.Second, false}, {time.Second, 2 * time.Second, false}} {
+		r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: c.resend})
+		r.timeToReport()
+		r.run(c.took, plan.Nominal)
+		var gateways []int
+		r.sent = func(_ Send, gateway int) { gateways = append(gateways, gateway) }
+		r.tell(0, checkin.Reply{Plan: usualPlan(2), Saved: r.request.Reports[0].Number, Resend: c.resend, Time: epoch.Add(time.Duration(r.now))})
+		if len(gateways) != 1 || (gateways[0] != 0) != c.leaves {
+			t.Errorf("told %v and answered after %v, it acknowledged at %v", c.resend, c.took, gateways)
+		}
 	}
 }

@@ -30,6 +30,8 @@ type delivery struct {
 	// replied says that Reply answers the open request, and late that the message answered an earlier
 	// one. theft says that a node which the device trusted has turned out to be stolen.
 	replied, late, theft bool
+	// reminded says that the message was the last reply again, sent as a reminder.
+	reminded bool
 	// redirected says that the device is to prefer the gateway preferred.
 	redirected bool
 	preferred  int
@@ -54,6 +56,10 @@ type sender struct {
 	client  *handshake.Client
 	request context.Context // ends when a request is answered
 	cancel  context.CancelFunc
+	// reporting says that the newest request has reports. A reminder would come to the socket that had their
+	// reply, so that request ends only when the next is answered too, by endReport.
+	reporting bool
+	endReport context.CancelFunc
 
 	unanswered int
 	blocked    bool // the last answer came by HTTPS
@@ -75,7 +81,8 @@ func (c *sender) open(ctx context.Context, q *checkin.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.client.Open(q)
-	if c.request == nil || c.request.Err() != nil {
+	c.reporting = q.HasReports()
+	if c.cancel == nil || c.request.Err() != nil {
 		c.request, c.cancel = context.WithCancel(ctx)
 	}
 }
@@ -110,9 +117,10 @@ func (c *sender) transmit(ctx context.Context, way delivery, message []byte) {
 		until = ctx
 	}
 	listening, stop := context.WithTimeout(until, plan.SlowRequestLife)
+	remindable := c.reporting && !way.https && !handshake.IsHello(message)
 	c.running.Go(func() {
 		defer stop()
-		by(listening, to, message, func(answer []byte) bool { return c.receive(ctx, way, answer) })
+		by(listening, to, message, func(answer []byte) bool { return c.receive(ctx, way, answer) && !remindable })
 	})
 }
 
@@ -131,9 +139,9 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	c.mu.Unlock()
 	d.replied = result.Replied
 	d.redirected, d.preferred, d.avoid = result.Redirected, result.Preferred, result.Avoid
-	d.late = result.Late
+	d.late, d.reminded = result.Late, result.Reminded
 	d.theft = result.Theft
-	if result.Replied || result.Late || result.Changed {
+	if result.Replied || result.Late || result.Reminded || result.Changed {
 		c.deliver(ctx, d)
 	}
 	return result.Replied || result.Late || result.Changed || result.Send != nil
@@ -166,12 +174,20 @@ func (c *sender) answered(d delivery) {
 	c.unanswered = 0
 	c.blocked = d.https
 	c.worked = !d.https
+	var endReport context.CancelFunc
+	if c.reporting && !d.https {
+		endReport, c.cancel = c.cancel, nil
+	}
 	c.drop()
+	c.endReport = endReport
 }
 
 func (c *sender) drop() {
 	if c.cancel != nil {
 		c.cancel()
+	}
+	if c.endReport != nil {
+		c.endReport()
 	}
 }
 

@@ -25,7 +25,7 @@ var (
 	reply = checkin.Reply{
 		Number: request.Number, Plan: plan.Plan{Version: 13, Curve: line, Lease: 2 * time.Minute, Sustain: 15 * time.Minute, Restore: plan.LastSlot},
 		Confirm: true, Recorded: 12, Saved: 5, Time: 1_800_000_009_000, Next: 20 * time.Second, Resend: time.Second,
-		Renew: true, Gateways: checkin.Gateways{3, 4, 5, 6, 300}, Avoid: checkin.Avoid{4, 300}, Spread: 12 * time.Second,
+		Renew: true, Gateways: checkin.Gateways{3, 4, 5, 6, 300}, Avoid: checkin.Avoid{4, 300}, Spread: 12 * time.Second, Hold: 9 * time.Second, Reminder: true,
 	}
 )
 

@@ -72,6 +72,8 @@ type Client struct {
 	plain []byte
 	// givenUp are the newest requests that were replaced unanswered, since the last reply.
 	givenUp []seal.RequestID
+	// answered is the request that last had a reply.
+	answered seal.RequestID
 
 	sent       bool             // iv has been used
 	waiting    bool             // for the open request's reply
@@ -210,6 +212,8 @@ type Result struct {
 	// Late says that it was the reply to a request that had been given up. The shell must call the
 	// device's NoteLateReply.
 	Late bool
+	// Reminded says that the gateway has sent the last reply again, since the open request has not reached it. The shell should call the device's NoteReminder.
+	Reminded bool
 	// Redirected says that the reply names the gateway to prefer. The shell must call the device's
 	// Prefer with Preferred, after the device has taken the reply.
 	Redirected bool
@@ -251,7 +255,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	}
 	plain, err := seal.OpenReply(c.plain[:0], c.key, c.iv.Request(), message)
 	if err != nil {
-		return Result{Late: c.answersGivenUp(message)}
+		return Result{Late: c.answersGivenUp(message), Reminded: c.reminds(message)}
 	}
 	body, in := c.config.Protocols.Decode(plain)
 	if reply.Decode(body) != nil {
@@ -264,7 +268,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	first := c.waiting
 	c.waiting = false
 	c.unanswered = 0
-	c.givenUp = nil
+	c.givenUp, c.answered = nil, c.iv.Request()
 	if first && c.renewing {
 		c.prepareToReport(reply.Seats, message)
 	}
@@ -315,6 +319,16 @@ func (c *Client) answersGivenUp(message []byte) bool {
 		_, err := seal.OpenReply(c.plain[:0], c.key, request, message)
 		return err == nil
 	})
+}
+
+func (c *Client) reminds(message []byte) bool {
+	plain, err := seal.OpenReply(c.plain[:0], c.key, c.answered, message)
+	if err != nil {
+		return false
+	}
+	var reply checkin.Reply
+	body, _ := c.config.Protocols.Decode(plain)
+	return reply.Decode(body) == nil && reply.Reminder
 }
 
 // useGateways switches to the gateways that the cluster asks for, and returns the index of the first.

@@ -10,7 +10,7 @@ import (
 // play has some of a node's homes report at once, and answers them at a steady rate. It returns the delay that each of the last hundred is told.
 func play(p *Progress, n Node, reporting int, length time.Duration, now unit.Instant) (told time.Duration) {
 	for range reporting {
-		p.Queued(now)
+		p.Queued(&n, now)
 	}
 	for range reporting / 100 {
 		now = now.Add(length * 100 / time.Duration(reporting))
@@ -38,7 +38,7 @@ func TestAStormsSlowStartLengthensNoDelay(t *testing.T) {
 	var p Progress
 	now := unit.Instant(time.Minute)
 	for range 48_000 {
-		p.Queued(now)
+		p.Queued(&n, now)
 	}
 	now = now.Add(200 * time.Millisecond)
 	p.Answered(n, 100, 0, now)
@@ -61,7 +61,7 @@ func TestAWaitForALeaderIsNotTakenForAStormsPace(t *testing.T) {
 	var p Progress
 	now := unit.Instant(time.Minute)
 	for range 64 {
-		p.Queued(now)
+		p.Queued(&n, now)
 	}
 	now = now.Add(4 * time.Second)
 	for range 8 {

@@ -103,6 +103,7 @@ func (m metricWriter) traffic(s *Server) {
 	for outcome, n := range s.cfg.Gateway() {
 		m.counter("gateway_packets_total", "Packets from devices, by what became of them.", n, "outcome", gateway.Outcome(outcome).String())
 	}
+	m.counter("gateway_reminders_total", "Replies sent again in a storm, because they or their acknowledgements were lost.", s.cfg.Reminders())
 	stats := s.cfg.Shards.Stats()
 	m.counter("shard_entries_total", "Log entries committed by the shards that this node led.", stats.Entries)
 	m.counter("shard_checkins_total", "Check-ins in those entries.", stats.CheckIns)

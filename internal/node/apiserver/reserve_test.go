@@ -84,6 +84,7 @@ func TestMetricsKeepToTheConventions(t *testing.T) {
 		}
 		for _, want := range []string{
 			`prearm_region_leased_devices{region="coast"} 3`, `prearm_region_overdue_watts{region="coast"} 0`, `prearm_region_share_watts{region="north"} 10000`,
+			"prearm_gateway_reminders_total 0",
 			"prearm_cluster_spare_nodes 2", `prearm_group_caught_up_seats{group="fleet"} 5`, "prearm_frequency_hertz 49.98",
 		} {
 			if !bytes.Contains(metrics, []byte(want+"\n")) {

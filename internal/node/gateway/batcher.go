@@ -37,7 +37,7 @@ func (b *batcher) add(c *request, body []byte, now unit.Instant, node *storm.Nod
 		return false
 	}
 	if c.reporting {
-		b.gateway.progress.Queued(now)
+		b.gateway.progress.Queued(node, now)
 	}
 	if (c.reporting || c.patient) && b.gateway.surge.Add(node, now) {
 		b.gateway.stormUntil.Store(int64(b.gateway.surge.Until))
@@ -142,9 +142,10 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
 	w.gateway.progress.Answered(w.node, p.reports, acknowledgements, now)
 	ackDelay := w.gateway.progress.AckDelay(w.paced, now)
-	var stormLeft time.Duration
+	longestResend := max(ackDelay, w.paced.ResendDelay(0))
+	stormLeft, roundTrip := w.gateway.progress.Booked(now), w.gateway.cfg.RoundTrip()
 	if now < w.gateway.surge.Until {
-		stormLeft = w.gateway.progress.Left(w.node)
+		stormLeft = max(stormLeft, w.gateway.progress.Left(&w.node, now))
 	}
 	for i := range requests {
 		c := &requests[i]
@@ -161,6 +162,12 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 				w.gateway.impersonations.noteRefusal(c)
 			}
 			a.first = verdict == shard.Accepted
+			if a.outcome == Answered && c.reporting && v.unhurried && !w.slow {
+				a.hold = w.gateway.progress.Hold(&w.node, roundTrip, now)
+			}
+			if a.first && c.reporting { // if the shard had seen it, another gateway has answered it, or it is a replay
+				w.awaitAcknowledgement(c, v, longestResend, now.Add(a.hold))
+			}
 			if verdict == shard.Stale && c.hasNonce {
 				a.outcome = Answered
 				a.body = v.restart(c)

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"prearm/internal/core/reminder"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -42,6 +43,8 @@ type cachedDevice struct {
 	digest uint32
 	// lastAddr is a hash of the address that a reply last went to, and lastSent is when it went.
 	lastAddr uint32
+	// ticket is the entry of reply among those that await an acknowledgement.
+	ticket   reminder.Ticket
 	lastSent unit.Instant
 
 	inFlight checkin.Number

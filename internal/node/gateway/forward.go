@@ -42,9 +42,11 @@ func (g *Gateway) forward() {
 	}
 }
 
-func (g *Gateway) wakeForwarder() {
+func (g *Gateway) wakeForwarder() { signal(g.wake) }
+
+func signal(wake chan<- struct{}) {
 	select {
-	case g.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }

@@ -44,11 +44,12 @@ const self, wellNode, deadNode = 1, 2, 3
 // A bench is a gateway between a socket and a shard that are both the test's.
 type bench struct {
 	*gateway.Gateway
-	t       *testing.T
-	in, out chan udp.Packet
-	closed  chan struct{}
-	commit  atomic.Int64 // the time that the shard takes
-	lookUp  atomic.Int64 // the time that it takes to find public keys
+	t           *testing.T
+	in, out     chan udp.Packet
+	closed      chan struct{}
+	commit      atomic.Int64 // the time that the shard takes
+	lookUp      atomic.Int64 // the time that it takes to find public keys
+	packetsPerS atomic.Int64 // that the node has measured
 
 	mu      sync.Mutex
 	shard   *shard.Shard
@@ -73,7 +74,7 @@ func withGateway(t *testing.T, test func(*bench)) {
 		p.Gateway = gateway.Open(gateway.Config{
 			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },
-			Self:     self, Machine: func() storm.Machine { return storm.Machine{} }, Plan: func() *balance.Plan { return homes },
+			Self:     self, Machine: func() storm.Machine { return storm.Machine{Packets: storm.PacketRate(p.packetsPerS.Load())} }, Plan: func() *balance.Plan { return homes },
 			RoundTrip: func() time.Duration { return 0 }, Slow: func() bool { return false },
 			Peers: func() []topology.NodeID { return []topology.NodeID{wellNode} },
 			Keys: func() (keys *gateway.Keys) {

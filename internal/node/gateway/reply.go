@@ -55,8 +55,12 @@ type answer struct {
 	ackDelay time.Duration
 	// stormLeft is how much longer a storm should last, or zero.
 	stormLeft time.Duration
+	// hold is how long its home is to keep the acknowledgement.
+	hold time.Duration
 	// first is set if the shard had not seen the request before.
 	first bool
+	// reminder is set if it is sent again unasked.
+	reminder bool
 }
 
 // A replier seals replies, and sends them in batches.
@@ -107,10 +111,14 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		reply.Confirm = true // an acknowledgement that is already in the queue leaves the node no idle moment
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
 	}
+	if reply.Hold = min(a.hold, storm.LongestPutOff(reply.Plan.Lease)); reply.Hold > 0 {
+		reply.Resend = storm.TurnResend
+	}
 	reply.Resend = r.paced.WithinLease(reply.Resend, reply.Plan.Lease)
 	if to.patient {
 		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft, time.Duration(to.leaseS)*time.Second)
 	}
+	reply.Reminder = a.reminder
 	reply.Spread = r.paced.Spread()
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)

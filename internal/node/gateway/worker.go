@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/reminder"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 	"prearm/protocol/checkin"
@@ -268,6 +269,10 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 		}
 		v := w.gateway.cache.enter(&a.request)
 		a.patient = a.acknowledging && !a.reporting && v.unhurried
+		if v.ticket != (reminder.Ticket{}) && a.number > v.newest {
+			w.gateway.awaited.Heard(v.ticket, now)
+			v.ticket = reminder.Ticket{}
+		}
 		a.outcome = v.admit(&a.request, now, crossing)
 		if a.number < v.newest {
 			w.gateway.impersonations.noteRefusal(&a.request)

@@ -193,6 +193,10 @@ func (l *lane) deliver(f flight) {
 	if result.Late {
 		s.device.NoteLateReply(s.clock(l.now))
 	}
+	if result.Reminded {
+		s.device.NoteReminder(s.clock(l.now), int(f.gateway))
+		l.serve(s)
+	}
 	if !result.Replied {
 		l.record.Extra(l.now, s.index, 0, 1)
 		return
