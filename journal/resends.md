@@ -4,7 +4,7 @@
 The cluster's rules are [one page](../internal/core/storm/storm.go), and the device's [another](../device/retry.go).
 
 1. A request's id names the gateway that was asked first. A gateway that is over 250 ms behind **defers** resends to that gateway, if it is well.
-2. In a storm a device's second and fourth resends go back to its first gateway, which merges them.
+2. In a storm a device's second and fourth resends go back to its first gateway, which merges them, unless [its waits are long](reminders.md).
 3. Replies name the first wait: from the node's devices, its spare cores and whether it is behind a tunnel, or the time that the reply took if that is more.
 4. Gateways forward together, every 40 or 80 ms. A batcher has one batch in flight and sends its own replies, so batches grow when a disk or a link is slow.
 
