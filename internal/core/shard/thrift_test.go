@@ -108,3 +108,17 @@ func TestBatteriesMakeRoomForACarThatIsAQuarterOfTheShare(t *testing.T) {
 		t.Errorf("the region fell to %.1f%%, and %.1f%% is armed", least, r.floor())
 	}
 }
+
+// V1661. The north has only three heaters, each at 90% of its rating, and lends the rest of its share.
+func TestALenderKeepsRoomForTheRatingsOfItsLastLoads(t *testing.T) {
+	w := newWorld(t, 1, static, 40, 400)
+	north := w.regions[0]
+	offering(north, 0, 0)
+	w.run(static.Lease)
+	for _, i := range []int{2, 3, 7} {
+		north.homes[i].offer = 2700
+	}
+	if w.run(time.Minute); north.Summary().Floor[0] != 3*2700 || north.Summary().Lent < 21_000 {
+		t.Errorf("%d W are armed, and %d W lent", north.Summary().Floor[0], north.Summary().Lent)
+	}
+}
