@@ -50,8 +50,6 @@ var markedSchedules = map[string]mark{
 	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
 	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000, someOrders: true},
-
-	"TestStaircaseSchedules/emptying/4": {bug: "V1661", regions: []string{"added"}, from: 102.8, to: 103.3, most: 5300, someOrders: true},
 }
 
 type placedMark struct {
