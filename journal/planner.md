@@ -79,3 +79,9 @@ Those seeds also pass without this rule, so nothing shows that it was the cure, 
 A battery that is running out offers less at every check-in, and was replanned all the way down to 1 W. A least *share* would starve a fleet that has
 sold little of what it has. So an *offer* under 200 W gets nothing, unless there is a gap or the floor needs it. Over four scenarios, changes to a share
 of under 50 W fell from 4,370 to 125, and all changes to a share by 6%.
+
+## The first heaters on a line
+
+A step's level depends on how much load the planner expects. It took that from the offers so far, so as a region started it expected heaters to fill in for batteries that had yet to be heard.
+Their steps were then too steep, and the line was full with the region at 94% until they next checked in. `TestSmallRegionsStayWhole/7` showed it once, and a trace of its grants showed why.
+While over a tenth of the homes hold no plan, only the loads' quota is now expected. With heaters heard a second before batteries, the worst of ten seeds went from 95.3 to 98.3% (`shard.TestTheFirstHeatersLeaveALineToTheBatteriesThatComeLater`).

@@ -122,3 +122,20 @@ func TestALenderKeepsRoomForTheRatingsOfItsLastLoads(t *testing.T) {
 		t.Errorf("%d W are armed, and %d W lent", north.Summary().Floor[0], north.Summary().Lent)
 	}
 }
+
+// The batteries could carry the whole share, but heaters are among the first to be heard.
+func TestTheFirstHeatersLeaveALineToTheBatteriesThatComeLater(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, droop(), 500)
+		r := w.regions[0]
+		r.assignment.Share = 300_000
+		for _, h := range r.homes {
+			if h.next = w.now + w.upTo(3*time.Second); !h.Kind.Switched() {
+				h.next += time.Second
+			}
+		}
+		if w.run(8 * time.Second); w.deliverable(r) < 98 {
+			t.Errorf("seed %d: %.1f%% is deliverable", seed, w.deliverable(r))
+		}
+	}
+}
