@@ -14,8 +14,9 @@ import (
 const (
 	methodVouch = "shard/vouch"
 
-	// patience is how long a leader waits for one seat before it asks another too, beyond what its own check took.
-	patience = 150 * time.Millisecond
+	// patience is how long a leader waits for one seat before it asks another too, beyond what its own check and its own link take.
+	// It looks so many times meanwhile, since that link's queue comes and goes.
+	patience, looks = 150 * time.Millisecond, 3
 	// gatheringTime is when it goes on with the vouchers that it has.
 	gatheringTime = checkingTime + time.Second
 	// shunningTime is how long a seat that failed it is asked last.
@@ -82,8 +83,9 @@ func (g *gathering) gather(ctx context.Context) error {
 		g.tally.Batch = g.docket.batch.Hash(g.id)
 		g.tally.Add(g.vouch(g.tally.Batch, genuine))
 	}
-	overdue := time.NewTicker(patience + g.slack() + time.Since(began))
-	defer overdue.Stop()
+	checking, since := time.Since(began), time.Now()
+	look := time.NewTicker(patience / looks)
+	defer look.Stop()
 	for g.answered < g.asked && len(g.unproved()) > 0 && asking.Err() == nil && g.leading() {
 		select {
 		case v := <-g.answers:
@@ -91,9 +93,12 @@ func (g *gathering) gather(ctx context.Context) error {
 				g.shun(topology.NodeID(v.Node))
 				g.askNext(asking)
 			}
-		case <-overdue.C:
-			g.shun(g.seats[g.asked-1])
-			g.askNext(asking)
+		case <-look.C:
+			if time.Since(since) >= patience+checking+min(g.slack(), 2*g.cfg.RoundTrip()) {
+				since = time.Now()
+				g.shun(g.seats[g.asked-1])
+				g.askNext(asking)
+			}
 		case <-asking.Done():
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,8 @@ type Config struct {
 	Busy func() bool
 	// Slow reports whether a node is passed over for its slowness.
 	Slow func(topology.NodeID) bool
+	// RoundTrip returns how long most peers now take to answer.
+	RoundTrip func() time.Duration
 }
 
 // A Notary serves one node. It is safe for concurrent use.

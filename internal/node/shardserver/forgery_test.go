@@ -229,6 +229,23 @@ func TestNoTwoSeatsKeepATrueReportFromBeingSaved(t *testing.T) {
 	}
 }
 
+// A leader whose link a storm has filled asks for slack for ten minutes. That is no reason to wait for one seat while the others answer.
+func TestASlowSeatHoldsUpNoVoucherWhileTheLeadersLinkIsClear(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		h := c.enroll(1)[0]
+		c.slacks.Store(mesh.NodeID(c.afterLeader(0)), 3*time.Second)
+		slow := mesh.NodeID(c.afterLeader(1))
+		c.gateway = c.nodes[c.afterLeader(0)-1]
+		c.net.Pause(slow)
+		defer c.net.Resume(slow)
+		began := time.Now()
+		if replies := c.send(h.report()); replies[0].Saved != 1 || time.Since(began) > 300*time.Millisecond {
+			t.Errorf("the reply is %+v after %v", replies[0], time.Since(began))
+		}
+	})
+}
+
 // Promise 8. Whatever one home makes of its tags, the others' reports in its batch are saved.
 func TestTheSignatureDecidesWhereTagsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

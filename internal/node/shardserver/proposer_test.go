@@ -33,6 +33,7 @@ type cluster struct {
 	// starved makes each reading of a server's clock take a second.
 	starved atomic.Bool
 	net     *meshtest.Network
+	slacks  *sync.Map
 	// stamped is called once, between an entry's stamp and its proposal.
 	stamped atomic.Pointer[func()]
 }
@@ -40,7 +41,7 @@ type cluster struct {
 // startCluster opens the shard, and waits for its leader.
 func startCluster(t *testing.T) *cluster {
 	c, meshes := &cluster{t: t}, meshtest.NewCluster(t, topology.Voters)
-	c.net = meshes.Net
+	c.net, c.slacks = meshes.Net, &meshes.Slacks
 	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
 	layout.Regions = []topology.Region{{Name: "north", Shards: []shard.ID{theShard}}}

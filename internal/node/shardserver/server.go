@@ -84,7 +84,9 @@ type Stats struct {
 func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
-	k.notary = notary.New(notary.Config{Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip, Slow: cfg.Host.Slow})
+	k.notary = notary.New(notary.Config{
+		Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip, Slow: cfg.Host.Slow, RoundTrip: cfg.Host.RoundTrip,
+	})
 	k.tasks.Go(func() { k.notary.Pair(k.ctx) })
 	k.rounds.transits = make(map[topology.NodeID]transit)
 	k.handleCalls()
