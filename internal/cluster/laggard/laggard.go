@@ -25,7 +25,7 @@ const (
 	None Cause = iota
 	Processor
 	Network
-	Late // it is behind with its answers, and may yet turn out to be paused or dead
+	Late // it is behind with its answers or short of a processor, but that may pass, or it may be dead
 	Disk
 	causes
 )
@@ -39,8 +39,8 @@ var rules = [causes]struct {
 	readings int
 	lasts    uint64
 }{
-	Processor: {300 * time.Millisecond, 3, 100},
-	Network:   {700 * time.Millisecond, 3, 100}, // the answers that a pause has held up come at once, and make one reading
+	Processor: {300 * time.Millisecond, 15, 100},
+	Network:   {700 * time.Millisecond, 3, 100}, // of answers that come together the last is read, and after a pause that one is prompt
 	Late:      {400 * time.Millisecond, 1, 10},
 	Disk:      {200 * time.Millisecond, 50, 100}, // one stall is no slow disk
 }
@@ -85,7 +85,7 @@ type peer struct {
 	distance time.Duration
 
 	waits  [causes]time.Duration
-	news   [causes]bool
+	news   [causes]int // readings since the last tick
 	streak [causes]int
 	until  [causes]uint64
 }
@@ -105,7 +105,7 @@ func (g *Gauge) Hear(id topology.NodeID, w Word) {
 	if p := g.peers[id]; p != nil {
 		p.Word, p.saidAt = w, g.now
 		p.waits[Processor], p.waits[Disk] = w.Processor, w.Disk
-		p.news[Processor], p.news[Disk] = true, true
+		p.news[Processor], p.news[Disk] = 1, 1
 	}
 }
 
@@ -146,10 +146,10 @@ func (g *Gauge) follow(links map[topology.NodeID]Link) {
 			}
 			continue
 		}
-		if p.news[Network] = link.Answers != p.Answers; p.distance == 0 || link.Took < p.distance {
+		if p.news[Network] = int(link.Answers - p.Answers); p.distance == 0 || link.Took < p.distance {
 			p.distance = link.Took
 		}
-		p.Link, p.news[Late] = link, true
+		p.Link, p.news[Late] = link, 1
 		p.waits[Network], p.waits[Late] = link.Took-p.distance, max(link.Took, link.Owed)-p.distance
 	}
 }
@@ -180,19 +180,20 @@ func (g *Gauge) doubts(r Readings) (doubts []Verdict) {
 	usual, returned := g.usual(r), g.returned()
 	for id, p := range g.peers {
 		var first Cause
+		far := func(c Cause) bool { return p.waits[c] > farRatio*usual[c]+rules[c].margin }
 		uneven := slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
 		for cause := causes - 1; cause > None; cause-- {
 			rule := rules[cause]
-			switch far := p.waits[cause] > farRatio*usual[cause]+rule.margin; {
-			case !p.news[cause]:
-			case !far, cause == Network && uneven:
+			switch {
+			case p.news[cause] == 0:
+			case !far(cause) && (cause != Late || !far(Processor)), cause == Network && uneven:
 				p.streak[cause] = 0
 			default:
-				if p.streak[cause]++; p.streak[cause] >= rule.readings {
+				if p.streak[cause] += p.news[cause]; p.streak[cause] >= rule.readings {
 					p.until[cause] = g.now + rule.lasts
 				}
 			}
-			if p.news[cause] = false; g.now < p.until[cause] {
+			if p.news[cause] = 0; g.now < p.until[cause] {
 				first = cause
 			}
 		}

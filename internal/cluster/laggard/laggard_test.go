@@ -45,7 +45,7 @@ func (c *cluster) ping(from, to int) {
 		l.Owed += Tick
 		return
 	}
-	l.Answers, l.Took, l.Owed = l.Answers+1, max(l.Owed, ms+a.queue+b.queue+c.broken[[2]int{min(from, to), max(from, to)}]), 0
+	l.Answers, l.Took, l.Owed = l.Answers+1+uint64(l.Owed/Tick), ms+a.queue+b.queue+c.broken[[2]int{min(from, to), max(from, to)}], 0
 	c.gauges[from].Hear(topology.NodeID(to), c.gauges[to].Word())
 }
 
@@ -86,8 +86,13 @@ func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
 		story func(*cluster)
 		want  []Verdict
 	}{
-		"its link is full":          {func(c *cluster) { c.spell(state{queue: time.Second}, 5, 3) }, []Verdict{{3, Network}, {3, Late}}},
-		"it waits for a processor":  {func(c *cluster) { c.spell(state{processor: 600 * ms}, 5, 3) }, []Verdict{{3, Processor}}},
+		"its link is full":         {func(c *cluster) { c.spell(state{queue: time.Second}, 5, 3) }, []Verdict{{3, Network}, {3, Late}}},
+		"it waits for a processor": {func(c *cluster) { c.spell(state{processor: 600 * ms}, 20, 3) }, []Verdict{{3, Processor}, {3, Late}}},
+		"it does so for a moment":  {func(c *cluster) { c.spell(state{processor: 600 * ms}, 10, 3) }, []Verdict{{3, Late}}},
+		"one burst fills its link": {func(c *cluster) {
+			c.spell(state{silent: true}, 20, 3)
+			c.spell(state{queue: time.Second}, 1, 3)
+		}, []Verdict{{3, Network}, {3, Late}}},
 		"its disk is slow":          {func(c *cluster) { c.spell(state{disk: 300 * ms}, 60, 3) }, []Verdict{{3, Disk}}},
 		"its disk stalls once":      {func(c *cluster) { c.spell(state{disk: 3 * time.Second}, 30, 3) }, nil},
 		"it was paused":             {func(c *cluster) { c.spell(state{silent: true}, 30, 3) }, []Verdict{{3, Late}}},
