@@ -97,6 +97,11 @@ func (n *Node) machine() storm.Machine {
 	return m
 }
 
+func (n *Node) inStorm() bool {
+	g := n.openedGateway.Load()
+	return g != nil && g.InStorm()
+}
+
 // crowded reports whether a storm needs this node's cores.
 func (n *Node) crowded() bool {
 	g := n.openedGateway.Load()

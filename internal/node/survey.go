@@ -82,7 +82,7 @@ func (n *Node) survey(ctx context.Context) map[mesh.NodeID]apiserver.NodeStatus 
 
 // congested reports whether a full link may be why a node has not answered. A storm can fill one before its node could say so.
 func (n *Node) congested(id mesh.NodeID) bool {
-	inStorm := n.shardServer.InDip() || n.gateway.InStorm() || n.host.Slow(n.self.ID)
+	inStorm := n.shardServer.InDip() || n.inStorm() || n.host.Slow(n.self.ID)
 	named := slices.ContainsFunc(n.host.NamedSlow(), func(slow multiraft.SlowNode) bool { return slow.ID == id })
 	return n.mesh.Congested(id) || (inStorm || named) && n.mesh.Lag(id).Heard
 }

@@ -50,6 +50,10 @@ const (
 	// An answer tells of a queue that may since have gone, so it is compared with the most that was usual in the last answerTicks.
 	// Once a storm has filled most links, sound ones take turns to have a queue. So a late node must also be beyond the most in peakTicks.
 	answerTicks, peakTicks = 10, 60
+	// A short storm is over before a queue can grow by the usual margin. There stormMargin beyond farRatio times that most is enough.
+	stormMargin = 300 * time.Millisecond
+	// A node that is late hears little, so it goes on believing that for lateTicks.
+	lateTicks = 30
 	// A peer's word counts for freshTicks.
 	freshTicks = 10
 	// For unevenTicks after a dead node returns, the others still have its homes, and send it what it missed.
@@ -97,7 +101,7 @@ type Gauge struct {
 	peaks [peakTicks]time.Duration // what has been usual on the links, newest first
 	own   Word
 
-	hold, until uint64
+	hold, until, lateUntil uint64
 }
 
 // Hear takes a peer's word.
@@ -118,6 +122,8 @@ type Readings struct {
 	// Processor and Disk are its own waits, as in a [Word].
 	Processor, Disk time.Duration
 	Links           map[topology.NodeID]Link
+	// Storm says that the homes load every link in proportion. At other times one node may be given far more to carry.
+	Storm bool
 }
 
 // Note takes a tick's readings, and returns the nodes that are slow, by cause and then by id.
@@ -154,8 +160,9 @@ func (g *Gauge) follow(links map[topology.NodeID]Link) {
 	}
 }
 
-// usual returns what the median node waits for each thing.
-func (g *Gauge) usual(r Readings) (usual [causes]time.Duration) {
+// limits returns the most that a sound node waits for each thing, given what the median node does.
+func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
+	var usual [causes]time.Duration
 	waits := [causes][]time.Duration{Processor: {r.Processor}, Disk: {r.Disk}}
 	for _, p := range g.peers {
 		if p.Heard {
@@ -171,16 +178,23 @@ func (g *Gauge) usual(r Readings) (usual [causes]time.Duration) {
 	}
 	copy(g.peaks[1:], g.peaks[:])
 	g.peaks[0] = usual[Late]
-	usual[Network], usual[Late] = slices.Max(g.peaks[:answerTicks]), max(usual[Late], slices.Max(g.peaks[:])/farRatio)
-	return usual
+	peak := slices.Max(g.peaks[:])
+	usual[Network], usual[Late] = slices.Max(g.peaks[:answerTicks]), max(usual[Late], peak/farRatio)
+	for cause, rule := range rules {
+		limits[cause] = farRatio*usual[cause] + rule.margin
+	}
+	if r.Storm {
+		limits[Network] = min(limits[Network], max(farRatio*peak+stormMargin, limits[Late]))
+	}
+	return limits
 }
 
 // doubts judges each peer beside the others.
 func (g *Gauge) doubts(r Readings) (doubts []Verdict) {
-	usual, returned := g.usual(r), g.returned()
+	limits, returned := g.limits(r), g.returned()
 	for id, p := range g.peers {
 		var first Cause
-		far := func(c Cause) bool { return p.waits[c] > farRatio*usual[c]+rules[c].margin }
+		far := func(c Cause) bool { return p.waits[c] > limits[c] }
 		uneven := slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
 		for cause := causes - 1; cause > None; cause-- {
 			rule := rules[cause]
@@ -252,6 +266,11 @@ func (g *Gauge) verdicts(self topology.NodeID) (slow []Verdict) {
 		}
 	}
 	own := judge(self)
+	if own == Late {
+		g.lateUntil = g.now + lateTicks
+	} else if own == None && g.now < g.lateUntil {
+		own = Late
+	}
 	g.own.Held = g.keep(own == Network)
 	add(self, own, g.own.Held)
 	for id, p := range g.peers {
