@@ -50,8 +50,9 @@ const (
 	// An answer tells of a queue that may since have gone, so it is compared with the most that was usual in the last answerTicks.
 	// Once a storm has filled most links, sound ones take turns to have a queue. So a late node must also be beyond the most in peakTicks.
 	answerTicks, peakTicks = 10, 60
-	// A short storm is over before a queue can grow by the usual margin. There stormMargin beyond farRatio times that most is enough.
-	stormMargin = 300 * time.Millisecond
+	// A short storm is over before a queue can grow by the usual margins. So in a storm a node is late by stormMargin, and
+	// its link is slow if its answers take that much more than farRatio times the most in peakTicks.
+	stormMargin = 250 * time.Millisecond
 	// A node that is late hears little, so it goes on believing that for lateTicks.
 	lateTicks = 30
 	// A peer's word counts for freshTicks.
@@ -185,6 +186,7 @@ func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
 	}
 	if r.Storm {
 		limits[Network] = min(limits[Network], max(farRatio*peak+stormMargin, limits[Late]))
+		limits[Late] = farRatio*usual[Late] + stormMargin
 	}
 	return limits
 }

@@ -24,6 +24,7 @@ type state struct {
 // A cluster is nodes that ping each other, and hear each other's word, at every tick.
 type cluster struct {
 	now    uint64
+	storm  bool
 	states [nodes]state
 	broken map[[2]int]time.Duration // what one link adds
 	gauges [nodes]Gauge
@@ -53,7 +54,7 @@ func (c *cluster) run(ticks int) {
 	for range ticks {
 		c.now++
 		for i, s := range c.states {
-			r := Readings{Self: topology.NodeID(i), Processor: s.processor, Disk: s.disk, Links: map[topology.NodeID]Link{}}
+			r := Readings{Self: topology.NodeID(i), Processor: s.processor, Disk: s.disk, Storm: c.storm, Links: map[topology.NodeID]Link{}}
 			for peer := range nodes {
 				if peer != i {
 					c.ping(i, peer)
@@ -93,6 +94,17 @@ func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
 			c.spell(state{silent: true}, 20, 3)
 			c.spell(state{queue: time.Second}, 1, 3)
 		}, []Verdict{{3, Network}, {3, Late}}},
+		"it carries more in calm": {func(c *cluster) { c.spell(state{queue: 600 * ms}, 50, 3) }, []Verdict{{3, Late}}},
+		"it has that queue in a storm": {func(c *cluster) {
+			c.storm = true
+			c.spell(state{queue: 600 * ms}, 5, 3)
+		}, []Verdict{{3, Network}, {3, Late}}},
+		"it has a queue after all have had one": {func(c *cluster) {
+			c.storm = true
+			c.spell(state{queue: 500 * ms}, 10, all...)
+			c.run(5)
+			c.spell(state{queue: 1100 * ms}, 5, 3)
+		}, nil},
 		"its disk is slow":          {func(c *cluster) { c.spell(state{disk: 300 * ms}, 60, 3) }, []Verdict{{3, Disk}}},
 		"its disk stalls once":      {func(c *cluster) { c.spell(state{disk: 3 * time.Second}, 30, 3) }, nil},
 		"it was paused":             {func(c *cluster) { c.spell(state{silent: true}, 30, 3) }, []Verdict{{3, Late}}},
