@@ -117,12 +117,12 @@ A node doubts a peer that waits twice as long as the median node does, and a mar
 
 | what it waits for | how that is read | margin | in a row | what follows |
 |---|---|---|---|---|
-| anything: it is *late* | the age of its oldest unanswered ping | 0.4 s | 1 | It is passed over until it has been prompt for a second, and is not named |
-| its link | the round trips of pings that were answered | 0.7 s | 3 | It is named, and passed over for 1, 4 or 16 minutes |
-| its processor | the part of its naps from which it woke 2 ms late, unless it was using two thirds of its cores itself | 0.3 | 3 | It is named, and passed over until 10 s after that ends |
+| anything: it is *late* | the age of its oldest unanswered ping; or one reading of its processor, as below | 0.4 s; 0.25 in a storm | 1 | It is passed over until it has been prompt for a second, and is not named |
+| its link | the round trips of pings that were answered | 0.7 s; less [in a short storm](#what-the-first-version-missed) | 3 | It is named, and passed over for 1, 4 or 16 minutes |
+| its processor | the part of its naps from which it woke 2 ms late, unless it was using two thirds of its cores itself | 0.3 | 15 | It is named, and passed over until 10 s after that ends |
 | its disk | the time of a sync | 0.2 s | 50 | It is named, and given no more groups to lead |
 
-Pings do not time out, and several can be on their way, so they measure a link that is too full for probes. The answers that a pause has held up come at once, and so count as one.
+Pings do not time out, and several can be on their way, so they measure a link that is too full for probes. Of answers that come together the last is read, and after a pause that one is prompt.
 The peers replace a slow leader by an election, for which they do not wait for it. It serves until they have, so a group that cannot do without it loses nothing. That deleted the slow node's transfers.
 
 | option | result |
@@ -137,7 +137,7 @@ The peers replace a slow leader by an election, for which they do not wait for i
 
 ### What it gains
 
-These are the p99 waits of the first two storms, in seconds, from one run each. "At the peak" is 0.7 s before the release in the short storms, and 0.2 s before it in the long.
+These are the p99 waits of the first two storms, in seconds, from one run each. "At the peak" is within the second before the release.
 
 | that node keeps | short, before | short, after | long, before | long, after |
 |---|---|---|---|---|
@@ -163,6 +163,17 @@ On real processes, seven nodes shared five cores with 14,000 homes, on links of 
 | keeps 30% of its processor | 3.6, 3.4, and never named | **3.8, 3.8** |
 
 The last row is the price. So small a fleet needs little of a processor, and the node was worth keeping. No sound node was late or named in those runs.
+
+### What the first version missed
+
+| what was seen | cause | change, and what it gained by itself |
+|---|---|---|
+| On real processes the promise check's `links` never named one of its two slow nodes | We had counted answers that came together as one reading, to tell a pause from a full link. But a burst of reports holds pings up together too | Each answer counts. The same seed then named both, and held |
+| A processor that was taken just after the release cost 4.4 and 4.8 s, against 3.5 dead | The mean of 32 naps took over a second to rise | The mean is of 16. One reading makes a node late, and naming takes 15. That gave 3.6 and 3.7 s |
+| Once gateways reminded homes of lost packets, a link at 30% took 3.1 to 4.7 s under eight orders, against 2.9 to 3.2 dead. Under three it was never named | Passing it over cleared its queue before it was named, so it had its homes again in the second storm | In a storm, a link is also slow at twice the median's peak in 6 s and 0.25 s more. A late node believes that for 3 s. That gave 3.1 to 3.8 s, and named it under all eight |
+| | Its homes acknowledge to it until it has heard that it is late | In a storm it is late by 0.25 s. That gave 3.0 to 3.4 s under ten orders. In calm the margins stay, since an enrolment or a snapshot loads one link alone |
+
+**Vouchers.** A leader waited for one seat for 150 ms and all of the slack that its own node had asked for. That stays at up to 4 s for ten minutes after a full link, and one silent seat then held an entry up for 4.2 s. It now allows only twice the present round trip to most peers, and that entry takes under 0.3 s. In eight pairs of runs with a slow or dead node, or none, the storms moved by under 0.5 s either way.
 
 ### What is left
 
