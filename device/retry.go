@@ -156,7 +156,7 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	if try == 0 {
 		r.leaving = d.mustChangeGateway(now, routine)
 		r.detour = d.intn(max(gateways-1, 1) * max(gateways-2, 1)) // even, whether or not one is avoided
-		if r.overdue && r.spread <= longSpread {                   // under a long spread every gateway is late
+		if r.overdue {
 			r.home = d.other(r.home, 0, true)
 		}
 		r.overdue = false
@@ -207,17 +207,20 @@ func (d *Device) reportsInAWave() bool {
 }
 
 // leavesSlowGateways reports whether the device is in a storm whose waits are long. A gateway that lets one pass is dead or slow.
-func (d *Device) leavesSlowGateways() bool { return d.exchange.rearming && d.retry.first > longWait }
+// Under a long spread they may all be late, and each that is tried would serve the request again.
+func (d *Device) leavesSlowGateways() bool {
+	return d.exchange.rearming && d.retry.first > longWait && d.retry.spread <= longSpread
+}
 
-// turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. After a short wait in a storm
-// that gateway is more likely busy than dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are quick it gets only
+// turnOf returns the turn of a resend, counted from 1, or zero if it goes to the home gateway out of turn. In a storm that gateway may be
+// busy and not dead, and a duplicate costs least there, so it gets resends 2 and 4. If waits are quick or long it gets only
 // resend 2: by resend 4 a gateway that could serve the storm would have done so.
 func (d *Device) turnOf(try int) int {
 	if !d.exchange.rearming || d.leavesSlowGateways() {
 		return try
 	}
 	homeward := []int{2, 4}
-	if d.retry.first <= quickWait {
+	if d.retry.first <= quickWait || d.retry.first > longWait {
 		homeward = []int{2}
 	}
 	before, found := slices.BinarySearch(homeward, try)

@@ -258,3 +258,14 @@ func TestAHomeAcknowledgesElsewhereIfItsGatewayLetALongWaitPass(t *testing.T) {
 		}
 	}
 }
+
+// Every gateway that is tried would commit and answer the report again, over links that have nothing to spare.
+func TestUnderALongSpreadTheSecondResendGoesBack(t *testing.T) {
+	r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: 6 * time.Second, Spread: 12 * time.Second})
+	r.timeToReport()
+	var gateways []int
+	r.sent = func(_ Send, gateway int) { gateways = append(gateways, gateway) }
+	if r.run(13*time.Second, plan.Nominal); len(gateways) != 2 || gateways[0] == 0 || gateways[1] != 0 {
+		t.Errorf("it resent to the gateways %v", gateways)
+	}
+}
