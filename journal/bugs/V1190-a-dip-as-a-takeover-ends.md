@@ -7,3 +7,5 @@ Open. It is [C7](C7-loan-grew-as-a-cut-healed.md) with a takeover in place of a 
 - **Cause.** The north and the east had each taken over 35 kW, and their homes responded under those plans. No server can end a response, so the loans came back only as those loads were restored.
 - **Tried.** Nothing new. C7's page has the faster recalls that failed. The checker allows for borrowers' responses after a cut of homes, and not after a takeover. We left it so.
 - **Test.** `virtual.TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded` is marked, and shows it under orders 1 to 4.
+
+`TestSiteSchedules/5100020` is another case, under order 1. The east was 2.5 kW short for 0.2 s, while a taker's responses held 12 kW of its share. It is not kept, since it still fails.

@@ -1,6 +1,6 @@
 # V1602: a region whose homes all stay without power is short
 
-Open, and no fix exists: a region delivers only through its own homes, and none of them has power. It is reported. The family draws this in about one seed of 40, as in `8810004` and `5100023`, and each such seed fails.
+Open, and no fix exists: a region delivers only through its own homes, and none of them has power. It is reported. The family draws this in about one seed of 25, as in `8810004`, `8820004` and `8820027`, and each such seed fails.
 
 - **Found by** `TestHandOverSchedules/7400008`, under every order. Seed 5100023 shows it too, so no sweep of this family can pass whole.
 - **Symptom.** The east had nothing from 22.8 to 28.5 s, when no fault excused that.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** The first claim's time is kept until that spell begins. And a claim that is first heard 15 s into a calm is belied as soon as the evidence covers that moment.
 - **A wrong guess.** This page first blamed the operator, and a load that was still off.
 - **Test.** The schedule is kept. It passes under orders 1 to 8, and failed under order 2 just before the fix.
+- **A like case that is left.** `TestEmptyingSchedules/8820021` fails the same demand under order 1. Its first move rightly waited until 71 s, for a load that was off. The next three took 8 to 14 s each, so the refill was under way at 99 s, and whole at 103 s. That schedule is not kept, since it still fails.
