@@ -44,11 +44,11 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
 | [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) | A cut-off shard regrew beside a stand-down | mended | `fleet.TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed` | |
-| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | fixed, and the rest is proved and said | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings, unheard, while the 97% needs the margin. The warning `ratings_trusted` gives the watts |
+| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | mended | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings, unheard, while the 97% needs the margin. The warning `ratings_trusted` gives the watts |
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | fixed | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` | Agents of earlier releases still come back late |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | mended | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` | Agents of earlier releases still come back late |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
