@@ -70,3 +70,11 @@ What the nodes wait for while idle was not measured inside them. The idle time i
 
 The same machines, half an hour later, and one run. No node was called slow. The storms took 6.0, 5.9, 6.5, 5.8, 6.7, 6.3 and 6.1 s, and 5.5, 5.2, 5.8, 4.9, 6.1, 5.5 and 5.1 s to "saved". Every promise was kept.
 The nodes' cores were 19 to 22% computing, 51 to 53% sending, 0.7% on disk, 5 to 8% taken and 18 to 23% idle. No node lost over 20%, so this shows no cost, and says nothing of a gain.
+
+## With reminders, and peers that judge a slow node
+
+Virtual time has no kernel, and one machine cannot give seven nodes four cores each. So three questions are left for the same 28 machines. The old build is 1c81c59a, and the two take turns.
+
+1. Do [reminders](reminders.md) shorten the p99, and do a home's 2.7 to 3.0 packets fall? Does the reports' spread cost the kernel its batching?
+2. Is the *first* storm beside a machine that has lost 70% of its processor now as short as beside a dead one?
+3. What does the loss of a site cost?
