@@ -47,11 +47,10 @@ var rules = [causes]struct {
 
 const (
 	farRatio = 2
-	// An answer tells of a queue that may since have gone, so it is compared with the most that was usual in the last answerTicks.
-	// Once a storm has filled most links, sound ones take turns to have a queue. So a late node must also be beyond the most in peakTicks.
-	answerTicks, peakTicks = 10, 60
-	// A short storm is over before a queue can grow by the usual margins. So in a storm a node is late by stormMargin, and
-	// its link is slow if its answers take that much more than farRatio times the most in peakTicks.
+	// Once a load has filled most links, sound ones take turns to have a queue. So a link is compared with the most that
+	// was usual in the last peakTicks. To be late it is enough to be beyond that, since little follows from it.
+	peakTicks = 60
+	// A short storm is over before a queue can grow by the usual margins, so in a storm a link has this one.
 	stormMargin = 250 * time.Millisecond
 	// A node that is late hears little, so it goes on believing that for lateTicks.
 	lateTicks = 30
@@ -99,7 +98,7 @@ type peer struct {
 type Gauge struct {
 	now   uint64
 	peers map[topology.NodeID]*peer
-	peaks [peakTicks]time.Duration // what has been usual on the links, newest first
+	peaks [peakTicks]time.Duration // what has been usual on the links
 	own   Word
 
 	hold, until, lateUntil uint64
@@ -177,16 +176,15 @@ func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
 			usual[cause] = all[(len(all)-1)/2]
 		}
 	}
-	copy(g.peaks[1:], g.peaks[:])
-	g.peaks[0] = usual[Late]
-	peak := slices.Max(g.peaks[:])
-	usual[Network], usual[Late] = slices.Max(g.peaks[:answerTicks]), max(usual[Late], peak/farRatio)
+	g.peaks[g.now%peakTicks] = usual[Late]
+	usual[Network] = slices.Max(g.peaks[:])
+	usual[Late] = max(usual[Late], usual[Network]/farRatio)
 	for cause, rule := range rules {
 		limits[cause] = farRatio*usual[cause] + rule.margin
 	}
 	if r.Storm {
-		limits[Network] = min(limits[Network], max(farRatio*peak+stormMargin, limits[Late]))
 		limits[Late] = farRatio*usual[Late] + stormMargin
+		limits[Network] = max(farRatio*usual[Network]+stormMargin, rules[Late].margin)
 	}
 	return limits
 }
