@@ -118,10 +118,11 @@ A node doubts a peer that waits twice as long as the median node does, and a mar
 | what it waits for | how that is read | margin | in a row | what follows |
 |---|---|---|---|---|
 | anything: it is *late* | the age of its oldest unanswered ping; or one reading of its processor, as below | 0.4 s; 0.25 in a storm | 1 | It is passed over until it has been prompt for a second, and is not named |
-| its link | the round trips of pings that were answered | 0.7 s; less [in a short storm](#what-the-first-version-missed) | 3 | It is named, and passed over for 1, 4 or 16 minutes |
+| its link | the round trips of pings that were answered | 0.7 s; 0.25 in a storm | 3 | It is named, and passed over for 1, 4 or 16 minutes |
 | its processor | the part of its naps from which it woke 2 ms late, unless it was using two thirds of its cores itself | 0.3 | 15 | It is named, and passed over until 10 s after that ends |
 | its disk | the time of a sync | 0.2 s | 50 | It is named, and given no more groups to lead |
 
+A link is compared with the most that the median was in the last 6 s. To be late, it must be beyond that and twice the present median.
 Pings do not time out, and several can be on their way, so they measure a link that is too full for probes. Of answers that come together the last is read, and after a pause that one is prompt.
 The peers replace a slow leader by an election, for which they do not wait for it. It serves until they have, so a group that cannot do without it loses nothing. That deleted the slow node's transfers.
 
@@ -172,11 +173,14 @@ The last row is the price. So small a fleet needs little of a processor, and the
 | A processor that was taken just after the release cost 4.4 and 4.8 s, against 3.5 dead | The mean of 32 naps took over a second to rise | The mean is of 16. One reading makes a node late, and naming takes 15. That gave 3.6 and 3.7 s |
 | Once gateways reminded homes of lost packets, a link at 30% took 3.1 to 4.7 s under eight orders, against 2.9 to 3.2 dead. Under three it was never named | Passing it over cleared its queue before it was named, so it had its homes again in the second storm | In a storm, a link is also slow at twice the median's peak in 6 s and 0.25 s more. A late node believes that for 3 s. That gave 3.1 to 3.8 s, and named it under all eight |
 | | Its homes acknowledge to it until it has heard that it is late | In a storm it is late by 0.25 s. That gave 3.0 to 3.4 s under ten orders. In calm the margins stay, since an enrolment or a snapshot loads one link alone |
+| Where all links were full, a sound node was named under one order of three, mostly as the homes joined. The next storms took 11 to 12 s | A link was still compared with the median's peak in the last *second*, and each answer of a burst now counted | The peak is that of 6 s, as for lateness. In nine such runs no sound node was named. Under the same order, a dead node's storms took 8.9 and 9.5 s, a link at 30% 9.3 and 9.1, at 50% 8.8 and 11.0, and a processor at 30% 8.1 and 9.2 |
 
 **Vouchers.** A leader waited for one seat for 150 ms and all of the slack that its own node had asked for. That stays at up to 4 s for ten minutes after a full link, and one silent seat then held an entry up for 4.2 s. It now allows only twice the present round trip to most peers, and that entry takes under 0.3 s. In eight pairs of runs with a slow or dead node, or none, the storms moved by under 0.5 s either way.
 
 ### What is left
 
-- **A link at a quarter to a half of its rate can still cost 1.3 times a dead node in a short storm.** `TestSlowMachineSchedules/21` takes 4.1 s against 3.2, where it took 6.5. Its peers pass it over within a second or two. We suppose that the rest is its homes, which get its late replies and acknowledge to it, since it hears the verdict only through its own queue.
-- Such a node may never be named, since passing it over clears its queue before three answers are 0.7 s late.
-- A node that is slow by its own work, as in a long settlement, is not doubted unless its pings are late.
+- In 23 drawn schedules of `TestSlowMachineSchedules`, 17 of them with a slow link, the worst was 1.18 times the dead node's. Only five were played again after the last change. The first version missed 1.25 in three of eight links, and the old rules in three of seven, by up to 2.1 times.
+- **Where all links are full, a sound node is still late for a moment,** in about half of the storms. Its groups then elect other leaders. We did not measure that cost by itself.
+- A node that has lost under about a third of its processor is not doubted. Nor is one that is slow by its own work, as in a long settlement, unless its pings are late.
+- The naps have met only a process that is stopped and continued. A program that shares a core fairly lets a sleeper run first, so that node may be found only once it is busy.
+- None of this has run on separate machines, where the first storm took 18 s.
