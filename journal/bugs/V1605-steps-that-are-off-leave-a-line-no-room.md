@@ -8,3 +8,6 @@ Fixed. The schedule is kept, and has no mark.
   Loads could have filled that at the deep end. But they were called wasteful, since the batteries had enough on offer. So each kind waited for the other.
 - **Fix.** While loads are off, no new step may make the staircase in force steeper. And offers that have no room on the line no longer make a load wasteful. We did not try either alone.
 - **Test.** The schedule failed under order 1 just before, and passed under orders 1 to 3 after.
+
+**Another of its kind,** in `TestProductSchedules/14`, is also fixed. Two loads that were off had shallow steps, but plans for deep ones, so no response was without a plan. A large car was then let go as not needed, though batteries had no room for its share, and the south stayed at 76% for over 40 s.
+Such a car now stays, or is taken again, while the steps in force are steeper than the planned ones.

@@ -3,6 +3,7 @@ package planner
 import (
 	"prearm/protocol/admission"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -66,14 +67,21 @@ func (d *decision) fine() unit.Watts {
 func (d *decision) lastResort() bool {
 	o := d.others
 	gap := d.mark(whole) - o.Planned.Total
-	blocked := o.UnplannedResponses > 0 && (d.a.Recalled || d.roomForBatteries() < gap)
+	blocked := d.responsesTakeRoom() && (d.a.Recalled || d.roomForBatteries() < gap)
 	return gap > 0 && !d.newcomer() && (d.fine() < d.mark(coveredAt) || blocked)
+}
+
+// responsesTakeRoom reports whether loads that are off take more of the ceiling than their plans do: by having none, or a deeper step.
+func (d *decision) responsesTakeRoom() bool {
+	o := d.others
+	return o.UnplannedResponses > 0 ||
+		o.Holding > 0 && o.ByShape[plan.Line].Needs(d.Product) > o.Staircase().Needs(d.Product)+d.Target.Percent(contract.TolerancePercent)
 }
 
 // inTheWay reports whether a load has such a step and is not needed, as after the share has shrunk. The rest have its
 // room only once it has gone, so it is asked back until no other gap is open.
 func (d *decision) inTheWay() bool {
-	return d.a.Switched && d.coarse(d.keep.Watts) && d.atRest() && d.Limit > 0 && d.others.UnplannedResponses == 0 && d.fine() >= d.Target
+	return d.a.Switched && d.coarse(d.keep.Watts) && d.atRest() && d.Limit > 0 && !d.responsesTakeRoom() && d.fine() >= d.Target
 }
 
 // mayLeaveGap reports whether the shard would be short by that load alone, or can come no nearer to that beside it.
