@@ -40,8 +40,10 @@ func (s *Shard) spill() Spill {
 // doubled returns the fallbacks of the shard's lapsed homes, less the part of its share that nobody arms. A shard whose
 // share it has taken over says nothing, but all its leases have ended, so the taker speaks for its part of those.
 func (s *Shard) doubled() unit.Watts {
-	inForce := s.ledger.Ceiling.Total - s.ledger.Headroom // in a dip, silent homes' responses give what the others cannot offer
-	unarmed := max(0, min(s.handover().Gap()-s.loans.lent().notRecalled, s.ownBudget()-inForce))
+	unarmed := max(0, s.handover().Gap()-s.loans.lent().notRecalled)
+	if l := &s.ledger; l.Frozen > 0 { // silent homes' responses give what the others cannot offer
+		unarmed = min(unarmed, max(0, s.ownBudget()-(l.Ceiling.Total-l.Headroom)))
+	}
 	watts := max(0, s.ledger.Lapsed-unarmed)
 	for _, l := range s.loans.accounts {
 		if l.Borrower == s.id && slices.ContainsFunc(s.loans.takeovers, func(t standby.Takeover) bool { return t.Shard == l.Lender && t.Taken > 0 && !t.Closed }) {
