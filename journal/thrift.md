@@ -42,3 +42,15 @@ A car that slows from 7.4 to 1.4 kW takes 6 kW from the region at once, and free
 So with a full ceiling the region is for one round trip without all 7.4 kW. If the best choice of homes was under 97% beforehand, that is more than one device under it, whatever the planner does. Two cars that slow within one exchange do the same from above 97%.
 
 That does not cover all that is left. The mean is still 2.5 to 3 points under the best choice, of which whole loads explain some. The table's last figures are gaps that a better planner might close.
+
+## New seeds
+
+Before these changes, 4 of 400 new schedules failed under order 1, in ten families: Site 5100007 and 5100020, HandOver 5100023 ([V1602](bugs/V1602-a-region-with-no-power-is-short.md)) and Block 5100035.
+Part of the way through them, 5 of 171 others did, in six families. The samples differ, so they show no gain or loss. None of the five is traced or kept, and each seed is only a lead, since any change redraws its course.
+
+| schedule | what failed |
+|---|---|
+| Growth and Emptying 5200108 | `energy`: just after a region lost power in mid-response, the fleet was scored on 1,253 W where 1,224 W was the most allowed |
+| Product 5300008 | A region was 573 W too short for 14 s, unreported, in a timed response after its homes had rebooted |
+| Growth 5200110 | 101 W too short for 0.08 s |
+| Emptying 5300015 | The added region had nothing at 98 s, as in [V1604](bugs/V1604-an-emptied-region-waits-for-its-operator.md) |
