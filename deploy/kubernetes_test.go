@@ -56,10 +56,25 @@ func TestKubernetesChartNamesWhatIsWrongInItsValues(t *testing.T) {
 		strings.Replace(sound, "zone: east, ", "", 1):      "give it a zone",
 		strings.Replace(sound, "name: a", "name: A_1", 1):  "small letters",
 		strings.Replace(sound, "prearm-a", "elsewhere", 1): "its mesh host must be prearm-a",
+		strings.Replace(sound, "name: a", "name: n", 1):    "in quotes",
+		strings.Replace(sound, "east", "no", 1):            "in quotes",
 	} {
 		values := write(t, t.TempDir(), "values.yaml", "image: prearm\nnodes: ["+strings.Repeat(sound+",", 4)+node+"]")
 		if said, err := exec.CommandContext(t.Context(), "helm", "template", chart, "--values", values).CombinedOutput(); err == nil || !strings.Contains(string(said), want) {
 			t.Errorf("for %s, want a refusal with %q:\n%s", node, want, said)
+		}
+	}
+}
+
+func TestKubernetesChartOpensThePortsThatHomesDial(t *testing.T) {
+	for _, c := range []struct{ kind, port, want string }{
+		{"NodePort", "30443", "nodePort: 30443"},
+		{"LoadBalancer", "443", `{name: net.ipv4.ip_unprivileged_port_start, value: "0"}`},
+	} {
+		node := `{name: a, zone: east, mesh: "prearm-a:7001", gateway: "a.example:30683", api: "a.example:` + c.port + `"},`
+		values := write(t, t.TempDir(), "values.yaml", "image: prearm\npublic: {type: "+c.kind+"}\nnodes: ["+strings.Repeat(node, 5)+"]")
+		if !strings.Contains(run(t, "helm", "template", chart, "--values", values), c.want) {
+			t.Errorf("a %s at port %s lacks %q", c.kind, c.port, c.want)
 		}
 	}
 }

@@ -19,6 +19,7 @@ resources:
 
 # The services by which homes and operators reach each node.
 public:
+  # With NodePort, every gateway and API needs a port of its own in Kubernetes' range, and the address of its pod's machine.
   type: LoadBalancer
   # Each value is a template, in which .node is that node's entry, and .host is the host of the service's address.
   annotations: {}

@@ -42,6 +42,9 @@ spec:
         fsGroup: 65532
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+        # A node is not root, and could otherwise not listen on port 443.
+        sysctls:
+          - {name: net.ipv4.ip_unprivileged_port_start, value: "0"}
       initContainers:
         # It holds a new node back until it has its identity, so that its first data can be copied in before that.
         - name: install

@@ -20,6 +20,9 @@ spec:
 {{- /* The gateway and the API share a service if they share a host. */}}
 {{- $gateway := dict "name" "gateway" "protocol" "UDP" "port" (include "port" .gateway | int) }}
 {{- $api := dict "name" "api" "protocol" "TCP" "port" (include "port" .api | int) }}
+{{- if eq $.Values.public.type "NodePort" }}
+  {{- range list $gateway $api }}{{ $_ := set . "nodePort" .port }}{{ end }}
+{{- end }}
 {{- $services := list (dict "role" "gateway" "host" (include "host" .gateway) "ports" (list $gateway)) (dict "role" "api" "host" (include "host" .api) "ports" (list $api)) }}
 {{- if eq (include "host" .gateway) (include "host" .api) }}
   {{- $services = list (dict "role" "public" "host" (include "host" .api) "ports" (list $gateway $api)) }}
