@@ -31,6 +31,38 @@ These are in virtual time, with a fourteenth to a four-hundredth of a real node'
 
 
 
+## The result
+
+**Real processes.** This is `busy-dead-node` at half of its homes and rate, in 24 regions, through two storms. The old and the new build ran side by side on the same seven cores, with the same seed. Every run kept every promise.
+Each cell has the p99 wait and, in brackets, that of "saved", in seconds.
+
+| | before: first storm; second | after | packets sent: before; after |
+|---|---|---|---|
+| dead, seed 1 | 10.3 (8.5); 10.4 (7.9) | 9.2 (7.5); 8.3 (7.2) | 2.87, 2.72; 2.65, 2.45 |
+| dead, seed 2 | 10.1 (8.1); 8.8 (7.2) | 9.8 (7.5); 8.5 (7.4) | 2.81, 2.51; 2.72, 2.45 |
+| dead, seed 3 | 10.2 (8.4); 10.9 (9.9) | 8.7 (7.6); 8.1 (6.9) | 2.80, 2.58; 2.60, 2.42 |
+| slow, at 30%, seed 1 | 10.4 (8.3); 9.7 (7.8) | 9.5 (8.1); 8.3 (6.9) | 2.77, 2.73; 2.65, 2.46 |
+
+That misses the target of 7.5 s. `storm-field` and `storm-kill` were not timed. Their storms are too short for a spread or for turns, so we expect no gain there.
+
+**Virtual time,** with the seeds 4 to 6, which nothing was tuned on. Both builds have peers judge a slow node.
+
+| | before | after | "saved": before; after | packets sent: before; after |
+|---|---|---|---|---|
+| *dead* | 9.0 to 9.8, and once 11.7 | 8.3 to 9.2 | 7.6 to 11.2; 6.8 to 8.5 | 2.4 to 2.7; 2.4 to 2.6 |
+| *kill*, at the loss | 9.3 to 9.6 | 8.6 to 9.3 | 7.4 to 7.5; **7.7 to 8.6** | 2.6 to 2.7; 2.5 to 2.7 |
+| *site*, at the loss | 9.7, 9.8, 12.0 | 9.0 to 9.2 | 8.3 to 10.9; 7.9 to 8.0 | 3.1 to 3.3; 3.0 to 3.1 |
+| *site*, after it | 10.1 to 11.7 | 8.7 to 9.0 | 8.1 to 9.3; 7.2 to 8.0 | 2.6 to 2.7; 2.4 to 2.5 |
+| *large* | 14.5 to 15.0 | 14.1 to 14.5 | 13.1 to 13.5; 13.3 to 13.6 | 2.4 to 2.5; 2.4 |
+| *large*, at the loss | 21.8 to 23.1 | 20.2 to 21.3 | 19.4 to 20.9; 19.0 to 19.9 | 2.9 to 3.0; 2.8 to 2.9 |
+| *half* | 18.4 to 22.8 | 17.5 to 18.6 | 16.4 to 19.3; 14.3 to 15.5 | 5.4 to 5.7; 4.0 to 4.8 |
+| *thousand*, first storm | 8.6 to 9.6 | 8.5 to 9.5 | 6.7 to 7.9; 7.0 to 8.0 | 6.1 to 6.9; 6.3 to 6.7 |
+| its second | 5.9 to 6.4 | 5.2 to 6.2 | 4.5 to 5.3; 4.2 to 4.8 | 2.9 to 3.2; 2.6 to 3.1 |
+| *collapse*: the median of 21 runs, and of 16 | 45 | 30 | 34; 24 | 5.1; 3.0 |
+| its worst three | 62, 75, and one that never ended | 34, **52, 74** | | |
+
+Only *large* and *collapse* were played again after the last change, which touches only storms with a long spread.
+
 ## What each change gains
 
 Each row adds to the one above, with the seeds 1 and 2. These are p99 waits in seconds, the least and the most over both seeds, and over both storms of *dead*. They were played before [peers judged a slow node](slow-nodes.md).
@@ -49,7 +81,8 @@ The model parts the first two. Reminders alone take *dead* from 9.3 to 8.8 s, or
 The first model reminded after a second plus half of a round trip between nodes. Whenever the queue rose that reminded everyone, and *dead* was slower with reminders than without. Waiting for three quarters of the same 0.1 s of replies needs no estimate of the queue, sees one wherever it is, and can never add more than a quarter.
 Firmware that knows nothing of it takes a reminder in place of a lost reply, and so gains half.
 
-**Leaving a gateway.** The second or third resend used to go back to the first gateway, which after a lost site wasted 6 s. Our wrong guess was that this was only waste. A send to a dead gateway costs the links nothing, so it was also back-off, and *collapse* needed it until it had turns.
+**Leaving a gateway.** The second or third resend used to go back to the first gateway, which after a lost site wasted 6 s. Our wrong guess was that this was only waste. A send to a dead gateway costs the links nothing, so it was also back-off, and *collapse* needs it even with turns.
+Without it the median of 30 runs was 33 s, but they went up to 101, and in that one two leases lapsed. So under a spread of over 3 s the second resend still goes back. That cost *large* nothing that we could see.
 
 A slow node's replies can sit in its link for seconds, sealed before it knew that it was slow. Their homes then acknowledged to it, and waited 5 s more. That made 11.2 and 12.0 s in two runs of `TestASlowNodeCostsLittleMoreThanADeadOne/30`, against 8.9 with the node dead.
 Now a home that has had to resend acknowledges elsewhere. It does not where waits are short, since every gateway is then late at once: in the model *thousand* went from 10.3 to 12.9 s.
@@ -65,6 +98,7 @@ It hides a slow link from its peers for a moment. With a threshold of 0.5 s, a n
 | and no sooner than they are really coming, with a resend after 4 s | 34.2. The last turns met a queue, and were sent twice |
 | **and a resend after 6 s** | 30.6, 35.8 |
 | from a round trip of 350 ms; of 500 | 39.4, 47.9; 48.8, 62.8 |
+| later and wider turns as the round trip grows, in 11 runs | 27.4 to 33.5, and once 41.5 and 64.4. The 11 beside them, without it, took 27.0 to 33.6 |
 | in any storm that is spread at all | *site* took 16.6 s once, and *large* 15.6 and 16.0 |
 | in a storm that turns out long only once it has begun | *site* took 12.4 s once. A rate that is timed during elections is too low to book by |
 | no turns, but acknowledgements may wait 10 s and not 6 | 51, 78, against 54, 59 |
@@ -111,6 +145,7 @@ A receipt would tell a home that its report has come, but it is a fifth packet, 
 
 ## What remains
 
-- *Half* is no better, and may be worse. A lost site's homes try one gateway after another, and each commits and answers them. A gateway that is behind could leave those to the one that had the first resend, if a request said which that was.
+- *Collapse* still takes over 50 s in about one run of eight. In two traces one survivor had 2,100 homes and another 890, and the division of homes changed within the storm. We suspect that sound nodes are passed over while every link is full, but have not shown it.
+- In *half*, a lost site's homes try one gateway after another, and each commits and answers them. A gateway that is behind could leave those to the one that had the first resend, if a request said which that was.
 - A gateway knows its regular homes, so it could remind those whose *report* has not come. The first wait would then matter only for a dead gateway.
 - None of this has run on separate machines. There the questions are whether 2.7 to 3.0 packets a home fall, and whether the reports' spread costs the kernel its batching.
