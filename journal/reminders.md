@@ -82,7 +82,7 @@ The first model reminded after a second plus half of a round trip between nodes.
 Firmware that knows nothing of it takes a reminder in place of a lost reply, and so gains half.
 
 **Leaving a gateway.** The second or third resend used to go back to the first gateway, which after a lost site wasted 6 s. Our wrong guess was that this was only waste. A send to a dead gateway costs the links nothing, so it was also back-off, and *collapse* needs it even with turns.
-Without it the median of 30 runs was 33 s, but they went up to 101, and in that one two leases lapsed. So under a spread of over 3 s the second resend still goes back. That cost *large* nothing that we could see.
+Without it the median of 33 runs was 33 s, but they went up to 101, and in that one two leases lapsed. So under a spread of over 3 s the second resend still goes back. That cost *large* nothing that we could see.
 
 A slow node's replies can sit in its link for seconds, sealed before it knew that it was slow. Their homes then acknowledged to it, and waited 5 s more. That made 11.2 and 12.0 s in two runs of `TestASlowNodeCostsLittleMoreThanADeadOne/30`, against 8.9 with the node dead.
 Now a home that has had to resend acknowledges elsewhere. It does not where waits are short, since every gateway is then late at once: in the model *thousand* went from 10.3 to 12.9 s.
