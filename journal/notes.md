@@ -78,8 +78,9 @@ All of these fell to an argument, and were not built.
 
 **What it costs.** One write of 256 bytes to memory for each group in each sync: 11 µs on a machine with twice as much work as cores (`BenchmarkKeep`). One more round trip and one more synced file at a start. A node that holds a stopped peer's notes and then loses power loses those too. So a node chooses a peer in its own zone first.
 
-**Not covered.** An operator's trial stopped both nodes of a zone together. One left its notes with the other, which left all with A, and A was killed as they started. Four sound disks then waited for A, until it was started 40 s later. Notes that went to different peers would have borne that.
-A machine that is resumed from a snapshot of a *running* node has not restarted, and takes no census, as before. Rule 6 assumes that a snapshot brings the monotonic clock back with the memory.
+Nodes that stop together [choose different peers](bugs/N1900-one-peer-held-two-nodes-notes.md).
+
+**Not covered.** A machine that is resumed from a snapshot of a *running* node has not restarted, and takes no census, as before. Rule 6 assumes that a snapshot brings the monotonic clock back with the memory.
 If a hypervisor advances that clock, rules 3 and 4 are all that is left: they miss a snapshot of a running node that is put back and killed at once. We tried no real hypervisor.
 A node whose whole disk is empty still needs three peers for its fleet config, so with two down it waits.
 

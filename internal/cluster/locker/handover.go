@@ -20,23 +20,30 @@ const (
 	// handTimeout bounds each of those two calls, and stayFor is how long a node that has answered one puts off its own stop.
 	handTimeout = time.Second
 	stayFor     = 250 * time.Millisecond
-	// leaveTimeout is how long a node that stops goes on looking for a peer.
+	// leaveTimeout is how long a node that stops goes on looking for a peer, in each of its two ways.
 	leaveTimeout = time.Second
 )
 
-// Leave hands all the notes to a peer, if one will take them. Nothing may be kept afterwards.
+// Leave hands all the notes to peers, if they will take them. Nothing may be kept afterwards.
+// Each owner's are first offered to peers that hold no other's, so that one crash puts only one node's notes out of reach.
 func (l *Locker) Leave() {
 	l.mu.Lock()
 	l.leaving = true
 	l.mu.Unlock()
-	ctx, all := context.Background(), func(item) bool { return true }
-	for end := time.Now().Add(leaveTimeout); len(l.pick(all)) > 0 && time.Now().Before(end); time.Sleep(tick / 10) {
+	ctx, end := context.Background(), time.Now().Add(leaveTimeout)
+	offer := func(wanted func(item) bool, apart bool) {
 		l.compareClocks()
 		for _, peer := range l.peers() {
-			if time.Now().Before(end) && l.hand(ctx, peer, all) {
+			if time.Now().Before(end) && l.hand(ctx, peer, wanted, apart) {
 				l.cfg.Log.Info("left its notes with a peer", "peer", peer)
 			}
 		}
+	}
+	for _, owner := range l.owners() {
+		offer(ownedBy(owner), true)
+	}
+	for end = time.Now().Add(leaveTimeout); len(l.pick(all)) > 0 && time.Now().Before(end); time.Sleep(tick / 10) {
+		offer(all, false)
 	}
 	l.mu.Lock()
 	stay := time.Until(l.stayUntil)
@@ -63,13 +70,25 @@ func (l *Locker) peers() (peers []topology.NodeID) {
 
 // returnNotes gives peers that are back their notes.
 func (l *Locker) returnNotes(ctx context.Context) {
-	var last topology.NodeID
-	for _, held := range l.pick(func(it item) bool { return it.owner != l.self }) {
-		if held.owner != last {
-			l.hand(ctx, held.owner, func(it item) bool { return it.owner == held.owner })
+	for _, owner := range l.owners() {
+		if owner != l.self {
+			l.hand(ctx, owner, ownedBy(owner), false)
 		}
-		last = held.owner
 	}
+}
+
+// owners returns the nodes whose notes are here.
+func (l *Locker) owners() (owners []topology.NodeID) {
+	for _, held := range l.pick(all) {
+		owners = append(owners, held.owner)
+	}
+	return slices.Compact(owners)
+}
+
+func all(item) bool { return true }
+
+func ownedBy(owner topology.NodeID) func(item) bool {
+	return func(it item) bool { return it.owner == owner }
 }
 
 func (l *Locker) pick(wanted func(item) bool) []item {
@@ -88,21 +107,21 @@ func (l *Locker) picked(wanted func(item) bool) (items []item) {
 	return items
 }
 
-// hand moves some notes to a peer, and reports whether that took them.
-func (l *Locker) hand(ctx context.Context, to topology.NodeID, wanted func(item) bool) bool {
+// hand moves some notes to a peer, and reports whether that took them. With apart, it refuses if it holds a third node's.
+func (l *Locker) hand(ctx context.Context, to topology.NodeID, wanted func(item) bool, apart bool) bool {
 	l.handing <- struct{}{}
 	defer func() { <-l.handing }()
 	if !l.cfg.Mesh.Reachable(to) || len(l.pick(wanted)) == 0 {
 		return false
 	}
-	if willing, _ := l.send(ctx, to, nil); !willing {
+	if willing, _ := l.send(ctx, to, apart, nil); !willing {
 		return false
 	}
 	items := l.withdraw(wanted)
 	if len(items) == 0 {
 		return false
 	}
-	taken, err := l.send(ctx, to, items)
+	taken, err := l.send(ctx, to, apart, items)
 	if err == nil && !taken {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -129,10 +148,10 @@ func (l *Locker) withdraw(wanted func(item) bool) []item {
 	return items
 }
 
-func (l *Locker) send(ctx context.Context, to topology.NodeID, items []item) (taken bool, err error) {
+func (l *Locker) send(ctx context.Context, to topology.NodeID, apart bool, items []item) (taken bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handTimeout)
 	defer cancel()
-	reply, err := l.cfg.Mesh.Call(ctx, to, methodHand, wire.List(nil, items, appendItem))
+	reply, err := l.cfg.Mesh.Call(ctx, to, methodHand, wire.List(wire.Flags(nil, apart), items, appendItem))
 	if err != nil {
 		return false, err
 	}
@@ -143,6 +162,8 @@ func (l *Locker) send(ctx context.Context, to topology.NodeID, items []item) (ta
 
 func (l *Locker) serveHand(_ context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
+	var apart bool
+	r.Flags(&apart)
 	items := wire.ReadList(&r, readItem)
 	if err := r.End(); err != nil {
 		return nil, err
@@ -150,7 +171,8 @@ func (l *Locker) serveHand(_ context.Context, _ topology.NodeID, request []byte)
 	l.compareClocks() // so that the notes are not kept without readings
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.leaving || l.doubted != nil || len(l.items)+len(items) > maxNotes {
+	crowded := apart && len(l.picked(func(it item) bool { return it.owner != l.self })) > 0
+	if crowded || l.leaving || l.doubted != nil || len(l.items)+len(items) > maxNotes {
 		return wire.Flags(nil, false), nil
 	}
 	l.stayUntil = time.Now().Add(stayFor)

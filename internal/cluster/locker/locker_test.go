@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -17,7 +19,7 @@ import (
 	"prearm/internal/cluster/raftstore"
 )
 
-// A rig is three nodes' lockers. The histories that need a whole group are in package multiraft.
+// A rig is five nodes' lockers. The histories that need a whole group are in package multiraft.
 type rig struct {
 	*meshtest.Cluster
 	t       *testing.T
@@ -27,7 +29,7 @@ type rig struct {
 
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{meshtest.NewCluster(t, 3), t, map[topology.NodeID]*Config{}, map[topology.NodeID]*Locker{}}
+		r := &rig{meshtest.NewCluster(t, 5), t, map[topology.NodeID]*Config{}, map[topology.NodeID]*Locker{}}
 		for _, n := range r.Nodes {
 			r.configs[n.ID] = &Config{
 				Mesh: r.Mesh(n.ID), Topology: func() topology.Topology { return topology.Topology{Nodes: r.Nodes} },
@@ -122,6 +124,46 @@ func TestNotesArePassedOnByAPeerThatStopsToo(t *testing.T) {
 			r.configs[id].Memory = vfs.NewMem()
 		}
 		r.comesBackWith("kept")
+	})
+}
+
+// If one peer held both, its crash would leave a group only two trusted replicas.
+func TestNodesThatStopTogetherLeaveTheirNotesWithDifferentPeers(t *testing.T) {
+	for _, gap := range []time.Duration{0, tick, time.Second} {
+		inRig(t, func(r *rig) {
+			var stops sync.WaitGroup
+			for _, id := range []topology.NodeID{2, 1} {
+				if err := r.lockers[id].Keep(7, []byte("kept")); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, id := range []topology.NodeID{2, 1} {
+				stops.Go(r.lockers[id].Leave)
+				time.Sleep(gap)
+			}
+			stops.Wait()
+			var held []int
+			for _, id := range []topology.NodeID{3, 4, 5} {
+				held = append(held, len(r.lockers[id].pick(all)))
+			}
+			if slices.Sort(held); !slices.Equal(held, []int{0, 1, 1}) {
+				t.Errorf("with %v between the stops, the others hold %v notes", gap, held)
+			}
+		})
+	}
+}
+
+func TestNotesShareAPeerIfNoOtherIsLeft(t *testing.T) {
+	inRig(t, func(r *rig) {
+		for _, id := range []topology.NodeID{1, 2, 3, 4} {
+			if err := r.lockers[id].Keep(7, []byte("kept")); err != nil {
+				t.Fatal(err)
+			}
+			r.lockers[id].Leave()
+		}
+		if held := r.lockers[5].pick(all); len(held) != 4 {
+			t.Errorf("the last node holds %v", held)
+		}
 	})
 }
 
