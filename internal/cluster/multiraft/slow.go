@@ -33,6 +33,9 @@ func (h *Host) checkPace() {
 			p.soundAt = h.ticks.Load() + wellPeerTicks
 		}
 	}
+	if len(h.peers)-h.peersThere() > 1 { // the survivors have more than they can carry, and take turns to be late
+		slow = slices.DeleteFunc(slow, func(n SlowNode) bool { return n.Cause == laggard.Late })
+	}
 	next := slowNodes{passedOver: laggard.PassedOver(slow, h.peersThere()+1)}
 	next.named = slices.DeleteFunc(slow, func(n SlowNode) bool {
 		return n.Cause == laggard.Late || n.Cause != laggard.Disk && !slices.Contains(next.passedOver, n)
