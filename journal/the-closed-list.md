@@ -1,14 +1,16 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-No row is still open. Of the 109 here, 68 are mended, 37 are said, 3 are shut out, and one was not reproduced. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 here, 65 are mended, 33 are said, 4 are said but unproved, 3 are shut out, one was not reproduced, and 3 are partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
 - *Said* means that the truth cannot be known, and the output says so.
+- *Said, unproved* means that the output says so, but a fix may exist for some of those cases.
+- *Partly open* means that the test's case is right, and some case of the same fault is neither mended nor said.
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
-A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them. Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
+A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -16,18 +18,18 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | | **Scores guessed from copies of the contract: [the ledger of sales](ledger-of-sales.md)** | | | |
 | [B1490](bugs/B1490-a-lowered-sustain-excuses-running-responses.md) | A briefly lowered sustain time paid a short fleet | mended | `fleet.TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse` | |
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
-| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | mended | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | A turn to a longer product is refused if it needs agents of 0.2.0 or earlier |
+| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | **partly open** | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | Agents of 0.2.0 and earlier keep their shares, and still fall short. A turn that needs them is refused, by an estimate from their number. One that was booked before the upgrade is not checked, nor is a cancelled block or a longer sustain time |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
-| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said, unproved | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
-| [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | said | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | Mended with a copy of the audit log. With none no fix exists, and it says `region_unknown` |
+| [B1371](bugs/B1371-a-statement-closes-while-a-repeated-move-waits.md) | A forgotten move was booked in the old region | said | `apiserver.TestForgottenMovesAreReplayedUnderTheirDates` | Mended with a copy of the audit log. With none no fix exists. A move that is repeated by hand says `region_unknown`. One that is not stays in the old region, and only `device confirm --none-left` warns of that |
 | [B1341](bugs/B1341-a-revoked-home-is-paid-after-a-loss.md) | A home that was revoked again by hand was paid | mended | `apiserver.TestAHomeThatIsRevokedAgainByHandKeepsItsFirstDate` | With no date it says `revocation_undated` |
 | [B1003](bugs/B1003-a-loss-misdates-moves-and-revocations.md) | A shard armed homes whose revocation it had lost | mended | `apiserver.TestAHomeWhoseRevocationWasLostGetsNoPlan` | |
 | [K1](bugs/K1-a-shards-loss-undoes-a-revocation.md), [O573](bugs/O573-a-loss-revived-a-forgotten-mover.md) | Older enrolments and revocations were lost | mended | `fleet.TestAShardThatHasLostEntriesIsGivenEveryTagAgain` | A second loss can take salvaged reports, as it can any others |
-| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss readmitted a stolen node | said | `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted` | Mended with `--audit`. With no copy no fix exists, and the command says so |
+| [K93](bugs/K93-a-loss-lets-a-stolen-node-back-in.md) | A loss readmitted a stolen node | said | `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted`, `cli.TestADecisionSaysWhatItCannotKnow` | Mended with `--audit`. With no copy no fix exists, and the command says so |
 | [O1040](bugs/O1040-a-movers-reports-are-listed-twice.md) | Deleted reports returned after a restore | mended | `apiserver.TestAMoversDeletedReportDoesNotComeBackAfterARestore` | The copy is stored, unseen, until the next export |
 | [B74](bugs/B74-numbers-used-again.md) | A revision's number was used again | mended | `apiserver.TestAForgottenRevisionsNameClosesNoOther` | The number still can be. Its name cannot |
 | | **Each reader placed reports from its own window: [the index](placing-index.md)** | | | |
@@ -36,19 +38,19 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | mended | `apiserver.TestAMoversReportIsAStrayJustIfItsStatementLeavesItOut` | |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
 | [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
-| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. A hidden dip's reports say `no_event` |
+| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. Its reports say `no_event`, but `pay` says nothing, though it could |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
-| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne` | That dip is mended for any shares. A second one, after the lease and before 2% of the responses have ended, [cannot be](tolerance.md#what-no-rule-can-keep). `growth_beside_responses` says so beforehand |
-| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower` | It is mended up to 5.5% of the contract. Beyond that [two worlds need different plans](tolerance.md#what-no-rule-can-keep), and `fallbacks_beside_plans` says so beforehand |
+| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said, unproved | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended, and `growth_beside_responses` says so beforehand. [The proof](tolerance.md#what-no-rule-can-keep) holds only where those outlast the target wait, as timed ones do |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said, unproved | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf` | It is mended up to 5.5% of the contract, or 3% with few batteries. The test plays 5%, with batteries alone. Beyond that `fallbacks_beside_plans` says so beforehand. [The proof](tolerance.md#what-no-rule-can-keep) begins only at 6% |
 | [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
 | [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) | A cut-off shard regrew beside a stand-down | mended | `fleet.TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed` | |
-| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | mended | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings, unheard, while the 97% needs the margin. The warning `ratings_trusted` gives the watts |
+| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | said, unproved | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings still passes 105%, if it is unheard while the 97% needs the margin. The warning `ratings_trusted` gives the watts. No planner can mend that, but a smaller sale or cover could |
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | mended | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` | Agents of earlier releases still come back late |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | **partly open** | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` | Agents of 0.2.0 and earlier keep their shares of `droop`, and their heaters still come back late. No warning says so. Any heater does after its tenth shedding |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
@@ -60,7 +62,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1451](bugs/B1451-late-requests-with-no-lease-left.md) | Delayed requests made honest homes suspects | mended | `virtual.TestRequestsThatWaitedWithNoLeaseLeftMakeNoSuspects` | Earlier agents are covered in all but one case |
 | [O1431](bugs/O1431-absent-homes-let-a-move-look-like-a-cut.md) | A large move raised `region_silent` | mended | `shard.TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone` | The old rule holds for one lease after the upgrade |
 | [O311](bugs/O311-a-stale-node-listed-a-home-in-its-old-region.md) | A split listed a home twice, or never | not reproduced | `apiserver.TestAHomeFromAnotherRegionIsListedOnceThoughItsRegionSplits` | The test passes with no fix, since a split moves no home |
-| [K29](bugs/K29-the-history-missed-short-alarms.md) | Short alarms missed the history | said | `apiserver.TestAnAlarmThatWasShownIsInTheHistory` | Mended for any that was seen or shown. Nothing sees one between two looks, and the history says so |
+| [K29](bugs/K29-the-history-missed-short-alarms.md) | Short alarms missed the history | said | `apiserver.TestAnAlarmThatWasShownIsInTheHistory`, `cli.TestTheHistoryOfAlarmsSaysWhatItCanMiss` | Mended for any that was seen or shown, unless the node that showed it dies within about 14 s. Nothing sees one between two looks, and the history says so |
 | [K31](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief's plans outlasted its replacement, uncounted | mended | `shard.TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait` | |
 | [K37](bugs/K31-a-thiefs-plans-outlasted-the-wait.md) | A thief on a home's line keeps it | said | `reserve.TestHomesThatAreNotBackFromAThiefAreCounted` | All of it: no fix exists. It says `homes_not_back` |
 | | **Readings and messages were believed one at a time: [the rule](believing-readings.md)** | | | |
@@ -68,7 +70,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | P702 | A charger's mean was taken for an override | mended | `ocpp.TestOnlyASampleOfThePresentShowsAnOverride` | |
 | P706 | The probe left a revert timer behind | mended | `regmap.TestEverySettingThatACommandWroteOverIsPutBack` | What an earlier release wrote over cannot be put back |
 | P709 | An unknown frame ended a connection | mended | `ocpp.TestNoFrameEndsTheConnection` | |
-| P712 | One wild reading ended a response | mended | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay`, `agent.TestAResponseGoesOnOnceAWildReadingHasPassed` | One that is repeated pauses the response. [Nothing tells](believing-readings.md#a-reading-that-is-repeated) one of over 10 s from the truth, and the home's page says that it is in doubt |
+| P712 | One wild reading ended a response | mended | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay`, `agent.TestAResponseGoesOnOnceAWildReadingHasPassed` | One that is repeated pauses the response. [Nothing tells](believing-readings.md#a-reading-that-is-repeated) one of over 10 s from the truth, and the home's page says that it is in doubt. A command that twice reads as gone still ends it |
 | P703 | Two units could not share a connection | mended | `modbus.TestUnitsAtOneAddressShareItsOnlyConnection` | |
 | P705 | Two chargers could not share a port | mended | `ocpp.TestTwoChargersShareAPort` | Only one connector of a charger is served |
 | P707 | An idle charger was shown as faulty | mended | `ocpp.TestAnIdleChargerIsAskedItsStatusAndKeepsItsMeasurands` | |

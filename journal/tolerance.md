@@ -144,6 +144,8 @@ From the release and the target wait, the growers owe 0.97 *B′*, less whatever
 It ends once responses of 2% of *A′* have. At the promised rate of return that takes at least 0.8 s, and with `slow_restore` 1.5 s. The growers' plans go out in the replies at the release, which is sooner.
 Under a timed product it takes until the responses end. The promise comes first, and `growth_beside_responses` says so from the moment that the order is given, which is in the first dip.
 
+**A second reader's objection.** The growers owe nothing until the target wait is over, which is 2.5 s or more except on a perfect network. That is longer than 0.8 or 1.5 s, so plans that went out later might keep both the pay and the 97%. That was not tried. So this is a proof only where the responses outlast that wait, as timed ones do.
+
 ## What is left
 
 - **A turn with both a loan and a growing region.** The loan then goes back late, since returning it early would let the fleet group count the same room twice. With 8% of the earlier contract lent, four dips were paid in full, at errors of up to 2.1% of that contract. A far larger loan was not played.

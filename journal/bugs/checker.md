@@ -799,3 +799,71 @@ By a reader who wrote none of them, and ran nothing. Each verdict is from the co
 | 058812f1: format 4's files are renewed | As strict from now on. The types only gain fields, but the old digests no longer check that these commits replay an earlier log alike. That is sound only while format 4 is unreleased | No |
 
 The other changes to tests only add cases.
+
+## The changes from 1c81c59a to 28b60079
+
+By a second reader, who wrote none of them. `internal/sim/check` is unchanged. No mark was added or widened, and no kept schedule was altered.
+Where a verdict says that a stricter test passes, the reader wrote and played it, in a commit of its own.
+
+**Looser**
+
+| change | what it no longer catches | was that needed? |
+|---|---|---|
+| ce3bd525, after 3d52e5fb: a load is shed 3 times in a hover, and 10 with wider swings | The fourth to tenth shedding, and a third within 3.6 s of the second, once frequency swings 25 mHz clear | Yes, for C770. But **the documented limit of three no longer holds.** It was no promise, and the guide, the protocol and the changelog now say ten. Ten can come within seconds. Both counts are pinned exactly, and the fleet's tests still demand three |
+| db820450: pauses share that limit | Nothing that was tested. Its journal page said that a fourth pause ends a response, but it is the eleventh. Pauses are counted apart, so a relay can be worked about twenty times in a dip | No test held that limit. `TestAnEleventhPauseEndsAResponse` passes |
+| 0aa7116f, 413f55bd: `laggard`'s tests | Two stories were lost, though all were said to be kept: a node that is cut off, and one that hears one peer slowly. A hold was rounded to the minute, which hid that each is now 10 s longer. A pause, and a site's return, may now make a node `late`. A starved node has 2 s to be named | `late` is the new design. The rest was not: the stories and the rounding to a second pass. In other ways they are stricter, since they judge every node's verdict at every tick |
+| 0aa7116f: `TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading` looks after 2 s, not 5 | A busy or paused node that loses its leading after 2 s. It is stricter only for the starved one | No. A look at each second from 2 to 10 passes |
+| d5c61c29: `TestTheBackOffEasesAsTheLeaseRunsDown` has a spread of 4 s | Any back-off under a spread of up to 3 s, which a million homes now get | The move was, but nothing took its place. `TestAShortSpreadLengthensNoWait` passes |
+| eeb7a13b: `amend` has a third more homes in the south | Its largest static sale is 750 W a home, not 1,000, so it can be met with no cars. The small one's last change no longer moves the shares. Its droop is as tight in the south as before, and easier in the north | Only for that last sale. The small one still passes as it was, as `TestTheContractChangesInARegionThatNeedsItsCars`. Neither is the scenario of 631aee1e, whose last sale is now refused |
+| 3ff8b185: a sale of droop is judged by the batteries' offers | That 900 W a home can be sold. The test now repeats the product's 85% | Yes, though it was changed after it failed: the offers drift. The 97% is demanded as before, and `sellable_test.go` holds the brief's sale |
+| a843bebe: the second checker lets the fallback come back | A response by the fallback with no second `began`, if the last named that very fallback and the lease has ended | Yes. It was changed after a trial failed, but `docs/history.md` already said so. Its three neighbours still fail |
+
+**New tests that demand less than their names**
+
+| test | verdict |
+|---|---|
+| 94c8d4b3: `TestOrdinaryRestartsLetNoLeaseLapse` | Six of its eight cases with an empty disk bring the dead nodes back at 34 s, and allow lapses. They still demand every promise, every record and a full recovery. Asked for no lapse, **all six fail,** with 41 to 46 of 120 homes lapsed. That is the product's limit, which the known issues state. Two kinds of restart are not played with a loss of power |
+| 69add6b8: the tests' clients send `Prearm-Oversell` | As strict, since the API refused none of those sales before. But the fault tests now take the path that is not the default. So they would not show a sound sale that is refused in a dip, a cut or an election |
+
+**As strict, or stricter**
+
+| change | verdict |
+|---|---|
+| d5c61c29: five gateways in five sends; the spread of a million homes; reminders in the host | As strict. Each pins a new rule as closely as it did the old, except that a spread of exactly 0 has become a range |
+| 0aa7116f, 9e47dc85: the first storm on a slow link is judged | Stricter |
+| 3299a2cd, 5d2b39ad, 5552cc1e, 80e125bf, 5b76c94e: V1604, V1605, V1661, V1070 and C1303 lose their marks | Stricter. The three kept schedules pass under order 1. C1303's limit rises from 93% to 97% less a car, in five cases. V1661 is not wholly mended, and its page says so |
+| 5d2b39ad: a car of 7.36 kW is recalled. 3fd27879: a fleeting alarm is recorded | Stricter. Each had demanded the bug |
+| ff7f68e5: one edit is kept. e3fa05de: a mover's offsets | As strict, and the second has three more cases |
+| 306af795, cd1dd1a2: the spill's figures and words. 80e125bf: a region grows into one shard's responses | As strict, since each is still exact. They were not declared. One figure moved by 2 W with no reason given. A negative spill is no longer passed on, or tested |
+| c7b993b4, 85b93803, 94c8d4b3: machines keep their memory through a crash | As strict, with ten more planted bugs. A restart that once needed a pledge may now go by its note, so only a loss of power still plays the pledge alone |
+| 69add6b8, 5c6c8982: the tests of refusals follow the code to `reserve`. e6c616f9: a ping is a byte longer. 2617bf16, e05b3c26, b7b4b55f: their rigs | As strict |
+| 6d429ee1, 4aa7c77a: CI gains an upgrade and a step | Stricter |
+| a85a866d, 28b60079: format 4's files are renewed | As strict from now on, while format 4 is unreleased |
+
+f8e435e9 changes who is passed over, and has no test of its own.
+
+### Schedules that fail and are not kept
+
+[Five new seeds](../thrift.md#new-seeds) and [one of V1604's kind](V1604-an-emptied-region-waits-for-its-operator.md) failed, and were not kept. The reader played five of those six under order 1, and two still fail.
+
+| schedule | what fails |
+|---|---|
+| `TestProductSchedules/5300008` | The north turns from `nordic-ffr` soon after every home has rebooted in a dip. It is too short under orders 1, 2 and 4: by up to 7,890 W of 63,000, and for up to 48 s. Under order 1 it is 530 W too short for 12 s **while 64,260 W are reported.** It is not traced. At 1c81c59a it fails under orders 2 and 3, so it is no new fault |
+| `TestEmptyingSchedules/5300015` | The added region has nothing at 98 s, which is V1604's symptom |
+
+### The rows that those commits closed
+
+Every test that the 21 rows of [the closed list](../the-closed-list.md) named exists, and passed. They were not played without their fixes.
+
+| row | it said | verdict |
+|---|---|---|
+| B1495 | mended | **Partly open.** Old agents keep their shares, and the check of a sale misses three kinds of turn. Its entry had been deleted from the known issues |
+| C770 | mended | **Partly open.** Agents of 0.2.0 are neither shut out of `droop` nor named there |
+| S10 | said | **Partly open.** The proof shows that a hidden dip cannot be scored. It does not show that `pay` must be silent, since the cluster has the homes' reports |
+| C491 | mended | **Said, unproved.** The listed case can still happen. The proof takes the sale as given, and selling less is an accepted cost. That a rise of 6% would beat it does not excuse one of 5% |
+| B1494 | said | **Unproved,** unless the responses outlast the target wait. The sums are right, but that plans go out at the release is a choice |
+| B1301 | said | **Unproved** from 5.5% to 6%, and from 3% with few batteries. Beyond 6% it is a proof |
+| O402 | said | **Unproved** for the first release's hours, as its page admits. No figure is wrong |
+| B1371, K29 | said | The proofs hold. Each row left out a case that its page has |
+| K93, B271, C1021, B760 | said | The proofs hold, and a test asserts the words. C1021's rests on keeping firmware that names no program |
+| O520, K1, B1060, H400, B350, P712, B1704, B1751 | mended | Honest. O520 is so by shutting old agents out, and B1704 and B1751 by giving no pay factor. K1's salvaged reports still have a bound |
