@@ -120,6 +120,18 @@ func TestTheBackOffEasesAsTheLeaseRunsDown(t *testing.T) {
 	}
 }
 
+func TestAShortSpreadLengthensNoWait(t *testing.T) {
+	for _, spread := range []time.Duration{time.Second, longSpread} {
+		r := releasedAfter(1, checkin.Reply{Next: 20 * time.Second, Resend: maxResendDelay, Spread: spread})
+		r.timeToReport()
+		lastSend, longest := r.now, time.Duration(0)
+		r.sent = func(Send, int) { lastSend, longest = r.now, max(longest, r.now.Sub(lastSend)) }
+		if r.run(3*time.Minute, plan.Nominal); lastSend < r.expires || longest > maxResendDelay+SamplePeriod {
+			t.Errorf("under a spread of %v it waited up to %v, and last sent %v after its lease's end", spread, longest, lastSend.Sub(r.expires))
+		}
+	}
+}
+
 // A lost site may have had two of a home's five gateways.
 func TestInALargeStormTheFirstFiveSendsGoToFiveGateways(t *testing.T) {
 	for seed := range uint64(20) {
