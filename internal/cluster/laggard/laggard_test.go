@@ -111,6 +111,12 @@ func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
 		"every link fills at once":  {func(c *cluster) { c.spell(state{queue: time.Second}, 50, all...) }, nil},
 		"every machine is starved":  {func(c *cluster) { c.spell(state{processor: 700 * ms, disk: time.Second}, 100, all...) }, nil},
 		"the link between two lags": {func(c *cluster) { c.broken = map[[2]int]time.Duration{{1, 2}: 3 * time.Second} }, nil},
+		"it was cut off":            {func(c *cluster) { c.spell(state{silent: true}, 50, 3) }, []Verdict{{3, Late}}},
+		"it hears one peer, slowly": {func(c *cluster) {
+			c.broken = map[[2]int]time.Duration{{3, 4}: 2 * time.Second}
+			c.spell(state{dead: true}, 100, 0, 1, 2, 5, 6)
+			c.broken = nil
+		}, nil},
 		"it is far from the others": {func(c *cluster) {
 			c.gauges = [nodes]Gauge{}
 			c.spell(state{queue: 800 * ms}, 50, 3)
@@ -167,7 +173,7 @@ func TestALinkThatIsSlowAgainIsPassedOverForLonger(t *testing.T) {
 		for ; len(c.slow[0]) > 0; held += Tick {
 			c.run(1)
 		}
-		if held.Round(time.Minute) != time.Duration(test.minutes)*time.Minute {
+		if held.Round(time.Second) != time.Duration(test.minutes)*time.Minute+10*time.Second { // the doubt itself lasts 10 s
 			t.Errorf("it was passed over for %v, want %d minutes", held, test.minutes)
 		}
 	}
