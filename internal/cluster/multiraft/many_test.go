@@ -192,11 +192,13 @@ func TestOnlyANodeThatIsFarLaterThanTheOthersShedsItsLeading(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				c.addGroups(9)
 				time.Sleep(wellPeerTicks * probeInterval)
-				until := time.Now().Add(test.lasts)
-				c.starved.Store(new(func(id NodeID) bool { return among(id, test.late...) && time.Now().Before(until) }))
-				time.Sleep(2 * time.Second)
-				if led, _ := c.led(); led[0] != test.want {
-					t.Errorf("the nodes lead %v groups", led)
+				began := time.Now()
+				c.starved.Store(new(func(id NodeID) bool { return among(id, test.late...) && time.Since(began) < test.lasts }))
+				for second := 2; second <= 10; second++ {
+					time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
+					if led, _ := c.led(); led[0] != test.want {
+						t.Fatalf("after %d s the nodes lead %v groups", second, led)
+					}
 				}
 			})
 		})
