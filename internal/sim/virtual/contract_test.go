@@ -25,6 +25,17 @@ func TestTheContractChangesUnderARunningFleet(t *testing.T) {
 	)
 }
 
+// The south has too few batteries to sell its largest share as droop, so its cars carry that. The last change moves both shares too.
+func TestTheContractChangesInARegionThatNeedsItsCars(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s, err := scenario.Load("../../../scenarios/small/amend.yaml")
+	must(t, err)
+	s.Regions[1].Devices = 800
+	s.Amendments[len(s.Amendments)-1].MW = map[string]float64{"north": 0.9, "south": 0.6}
+	amended(t, s.Scaled(0.4))
+}
+
 func amended(t *testing.T, s *scenario.Scenario, chores ...chore) {
 	o := play(t, s, powerLoss, chores...)
 	o.demandRecovery(t)
