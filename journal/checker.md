@@ -280,3 +280,9 @@ Only a limit that is new at that instant now excuses it. One that comes 50 ms ea
 CI's `TestScenarios/returning` broke `energy` for one home of 48,047: "a way back of 11.6 s, but it was held for -0.1 to 0.1 s". Its car left in the very instant of the release, and the history has the release first.
 A record states the way back as it was planned at the release, and the checker already allowed for a car that leaves a millisecond later. It now does so for one that was able and asked to deliver right up to that instant.
 An owner's limit of that instant is treated alike. One that left 50 ms before, or a hand-back with the car still there, is judged as before.
+
+## Load that stays off through several turns
+
+`TestProductSchedules/8820027` broke `owner` under order 1. A timed response's 30 s ended at 35.8 s, in its dip, so it had until 110.8 s to come back, and did so at 106.9 s. A second dip had come and gone by 55 s.
+The checker allowed for such load only from the turn just before. Here that turn was the 0.2 s between the product's own release and the end of the activation, so it demanded the load 46 s after the second release.
+It now looks back through every turn in which the setpoint never fell to zero. The time that it allows is the same. Load that is 1.1 s later than that still fails, and so does load that had been back in between. The schedule is kept.

@@ -50,6 +50,35 @@ func TestLaterDipsDoNotKeepLoadOffPastItsSustainTime(t *testing.T) {
 	}
 }
 
+// A response of 6 s is released by its own product, a little before its activation ends. Its load is still off in the next dip.
+func TestLoadThatStaysOffThroughSeveralTurnsIsDueAtItsOwnMoment(t *testing.T) {
+	for name, c := range map[string]struct {
+		between  bool
+		restored float64
+		late     bool
+	}{
+		"it is back 75 s after its time": {false, 93, false},
+		"or 77 s":                        {false, 94.2, true},
+		"it had been back in between":    {true, 93, true},
+		"and was then back within 45 s":  {true, 80, false},
+	} {
+		s := faultless()
+		s.run.Duration, s.run.Sustain = after(100), after(6)
+		secondDipSoon(s, 3)
+		h := s.homes[0]
+		h.facts["released"] = fact{19.2, (*history.Lane).Released}
+		if !c.between {
+			delete(h.facts, "restored")
+			delete(h.facts, "full 2")
+		}
+		h.move("restored 2", c.restored)
+		got := s.judge(t).Promises.Owner
+		if late := slices.ContainsFunc(got.Examples, func(e string) bool { return strings.Contains(e, "had not been handed back") }); late != c.late {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 // One home's response is of a product that lasts for 3 s or 30 s. After 5 s of the dip it says that this is over, and begins another.
 func TestOnlyAResponseThatHasServedItsTimeIsFollowedUnderALongerPlan(t *testing.T) {
 	for name, c := range map[string]struct {
