@@ -24,6 +24,15 @@ func drifted(r *checkin.Report) bool {
 	return drift > muchDrift && r.Dating.Uncertainty >= drift/2
 }
 
+// slowFix is the uncertainty of a date from a round trip of half a second.
+const slowFix = 250 * time.Millisecond
+
+// unanchored reports whether only a slow round trip says when a report gave its power. It saw neither end of its dip, so its
+// shape cannot correct its date, and nothing tells a slow request from a slow reply.
+func unanchored(r *checkin.Report) bool {
+	return r.LateStart && r.EarlyEnd && r.Energy > 0 && r.Dating.Uncertainty > slowFix
+}
+
 // Notes sum the [checkin.Notes] of some records. A record counts only if all of its reports have them.
 type Notes struct {
 	Records          int
@@ -81,7 +90,7 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	if slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.Notes.Solar }) {
 		words = append(words, "solar_baseline")
 	}
-	if revision.Stored == nil && slices.ContainsFunc(r.Reports, drifted) { // a revision from before the upgrade keeps its bytes
+	if revision.Stored == nil && (slices.ContainsFunc(r.Reports, drifted) || slices.ContainsFunc(r.Reports, unanchored)) { // a revision from before the upgrade keeps its bytes
 		words = append(words, "loose_crossing")
 	}
 	stated := r.Main().Baseline

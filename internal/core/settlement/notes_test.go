@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -163,6 +164,28 @@ func TestARecordSaysThatItsBaselineIsOldOrMovesWithTheSun(t *testing.T) {
 		record := Record{Reports: []*checkin.Report{{Notes: notes}}}
 		if got := strings.Join(record.caveats(new(Revision)), " "); got != want {
 			t.Errorf("with %+v it says %q", notes, got)
+		}
+	}
+}
+
+// A home that has power for only the middle of a dip is placed in the series by its date alone.
+func TestARecordSaysThatOnlyASlowRoundTripDatesItsPower(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*checkin.Report)
+		loose  bool
+	}{
+		"it saw neither end":      {func(*checkin.Report) {}, true},
+		"it saw the crossing":     {func(r *checkin.Report) { r.LateStart = false }, false},
+		"it saw the release":      {func(r *checkin.Report) { r.EarlyEnd = false }, false},
+		"its round trip was fast": {func(r *checkin.Report) { r.Dating.Uncertainty = 250 * time.Millisecond }, false},
+		"it gave nothing":         {func(r *checkin.Report) { r.Energy = 0 }, false},
+	} {
+		report := &checkin.Report{LateStart: true, EarlyEnd: true, Duration: 2 * time.Second, Energy: 100_000}
+		report.Dating.Uncertainty = 700 * time.Millisecond
+		c.change(report)
+		record := Record{Member: new(shard.Member), Reports: []*checkin.Report{report}}
+		if got := record.caveats(new(Revision)); slices.Contains(got, "loose_crossing") != c.loose {
+			t.Errorf("%s: it says %q", name, got)
 		}
 	}
 }
