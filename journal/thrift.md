@@ -46,11 +46,13 @@ That does not cover all that is left. The mean is still 2.5 to 3 points under th
 ## New seeds
 
 Before these changes, 4 of 400 new schedules failed under order 1, in ten families: Site 5100007 and 5100020, HandOver 5100023 ([V1602](bugs/V1602-a-region-with-no-power-is-short.md)) and Block 5100035.
-Part of the way through them, 5 of 171 others did, in six families. The samples differ, so they show no gain or loss. None of the five is traced or kept, and each seed is only a lead, since any change redraws its course.
+Part of the way through them, 5 of 171 others did, in six families. The samples differ, so they show no gain or loss. To play those of Growth again, take the five commits up to 2df48f50, picked onto 6033c52f, and order 1.
 
 | schedule | what failed |
 |---|---|
-| Growth and Emptying 5200108 | `energy`: just after a region lost power in mid-response, the fleet was scored on 1,253 W where 1,224 W was the most allowed |
-| Product 5300008 | A region was 573 W too short for 14 s, unreported, in a timed response after its homes had rebooted |
-| Growth 5200110 | 101 W too short for 0.08 s |
-| Emptying 5300015 | The added region had nothing at 98 s, as in [V1604](bugs/V1604-an-emptied-region-waits-for-its-operator.md) |
+| Growth and Emptying 5200108 | `energy`, by [V1670](bugs/V1670-a-slow-round-trip-dates-the-middle-of-a-dip.md). Both are kept |
+| Product 5300008 | A shortfall that was not reported: [V1671](bugs/V1671-a-short-response-is-offered-for-a-long-plan.md) |
+| Growth 5200110 | The north was 101 W too short for 0.08 s. Just after an outage had left it at 85%, three homes that were to move gave up 9.3 kW, and their replacements checked in up to 0.2 s later. It is kept, and passes under orders 1 to 3, though nothing has mended that |
+| Emptying 5300015 | The added region had nothing at 98 s: see [V1604](bugs/V1604-an-emptied-region-waits-for-its-operator.md#two-like-cases-that-are-left) |
+
+Site 5100007 and 5100020 are [V1672](bugs/V1672-a-shard-in-the-minority-cuts-before-it-renews.md).

@@ -8,4 +8,4 @@ Open. It is [C7](C7-loan-grew-as-a-cut-healed.md) with a takeover in place of a 
 - **Tried.** Nothing new. C7's page has the faster recalls that failed. The checker allows for borrowers' responses after a cut of homes, and not after a takeover. We left it so.
 - **Test.** `virtual.TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded` is marked, and shows it under orders 1 to 4.
 
-`TestSiteSchedules/5100020` is another case, under order 1. The east was 2.5 kW short for 0.2 s, while a taker's responses held 12 kW of its share. It is not kept, since it still fails.
+`TestSiteSchedules/5100020` is another case, under order 1. At c7b063a7 the east was 3,651 W short from 92.34 to 92.53 s, while takers still held over 11 kW of its share. It is not kept, since it also shows [V1672](V1672-a-shard-in-the-minority-cuts-before-it-renews.md), which this mark must not cover.

@@ -9,4 +9,15 @@ Fixed.
 - **Fix.** The first claim's time is kept until that spell begins. And a claim that is first heard 15 s into a calm is belied as soon as the evidence covers that moment.
 - **A wrong guess.** This page first blamed the operator, and a load that was still off.
 - **Test.** The schedule is kept. It passes under orders 1 to 8, and failed under order 2 just before the fix.
-- **A like case that is left.** `TestEmptyingSchedules/8820021` fails the same demand under order 1. Its first move rightly waited until 71 s, for a load that was off. The next three took 8 to 14 s each, so the refill was under way at 99 s, and whole at 103 s. That schedule is not kept, since it still fails.
+
+## Two like cases that are left
+
+Both fail the same demand, 61 s after the share began, at c7b063a7. They are not kept, since they still fail and no mark has their cause.
+
+| `TestEmptyingSchedules` | fails under orders, of 1 to 3 | under order 2, the four moves were asked for at | the region had |
+|---|---|---|---|
+| 8820021 | 2 | 28.6, 73.5, 83.1 and 92.7 s | 2.5 kW of 16 at 99 s |
+| 5300015 | 2 and 3 | 10.7, 74.3, 85.9 and 99.4 s | nothing at 98 s |
+
+The first move waits for loads that a second dip has kept off. Each of the others takes 10 to 14 s, and the simulated operator asks for one only when the last has ended. The third empties the region, and the fourth refills it.
+In 5300015 the operator had not yet asked for the fourth, so no cluster could have armed the region. Only quicker moves would pass. We have not traced where a move's 10 s go.
