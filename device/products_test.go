@@ -155,3 +155,35 @@ func TestALongerPlanThatIsHeldTakesOverFromAResponseWithNoGap(t *testing.T) {
 		}
 	}
 }
+
+// A response of 30 s shows nothing about a plan of 15 minutes, which the device takes while it runs.
+func TestARunningResponseIsNotOfferedForALongerPlanThatItCouldNotKeepUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		sustain       time.Duration
+		lasting, want unit.Watts
+	}{
+		"the same time":            {30 * time.Second, -1000, 1500},
+		"a shorter one":            {10 * time.Second, -1000, 1500},
+		"a longer one":             {15 * time.Minute, -1000, 500},
+		"a longer one that it can": {15 * time.Minute, -3000, 2500},
+	} {
+		r := newRig(1)
+		r.boot()
+		r.run(time.Second, plan.Nominal)
+		grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1500}, Lease: 2 * time.Minute, Sustain: 30 * time.Second}
+		r.answer(checkin.Reply{Plan: grant})
+		for r.request.Version != 1 || r.Setpoint() == 0 {
+			r.run(SamplePeriod, 49_600)
+		}
+		grant.Version, grant.Sustain = 2, c.sustain
+		r.answer(checkin.Reply{Plan: grant, Confirm: true})
+		r.natural.Lasting = c.lasting
+		r.observe()
+		if r.plan.Version != 2 || r.Setpoint() != 1500 {
+			t.Fatalf("%s: it holds version %d, and gives %d W", name, r.plan.Version, r.Setpoint())
+		}
+		if offer, counted := r.Offer(r.now), min(r.request.Offer, 1500); offer != c.want || counted > offer {
+			t.Errorf("%s: it offers %d W, not %d, and has let the cluster count on %d", name, offer, c.want, counted)
+		}
+	}
+}

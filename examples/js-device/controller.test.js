@@ -226,6 +226,16 @@ test('rule 14: a running response takes no more than its own curve, and one that
   assert.equal(waiting.watts, 2000);
 });
 
+test('rule 14: a running response is not offered for a longer plan', () => {
+  for (const [sustain, offer] of [[30_000, 2000], [900_000, 500]]) {
+    const bench = armed({ sustain: 30_000 });
+    bench.run(18_000, DIP);
+    bench.home.battery.canHold = (ms) => (ms > 15_000 ? 500 : 3000);
+    bench.reply({ ...grant(2, { sustain }), confirm: true });
+    assert.deepEqual([bench.request.version, bench.request.offer, bench.watts], [2, offer, 2000]);
+  }
+});
+
 test('rule 15: the release is reported at once, re-arming takes two trips, and the load comes back by its id', () => {
   const bench = armed();
   const crossedAt = bench.dip();

@@ -240,7 +240,7 @@ class Responder {
   get offer() {
     if (!this.sensor.working(this.#now()) || this.state === 'stopped') return 0;
     const usual = this.#battery.canHold(this.#plans.sustain + RETURN_WINDOW);
-    const running = this.state === 'running' ? this.#response.terms.curve.w : 0;
+    const running = this.state === 'running' && this.#plans.sustain <= this.#response.terms.sustain ? this.#response.terms.curve.w : 0;
     const offer = this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
     return this.state === 'running' && this.#namesRemainder ? Math.min(offer, this.following.w) : offer;
   }
