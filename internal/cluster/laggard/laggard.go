@@ -56,6 +56,8 @@ const (
 	lateTicks = 30
 	// A peer's word counts for freshTicks.
 	freshTicks = 10
+	// A node's wait for its processor starts at nothing, so it shows what is usual only once it has been heard for warmTicks.
+	warmTicks = 7
 	// For unevenTicks after a dead node returns, the others still have its homes, and send it what it missed.
 	unevenTicks = 400
 
@@ -86,6 +88,7 @@ type peer struct {
 	Word
 	saidAt   uint64 // a tick
 	evenAt   uint64 // the tick by which it has its work back
+	heardFor int    // ticks in a row
 	distance time.Duration
 
 	waits  [causes]time.Duration
@@ -155,7 +158,7 @@ func (g *Gauge) follow(links map[topology.NodeID]Link) {
 		if p.news[Network] = int(link.Answers - p.Answers); p.distance == 0 || link.Took < p.distance {
 			p.distance = link.Took
 		}
-		p.Link, p.news[Late] = link, 1
+		p.Link, p.news[Late], p.heardFor = link, 1, p.heardFor+1
 		p.waits[Network], p.waits[Late] = link.Took-p.distance, max(link.Took, link.Owed)-p.distance
 	}
 }
@@ -166,10 +169,14 @@ func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
 	waits := [causes][]time.Duration{Processor: {r.Processor}, Disk: {r.Disk}}
 	for _, p := range g.peers {
 		if p.Heard {
-			for _, cause := range []Cause{Processor, Late, Disk} {
-				waits[cause] = append(waits[cause], p.waits[cause])
-			}
+			waits[Late], waits[Disk] = append(waits[Late], p.waits[Late]), append(waits[Disk], p.waits[Disk])
 		}
+		if p.heardFor >= warmTicks {
+			waits[Processor] = append(waits[Processor], p.waits[Processor])
+		}
+	}
+	if len(waits[Processor]) == 1 { // it may be this node that has just started
+		waits[Processor][0] = time.Second
 	}
 	for cause, all := range waits {
 		if slices.Sort(all); len(all) > 0 {

@@ -155,6 +155,29 @@ func TestALateNodeIsPassedOverAtOnceAndOnlyWhileItIsLate(t *testing.T) {
 	}
 }
 
+// A node's wait for its processor is a mean, which starts at nothing.
+func TestNodesThatHaveJustStartedMakeNoOthersSeemStarved(t *testing.T) {
+	c, starved, fresh := newCluster(), state{processor: 700 * ms}, []int{0, 1, 2, 3}
+	for i := range c.states {
+		c.states[i] = starved
+	}
+	c.run(50)
+	c.spell(state{dead: true}, 5, fresh...)
+	for _, i := range fresh {
+		c.gauges[i] = Gauge{}
+	}
+	clear(c.ever)
+	for range 40 {
+		c.run(1)
+		for _, i := range fresh {
+			c.states[i].processor += (starved.processor - c.states[i].processor) / 10
+		}
+	}
+	if len(c.ever) > 0 {
+		t.Errorf("the verdicts are %v", c.ever)
+	}
+}
+
 func TestOneNodeCannotHaveAnotherPassedOver(t *testing.T) {
 	c := newCluster()
 	lie := Word{Doubts: slices.Repeat([]Verdict{{3, Network}}, nodes)}
