@@ -78,3 +78,24 @@ Virtual time has no kernel, and one machine cannot give seven nodes four cores e
 1. Do [reminders](reminders.md) shorten the p99, and do a home's 2.7 to 3.0 packets fall? Does the reports' spread cost the kernel its batching?
 2. Is the *first* storm beside a machine that has lost 70% of its processor now as short as beside a dead one?
 3. What does the loss of a site cost?
+
+Each row is one run of `busy`, in this order, and kept every promise. The first new build was c7b063a7, and the others 28b60079. After the second run we swapped the two worst machines, and a third then became as bad.
+
+| build | p99 wait of the seven storms, s | packets that a home sent | taken by other tenants: the mean node; the worst; the next |
+|---|---|---|---|
+| old | 13.9, 12.1, 11.3, 10.0, 12.2, 11.1, 11.7 | 2.9 to 3.3 | 15 to 21%; 55 to 70%; 8 to 37% |
+| new | 13.4, 12.1, 11.6, 12.8, 13.3, 12.9, 13.7 | 2.9 to 3.3 | 16 to 23%; 52 to 64%; 11 to 60% |
+| new | 9.6, 10.1, 9.8, 9.7, 10.5, 10.7, 10.3 | 2.8 to 3.0 | 13 to 21%; 38 to 54%; 10 to 28% |
+| old | 8.9, 8.6, 8.2, 9.6, 10.2, 9.0, 8.8 | 2.7 to 2.9 | 9 to 14%; 14 to 31%; 12 to 27% |
+@ROWS@
+
+**These runs show no gain.** The new build was about a tenth slower in both pairs. It also had the worse machines in both, by about as much, so they do not show a loss either. All are far from the 5.9 s above: a node's best second carried about 145,000 packets, where it had carried 190,000.
+
+They do show three faults, whatever the noise.
+
+- **A slow node tells its homes to wait.** It works out a spread from its own low rate, and that reaches 12 s. In four of the seven storms of the third run, over 1% of the homes first sent their report after 5 s. In two, 44% of the slowest 1% had resent nothing: they had only obeyed. The spread should be that of the nodes which will serve them.
+- **A node that has lost half of its processor is passed over, and taken back, every few seconds:** 47 times in that run, counting the others' moments. Its best second in a storm was between 14,000 and 88,000 packets, against about 145,000 for the others.
+- **Copies did not fall.** A fifth of the homes still resent their report, since it waits longer than their timer. Acknowledgements were resent twice as often, 11 to 16% against 6 to 7%; a reminder that is answered counts as one. Each of the two gateways that were read had sent about 11,000 reminders in two storms.
+
+The reports' spread put off the median report by half a second, and the median "saved" was later by as much. On these machines the processor is the link, and it stands idle meanwhile.
+The nodes' cores were 23 to 25% computing, 42 to 47% sending, under 1% on disk and 13 to 19% idle. Applying entries is a third of a node's own time.
