@@ -27,6 +27,9 @@ const (
 	maxSheds = 10
 )
 
+// maxPauses is how often a response goes on after a sudden limit has stopped it. Each pause works a relay too.
+const maxPauses = 2
+
 // A response follows one curve, which no later plan can change.
 type response struct {
 	version plan.Version // zero for the fallback
@@ -129,7 +132,7 @@ func (r *response) endedByLimit(now unit.Instant, barred, giving, sudden bool) (
 	case r.pausedUntil == 0:
 		return false
 	}
-	return !sudden || r.released || r.pauses > maxSheds || now >= r.pausedUntil
+	return !sudden || r.released || r.pauses > maxPauses || now >= r.pausedUntil
 }
 
 // runsItsTime reports whether the response must go on, whatever frequency does. Its activation then does too, so that all of it is measured.

@@ -53,7 +53,7 @@ It is still one response on one curve, as when a load on the staircase comes bac
 | **Pause** | Of 15 cases (five wild values, for 2, 3 and 8 readings) 12 ended the response before, and none does now. The cost is that a battery which is truly at a new limit is replaced 10 s later |
 
 **What cannot be known.** A wild value that lasts 10 s gives the same readings as a true one. While the response waits, its share is neither given nor replaceable, so it must end at some time, and any time has a longer glitch.
-The home's page says that a charge or a temperature is in doubt (`agent.TestALeapThatLastsStopsAResponseAtOnceAndThenEndsIt`), and gives any other limit as the inverter's. An eleventh pause also ends it, for a relay's sake.
+The home's page says that a charge or a temperature is in doubt (`agent.TestALeapThatLastsStopsAResponseAtOnceAndThenEndsIt`), and gives any other limit as the inverter's. A third pause also ends it, for a relay's sake (`device.TestAThirdPauseEndsAResponse`). Pauses first shared the limit on sheddings, and so rose to ten with it, unnoticed.
 A command that twice reads as gone is the same as an owner's taking the equipment back. To command it again would overrule the owner, so that ends the response too.
 
 ## Messages

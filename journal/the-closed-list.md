@@ -70,7 +70,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | P702 | A charger's mean was taken for an override | mended | `ocpp.TestOnlyASampleOfThePresentShowsAnOverride` | |
 | P706 | The probe left a revert timer behind | mended | `regmap.TestEverySettingThatACommandWroteOverIsPutBack` | What an earlier release wrote over cannot be put back |
 | P709 | An unknown frame ended a connection | mended | `ocpp.TestNoFrameEndsTheConnection` | |
-| P712 | One wild reading ended a response | mended | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay`, `agent.TestAResponseGoesOnOnceAWildReadingHasPassed` | One that is repeated pauses the response. [Nothing tells](believing-readings.md#a-reading-that-is-repeated) one of over 10 s from the truth, and the home's page says that it is in doubt. A command that twice reads as gone still ends it |
+| P712 | One wild reading ended a response | mended | `agent.TestAWildReadingNeitherEndsAResponseNorChangesItsPay`, `agent.TestAResponseGoesOnOnceAWildReadingHasPassed` | One that is repeated pauses the response. [Nothing tells](believing-readings.md#a-reading-that-is-repeated) one of over 10 s from the truth, and the home's page says that it is in doubt. A command that twice reads as gone still ends it, and so does a third pause |
 | P703 | Two units could not share a connection | mended | `modbus.TestUnitsAtOneAddressShareItsOnlyConnection` | |
 | P705 | Two chargers could not share a port | mended | `ocpp.TestTwoChargersShareAPort` | Only one connector of a charger is served |
 | P707 | An idle charger was shown as faulty | mended | `ocpp.TestAnIdleChargerIsAskedItsStatusAndKeepsItsMeasurands` | |
