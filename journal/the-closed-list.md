@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 here, 65 are mended, 33 are said, 4 are said but unproved, 3 are shut out, one was not reproduced, and 3 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 here, 65 are mended, 34 are said, 4 are said but unproved, 3 are shut out, one was not reproduced, and 2 are partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -18,7 +18,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | | **Scores guessed from copies of the contract: [the ledger of sales](ledger-of-sales.md)** | | | |
 | [B1490](bugs/B1490-a-lowered-sustain-excuses-running-responses.md) | A briefly lowered sustain time paid a short fleet | mended | `fleet.TestASustainTimeThatIsLoweredForAMomentExcusesNoRunningResponse` | |
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
-| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | **partly open** | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents` | Agents of 0.2.0 and earlier keep their shares, and still fall short. A turn that needs them is refused, by an estimate from their number. One that was booked before the upgrade is not checked, nor is a cancelled block or a longer sustain time |
+| [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | said | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents`, `reserve.TestALongerSustainTimeIsATurn`, `reserve.TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf`, `apiserver.TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents` | Mended for new agents. Those of 0.2.0 and earlier keep their shares. A sale, a cancellation or a longer sustain time that needs them is refused, by an estimate from their number, and a booked turn says `turn_needs_upgrade`. No dip was played across a turn with a few of them |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
 | [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said, unproved | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |

@@ -4,7 +4,9 @@ Fixed: a home whose response has served its time answers afresh under a plan tha
 
 Agents of 0.2.0 and earlier do not, so the check of a sale leaves them out wherever a longer product follows straight on a shorter one: at a block's start or end, or at the change itself (`reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents`).
 The refusal gives the figure that the other homes offer, estimated from their number. We did not take their shares away: any product can be followed by a longer one, so they would have served nothing, and no fleet could be upgraded under its contract.
-A turn that was booked before the upgrade is not checked again, nor is one that cancelling a block makes. A longer sustain time is not taken for a turn, since both sales are compared under the new one.
+A second reader found three turns that this missed. A longer sustain time was none, since both sales were compared under the new one: each now has its own (`reserve.TestALongerSustainTimeIsATurn`).
+A cancellation is now asked for its turns, and for nothing else (`apiserver.TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents`). One that is already booked cannot be refused, so the status warns of it (`reserve.TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf`). That looks only a day ahead, since it is worked out at each reading of the capacity.
+The check shows that the other homes offer enough. That they take over in time from old agents which hold shares was not played.
 
 - **Found by** a tester of the score, on five real nodes with simulated batteries and no fault, in two runs of two.
 - **Symptom.** A region gave all of its `nordic-ffr` in a dip of 130 s. After 50 s it turned to as much `static`, under a lease of 20 s. From a lease later the score asked for the whole share, while the response went on falling to nothing. The pay factor was 0, for the first product too. With no change it was 1.

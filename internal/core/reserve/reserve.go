@@ -68,7 +68,7 @@ func capacityOf(config *fleet.Config, readings []Reading, now unit.UTC) api.Capa
 			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
 		}
 	}
-	c.Warnings = reserveWarnings(&c, readings, &rollout)
+	c.Warnings = reserveWarnings(&c, readings, &rollout, config.Schedule)
 	return c
 }
 

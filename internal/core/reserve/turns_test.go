@@ -6,6 +6,11 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/admission"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -49,4 +54,49 @@ func TestATurnToALongerProductDoesNotCountOnEarlierAgents(t *testing.T) {
 			t.Errorf("%s: %q", name, why)
 		}
 	}
+}
+
+// withEarlierAgents returns the capacity of a region of 100 homes that offer 1 MW, of which some run the last release.
+func withEarlierAgents(n int, sold contract.Schedule, now unit.UTC) api.Capacity {
+	config := &fleet.Config{Schedule: sold, Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
+	config.Rollout.Due, config.Rollout.Ordered = sold.At(now), sold.At(now)
+	s := shard.Summary{Shard: 1, Time: now, Metered: shard.Metered{Homes: 100, EarlierAgents: n}, Pool: admission.Pool{
+		{Kind: checkin.Battery, Homes: 80, Offered: 960_000}, {Kind: checkin.WaterHeater, Homes: 20, Offered: 40_000},
+	}}
+	s.Assignment.Terms, s.Enrolled, s.Leased, s.Present, s.Offered, s.OfferedSwitched = sold.Standing.Terms, 100, 100, 100, unit.Megawatt, 40_000
+	return capacityOf(config, []Reading{{Summary: s, Region: "north", Heard: true, Known: true}}, now)
+}
+
+// halfAMegawatt sells that as one product, and then as each of the others for an hour, from an hour after a time.
+func halfAMegawatt(now unit.UTC, sustain time.Duration, standing contract.Product, hours ...contract.Product) contract.Schedule {
+	s := contract.Schedule{Standing: contract.Contract{Terms: contract.NewTerms(standing, time.Minute, sustain), Shares: map[string]unit.Watts{"north": 500_000}}}
+	for i, p := range hours {
+		from := now.Add(time.Duration(i+1) * time.Hour)
+		s.Blocks = append(s.Blocks, contract.Block{From: from, To: from.Add(time.Hour), Products: map[string]contract.Product{"north": p}, Shares: s.Standing.Shares})
+	}
+	return s
+}
+
+// B1495.
+func TestALongerSustainTimeIsATurn(t *testing.T) {
+	const now = unit.UTC(1_800_000_000_000)
+	brief, long := halfAMegawatt(now, time.Minute, contract.Static), halfAMegawatt(now, 15*time.Minute, contract.Static)
+	for earlier, refused := range map[int]bool{0: false, 50: false, 60: true} {
+		c := withEarlierAgents(earlier, long, now)
+		if why := Raises(brief, long, now).Refusal(&c); strings.Contains(why, "is known to offer 0.400 MW for that") != refused || why != "" != refused {
+			t.Errorf("with %d earlier agents: %q", earlier, why)
+		}
+		if why := Raises(long, brief, now).Refusal(&c); why != "" {
+			t.Errorf("a shorter time, with %d earlier agents: %q", earlier, why)
+		}
+	}
+}
+
+// B1495. It was booked before the upgrade, or oversold, or its homes have changed since.
+func TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf(t *testing.T) {
+	const now, code = unit.UTC(1_800_000_000_000), "turn_needs_upgrade"
+	sold := halfAMegawatt(now, 15*time.Minute, contract.Static, contract.NordicFFR)
+	says(t, withEarlierAgents(60, sold, now).Warnings, code, "At 2027-01-15T10:00:00Z, north would turn to 0.500 MW of static")
+	says(t, withEarlierAgents(50, sold, now).Warnings, code, "")
+	says(t, withEarlierAgents(60, sold, now.Add(3*time.Hour)).Warnings, code, "")
 }

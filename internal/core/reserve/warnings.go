@@ -25,7 +25,7 @@ const (
 	proposalPatience = 10 * time.Second
 )
 
-func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout) []api.Warning {
+func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout, sold contract.Schedule) []api.Warning {
 	w := health.Warnings{}
 	switch f := c.Fleet; {
 	case f.Armed >= f.Sold().Percent(coveredPercent):
@@ -42,6 +42,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 		warnOfRegion(&w, r)
 		warnOfMisfit(&w, r)
 		warnOfOldAgents(&w, r, readings)
+		warnOfTurns(&w, r, sold, unit.FromTime(c.Time))
 		if r.Fallbacks > max(r.Share, r.ShareLimit).Percent(contract.FallbackPercent) {
 			w.Add("fallbacks_too_large", api.Notice, r.Name,
 				"Nothing: each home takes a smaller one with its next plan. If it lasts, revoke the homes that are gone, and upgrade those whose programs keep their first.",

@@ -1,13 +1,17 @@
 package apiserver_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
+	"prearm/protocol/warrant"
 )
 
 func TestASaleThatTheHomesCannotMeetIsRefusedWithTheFigureThatTheyCan(t *testing.T) {
@@ -41,5 +45,32 @@ func TestASaleThatTheHomesCannotMeetIsRefusedWithTheFigureThatTheyCan(t *testing
 		before.BasedOn = ""
 		must(careful.Overselling().SetContract(w.ctx, block(12_000)))
 		must(careful.SetContract(w.ctx, block(11_000))) // nor is selling less refused
+	})
+}
+
+// B1495. The hour of nothing is all that parts a short product from the standing one.
+func TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		wider := contract.Terms{}.Under(contract.NordicFFR).Widen(plan.Envelope{LeastSustain: contract.MaxSustain})
+		w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(wider, unit.FromTime(time.Now()))))
+		homes, from := w.homes("coast", 1), time.Now().Add(time.Hour).Truncate(time.Hour)
+		w.live(homes, 4*time.Second)
+		w.exchange(homes[0], checkin.Request{Status: checkin.Status{Program: "prearm-agent/v0.2.0"}, Telemetry: checkin.Telemetry{Given: true}, OwnRelease: true})
+		time.Sleep(2 * time.Second)
+		careful := must(client.NewWithDialer(w.profile, w.bench.Dial))
+		defer careful.Close()
+		gap, later := from.Add(time.Hour), from.Add(5*time.Hour)
+		must(w.Book(w.ctx, []api.Result{
+			{From: from, To: gap, Region: "coast", Product: new(contract.NordicFFR), Share: 1000},
+			{From: gap, To: gap.Add(time.Hour), Region: "coast"},
+			{From: later, To: later.Add(time.Hour), Region: "coast"},
+		}))
+		must(careful.CancelBlock(w.ctx, later))
+		_, err := careful.CancelBlock(w.ctx, gap)
+		w.refused(err, 422, "if a dip spans the turn, 1 of its homes give nothing more")
+		must(careful.Overselling().CancelBlock(w.ctx, gap))
+		if got := codes(must(w.Capacity(w.ctx)).Warnings); !slices.Contains(got, "turn_needs_upgrade coast") {
+			w.Errorf("the warnings are %q", got)
+		}
 	})
 }

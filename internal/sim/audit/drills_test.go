@@ -53,7 +53,7 @@ install_node() { rm -r "$STOLEN"/*; cp "$1"/identity.json "$STOLEN"; }
 // These are the steps for a stolen token that the guide gives in words.
 const (
 	cancelTheirBlocks = `
-prearm contract show --json | jq -r '.contract.blocks[]?.from' | xargs -rn1 prearm contract cancel
+prearm contract show --json | jq -r '.contract.blocks[]?.from' | xargs -rn1 prearm contract cancel --oversell
 `
 	includeTheExcluded = `
 prearm audit | grep -oP '[0-9a-f]{16}(?=.* out of)' | xargs -rn1 prearm device include --event 1
