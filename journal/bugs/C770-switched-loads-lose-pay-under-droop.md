@@ -2,6 +2,9 @@
 
 Fixed by [admission](../admission.md): a line that follows takes no car, and heaters for at most 15% of a sale. The ranking below is deleted, and both marks are gone. A heater that is shed again now [comes back once frequency has swung clear](../droop.md#a-swing-is-no-hover).
 
+The heaters of 0.2.0 still come back late, and keep their shares. The warning `loads_return_late` says so in a preview, and in the status from a day before the sale (`reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`).
+We did not shut them out: a fleet that sells `droop` would lose up to 15% of its share as the cluster is upgraded, in every hour, to avoid a loss in a rare dip. The warning counts every agent of 0.2.0 in a region with heaters, since a summary does not say which have one.
+
 - **Found by** a tester of the books, as a lead: 800 mixed homes got pay factors of 0 to 0.58 in five dips.
 - **Cause.** The fleet truly leaves the 3%, so the score is right. The loads' staircase had dents, in which it lay up to 6% under the line. And on a recovery of 12 mHz a second it lay 4 to 6% over: a load waits for 7 mHz and 0.3 s, or 3.6 s after its second shedding, and a car then takes seconds to resume.
   Loads held half of the share, though batteries could have carried it all.

@@ -6,6 +6,9 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/health"
+	"prearm/protocol/admission"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // warnOfOldAgents names a few of a region's homes that are left out of its product or its test, because of their agents.
@@ -43,4 +46,40 @@ func warnOfOldAgents(w *health.Warnings, region api.Region, readings []Reading) 
 			"%d homes in %s name no program. Nobody can tell whether they run the first release's agent, which may answer by an expired plan after a rest on the line.",
 			unknown, region.Name)
 	}
+}
+
+// warnOfLateLoads warns, and reports that it has, if a sale is one for which the heaters of 0.2.0 come back too late.
+// A summary does not say which agents have heaters.
+func warnOfLateLoads(w *health.Warnings, r api.Region, sale contract.Sale) bool {
+	if r.Devices.EarlierAgents == 0 || sale.Share == 0 || admission.LoadsPart(sale.Product) == 100 || r.Pool().Loads(sale.Product) == 0 {
+		return false
+	}
+	w.Add("loads_return_late", api.Notice, r.Name, "Upgrade their agents. prearm device list v0.2.0 lists them.",
+		"%d homes in %s run an agent of release 0.2.0. Any heater among them comes back late under %v once it has been shed twice, so a dip that falls twice and then recovers fast might not be paid in full.",
+		r.Devices.EarlierAgents, r.Name, sale.Product)
+	return true
+}
+
+// warnOfBookedLateLoads does so for what a region sells now, or soon will.
+func warnOfBookedLateLoads(w *health.Warnings, r api.Region, sold contract.Schedule, now unit.UTC) {
+	if r.Devices.EarlierAgents == 0 {
+		return
+	}
+	for _, t := range append(sold.Edges(now, now.Add(lookAhead)), now) {
+		if warnOfLateLoads(w, r, salesAt(sold, t)(r.Name).Sale) {
+			return
+		}
+	}
+}
+
+// lateLoadWarnings does so for the sales of a preview.
+func lateLoadWarnings(asked Asked, c *api.Capacity) (w health.Warnings) {
+	for _, r := range c.Regions {
+		for _, s := range asked.Sales {
+			if s.Region == r.Name && warnOfLateLoads(&w, r, s.Sale) {
+				break
+			}
+		}
+	}
+	return w
 }

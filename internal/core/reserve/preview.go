@@ -17,7 +17,9 @@ import (
 func Preview(old, next contract.Schedule, now unit.UTC, c *api.Capacity, zone *time.Location) api.Preview {
 	margin := LeaseMargin(old.Standing.Lease, next.Standing.Lease)
 	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: periodsOf(Resales(old, next, now), margin, c)}
-	p.Warnings = append(fillWarnings(p.Periods, zone), misfitWarnings(Raises(old, next, now), now, c)...)
+	asked := Raises(old, next, now)
+	p.Warnings = append(fillWarnings(p.Periods, zone), misfitWarnings(asked, now, c)...)
+	p.Warnings = append(p.Warnings, lateLoadWarnings(asked, c)...)
 	for _, w := range fillWarnings(periodsOf(Prolonged(old, next), margin, c), zone) { // there may be hundreds for each region
 		if !slices.ContainsFunc(p.Warnings, func(given api.Warning) bool { return given.Region == w.Region }) {
 			p.Warnings = append(p.Warnings, w)

@@ -100,3 +100,19 @@ func TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf(t *testing.T) {
 	says(t, withEarlierAgents(50, sold, now).Warnings, code, "")
 	says(t, withEarlierAgents(60, sold, now.Add(3*time.Hour)).Warnings, code, "")
 }
+
+// C770.
+func TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand(t *testing.T) {
+	const now, code = unit.UTC(1_800_000_000_000), "loads_return_late"
+	const words = "60 homes in north run an agent of release 0.2.0. Any heater among them comes back late under droop"
+	static, droop := halfAMegawatt(now, 15*time.Minute, contract.Static), halfAMegawatt(now, 15*time.Minute, contract.Droop)
+	says(t, withEarlierAgents(60, droop, now).Warnings, code, words)
+	says(t, withEarlierAgents(60, halfAMegawatt(now, 15*time.Minute, contract.Static, contract.Droop), now).Warnings, code, words)
+	says(t, withEarlierAgents(0, droop, now).Warnings, code, "")
+
+	c := withEarlierAgents(60, static, now)
+	says(t, c.Warnings, code, "")
+	says(t, Preview(static, droop, now, &c, time.UTC).Warnings, code, words)
+	c.Regions[0].Equipment = c.Regions[0].Equipment[:1] // its batteries
+	says(t, Preview(static, droop, now, &c, time.UTC).Warnings, code, "")
+}

@@ -43,6 +43,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 		warnOfMisfit(&w, r)
 		warnOfOldAgents(&w, r, readings)
 		warnOfTurns(&w, r, sold, unit.FromTime(c.Time))
+		warnOfBookedLateLoads(&w, r, sold, unit.FromTime(c.Time))
 		if r.Fallbacks > max(r.Share, r.ShareLimit).Percent(contract.FallbackPercent) {
 			w.Add("fallbacks_too_large", api.Notice, r.Name,
 				"Nothing: each home takes a smaller one with its next plan. If it lasts, revoke the homes that are gone, and upgrade those whose programs keep their first.",
