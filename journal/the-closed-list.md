@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-**That aim is not wholly met.** Of the 109 here, 65 are mended, 34 are said, 4 are said but unproved, 3 are shut out, one was not reproduced, and 2 are partly open. The last nine were found meanwhile.
+**That aim is not wholly met.** Of the 109 here, 65 are mended, 35 are said, 4 are said but unproved, 3 are shut out, one was not reproduced, and one is partly open. The last nine were found meanwhile.
 The [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -38,7 +38,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | mended | `apiserver.TestAMoversReportIsAStrayJustIfItsStatementLeavesItOut` | |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
 | [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
-| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | **partly open** | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. Its reports say `no_event`, but `pay` says nothing, though it could |
+| [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`, `cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. `prearm pay` then says that reports fit no event, or that it could not read them all in 10 s. Its files, the API's month and the console do not |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
 | [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said, unproved | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended, and `growth_beside_responses` says so beforehand. [The proof](tolerance.md#what-no-rule-can-keep) holds only where those outlast the target wait, as timed ones do |
 | [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said, unproved | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf` | It is mended up to 5.5% of the contract, or 3% with few batteries. The test plays 5%, with batteries alone. Beyond that `fallbacks_beside_plans` says so beforehand. [The proof](tolerance.md#what-no-rule-can-keep) begins only at 6% |

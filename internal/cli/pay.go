@@ -43,6 +43,7 @@ Settle the month's events first. A figure that cannot be known is left empty.`,
 				return err
 			}
 		}
+		defer s.tellOfMissedDips(&m) // after the figures, which need not wait for it
 		return s.show(m, func(t table) {
 			printMonth(t, &m)
 			printDoubts(t, &m, homes)

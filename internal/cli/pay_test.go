@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sys/command"
 )
@@ -75,4 +76,24 @@ func TestPaySaysThatACoverIsAssumed(t *testing.T) {
 func TestAStatementSaysThatItMayBeLate(t *testing.T) {
 	o := operatorOfAStandIn(t, map[string]string{"/v1/events/1/statements": `[{"event": 1, "revision": 1, "clock": "measured", "maybe_late_s": 20}]`})
 	o.types("settle 1 --revision 1", command.ExitOK, "MAY BE 20.0 s LATE", "meter import --replace")
+}
+
+// S10. A thief of the meter's token has posted calm, and three homes have reported the dip.
+func TestPaySaysThatHomesReportedADipWhichIsNoEvent(t *testing.T) {
+	answers := map[string]string{
+		"/v1/months/2030-01": `{"from": "2030-01-01T00:00:00Z", "to": "2030-02-01T00:00:00Z", "time_zone": "UTC"}`,
+		"/v1/strays": `{"activations": [
+			{"stray": "no_event", "crossing": "2030-01-09T08:00:01Z"}, {"stray": "no_event", "crossing": "2030-01-02T00:00:00Z"},
+			{"stray": "no_event", "crossing": "2030-01-09T07:59:59Z"}, {"stray": "late", "crossing": "2030-01-09T08:00:00Z"},
+			{"stray": "no_event", "crossing": "2030-01-09T08:00:00Z"}, {"stray": "no_event"}]}`,
+	}
+	o := operatorOfAStandIn(t, answers)
+	o.types("pay 2030-01", command.ExitOK, "5 of the homes' reports fit no event", "3 are of the minute from 2030-01-09", "07:59:59", "prearm strays --from 2030-01-01T00:00:00Z --to 2030-02-01T00:00:00Z")
+	for _, partly := range []string{`{"lacking_shards": [2]}`, "no answer"} {
+		answers["/v1/strays"] = partly
+		o.types("pay 2030-01 --json", command.ExitOK, "it is not known whether homes reported a dip that is no event")
+	}
+	if said := missedDips(api.Strays{Activations: []api.Activation{{Stray: "late"}}}, nil); said != "" {
+		t.Errorf("with no such report, it says %q", said)
+	}
 }

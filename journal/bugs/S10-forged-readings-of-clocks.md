@@ -4,7 +4,9 @@
 - **A dip while most homes are unheard: no fix exists.** A true dip in which the homes were dark, and an invented one in the same dark, give the cluster the same samples and no reports. The statement says `unwitnessed`, and has no pay factor
   until homes report it or an operator imports it (`apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`). So does one in the last minute before the calm was broken or its leader changed, or before the last 4,096 calms.
 - **A hidden dip: no fix exists.** The thief posts calm first, so no sample of the dip is anywhere, and a score needs them. An honest meter beside a dip that only the homes' part of the grid had gives the same inputs.
-  The reports are listed as `no_event`, they hold up any export, and a true recording is refused with the way to replace the trace (`apiserver.TestTheReportsOfADipThatAMetersTokenHidAreListed`). `prearm pay` reads no reports, and says nothing of it.
+  The reports are listed as `no_event`, they hold up any export, and a true recording is refused with the way to replace the trace (`apiserver.TestTheReportsOfADipThatAMetersTokenHidAreListed`).
+  `prearm pay` at first said nothing, since the month reads no reports. The command now asks for the month's strays, and names the minute with most that fit no event (`cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent`, against a stand-in).
+  That reads every report, so it gives up after 10 s, and says that it does not know. We expect that in a large fleet's busy month, but have not timed it. Searching only where the homes' recorded calm is broken with no event would be quicker, and could go into the API's month. It was not built.
 - **Found by** the review of 4872d94.
 - **Symptom.** Forged readings turned a past event's records to `missing`, and the guide's steps left them so.
 - **Cause.** A reading names the time that it is of, and stays when samples are replaced. That is right for a meter whose wall clock was wrong, so a plain replacement cannot drop it.
