@@ -20,7 +20,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | said | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents`, `reserve.TestALongerSustainTimeIsATurn`, `reserve.TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf`, `apiserver.TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents` | Mended for new agents. Those of 0.2.0 and earlier keep their shares. A sale, a cancellation or a longer sustain time that needs them is refused, by an estimate from their number, and a booked turn says `turn_needs_upgrade`. No dip was played across a turn with a few of them |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
-| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said, unproved | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay` | With several regions pay is null until their shares are declared, and `pay` says so. The first release's audit log has them, and is not read automatically |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said, unproved | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay`, `cli.TestPayGivesTheDeclarationThatItsUnknownHoursNeed` | With several regions pay is null until their shares are declared. `pay` says so, and prints the command with its periods and regions. The figures must still be copied from the first release's audit log, which is not read automatically |
 | [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |

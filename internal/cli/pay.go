@@ -95,7 +95,9 @@ func printMonth(t table, m *api.Month) {
 // printDoubts says why figures are unknown or estimated.
 func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Sold == nil }); i >= 0 {
-		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region; prearm audit lists each contract that was set", when(m.Hours[i].From))
+		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region, "+
+			"once for each contract or block that prearm audit lists for these periods, and only for the time in which it was sold:", when(m.Hours[i].From))
+		printDeclarations(t, m)
 	}
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
 		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)
@@ -116,6 +118,30 @@ func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	}
 	if estimated > 0 {
 		t.line("\npay is estimated for %d of the homes, at the mean of several hours, since the books do not say in which they held power", estimated)
+	}
+}
+
+// printDeclarations gives the command for each run of hours whose sales are unknown. Its capitals are what the books lack.
+func printDeclarations(t table, m *api.Month) {
+	var regions string
+	for _, r := range m.Regions {
+		regions += " --region " + r.Region + "=MW"
+	}
+	var runs [][2]time.Time
+	for _, h := range m.Hours {
+		if h.Sold != nil {
+			continue
+		}
+		if len(runs) == 0 || h.From.After(runs[len(runs)-1][1]) {
+			runs = append(runs, [2]time.Time{h.From})
+		}
+		runs[len(runs)-1][1] = h.From.Add(time.Hour)
+	}
+	for _, run := range runs {
+		if run[1].After(m.To) {
+			run[1] = m.To
+		}
+		t.line("  prearm contract declare --from %s --to %s --product NAME --sustain TIME%s --reason TEXT", when(run[0]), when(run[1]), regions)
 	}
 }
 

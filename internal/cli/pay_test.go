@@ -97,3 +97,17 @@ func TestPaySaysThatHomesReportedADipWhichIsNoEvent(t *testing.T) {
 		t.Errorf("with no such report, it says %q", said)
 	}
 }
+
+// O402.
+func TestPayGivesTheDeclarationThatItsUnknownHoursNeed(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/months/2030-01": `{"to": "2030-01-01T03:30:00Z", "time_zone": "UTC", "regions": [{"region": "north"}, {"region": "south"}], "hours": [
+			{"from": "2030-01-01T00:00:00Z", "region": "north"}, {"from": "2030-01-01T00:00:00Z", "region": "south"},
+			{"from": "2030-01-01T01:00:00Z", "region": "north"}, {"from": "2030-01-01T01:00:00Z", "region": "south"},
+			{"from": "2030-01-01T02:00:00Z", "region": "north", "sold_wh": 2}, {"from": "2030-01-01T02:00:00Z", "region": "south", "sold_wh": 2},
+			{"from": "2030-01-01T03:00:00Z", "region": "north"}, {"from": "2030-01-01T03:00:00Z", "region": "south"}]}`,
+	})
+	const rest = " --product NAME --sustain TIME --region north=MW --region south=MW --reason TEXT"
+	o.types("pay 2030-01", command.ExitOK,
+		"prearm contract declare --from 2030-01-01T00:00:00Z --to 2030-01-01T02:00:00Z"+rest, "prearm contract declare --from 2030-01-01T03:00:00Z --to 2030-01-01T03:30:00Z"+rest)
+}
