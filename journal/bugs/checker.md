@@ -867,3 +867,31 @@ Every test that the 21 rows of [the closed list](../the-closed-list.md) named ex
 | B1371, K29 | said | The proofs hold. Each row left out a case that its page has |
 | K93, B271, C1021, B760 | said | The proofs hold, and a test asserts the words. C1021's rests on keeping firmware that names no program |
 | O520, K1, B1060, H400, B350, P712, B1704, B1751 | mended | Honest. O520 is so by shutting old agents out, and B1704 and B1751 by giving no pay factor. K1's salvaged reports still have a bound |
+
+## The changes from 28b60079 to a10f10c8
+
+By a second reader, who wrote none of them. No older mark was widened, and no kept schedule was altered.
+The reader played the five schedules of the first two rows under order 1, and the restored tests of `device` and `laggard`. All passed. The other verdicts are from the code.
+
+**Looser**
+
+| change | what it no longer catches | was that needed? |
+|---|---|---|
+| f2264ff9: `owner` follows load that stays off through several turns | Load that is still off 46 s after a later dip's release, two or more turns after a response that outlasted its sustain time, until 76 s after that time ended. No deadline is later than the one that the long response already had | Yes. It was changed after a schedule failed, but the old verdict hung on a turn of 0.2 s, and `docs/checker.md` already allowed the 76 s. The new test fails with the old checker, and catches 1.2 s more. **But nothing tests that the look back stops where the load came back.** With that `break` taken out, all the package's tests still pass, since the case "it had been back in between" is caught by an older line. By reading, the `break` is right |
+| baca663f: four marks of [V1602](V1602-a-region-with-no-power-is-short.md) | Nothing that was played before, since the schedules are new. In each, one region may lack all that is asked of it, for 2.3 to 6.1 s. So a recovery that became slower would hide for up to 1.9 s under the quickest order, and for at most 0.5 s under the slowest | Yes, if they are to be kept: no home there has power, so no cluster could pass. Each mark has its own region, start and watts, and must show. But they are **four more failures that are marked, and not mended,** and their ends were fitted to what was seen. The page's rule would be stricter for new seeds than passing over their failures by hand. It is not built, and this is no ruling on it |
+| 74bc5333: the stolen token's drill cancels with `--oversell` | A cancellation that is wrongly refused in that drill | It follows the guide, and the drill's demands are the same. A new test of the API holds one cancellation that must be refused, and one that must not |
+
+**The five restorings**
+
+| change | verdict |
+|---|---|
+| 0ef3955b, then 61813072: the limit on pauses | Stricter. No test held it. It now demands exactly two resumptions, since the product was changed to end a response at its third pause |
+| 6260c3e5: the back-off under a short spread | Stricter. It bounds the longest wait, and demands sends after the lease's end. It sets no least wait, so it would not catch a home that sends too often |
+| f52bff26: `laggard`'s two stories, and its hold | Stricter. The hold is pinned to the second at today's length, which is 10 s more than before the rewrite. The node that was cut off is expected to be `late`, as the new design has it |
+| 2c5c79fb: the leading is watched for 10 s | Stricter. It keeps the look at 2 s, and adds eight. A change that is undone between two looks is not seen |
+| 1d194785: `amend` with the south's 800 homes | Stricter. It adds a run with the same demands, though with none of the other's chores |
+
+**Kept schedules that no longer show their faults.** 77c8fcba keeps Growth and Emptying 5200108, and ac2c4d03 keeps Growth 5200110. They have no marks, so nothing is looser.
+But they pass only because their courses were redrawn, as their pages say, so they guard no fix. Product 5300008, Emptying 5300015, and Site 5100007 and 5100020 failed too, and are still not kept.
+
+The other changes to tests only add cases.
