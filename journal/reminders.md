@@ -148,4 +148,4 @@ A receipt would tell a home that its report has come, but it is a fifth packet, 
 - *Collapse* still takes over 50 s in about one run of eight. In two traces one survivor had 2,100 homes and another 890, and the division of homes changed within the storm. We suspect that sound nodes are passed over while every link is full, but have not shown it.
 - In *half*, a lost site's homes try one gateway after another, and each commits and answers them. A gateway that is behind could leave those to the one that had the first resend, if a request said which that was.
 - A gateway knows its regular homes, so it could remind those whose *report* has not come. The first wait would then matter only for a dead gateway.
-- None of this has run on separate machines. There the questions are whether 2.7 to 3.0 packets a home fall, and whether the reports' spread costs the kernel its batching.
+- **[On separate machines](where-the-time-goes.md#with-reminders-and-peers-that-judge-a-slow-node) it gained nothing, and may have lost.** A home's packets did not fall.

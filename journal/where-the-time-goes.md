@@ -81,17 +81,23 @@ Virtual time has no kernel, and one machine cannot give seven nodes four cores e
 
 Each row is one run of `busy`, in this order, and kept every promise. The first new build was c7b063a7, and the others 28b60079. After the second run we swapped the two worst machines, and a third then became as bad.
 
-| build | p99 wait of the seven storms, s | packets that a home sent | taken by other tenants: the mean node; the worst; the next |
-|---|---|---|---|
-| old | 13.9, 12.1, 11.3, 10.0, 12.2, 11.1, 11.7 | 2.9 to 3.3 | 15 to 21%; 55 to 70%; 8 to 37% |
-| new | 13.4, 12.1, 11.6, 12.8, 13.3, 12.9, 13.7 | 2.9 to 3.3 | 16 to 23%; 52 to 64%; 11 to 60% |
-| new | 9.6, 10.1, 9.8, 9.7, 10.5, 10.7, 10.3 | 2.8 to 3.0 | 13 to 21%; 38 to 54%; 10 to 28% |
-| old | 8.9, 8.6, 8.2, 9.6, 10.2, 9.0, 8.8 | 2.7 to 2.9 | 9 to 14%; 14 to 31%; 12 to 27% |
-@ROWS@
+| build | p99 wait of the seven storms, s | to "saved" | packets that a home sent | taken by other tenants: the mean node; the worst |
+|---|---|---|---|---|
+| old | 13.9, 12.1, 11.3, 10.0, 12.2, 11.1, 11.7 | 8.5 to 12.1 | 2.9 to 3.3 | 15 to 21%; 55 to 70% |
+| new | 13.4, 12.1, 11.6, 12.8, 13.3, 12.9, 13.7 | 10.7 to 12.3 | 2.9 to 3.3 | 16 to 23%; 58 to 64%, and a second as bad in five storms |
+| new | 9.6, 10.1, 9.8, 9.7, 10.5, 10.7, 10.3 | 8.4 to 9.7 | 2.8 to 3.0 | 13 to 21%; 38 to 54% |
+| old | 8.9, 8.6, 8.2, 9.6, 10.2, 9.0, 8.8 | 6.8 to 9.0 | 2.7 to 2.9 | 9 to 14%; 14 to 31% |
+| new, with that third machine dead | 10.5, 10.7, 12.3, 11.0, 13.0, 11.6, 13.8 | 9.6 to 12.8 | 3.0 to 3.7 | 6 to 12%; 8 to 28% |
+| new, with a site lost from the third storm to the fifth | 10.7, 10.1, 12.4, 15.4, 18.4, 16.2, 13.8 | 9.1 to 17.5 | 2.9 to 3.7 | 8 to 15%; 20 to 46% |
 
-**These runs show no gain.** The new build was about a tenth slower in both pairs. It also had the worse machines in both, by about as much, so they do not show a loss either. All are far from the 5.9 s above: a node's best second carried about 145,000 packets, where it had carried 190,000.
+No lease lapsed, and no record was missing. In the second and fifth runs, two and three homes had not finished the last storm when the run ended. We gave up one more run, with a machine slowed on purpose, since two others were already slow.
 
-They do show three faults, whatever the noise.
+**These runs show no gain, and suggest a loss of a tenth or more.** The new build was the slower in both pairs. It also had the worse machines in both, so those alone prove nothing. But its run with a dead node had the quietest machines of all, and took 1.3 times as long as the old build with seven nodes, where the missing node explains 1.17.
+All are far from the 5.9 s above: a node's best second carried about 145,000 packets, where it had carried 190,000. The targets, about 6 s and 9 s with a site lost at that rate, are missed.
+
+The third and fifth runs answer the second question only in part. Beside a machine that others had slowed by half, the first storm was no longer than the rest, and all were shorter than with it dead. But it was slow long before the first storm.
+
+The runs also show three faults, whatever the noise.
 
 - **A slow node tells its homes to wait.** It works out a spread from its own low rate, and that reaches 12 s. In four of the seven storms of the third run, over 1% of the homes first sent their report after 5 s. In two, 44% of the slowest 1% had resent nothing: they had only obeyed. The spread should be that of the nodes which will serve them.
 - **A node that has lost half of its processor is passed over, and taken back, every few seconds:** 47 times in that run, counting the others' moments. Its best second in a storm was between 14,000 and 88,000 packets, against about 145,000 for the others.
@@ -99,3 +105,4 @@ They do show three faults, whatever the noise.
 
 The reports' spread put off the median report by half a second, and the median "saved" was later by as much. On these machines the processor is the link, and it stands idle meanwhile.
 The nodes' cores were 23 to 25% computing, 42 to 47% sending, under 1% on disk and 13 to 19% idle. Applying entries is a third of a node's own time.
+The next step is to time the spread, the reminders and the judging by peers one at a time, on machines. The spread is the first suspect.
