@@ -15,16 +15,15 @@ const (
 	// Under droop, on/off loads are shed at different frequencies, which makes a staircase. A load
 	// comes back once frequency has stayed more than hysteresis above its step for a dwell time. The
 	// dwell is 300 ms at first and 3.6 s the second time, so that a frequency which hovers at the step
-	// does not make the relay chatter. After hoverSheds sheddings no such dwell is enough.
+	// does not make the relay chatter.
 	hysteresis  unit.Millihertz = 7
 	firstDwell                  = 300 * time.Millisecond
 	dwellGrowth                 = 12
-	hoverSheds                  = 3
 	// A frequency that has been more than swing above the step for firstDwell is no longer hovering there, so
 	// the load comes back whatever its dwell. However fast the recovery, loads are then no further over the line than that.
 	swing unit.Millihertz = 25
-	// Once a load has been shed maxSheds times, it stays off until the release. That spares the relay of a home with a wild sensor.
-	maxSheds = 10
+	// Once a load has been shed maxSheds times, it stays off until the release. That spares the owner's equipment, though it can cost pay.
+	maxSheds = 3
 )
 
 // maxPauses is how often a response goes on after a sudden limit has stopped it. Each pause works a relay too.
@@ -192,7 +191,7 @@ func (r *response) cleared(now unit.Instant) bool {
 	if r.sheds > 1 {
 		dwell *= dwellGrowth
 	}
-	return r.sheds < hoverSheds && now.Sub(r.lastAtStep) >= dwell || r.sheds < maxSheds && now.Sub(r.lastNearStep) >= firstDwell
+	return r.sheds < maxSheds && (now.Sub(r.lastAtStep) >= dwell || now.Sub(r.lastNearStep) >= firstDwell)
 }
 
 // release holds the response at its power until its restore slot.

@@ -1,7 +1,7 @@
 # Switched loads on a recovering frequency
 
-**Today** under the droop product a switched load comes back on once frequency has stayed 7 mHz above its step for 0.3 s, or for 3.6 s after its second shedding. After a third
-no such dwell is enough. But until its tenth, 0.3 s at [25 mHz above the step](#a-swing-is-no-hover) always is. A battery follows the line in moves of 8 mHz. After the release, load comes back within 45 s, [in the slot that its plan names](restoring.md).
+**Today** under the droop product a switched load comes back on once frequency has stayed 7 mHz above its step for 0.3 s, or for 3.6 s after its second shedding. At [25 mHz above the step](#a-swing-is-no-hover),
+0.3 s is enough then too. After a third it [stays off until the release](#three-sheddings-and-not-ten). A battery follows the line in moves of 8 mHz. After the release, load comes back within 45 s, [in the slot that its plan names](restoring.md).
 
 **Problem.** Under droop, about half of the armed power is heaters and chargers on a staircase. If they stayed off until
 the release, as static loads do, the fleet would still deliver half its power at the top of the line: on 9 August 2019
@@ -60,7 +60,21 @@ These are the worst errors in `virtual.TestDroopIsPaidInFullInAFastRecoveryAfter
 25 mHz is five times the sensors' noise, and was the first figure tried. On the three measured traces no load was shed over twice, as before the limit was three.
 The earlier trial of a wider second hysteresis kept the limit of two sheddings, which is what made it fail.
 
-Some limit must stay, or a wild sensor could work a relay for the whole sustain time. Any limit loses pay on a trace with more swings than it allows. It is now ten, which needs ten falls through one step with no release between them.
+Some limit must stay, or a wild sensor could work a relay for the whole sustain time. Any limit loses pay on a trace with more swings than it allows. We first made it ten, and the table's figures are with that.
+
+## Three sheddings, and not ten
+
+A second reader saw that ten broke the released manual's limit of three, and that pauses shared the constant, so that a relay could be worked about twenty times in a dip.
+
+| limit | two falls (two traces) | four falls | the three measured traces | a wild sensor, or a swinging grid |
+|---|---|---|---|---|
+| ten | paid in full | paid in full | no load is shed over twice | ten sheddings, within seconds |
+| **three** | errors of 1.4 and 1.7%: paid in full | an error of 10.5%: pay is lost | the same, since none reaches the limit | three |
+
+So the swing alone mends the reported case, and sheddings beyond the third gain pay only on a trace that we made up. We have no measurement of wear. Seven more operations are little to a relay, but a heater may be a heat pump, whose compressor should not be restarted within seconds, and an agent cannot tell which it has.
+Owners were told three, and the aggregator's pay is no reason to take that back. Any limit loses pay on some trace, so no number ends the fault. Only a line without loads would, and that sells up to 15% less. The case of four falls is kept, and marked as C770.
+
+A response may also pause twice. Those are counted apart, since they come from the equipment's readings, so a load can be switched off five times at worst.
 
 ## The two limits cannot both hold for the whole fleet
 

@@ -10,7 +10,7 @@ The [known issues](../docs/known-issues.md) describe what is left for users.
 - *Partly open* means that the test's case is right, and some case of the same fault is neither mended nor said.
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
-A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and neither it nor its bug is marked as expected to fail. That reader ran none of them.
+A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and only one case of C770's is marked as expected to fail. That reader ran none of them.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -50,7 +50,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | **partly open** | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand` | Agents of 0.2.0 keep their shares of `droop`, and their heaters still come back late. `loads_return_late` says so beforehand. Any heater stays off after its tenth shedding, and only the manual says so |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | **partly open** | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That case is marked as failing, and only the manual says so. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |

@@ -279,13 +279,13 @@ test('a step above level 0 comes back on after 0.3 s, then after 3.6 s, then not
   }
 });
 
-test('it comes back on 0.3 s after a recovery of over 25 mHz, until its tenth shedding', () => {
+test('it comes back on 0.3 s after a recovery of over 25 mHz, until its third shedding', () => {
   const bench = armed({ curve: { w: 2000, level: 10 } });
-  for (let shed = 1; shed <= 10; shed++) {
+  for (let shed = 1; shed <= 3; shed++) {
     bench.run(200, 49_700);
     assert.equal(bench.watts, 2000);
     bench.run(400, 49_726);
-    assert.equal(bench.watts, shed < 10 ? 0 : 2000);
+    assert.equal(bench.watts, shed < 3 ? 0 : 2000);
   }
 });
 

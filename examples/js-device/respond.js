@@ -25,9 +25,8 @@ const MAX_MILLIJOULES = 2 ** 50;
 // after its first shedding, its second, and its third.
 const CLEAR_DELAYS = [300, 3600, Infinity];
 const CLEAR_MARGIN = 7;
-// Until its tenth shedding, it also comes back after the first of those times if the frequency is this far above it.
+// Until its third shedding, it also comes back after the first of those times if the frequency is this far above it.
 const SWING = 25;
-const MAX_SHEDDINGS = 10;
 
 // owed is what a curve asks for, once its threshold has been reached.
 const owed = ({ w, line }, frequency) => (line ? Math.round(w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1)) : w);
@@ -101,7 +100,7 @@ class Response {
   #followStep(at, frequency, curve) {
     if (frequency <= threshold(curve) + CLEAR_MARGIN) this.#lowAt = at;
     if (frequency <= threshold(curve) + SWING) this.#nearAt = at;
-    const swung = this.sheddings < MAX_SHEDDINGS && at - this.#nearAt >= CLEAR_DELAYS[0];
+    const swung = this.sheddings < CLEAR_DELAYS.length && at - this.#nearAt >= CLEAR_DELAYS[0];
     if (this.watts === 0 && frequency <= threshold(curve)) {
       this.watts = curve.w;
       this.sheddings++;
