@@ -895,3 +895,5 @@ The reader played the five schedules of the first two rows under order 1, and th
 But they pass only because their courses were redrawn, as their pages say, so they guard no fix. Product 5300008, Emptying 5300015, and Site 5100007 and 5100020 failed too, and are still not kept.
 
 The other changes to tests only add cases.
+
+b843998f came after that reading, and a maintainer who did not write it read it. It is **looser**: it marks the case `four` of `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` as C770, since heaters again stay off after their third shedding. Its tests of the sheddings are stricter, and demand the released limit.
