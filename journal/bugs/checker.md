@@ -896,4 +896,4 @@ But they pass only because their courses were redrawn, as their pages say, so th
 
 The other changes to tests only add cases.
 
-b843998f came after that reading, and a maintainer who did not write it read it. It is **looser**: it marks the case `four` of `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` as C770, since heaters again stay off after their third shedding. Its tests of the sheddings are stricter, and demand the released limit.
+3fa9c35d came after that reading, and a maintainer who did not write it read it. It is **looser**: it marks the case `four` of `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` as C770, since heaters again stay off after their third shedding. Its tests of the sheddings are stricter, and demand the released limit.
