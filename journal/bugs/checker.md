@@ -897,3 +897,6 @@ But they pass only because their courses were redrawn, as their pages say, so th
 The other changes to tests only add cases.
 
 3fa9c35d came after that reading, and a maintainer who did not write it read it. It is **looser**: it marks the case `four` of `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls` as C770, since heaters again stay off after their third shedding. Its tests of the sheddings are stricter, and demand the released limit.
+
+3fa9c35d came later, and was only read. It is stricter for `device`, which must again shed a load exactly three times, and not ten.
+It is **looser** for `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`. The case `four` had passed, and is now marked as C770 with no bound on its error, so a further loss of pay there would not show. That is the product's step back, and no fault of the test.
