@@ -19,7 +19,7 @@ linters:
     depguard:
       rules:
         public:
-          files: ["${base-path}/{api,device,protocol}/**", "!$test"]
+          files: ["${base-path}/{api,battery,device,protocol}/**", "!$test"]
           deny: [{pkg: prearm/internal, desc: what others import must need nothing internal}]
         core:
           files: ["**/internal/core/**", "!$test"]
@@ -55,6 +55,8 @@ linters:
           files: ["**/internal/sim/check/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, prearm/internal/sim/history, golang.org/x/]
+    misspell:
+      ignore-rules: [mosquitto]
     exhaustive:
       default-signifies-exhaustive: true
   exclusions:

@@ -9,7 +9,7 @@ import (
 
 // A Booking is an auction's results. All of them are booked, or none.
 type Booking struct {
-	Results []Result `json:"results" minItems:"1" maxItems:"10000"`
+	Results []Result `json:"results" minItems:"1" maxItems:"100000"`
 }
 
 // A Result is what one region won for one period. It changes no other region, and no other time.
@@ -19,6 +19,7 @@ type Result struct {
 	Region  string            `json:"region" maxLength:"200"`
 	Product *contract.Product `json:"product,omitempty" doc:"Unless given, the one that the region has then."`
 	Share   unit.Watts        `json:"share_w" minimum:"0" doc:"Zero changes nothing where the region has another product, booked or standing."`
+	Price   contract.Price    `json:"price,omitempty" maxLength:"2000" doc:"For a megawatt in an hour, as in 12.5 EUR. Results of one region, product and time add up if each has a price."`
 }
 
 // An Arming stands regions down, or arms them again.

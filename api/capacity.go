@@ -42,6 +42,9 @@ type Region struct {
 	Unstated unit.Watts     `json:"unstated_w,omitempty" doc:"The part of offered_w that is from homes which do not say how long it would last. It is not in lasting."`
 
 	Equipment []EquipmentGroup `json:"equipment,omitempty" doc:"What its homes offer, by kind and size. It includes those whose equipment cannot serve its product, and so is not in offered_w."`
+	Slow      *SlowBatteries   `json:"slow_batteries,omitempty" doc:"Present if it has any. They are in neither lasting nor unstated_w."`
+
+	Managed Managed `json:"managed,omitzero" doc:"Its batteries that get ready for a sale, if it has any."`
 }
 
 // A LastingOffer is the part of a region's offer that would be left under a sustain time.
@@ -49,6 +52,7 @@ type LastingOffer struct {
 	Sustain        Seconds    `json:"sustain_s"`
 	Offered        unit.Watts `json:"offered_w"`
 	OfferedByLoads unit.Watts `json:"offered_by_loads_w,omitempty"`
+	WithNotice     unit.Watts `json:"with_notice_w,omitempty" doc:"How much more its managed batteries would offer for that time, to a sale that was booked in time."`
 }
 
 // OfferFor is OfferUnder, for the product's own endurance, or else for the present sustain time.
@@ -68,6 +72,10 @@ func (r Region) Outlasted(t contract.Terms) bool {
 // devices' offers are not summed apart, so each is taken to be the region's mean.
 func (r Region) OfferUnder(t contract.Terms) unit.Watts {
 	p := t.Product
+	if r.Slow != nil {
+		prompt, slow := r.bySpeed(p)
+		return prompt.OfferUnder(t) + slow.OfferUnder(t)
+	}
 	loads := r.admittedLoads(p)
 	// Of the loads that the product turns away, any may be among those that last.
 	suited := func(all, byLoads unit.Watts) unit.Watts {
@@ -102,6 +110,10 @@ func (r Region) LosesOldAgents(p contract.Product) bool {
 // OfferUnderLongerLease is OfferUnder, if the lease grows by a margin. A battery may feed its house until its lease ends,
 // which costs its offer no more than a sustain time that is longer by as much. Only homes that say how long they last are charged for it.
 func (r Region) OfferUnderLongerLease(t contract.Terms, margin time.Duration) unit.Watts {
+	if r.Slow != nil {
+		prompt, slow := r.bySpeed(t.Product)
+		return prompt.OfferUnderLongerLease(t, margin) + slow.OfferUnderLongerLease(t, margin)
+	}
 	longer := t
 	longer.Sustain += margin
 	lost := max(r.stated(t.Sustain)-r.stated(longer.Sustain), 0)
@@ -285,5 +297,7 @@ func (r Region) MarshalJSON() ([]byte, error) {
 		Unstated  unit.Watts     `json:"unstated_w,omitempty"`
 
 		Equipment []EquipmentGroup `json:"equipment,omitempty"`
-	}{r.Name, r.Product, r.Curve, r.asSent(), r.StoodDown, r.Sustain, r.Lasting, r.Unstated, r.Equipment})
+		Slow      *SlowBatteries   `json:"slow_batteries,omitempty"`
+		Managed   Managed          `json:"managed,omitzero"`
+	}{r.Name, r.Product, r.Curve, r.asSent(), r.StoodDown, r.Sustain, r.Lasting, r.Unstated, r.Equipment, r.Slow, r.Managed})
 }

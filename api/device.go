@@ -28,6 +28,7 @@ type Applicant struct {
 // Applications is a request to enrol devices.
 type Applications struct {
 	Devices     []Applicant                 `json:"devices"`
+	Tags        map[string][]string         `json:"tags,omitempty" doc:"By name, the tags of the new devices. One that is already enrolled keeps its own."`
 	Held        map[string]Curve            `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
 	HeldIDs     map[string]checkin.DeviceID `json:"held_ids,omitempty" doc:"By name, the ids in those credentials. Without them, a device in a region that has split may be given another."`
 	HeldRatings map[string]unit.Watts       `json:"held_ratings_w,omitempty" doc:"By name, the ratings in those credentials, where they are higher than the rows'. Records are capped by the higher."`
@@ -172,15 +173,17 @@ func (c Curve) String() string {
 type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
-	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
-	Cause    string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,controlled,settling,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited,old_agent" doc:"Why it adds nothing to the offer, if it does not."`
-	Why      string    `json:"why,omitempty" doc:"The cause, in words."`
-	Program  string    `json:"program,omitempty" doc:"The software that it says it runs, with its version."`
-	Tags     []string  `json:"tags,omitempty" doc:"The operator's own, to search by."`
-	Fallback Curve     `json:"fallback"`
-	Enrolled time.Time `json:"enrolled"`
-	Revoked  time.Time `json:"revoked,omitzero"`
-	Heard    time.Time `json:"heard,omitzero"`
+	State      string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,removed,revoked" doc:"A device on standby holds a plan with no share."`
+	Cause      string    `json:"cause,omitempty" enum:"opted_out,empty,idle,needed,equipment_fault,no_readings,export_limit,controlled,settling,over_rating,unstated,never_heard,unheard,deaf,restarting,false_response,suspended,unsuited,old_agent,too_slow" doc:"Why it adds nothing to the offer, if it does not."`
+	Why        string    `json:"why,omitempty" doc:"The cause, in words."`
+	Program    string    `json:"program,omitempty" doc:"The software that it says it runs, with its version."`
+	FullWithin Seconds   `json:"full_within_s,omitempty" doc:"How long it says that it takes from a crossing to full power, if that is over a second."`
+	SensorLag  Seconds   `json:"sensor_lag_s,omitempty" doc:"How far it says that its readings of frequency are behind the grid."`
+	Tags       []string  `json:"tags,omitempty" doc:"The operator's own, to search by."`
+	Fallback   Curve     `json:"fallback"`
+	Enrolled   time.Time `json:"enrolled"`
+	Revoked    time.Time `json:"revoked,omitzero"`
+	Heard      time.Time `json:"heard,omitzero"`
 
 	MovingTo   string       `json:"moving_to,omitempty" doc:"The region that it is on its way to."`
 	MovedAfter plan.Version `json:"moved_after_version,omitempty" doc:"If it has been moved: the last plan that its previous region granted."`

@@ -15,6 +15,45 @@ type Month struct {
 	Hours    []RegionHour  `json:"hours"`
 	Events   []MonthEvent  `json:"events" doc:"Those that began in it."`
 	Earlier  []MonthEvent  `json:"earlier_events,omitempty" doc:"Those that ran into it. They bear on its pay factors, but their energy is in the month before."`
+
+	Revenue []Revenue `json:"revenue,omitempty" doc:"By region, product and currency. Left out if no sale has a price."`
+	Totals  []Revenue `json:"revenue_totals,omitempty" doc:"By currency."`
+	Days    []Revenue `json:"revenue_days,omitempty" doc:"By region, day, product and currency."`
+}
+
+// A Revenue is what some sales earned in one currency. Its amounts are exact decimals. What was sold at no price has no currency, and no amounts.
+type Revenue struct {
+	Region   string   `json:"region,omitempty"`
+	Day      string   `json:"day,omitempty" doc:"In the market's time zone."`
+	Product  string   `json:"product,omitempty"`
+	Currency string   `json:"currency,omitempty"`
+	Payable  int64    `json:"payable_wh"`
+	Revenue  string   `json:"revenue,omitempty" doc:"What was payable, at its prices. Cover has the prices of the sales that it made good."`
+	Cut      string   `json:"cut,omitempty" doc:"The aggregator's part."`
+	Homes    string   `json:"homes,omitempty" doc:"The rest."`
+	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"A statement is not closed; the amount rests on an estimate; it leaves out hours whose pay is not known; or there is no price."`
+}
+
+// Earnings are one device's in one of the market's months, so far.
+type Earnings struct {
+	Device    checkin.DeviceID `json:"device"`
+	From      time.Time        `json:"from"`
+	To        time.Time        `json:"to"`
+	TimeZone  string           `json:"time_zone"`
+	Days      []Earning        `json:"days" doc:"By day, region, product and currency. A device that moved between a region's shards has a row for each."`
+	Totals    []Earning        `json:"totals" doc:"By currency."`
+	Undivided bool             `json:"undivided,omitempty" doc:"Some of its region's revenue is in no home's earnings, since no offers are recorded for that time."`
+}
+
+// An Earning is a device's part of a [Revenue], after the aggregator's cut.
+type Earning struct {
+	Day      string   `json:"day,omitempty"`
+	Region   string   `json:"region,omitempty"`
+	Product  string   `json:"product,omitempty"`
+	Currency string   `json:"currency,omitempty"`
+	Offered  int64    `json:"offered_wh" doc:"What it offered while that was sold, whether or not it was given a share."`
+	Amount   string   `json:"amount,omitempty" doc:"An exact decimal."`
+	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"As in a month's revenue."`
 }
 
 // A RegionMonth adds up one region's hours. A sum is null if any hour's figure is.

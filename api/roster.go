@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -39,6 +40,7 @@ var CauseWords = map[string]string{
 	"suspended":       "suspended by an operator",
 	"unsuited":        "cannot serve this product",
 	"old_agent":       "its agent must be upgraded for this product",
+	"too_slow":        "too slow for this product",
 }
 
 // CauseWordsOn is CauseWords, in a fleet of the given side.
@@ -84,12 +86,35 @@ func (e DeviceEdit) Check() error {
 	case e.Tags == nil:
 		return nil
 	}
-	for _, tag := range *e.Tags {
+	return CheckTags(*e.Tags)
+}
+
+// CheckTags says what is wrong with one device's tags.
+func CheckTags(tags []string) error {
+	for _, tag := range tags {
 		if !validTag.MatchString(tag) {
 			return fmt.Errorf("tag %.64q: use letters, digits and _ . : / @ = -, starting with a letter or digit", tag)
 		}
 	}
+	if n := len(JoinTags(tags)); n > MaxTagBytes {
+		return fmt.Errorf("the tags take %d bytes, with a space between each two: use %d at most", n, MaxTagBytes)
+	}
 	return nil
+}
+
+// MaxTagBytes bounds what [JoinTags] makes of one device's tags.
+const MaxTagBytes = 128
+
+// JoinTags keeps each tag as it was first written. A search ignores case, so two that differ only in that are one.
+func JoinTags(tags []string) string {
+	var kept []string
+	seen := make(map[string]bool)
+	for _, tag := range tags {
+		if lower := strings.ToLower(tag); !seen[lower] {
+			kept, seen[lower] = append(kept, tag), true
+		}
+	}
+	return strings.Join(kept, " ")
 }
 
 // MaxRevocations is the most devices in one Revocations.

@@ -25,6 +25,8 @@ type RegionTelemetry struct {
 	BaselineAge Seconds    `json:"baseline_age_s" doc:"The mean age of those check-ins."`
 	Metered     int        `json:"metered_devices" doc:"How many there were. A device that sends no telemetry is in neither baseline nor power."`
 
+	Restoring unit.Watts `json:"restoring_w,omitempty" doc:"In a test of energy management, the power by which batteries are bringing their charge back, by the same check-ins. It is part of the baseline."`
+
 	Activated    unit.Watts `json:"activated_w" doc:"The response."`
 	Estimated    bool       `json:"activated_estimated" doc:"A response is owed, so activated_w and power_w may be far out. They are scaled up from the homes that have just checked in, if any have. Otherwise they sum what each home last measured."`
 	ActivatedAge Seconds    `json:"activated_age_s"`

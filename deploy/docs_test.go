@@ -59,13 +59,31 @@ func TestTheSellingGuidesWork(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
 	need(t, "jq", "apt-get install jq")
-	for page, world := range map[string]string{"sell.md": read(t, "testdata/market.bash"), "both-sides.md": "set -eux\n"} {
+	for page, world := range map[string]string{"sell.md": read(t, "testdata/market.bash"), "earnings.md": read(t, "testdata/market.bash"), "both-sides.md": "set -eux\n"} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			network := ownNetwork()
 			bash(t, t.TempDir(), strings.NewReplacer("10.0.0.", network, "127.0.0.", network).Replace(world+commands(t, "../docs/guides/"+page)))
 		})
 	}
+}
+
+func TestTheBackOfficeGuideWorks(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	need(t, "jq", "apt-get install jq")
+	need(t, "../examples/back-office/node_modules/.bin/tsc", "npm ci, in examples/back-office")
+	script := read(t, "testdata/market.bash") + commands(t, "../docs/guides/back-office.md")
+	bash(t, t.TempDir(), strings.ReplaceAll(script, "10.0.0.", ownNetwork()))
+}
+
+func TestTheGuideToSharingABatteryWorks(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for _, program := range []string{"jq", "curl", "openssl", "/usr/sbin/mosquitto", "mosquitto_rr"} {
+		need(t, program, "apt-get install jq curl openssl mosquitto mosquitto-clients")
+	}
+	bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/guides/share-a-battery.md"), "127.0.0.", ownNetwork()))
 }
 
 // ownNetwork returns the start of some loopback addresses whose ports no other test is using.

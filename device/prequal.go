@@ -24,6 +24,9 @@ type heldTest struct {
 // Testing reports whether the device is following a test's signal, and not its sensor.
 func (d *Device) Testing() bool { return d.hasTest && d.test.playing }
 
+// TestsStore reports whether that test is one of managing energy: see [warrant.Test.LeastStore].
+func (d *Device) TestsStore() bool { return d.Testing() && d.test.LeastStore }
+
 // hearOfTest takes what a reply says of tests. Any server may stop one. Only the authority can allow one (promise 9).
 func (d *Device) hearOfTest(now unit.Instant, a *checkin.Reply) {
 	if a.StopTest {

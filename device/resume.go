@@ -30,6 +30,8 @@ type resumption struct {
 	started unit.Instant
 	timing  bool
 	done    bool
+	// slow says that the equipment takes over a second to reach full power.
+	slow bool
 	// fromRest says that the newest was given while the draw showed no earlier command.
 	fromRest bool
 	// read is when the equipment was last read. shown says that done was set by a change in the draw,
@@ -118,6 +120,7 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	switch obeyed := r.obeyed(under, 0); {
 	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
+	case r.slow && under > 0 && !r.hadTimeToObey(now): // it may be obeying a setpoint that is older than any that are kept
 	case r.handedBack() && !r.rising:
 		r.done = true
 		r.shown = true
@@ -133,7 +136,9 @@ func (r *resumption) obeyed(under, noise unit.Watts) int {
 }
 
 // isLoad reports whether the equipment can only be shed, and so can only resume by drawing more.
-func (d *Device) isLoad() bool { return !d.resumption.exports && !d.isBattery() }
+func (d *Device) isLoad() bool {
+	return !d.resumption.exports && !d.equipment.Commanded && !d.isBattery()
+}
 
 // maxReadingGap is the longest between two readings of the equipment that still times it well.
 const maxReadingGap = 5 * SamplePeriod
@@ -189,7 +194,7 @@ func (d *Device) isBattery() bool {
 
 // awaitBattery ends a battery's delivery, in a step, once its hand-back is overdue.
 func (d *Device) awaitBattery(now unit.Instant) {
-	if !d.isBattery() || !d.resumption.overdue(now) {
+	if !d.isBattery() || d.equipment.Commanded || !d.resumption.overdue(now) {
 		return
 	}
 	d.endDelivery(now)
@@ -233,7 +238,7 @@ func (d *Device) WantsReading() bool {
 // reading, or first for the hand-back to be overdue.
 func (d *Device) awaitsBaseline(now unit.Instant) bool {
 	inDoubt := d.WantsReading() || d.isBattery() && d.resumption.mayHaveResumed()
-	return inDoubt && now.Sub(d.activation.fell) < d.maxBaselineWait()
+	return inDoubt && !d.equipment.Commanded && now.Sub(d.activation.fell) < d.maxBaselineWait()
 }
 
 func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

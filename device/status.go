@@ -18,7 +18,7 @@ func (d *Device) status(now unit.Instant, q *checkin.Request) (s checkin.Status)
 		s.Reason = d.equipment.Reason
 	}
 	if q.Nonce != 0 || d.exchange.sequence%programInterval == 0 {
-		s.Program = d.config.Program
+		s.Program, s.SensorLag = d.config.Program, d.config.SensorLag
 	}
 	return s
 }

@@ -37,5 +37,8 @@ func (d *Device) telemetry(now unit.Instant) checkin.Telemetry {
 	if d.equipment.Unread && !d.affectsDraw(now) { // nothing was measured, and it may have been off for days
 		t.Draw = 0
 	}
+	if d.TestsStore() && !d.equipment.Unread {
+		t.Restoring = min(max(d.equipment.Restoring, 0), d.config.Rating)
+	}
 	return t
 }

@@ -14,7 +14,7 @@ func TestAnotherModuleCanRunTheExamples(t *testing.T) {
 	root, err := filepath.Abs("..")
 	must(t, err)
 	module := t.TempDir()
-	packages := []string{"device", "protocol/plan", "protocol/seal", "api", "api/client"}
+	packages := []string{"device", "battery", "protocol/plan", "protocol/seal", "api", "api/client"}
 	for _, name := range packages {
 		copyFile(t, filepath.Join(root, name, "example_test.go"), filepath.Join(module, name, "example_test.go"))
 	}

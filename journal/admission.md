@@ -43,7 +43,7 @@ The rules of size cost only small regions.
 The 200 is arithmetic, and no measurement. The simulator's owners opt out of 4.6% of batteries in half an hour, and pay is lost at 8%. With 200 even shares that happens in about one response of a hundred. Real owners may differ.
 
 The rules are worked out from a product's definition, and from three figures of the equipment: whether it is switched, how soon it resumes, and how often it stops. So a seller's own product gets its own answer, and no preset changed.
-Today those figures are assumed for each kind. `Judge` takes them as an argument, so a home's measured speed can take their place.
+Those figures are assumed for each kind. A fourth, the time to full power, is [the home's own](speeds.md).
 
 ## Options, on the line
 

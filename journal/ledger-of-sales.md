@@ -82,5 +82,5 @@ Most of the old code was for dating, declarations and forgotten time, and a ledg
 
 ## Room
 
-A sale has a `Price`, a `Lot` and a `Group`, which nothing sets yet. Sales of one region in different lots stand side by side and add up, which is for several prices in an hour, or a continuous product beside an event product.
-Regions of different groups are in different parts. Pay and availability still go by a region's first lot, and cover does not yet heed groups.
+A sale's `Price`, `Cut` and `Group` are for [money](money.md). Nothing sets its `Lot` yet. Sales of one region in different lots stand side by side and add up, which is for a continuous product beside an event product.
+Pay and availability still go by a region's first lot.

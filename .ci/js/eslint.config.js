@@ -4,7 +4,7 @@ import globals from "globals";
 const inBrowser = ["internal/node/console/static/**", "internal/sim/report/**", "internal/agent/**/static/**"];
 
 export default [
-  { ignores: ["**/vendor/**", "**/node_modules/**"] },
+  { ignores: ["**/vendor/**", "**/node_modules/**", "examples/back-office/**"] },
   js.configs.recommended,
   { rules: { eqeqeq: ["error", "smart"], "no-var": "error", "prefer-const": ["error", { destructuring: "all" }] } },
   { ignores: inBrowser, languageOptions: { globals: globals.node } },

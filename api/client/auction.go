@@ -13,6 +13,11 @@ func (c *Client) Book(ctx context.Context, results []api.Result) (api.ContractSt
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPost, path: "/v1/contract/results", body: api.Booking{Results: results}})
 }
 
+// PreviewBooking is a dry run of Book: it returns what that would, and books nothing.
+func (c *Client) PreviewBooking(ctx context.Context, results []api.Result) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPost, path: "/v1/contract/results?dry_run=true", body: api.Booking{Results: results}})
+}
+
 // SetArmed stands regions down, or arms them again.
 func (c *Client) SetArmed(ctx context.Context, armed bool, regions ...string) (api.ContractStatus, error) {
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract/arming", body: api.Arming{Regions: regions, Armed: armed}})

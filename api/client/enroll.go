@@ -43,7 +43,7 @@ func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, hel
 	return c.EnrollAgain(ctx, api.Applications{Devices: devices, Held: held}, progress)
 }
 
-// EnrollAgain is EnrollHolding for devices that must also keep their ids.
+// EnrollAgain is EnrollHolding for devices that must also keep their ids, or that have tags.
 func (c *Client) EnrollAgain(ctx context.Context, all api.Applications, progress func(done int)) ([]api.Credential, error) {
 	credentials := make([]api.Credential, len(all.Devices))
 	err := c.enroll(ctx, all, progress, func(_ context.Context, first int, batch []api.Credential) error {
@@ -117,8 +117,11 @@ func (c *Client) enroll(ctx context.Context, all api.Applications, progress func
 
 // partOf returns the applications of some of a list's devices.
 func partOf(all api.Applications, devices []api.Applicant) api.Applications {
-	part := api.Applications{Devices: devices, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}, HeldRatings: map[string]unit.Watts{}}
+	part := api.Applications{Devices: devices, Tags: map[string][]string{}, Held: map[string]api.Curve{}, HeldIDs: map[string]checkin.DeviceID{}, HeldRatings: map[string]unit.Watts{}}
 	for _, a := range devices {
+		if tags := all.Tags[a.Name]; len(tags) > 0 {
+			part.Tags[a.Name] = tags
+		}
 		if rating := all.HeldRatings[a.Name]; rating > a.Rating {
 			part.HeldRatings[a.Name] = rating
 		}

@@ -24,7 +24,7 @@ func (c *Client) RetireRegion(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/regions/"+url.PathEscape(name), nil, nil)
 }
 
-// Move returns once any number of devices are set to move to a region. It needs the authority.
+// Move returns once any number of devices are set to move to a region. Tokens may move only so many in a day.
 func (c *Client) Move(ctx context.Context, devices []checkin.DeviceID, region string) error {
 	if err := c.checkListed(ctx, devices, api.MaxMove); err != nil {
 		return err

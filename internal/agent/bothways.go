@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"prearm/battery"
 	"prearm/device"
 	"prearm/internal/agent/driver"
 	"prearm/protocol/plan"
@@ -17,6 +18,8 @@ import (
 // See journal/over-frequency.md.
 type sharedBattery struct {
 	equipment Equipment
+	// order returns the steward's. While that is Commanded, it has the sum and the baseline.
+	order func() battery.Order
 	// turn is a lock on the equipment and the rest.
 	turn  chan struct{}
 	holds [plan.High + 1]hold
@@ -51,8 +54,8 @@ func (h *hold) end() {
 	}
 }
 
-func newSharedBattery(e Equipment) *sharedBattery {
-	return &sharedBattery{equipment: e, turn: make(chan struct{}, 1)}
+func newSharedBattery(e Equipment, s *steward) *sharedBattery {
+	return &sharedBattery{equipment: e, order: s.latest, turn: make(chan struct{}, 1)}
 }
 
 // A batterySide is a shared battery as one side sees it, in its mirror.
@@ -116,7 +119,12 @@ func (b batterySide) Read(ctx context.Context) (s driver.State, err error) {
 
 // view takes the other side's response out of a true state, and mirrors what is left.
 func (b batterySide) view(s driver.State) driver.State {
-	switch {
+	switch o, other := b.order(), plan.High-b.side; {
+	case o.Commanded:
+		b.rest, s.Beside = o.Baseline, other.Draw(-o.Gives[other])
+		if !b.own.inForce() && b.shows(other, s) && !s.Replaced {
+			s.Held, s.RevertIn = false, 0
+		}
 	case b.own.inForce() && b.other.inForce():
 		s.Beside = b.other.draw - b.rest
 	case !b.own.inForce() && b.shows(plan.High-b.side, s) && b.other.ends.After(b.own.ends):
@@ -135,7 +143,9 @@ func (b batterySide) Hold(ctx context.Context, draw unit.Watts, revert time.Dura
 	return b.inTurn(ctx, func() error {
 		*b.own = hold{b.side.Draw(draw), revert, time.Now().Add(revert)} // a write whose answer is lost may be obeyed
 		sum := b.own.draw
-		if b.other.inForce() {
+		if o := b.order(); o.Commanded {
+			sum = o.Draw
+		} else if b.other.inForce() {
 			least, most := min(sum, b.other.draw), max(sum, b.other.draw) // each is within every limit
 			sum = min(max(sum+b.other.draw-b.rest, least), most)
 		}

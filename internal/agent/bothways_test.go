@@ -31,7 +31,9 @@ func newTwoWayHome(t *testing.T, load unit.Watts) twoWayHome {
 	ctx, stop := context.WithCancel(context.Background())
 	t.Cleanup(stop)
 	go watchMeter(ctx, func() (unit.Watts, error) { return load - h.up.now().delivering(), nil }, site)
-	battery := newSharedBattery(h.up)
+	h.up.steward = h.up.newSteward()
+	h.down.steward, h.down.second, h.up.back = h.up.steward, true, h.down.tap
+	battery := newSharedBattery(h.up, h.up.steward)
 	h.up.startOn(battery.seenBy(plan.Low), 200*ms)
 	h.down.startOn(battery.seenBy(plan.High), 200*ms)
 	h.up.pass(lease)

@@ -32,6 +32,7 @@ func (f folder) limits(inFile Limits) (Limits, error) {
 	case !reflect.DeepEqual(kept.InFile, inFile):
 		kept = chosenLimits{InFile: inFile, Chosen: Limits{
 			ReservePercent: latest(kept.Chosen.ReservePercent, kept.InFile.ReservePercent, inFile.ReservePercent),
+			LendPercent:    latest(kept.Chosen.LendPercent, kept.InFile.LendPercent, inFile.LendPercent),
 			MinCelsius:     latest(kept.Chosen.MinCelsius, kept.InFile.MinCelsius, inFile.MinCelsius),
 			Departure:      latest(kept.Chosen.Departure, kept.InFile.Departure, inFile.Departure),
 			NeedKWh:        latest(kept.Chosen.NeedKWh, kept.InFile.NeedKWh, inFile.NeedKWh),
@@ -62,6 +63,11 @@ func (l Limits) with(form url.Values) (_ Limits, err error) {
 		switch key {
 		case "reserve_percent":
 			l.ReservePercent, err = strconv.Atoi(cmp.Or(text, "0"))
+		case "lend_percent":
+			if l.LendPercent = nil; text != "" {
+				l.LendPercent = new(int)
+				*l.LendPercent, err = strconv.Atoi(text)
+			}
 		case "min_celsius":
 			if l.MinCelsius = nil; text != "" {
 				l.MinCelsius = &number
@@ -71,7 +77,7 @@ func (l Limits) with(form url.Values) (_ Limits, err error) {
 		case "need_kwh":
 			l.NeedKWh = number
 		default:
-			return l, fmt.Errorf("there is no limit %q: use reserve_percent, min_celsius, departure or need_kwh", key)
+			return l, fmt.Errorf("there is no limit %q: use reserve_percent, lend_percent, min_celsius, departure or need_kwh", key)
 		}
 		if err != nil {
 			return l, fmt.Errorf("%s %q: give a number with no unit, and a whole one for a percentage", key, text)

@@ -59,7 +59,7 @@ func (c Config) limit(side plan.Side) *ExportConfig {
 		mirrored = ExportConfig{Limit: c.Import.Limit, Solar: c.Import.Load, Meter: c.Import.Meter, side: plan.High}
 	}
 	limit := [...]ExportConfig{plan.Low: export, plan.High: mirrored}[side]
-	if limit.Meter = cmp.Or(export.Meter, mirrored.Meter); limit.Limit == nil {
+	if limit.Meter = c.siteMeter(); limit.Limit == nil {
 		return nil
 	}
 	return &limit

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,9 @@ type connection struct {
 	mu   sync.Mutex
 	taps []*tap
 	// others is what the site would export without its devices, as the meter last showed at measured.
-	others   unit.Watts
+	others unit.Watts
+	// absorbs is what it would import instead. Only a commanded battery's baseline counts on that.
+	absorbs  unit.Watts
 	measured time.Time
 	// recent has the last few intervals between readings of the meter, and last the open one.
 	recent [2*meterLag + 1]interval
@@ -100,22 +103,28 @@ func (i *interval) widen(to interval) { i.least, i.most = min(i.least, to.least)
 // siteLeap is the change of the site's power that is read twice, since one wild reading would end a response.
 const siteLeap unit.Watts = 200
 
+// A meterReader takes each reading of the site's meter, or nil if it failed.
+type meterReader interface{ readMeter(site *unit.Watts) }
+
+func (c *connection) readMeter(site *unit.Watts) {
+	if site != nil {
+		site = new(c.side.Draw(*site))
+	}
+	c.noteMeter(site)
+}
+
 // watchMeter reads the site's meter until ctx ends.
-func watchMeter(ctx context.Context, read func() (unit.Watts, error), connections ...*connection) {
+func watchMeter(ctx context.Context, read func() (unit.Watts, error), readers ...meterReader) {
 	var last unit.Watts
 	startles := func(site unit.Watts) bool { return max(site-last, last-site) > siteLeap }
 	for clock.Sleep(ctx, idlePollInterval) {
-		site, err := read()
-		if err == nil {
-			site = belief.Confirm(site, startles, read)
-			last = site
+		var reading *unit.Watts
+		if site, err := read(); err == nil {
+			last = belief.Confirm(site, startles, read)
+			reading = new(last)
 		}
-		for _, c := range connections {
-			if err == nil {
-				c.noteMeter(new(c.side.Draw(site)))
-			} else {
-				c.noteMeter(nil)
-			}
+		for _, r := range readers {
+			r.readMeter(reading)
 		}
 	}
 }
@@ -137,6 +146,7 @@ func (c *connection) noteMeter(site *unit.Watts) {
 	}
 	if middle := c.recent[meterLag-1].site; middle != nil {
 		c.others = max(min(c.otherExport(), around.most-*middle), around.least-*middle, 0)
+		c.absorbs = max(min(c.absorbs, *middle-around.least), *middle-around.most, 0)
 		c.measured = time.Now()
 	}
 }
@@ -245,12 +255,14 @@ type withinExport struct {
 	held  bool
 }
 
+func (c *ExportConfig) meter() *regmap.MeterConfig { return cmp.Or(c, &ExportConfig{}).Meter }
+
 // openMeter returns the site's meter, or nil if it has none.
-func (c *ExportConfig) openMeter() *regmap.Meter {
-	if c == nil || c.Meter == nil {
+func openMeter(c *regmap.MeterConfig) *regmap.Meter {
+	if c == nil {
 		return nil
 	}
-	meter, _ := regmap.NewMeter(*c.Meter) // checked when it was loaded
+	meter, _ := regmap.NewMeter(*c) // checked when it was loaded
 	return meter
 }
 

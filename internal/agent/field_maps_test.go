@@ -43,7 +43,7 @@ frequency: {modbus: {url: %[1]q, register: 70, table: input, format: float32}}
 			if err != nil || len(found.Refusals) > 0 || found.Delivered != 5000 {
 				t.Errorf("found %+v, error %v", found, err)
 			}
-			t.Logf("full power within %v", found.Response())
+			t.Logf("full power within %v", found.FullWithin.Duration())
 		})
 	}
 }

@@ -30,6 +30,7 @@ const (
 	keysFile      = "keys.json"
 	limitsFile    = "limits.json"
 	responsesFile = "responses.json"
+	scheduleFile  = "schedule.json"
 	shapesFile    = "receipts"
 )
 

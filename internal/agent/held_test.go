@@ -42,14 +42,18 @@ func newServingHome(t *testing.T, wants unit.Watts, metered bool, limits ...*con
 	b := &servingBattery{home: h.up}
 	b.wants.Store(int64(wants))
 	h.up.stored, h.down.side = 5000*driver.WattHour, plan.High
-	shared := newSharedBattery(b)
+	shared := newSharedBattery(b, &steward{})
 	h.up.tap, h.up.back = s.connect(setup{credential: enrolled})
 	h.up.startOn(shared.seenBy(plan.Low), 200*ms)
 	s.agents = []*agent{h.up.agent}
 	h.down.tap, h.down.back = s.connect(setup{credential: enrolled, second: true})
 	h.down.startOn(shared.seenBy(plan.High), 200*ms)
 	if metered {
-		go watchMeter(t.Context(), func() (unit.Watts, error) { return b.draw() - unit.Watts(b.wants.Load()), nil }, limits...)
+		var readers []meterReader
+		for _, limit := range limits {
+			readers = append(readers, limit)
+		}
+		go watchMeter(t.Context(), func() (unit.Watts, error) { return b.draw() - unit.Watts(b.wants.Load()), nil }, readers...)
 	}
 	h.up.pass(lease)
 	return h, b

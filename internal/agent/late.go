@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"prearm/device"
+	"prearm/protocol/admission"
 	"prearm/protocol/unit"
 )
 
-// A shortfall is how far equipment had come by the end of its second, when that was not full power. The zero value is nothing.
+// A shortfall is how far equipment had come when its time was up, when that was not full power. The zero value is nothing.
 type shortfall struct {
 	Gave unit.Watts `json:"gave_w"`
 	Draw unit.Watts `json:"draw_w"`
@@ -23,8 +24,14 @@ func (s *shortfall) least(baseline unit.Watts) unit.Watts {
 	return max(baseline-s.Gave, s.Draw)
 }
 
-func (s *shortfall) String() string {
-	if s.Gave == 0 {
+// note says so, of equipment that is slow or is not.
+func (s *shortfall) note(slow bool) string {
+	switch {
+	case slow && s.Gave == 0:
+		return "the battery responded more slowly than its probe allows, so it is not offered: run prearm-agent probe"
+	case slow:
+		return fmt.Sprintf("the battery gave only %d W within %v, so no more is offered: run prearm-agent probe", s.Gave, admission.Slowest)
+	case s.Gave == 0:
 		return "the equipment took over a second to respond, so it is not offered: run prearm-agent probe"
 	}
 	return fmt.Sprintf("the equipment gave only %d W within a second, so no more is offered: run prearm-agent probe", s.Gave)
@@ -43,9 +50,9 @@ type riseWatch struct {
 
 // judge takes each good reading, and reports whether it settles the response. short is then nil if that was in time.
 // A command for under smallest is too small to measure.
-func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, allowed time.Duration) bool {
+func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, starts, full time.Duration) bool {
 	switch {
-	case !o.sent.hold, !w.judged && baseline-o.sent.draw < smallest:
+	case !o.sent.responds(), !w.judged && baseline-o.sent.draw < smallest:
 		*w = riseWatch{}
 		return false
 	case w.judged, o.refusal != nil:
@@ -58,7 +65,7 @@ func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, allowed 
 	case w.short != nil:
 	case gave >= (baseline - w.target).Percent(90):
 		w.judged = true
-	case o.began.Sub(w.since) > allowed:
+	case o.began.Sub(w.since) > full, o.began.Sub(w.since) > starts && gave < (baseline-w.target).Percent(startedPercent):
 		w.short = &shortfall{Gave: gave, Draw: o.Draw}
 	}
 	// Until the equipment shows our command, the owner may have cancelled it.
@@ -66,13 +73,14 @@ func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, allowed 
 	return w.judged
 }
 
-// judgeRise keeps the offer to what was metered within the second, until the next probe or the next car.
+// judgeRise keeps the offer to what was metered in time, until the next probe or the next car.
 func (a *agent) judgeRise(now unit.Instant, o observation) {
 	baseline, smallest, short := a.device.Baseline(), a.credential.Rating/4, a.short
+	o.Draw -= a.side().Draw(a.order.Offset)
 	if a.car.paused {
 		baseline, smallest = a.car.baseline, 0
 	}
-	if a.rise.judge(o, baseline, smallest, maxResponseDelay-min(a.filterTime(now), maxResponseDelay-a.actuation)) {
+	if starts, full := a.deadlines(a.filterTime(now)); a.rise.judge(o, baseline, smallest, starts, full) {
 		a.car.untried = false
 		if a.rise.short != nil {
 			if short = a.rise.short; a.credential.Kind.Switched() || short.Gave < smallest {

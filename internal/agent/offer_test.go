@@ -171,7 +171,7 @@ func TestAResponseWhoseCommandKeepsChangingIsJudged(t *testing.T) {
 			if o.Held = true; at >= lag {
 				o.Draw = -asked(at - lag)
 			}
-			w.judge(o, 0, rating/4, 850*ms)
+			w.judge(o, 0, rating/4, 850*ms, 850*ms)
 		}
 		if !w.judged || (w.short != nil) != late {
 			t.Errorf("with a lag of %v: %+v", lag, w)

@@ -97,6 +97,9 @@ func newPage(running context.Context, password string, agents ...*agent) http.Ha
 		"POST /limits":     p.setLimits,
 		"POST /opt-out":    p.choose,
 		"POST /opt-in":     p.choose,
+		"GET /schedule":    p.schedule,
+		"PUT /schedule":    p.schedule,
+		"DELETE /schedule": p.schedule,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			name := r.URL.Query().Get("device")

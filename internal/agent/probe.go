@@ -22,9 +22,6 @@ import (
 // maxSensorStep is the coarsest resolution that a probe accepts. It is the gap between two levels of a plan.
 const maxSensorStep unit.Millihertz = 10
 
-// sensorAllowance is how much later a sensor that reads a few millihertz high may see a slow crossing.
-const sensorAllowance = 200 * time.Millisecond
-
 // Findings are what a probe measured, and its verdict.
 type Findings struct {
 	// Hardware is a hash of the settings that were tried.
@@ -43,9 +40,14 @@ type Findings struct {
 	// Switched says that the equipment is a load, which is either on or off.
 	Switched bool `json:"switched"`
 	// Asked is the response that was tried, and Delivered the most that was read back.
-	Asked     unit.Watts  `json:"asked_w"`
-	Delivered unit.Watts  `json:"delivered_w"`
-	ToFull    api.Seconds `json:"to_full_s"`
+	Asked     unit.Watts `json:"asked_w"`
+	Delivered unit.Watts `json:"delivered_w"`
+	// ToStart and ToFull run from a command until the power meter showed a tenth of that, and nine tenths.
+	// Earlier releases leave ToStart out.
+	ToStart api.Seconds `json:"to_start_s,omitempty"`
+	ToFull  api.Seconds `json:"to_full_s"`
+	// ToTurn is ToStart for a command that came straight after another. It is measured only of a battery.
+	ToTurn api.Seconds `json:"to_turn_s,omitempty"`
 	// SlowestRead is the longest that a read of the equipment took. A command may have to wait that
 	// long behind one.
 	SlowestRead api.Seconds `json:"slowest_read_s"`
@@ -56,38 +58,14 @@ type Findings struct {
 	// ShowsStatus says that a SunSpec inverter fills in its status points, so that zeros there mean that it is off.
 	ShowsStatus bool `json:"shows_status,omitempty"`
 
+	// StartsWithin and FullWithin are the verdict's times from a crossing, for the installer to see.
+	StartsWithin api.Seconds `json:"starts_within_s"`
+	FullWithin   api.Seconds `json:"full_within_s"`
 	// Refusals are the reasons why the equipment cannot keep the promise.
 	Refusals []string `json:"refusals"`
 
 	// shared says that two devices take turns at the equipment.
 	shared bool
-}
-
-// longestRead is SlowestRead, and any wait behind another device's.
-func (f *Findings) longestRead() time.Duration {
-	if f.shared {
-		return 2 * f.SlowestRead.Duration()
-	}
-	return f.SlowestRead.Duration()
-}
-
-// actuation returns the part of the second that is not left for the readings. A battery's rise counts twice:
-// it follows a line by a stream of commands, and may finish obeying one before it looks at the next.
-func (f *Findings) actuation() time.Duration {
-	rise := f.ToFull.Duration()
-	if !f.Switched {
-		rise *= 2
-	}
-	if f.shared {
-		rise += f.SlowestRead.Duration() // the command too waits its turn
-	}
-	return f.longestRead() + rise + sensorAllowance
-}
-
-// Response returns the longest time from a crossing to full power.
-func (f *Findings) Response() time.Duration {
-	refresh := f.Refresh.Duration()
-	return max(filterReadings*refresh, refresh+f.Stands.Duration()) + f.actuation()
 }
 
 func (f *Findings) refuse(format string, args ...any) {
@@ -134,9 +112,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	}
 	tried := equipment
 	if side == plan.High {
-		tried = newSharedBattery(equipment).seenBy(side)
+		tried = newSharedBattery(equipment, &steward{}).seenBy(side)
 	}
-	meter := limit.openMeter()
+	meter := openMeter(limit.meter())
 	if meter != nil {
 		defer meter.Close()
 	}
@@ -157,6 +135,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if f.shared = c.Down != nil; f.shared {
 		f.judgeSpeed()
 	}
+	f.StartsWithin, f.FullWithin = api.InSeconds(f.starts()), api.InSeconds(f.full())
 	f.Hardware, f.Side = c.fingerprint(credential.Rating), &side
 	text, err := json.MarshalIndent(f, "", "  ")
 	if err := errors.Join(err, dir.write(probeFile, text)); err != nil {
@@ -183,13 +162,6 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 	f.judgeSensor(readings)
 	f.judgeSpeed()
 	return f, nil
-}
-
-func (f *Findings) judgeSpeed() {
-	if len(f.Refusals) == 0 && f.Response() > maxResponseDelay {
-		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment, its power meter and the margin; the limit is %v",
-			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
-	}
 }
 
 func (f folder) passedProbe(hardware string, side plan.Side) (*Findings, error) {

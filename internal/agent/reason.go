@@ -12,7 +12,7 @@ import (
 func (a *agent) reason(now unit.Instant, e device.Equipment) checkin.Reason {
 	silent := a.answered == 0 || now.Sub(a.answered) > silenceTimeout
 	switch {
-	case a.optedOut || a.revokedBeside:
+	case a.lent() == 0 || a.revokedBeside:
 		return checkin.OptedOut
 	case silent || e.Unread || a.linkSlow || errors.Is(a.seen.refusal, errNoTimer):
 		return checkin.EquipmentFault

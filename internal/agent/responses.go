@@ -65,7 +65,7 @@ func (a *agent) delivering() unit.Watts {
 	if a.seen.Idle {
 		return 0
 	}
-	return max(a.device.Baseline()-a.seen.Draw, 0)
+	return max(a.device.Baseline()+a.side().Draw(a.order.Offset)-a.seen.Draw, 0)
 }
 
 // responses returns what saveResponses wrote, or none.

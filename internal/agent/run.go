@@ -17,6 +17,7 @@ import (
 	"prearm/api"
 	"prearm/internal/agent/driver/sunspec"
 	"prearm/internal/agent/flash"
+	"prearm/internal/agent/optimiser"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -33,21 +34,30 @@ type site struct {
 	connections []*connection
 	// batteries are those that are in two fleets, by their owners' folders.
 	batteries map[folder]*sharedBattery
+	stewards  map[folder]*steward
+	// household is nil unless the site does self-consumption.
+	household *household
 	opened    []io.Closer
 }
 
 // Run runs a file's devices until ctx ends. Only a mistake in their files stops it from
 // starting; a missing network, sensor or disk does not.
 func Run(ctx context.Context, c Config, log *slog.Logger) (err error) {
-	s := site{batteries: map[folder]*sharedBattery{}}
+	s := site{batteries: map[folder]*sharedBattery{}, stewards: map[folder]*steward{}}
 	defer func() {
 		for _, opened := range slices.Backward(s.opened) {
 			err = errors.Join(err, opened.Close())
 		}
 	}()
+	var readers []meterReader
+	if c.SelfConsumption {
+		s.household = &household{}
+		readers = append(readers, s.household)
+	}
 	for _, side := range []plan.Side{plan.Low, plan.High} {
 		if l := c.limit(side); l != nil {
 			s.connections = append(s.connections, &connection{limit: *l.Limit, solar: *l.Solar, side: side})
+			readers = append(readers, s.connections[len(s.connections)-1])
 		}
 	}
 	for i, d := range c.Each() {
@@ -66,9 +76,14 @@ func Run(ctx context.Context, c Config, log *slog.Logger) (err error) {
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close
 	var shared, devices sync.WaitGroup
 	shared.Go(func() { shareSensor(running, s.sensor, s.feeds) })
-	if meter := cmp.Or(c.limit(plan.Low), c.limit(plan.High)).openMeter(); meter != nil {
+	if meter := openMeter(c.siteMeter()); meter != nil {
 		s.opened = append(s.opened, meter)
-		shared.Go(func() { watchMeter(running, meter.Draw, s.connections...) })
+		shared.Go(func() { watchMeter(running, meter.Draw, readers...) })
+	}
+	for _, a := range s.agents {
+		if a.steward != nil && a.steward.link != nil && !a.second {
+			shared.Go(func() { a.serveBroker(running) })
+		}
 	}
 	for _, a := range s.agents {
 		a.log.Info("started", "page", "http://"+listener.Addr().String())
@@ -115,12 +130,31 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 		s.opened, w.save, w.saveShapes = append(s.opened, ring), ring.Save, dir.saveShapes
 	}
 
+	if credential.Kind == checkin.Battery {
+		w.steward = s.stewardOf(c, credential)
+	}
+	if s.household != nil && !start.second {
+		w.member = s.household.addMember()
+	}
 	if w.equipment, err = s.equip(c, credential, probed, withSensor); err != nil {
 		return err
 	}
 	w.tap, w.back = s.connect(start)
 	s.agents, s.feeds = append(s.agents, newAgent(w, start)), append(s.feeds, feed)
 	return nil
+}
+
+// stewardOf returns a battery's steward, which its two devices share.
+func (s *site) stewardOf(c Config, credential api.Credential) *steward {
+	owners := c.ownersFolder()
+	if c.beside == nil {
+		s.stewards[owners] = &steward{desk: owners.openDesk()}
+		if c.MQTT != nil {
+			s.stewards[owners].link = &optimiser.Link{Config: c.MQTT, Name: credential.Name}
+		}
+	}
+	s.stewards[owners].ratings[credential.Envelope.Side] = credential.Rating
+	return s.stewards[owners]
 }
 
 // connect returns a device's taps on the site's limits: in the way that it responds and, for a battery, the other way.
@@ -167,7 +201,7 @@ func (s *site) equip(c Config, credential api.Credential, probed *Findings, with
 	if c.Down == nil && side == plan.Low {
 		return e, nil
 	}
-	s.batteries[c.ownersFolder()] = newSharedBattery(e)
+	s.batteries[c.ownersFolder()] = newSharedBattery(e, s.stewards[c.ownersFolder()])
 	return s.batteries[c.ownersFolder()].seenBy(side), nil
 }
 
@@ -193,6 +227,7 @@ func (c Config) setup() (setup, *Findings, error) {
 		credential: credential, optedOut: owners.optedOut(), responses: responseLog{list: dir.responses(), side: credential.Envelope.Side}, thermometer: c.hasThermometer(),
 		seed: rand.Uint64(), actuation: probed.actuation(), meterLag: probed.ToFull.Duration(), stepsBack: probed.StepsBack, stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
 		lastHeld: c.lastOnEither(folder.lastHeld), handedBack: c.lastOnEither(folder.handedBack), short: dir.shortfall(),
+		slow: probed.slowness(), sensorLag: probed.sensorLag(),
 		triesCars: c.Charger != nil, justProbed: time.Since(dir.touched(probeFile)).Abs() < probedCarLife,
 	}
 	s.limits, s.limitsFault = owners.limits(c.Owner)

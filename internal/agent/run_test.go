@@ -28,7 +28,7 @@ func documentedFiles(t testing.TB) (files []string) {
 
 func TestTheDocumentedFilesLoad(t *testing.T) {
 	files := documentedFiles(t)
-	if len(files) != 6 {
+	if len(files) != 7 {
 		t.Fatalf("found %d files", len(files))
 	}
 	for _, text := range files {

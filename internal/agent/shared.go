@@ -52,11 +52,8 @@ func (c Config) units(devices []Config) (all []modbus.Address) {
 	if c.Frequency.Modbus != nil {
 		all = append(all, c.Frequency.Modbus.Address)
 	}
-	if c.Export != nil && c.Export.Meter != nil {
-		all = append(all, c.Export.Meter.Address)
-	}
-	if c.Import != nil && c.Import.Meter != nil {
-		all = append(all, c.Import.Meter.Address)
+	if meter := c.siteMeter(); meter != nil {
+		all = append(all, meter.Address)
 	}
 	return all
 }

@@ -24,6 +24,7 @@ func (c Config) Each() []Config {
 		d := &each[i]
 		d.State, d.sitesFolder = cmp.Or(d.State, filepath.Join(c.State, d.Label())), folder(c.State)
 		d.FixedGateways, d.Frequency, d.Export, d.Import = c.FixedGateways, c.Frequency, c.Export, c.Import
+		d.Meter, d.MQTT = c.Meter, c.MQTT
 		if first := c.sensorDevice(); !c.hasSensor() && i != first && c.Devices[first].Battery != nil {
 			d.Frequency.Inverter = &c.Devices[first].Hardware
 		}
@@ -68,7 +69,7 @@ func (c Config) checkDevices() error {
 		switch {
 		case d.Credential == "":
 			return field.Item("devices", i, fmt.Errorf("device %d has no credential", i+1))
-		case d.hasSensor() || d.Page != (PageConfig{}) || d.Export != nil || d.Import != nil || d.FixedGateways || d.Devices != nil || d.Profile != "":
+		case d.hasSensor() || d.Page != (PageConfig{}) || d.Export != nil || d.Import != nil || d.Meter != nil || d.MQTT != nil || d.SelfConsumption || d.FixedGateways || d.Devices != nil || d.Profile != "":
 			return c.blame(d, errors.New("a device has only a credential, a key, a state, its equipment and an owner: move the rest out of devices"))
 		case slices.ContainsFunc(each[:i], func(earlier Config) bool { return filepath.Clean(earlier.State) == filepath.Clean(each[i].State) }):
 			return c.blame(d, errors.New("it would share a state folder with another: give it a state of its own"))

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"prearm/api"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -44,9 +45,13 @@ type Status struct {
 	Delivering unit.Watts `json:"delivering_w"`
 	Hz         float64    `json:"hz,omitempty"`
 	Limits     Limits     `json:"limits"`
+	// FullWithin is how long a slow battery takes from a crossing to full power.
+	FullWithin api.Seconds `json:"full_within_s,omitempty"`
 	// ChargePercent is a battery's, and Celsius a water tank's, if they are known.
 	ChargePercent *int     `json:"charge_percent,omitempty"`
 	Celsius       *float64 `json:"celsius,omitempty"`
+	// Sharing is a battery's. One that is listed twice has it the first time.
+	Sharing *Sharing `json:"sharing,omitempty"`
 	// Notes say what is wrong, or why nothing is offered.
 	Notes []string `json:"notes"`
 
@@ -82,10 +87,16 @@ func (a *agent) status(now unit.Instant) Status {
 	s := Status{
 		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind, Side: a.side(), Second: a.second,
 		Mode: mode, Share: curve.Watts, Version: held.Version,
-		Offer: a.device.Offer(now), Draw: a.side().Draw(a.seen.Draw + a.seen.Beside), Limits: a.limits, Notes: a.notes(),
+		Offer: a.device.Offer(now), Draw: a.trueDraw(), Limits: a.limits, Notes: a.notes(),
 		Heard: a.heard, HTTPS: a.sender.blocked, Responses: append([]Response{}, a.responses.list...),
 	}
 	s.Unsaved = a.device.Backlog()
+	if s.FullWithin = api.InSeconds(a.slow.full); mode == Standby && a.slow.full != 0 {
+		s.Notes = append(s.Notes, a.slow.note())
+	}
+	if a.steward != nil && !a.second {
+		s.Sharing = a.sharing(now)
+	}
 	if a.seen.Doubt == "" {
 		if s.Celsius = a.seen.Celsius; a.seen.Capacity > 0 {
 			s.ChargePercent = new(int(100 * a.seen.Stored / a.seen.Capacity))
@@ -121,7 +132,7 @@ func (a *agent) notes() []string {
 		note("", errSlowLink)
 	}
 	if a.short != nil {
-		notes = append(notes, a.short.String())
+		notes = append(notes, a.short.note(a.slow.full != 0))
 	}
 	if a.car.due != 0 {
 		notes = append(notes, untriedNote)

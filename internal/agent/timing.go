@@ -4,14 +4,16 @@ import (
 	"time"
 
 	"prearm/internal/agent/driver"
+	"prearm/protocol/checkin"
 )
 
 // This file has the agent's timing. When the device sends, and to which gateway, is in device/retry.go.
 
 // Responding.
 const (
-	// maxResponseDelay is the longest time from a crossing to full power (promise 1).
-	maxResponseDelay = time.Second
+	// maxResponseDelay is the longest time from a crossing until power flows (promise 1). Unless the probe found
+	// a battery to be slow, that is full power.
+	maxResponseDelay = checkin.Prompt
 	// filterReadings is how many readings the device's median of five needs to follow a step in frequency.
 	filterReadings = 3
 	// longestRepeatWait is the longest that the repeats of one measurement are held back. It spans a sensor that
@@ -59,6 +61,16 @@ const (
 	// maxOverrunDelay, 12 s, is the longest that equipment can stay held after the reading
 	// that should have ended the response: the agent dies, and the revert timer runs out.
 	maxOverrunDelay = revertTimeout + 2*idlePollInterval
+)
+
+// Commanding a battery at rest.
+const (
+	// restRenewInterval is renewInterval for a baseline, which may be held all day. Fewer writes would leave no time for a second try.
+	restRenewInterval = 5 * time.Second
+	// takenBackPause is how long a battery is left alone once its baseline has been cancelled, so as not to fight its owner.
+	takenBackPause = 10 * time.Minute
+	// clockDoubt is how far the box's clock, by which a schedule is followed, may be from the cluster's before the owner is told.
+	clockDoubt = 2 * time.Minute
 )
 
 // The site's meter, which is read once in idlePollInterval.

@@ -14,6 +14,9 @@ import (
 	"prearm/protocol/unit"
 )
 
+// Power has started, and is full, at these parts of what was asked.
+const startedPercent, fullPercent = 10, 90
+
 // A trial is the probe's test response, which measures the equipment and its revert timer.
 type trial struct {
 	*Findings
@@ -21,6 +24,8 @@ type trial struct {
 	screen    belief.Screen
 	baseline  unit.Watts
 	start     time.Time
+	// gave is how far the last reading was under the baseline.
+	gave unit.Watts
 }
 
 func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) (err error) {
@@ -58,7 +63,10 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	if err := t.abandon(ctx); err != nil || len(t.Refusals) > 0 {
 		return err
 	}
-	return t.riseAgain(ctx)
+	if err := t.riseAgain(ctx); err != nil || len(t.Refusals) > 0 || t.Switched {
+		return err
+	}
+	return t.turn(ctx)
 }
 
 // firstState waits for the equipment to answer, and for a load to draw power:
@@ -74,7 +82,7 @@ func (t *trial) firstState(ctx context.Context, enrolled api.Applicant) (driver.
 	}
 }
 
-// rise measures the time to full power.
+// rise measures the times until power starts, and is full.
 func (t *trial) rise(ctx context.Context) error {
 	t.start = time.Now()
 	if err := t.hold(ctx); err != nil {
@@ -87,8 +95,11 @@ func (t *trial) rise(ctx context.Context) error {
 			return err
 		}
 		t.Delivered = max(t.Delivered, t.baseline-state.Draw)
-		if t.ToFull == 0 && t.Delivered >= t.Asked.Percent(90) {
-			t.ToFull = api.InSeconds(time.Since(t.start).Round(time.Millisecond))
+		if t.ToStart == 0 && t.Delivered >= t.Asked.Percent(startedPercent) {
+			t.ToStart = since(t.start)
+		}
+		if t.ToFull == 0 && t.Delivered >= t.Asked.Percent(fullPercent) {
+			t.ToFull = since(t.start)
 		}
 	}
 	switch {
@@ -122,7 +133,7 @@ func (t *trial) abandon(ctx context.Context) error {
 			}
 			return nil
 		}
-		full = t.baseline-state.Draw >= t.Asked.Percent(90)
+		full = t.baseline-state.Draw >= t.Asked.Percent(fullPercent)
 		// Only a load may be slow to resume, and only once it has been let go.
 		if overdue > 0 && state.Held || overdue > maxResponseDelay && !t.Switched {
 			break
@@ -140,13 +151,16 @@ func (t *trial) riseAgain(ctx context.Context) error {
 	if err := t.hold(ctx); err != nil {
 		return err
 	}
+	least, started := t.gave, false // it may still be on its way back
 	for time.Since(start) < trialRenewDelay {
-		state, err := t.read(ctx)
-		if err != nil {
+		if _, err := t.read(ctx); err != nil {
 			return err
 		}
-		if t.baseline-state.Draw >= t.Asked.Percent(90) {
-			t.ToFull = max(t.ToFull, api.InSeconds(time.Since(start).Round(time.Millisecond)))
+		if least = min(least, t.gave); !started && t.gave-least >= t.Asked.Percent(startedPercent) {
+			t.ToStart, started = max(t.ToStart, since(start)), true
+		}
+		if t.gave >= t.Asked.Percent(fullPercent) {
+			t.ToFull = max(t.ToFull, since(start))
 			return nil
 		}
 	}
@@ -154,10 +168,35 @@ func (t *trial) riseAgain(ctx context.Context) error {
 	return nil
 }
 
-func (t *trial) hold(ctx context.Context) error {
+// turn ends the response by a command that comes straight after another. A dip may come just as a baseline has moved,
+// and a battery that finishes obeying one command before it looks at the next would then start late (promise 1).
+func (t *trial) turn(ctx context.Context) error {
+	if err := t.ask(ctx, t.Asked.Percent(fullPercent+5)); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := t.ask(ctx, t.Asked/2); err != nil {
+		return err
+	}
+	for time.Since(start) < trialRenewDelay && t.gave > t.Asked.Percent(fullPercent-startedPercent/2) {
+		if _, err := t.read(ctx); err != nil {
+			return err
+		}
+	}
+	t.ToTurn = since(start)
+	return nil
+}
+
+func since(start time.Time) api.Seconds {
+	return api.InSeconds(time.Since(start).Round(time.Millisecond))
+}
+
+func (t *trial) hold(ctx context.Context) error { return t.ask(ctx, t.Asked) }
+
+func (t *trial) ask(ctx context.Context, w unit.Watts) error {
 	ctx, cancel := context.WithTimeout(ctx, trialRenewDelay)
 	defer cancel()
-	return t.equipment.Hold(ctx, t.baseline-t.Asked, trialRevertTimeout)
+	return t.equipment.Hold(ctx, t.baseline-w, trialRevertTimeout)
 }
 
 func (t *trial) read(ctx context.Context) (driver.State, error) {
@@ -173,5 +212,7 @@ func (t *trial) read(ctx context.Context) (driver.State, error) {
 	if err != nil {
 		return state, err
 	}
-	return t.screen.Take(time.Now(), state)
+	state, err = t.screen.Take(time.Now(), state)
+	t.gave = t.baseline - state.Draw
+	return state, err
 }

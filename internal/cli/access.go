@@ -65,12 +65,12 @@ func tokenCreateCommand() *cobra.Command {
 		fmt.Fprintf(s.err, "%s has the role %s until %s; its secret cannot be shown again\n", token.Name, token.Role, when(token.Expires))
 		return s.show(token, func(t table) { t.line("%s", token.Secret) })
 	})
-	cmd.Flags().StringVar(&role, "role", "read", "meter, read, operate or administer")
+	cmd.Flags().StringVar(&role, "role", "read", "meter, read, customers, operate or administer")
 	cmd.Flags().Float64Var(&days, "days", fleet.TokenLife.Seconds()/secondsInDay, "how long it lasts, up to 366")
 	// --save spares copying the token by hand. It is off because it replaces the profile's own. Turn it on for a token
 	// that is for you. See journal/safe-defaults.md.
 	cmd.Flags().BoolVar(&save, "save", false, "put it in the profile, in place of the token there")
-	roles := cobra.FixedCompletions([]string{"meter", "read", "operate", "administer"}, cobra.ShellCompDirectiveNoFileComp)
+	roles := cobra.FixedCompletions([]string{"meter", "read", "customers", "operate", "administer"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", roles))
 	return cmd
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"text/tabwriter"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
@@ -71,5 +72,18 @@ func TestASaleThatNeedsOtherEquipmentIsRefusedWithWhatCanBeSold(t *testing.T) {
 				t.Errorf("%q lacks %q", said, words)
 			}
 		}
+	}
+}
+
+func TestStatusSaysWhichBatteriesAreTooSlow(t *testing.T) {
+	slow := []api.EquipmentGroup{{Kind: checkin.Battery, Homes: 40, Offered: 120_000, Slow: true}}
+	var status clusterStatus
+	status.Capacity.Regions = []api.Region{{Name: "north", Equipment: slow}, {Name: "south", Product: contract.FCRDUp, Equipment: slow}}
+	var out strings.Builder
+	w := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	status.print(table{w})
+	const want = "In north, 40 batteries that offer 0.120 MW are too slow for static, and get no share of it."
+	if err := w.Flush(); err != nil || !strings.Contains(out.String(), want) || strings.Contains(out.String(), "In south") {
+		t.Errorf("%v:\n%s", err, &out)
 	}
 }

@@ -31,6 +31,8 @@ func contractBookCommand() *cobra.Command {
 		product  string
 		ours     map[string]string
 		oversell bool
+		dryRun   bool
+		prices   priceForm
 	)
 	cmd := remote(&cobra.Command{
 		Use:   "book RESULTS.csv",
@@ -40,10 +42,11 @@ Give each row's times, or its date and the number of its hour, from 1 to 23, 24 
 For other steps than hours, give a position, and a resolution such as PT15M.
 Rows for the other direction than this fleet's are left out. A region named
 like SE3-nordic-ffr takes the rows of SE3 for that product.
+A price is for a megawatt in an hour. Rows of one hour add up, if each has a price.
 
-from,to,region,product,mw
-2030-01-09 00:00,2030-01-09 01:00,north,nordic-fcr-d-up,4.2
-2030-01-09 01:00,2030-01-09 02:00,north,nordic-fcr-d-up,0`,
+from,to,region,product,mw,price,currency
+2030-01-09 00:00,2030-01-09 01:00,north,nordic-fcr-d-up,4.2,12.50,EUR
+2030-01-09 01:00,2030-01-09 02:00,north,nordic-fcr-d-up,0,,`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
 		before, err := s.Contract(s.ctx)
@@ -51,14 +54,19 @@ from,to,region,product,mw
 			return err
 		}
 		rows := resultsReader{
-			zone: form.zone, order: form.order, product: product, ours: ours,
+			zone: form.zone, order: form.order, product: product, ours: ours, prices: prices,
 			regions: slices.Sorted(maps.Keys(before.Contract.Shares)), side: before.Contract.Product.Side,
 		}
-		if zone, err := s.marketZone(); err != nil {
+		cluster, err := s.Cluster(s.ctx)
+		if err != nil {
+			return err
+		}
+		if zone, err := time.LoadLocation(cluster.TimeZone); err != nil {
 			return err
 		} else if zone != time.UTC { // which is only the default
 			rows.zone = cmp.Or(rows.zone, zone)
 		}
+		rows.prices.unkept = cluster.Format < 4 // no earlier one takes a price
 		file, err := readCSV(args[0], resultColumns, rows.take)
 		if err != nil {
 			return err
@@ -66,7 +74,9 @@ from,to,region,product,mw
 		if err := rows.refusal(file, "nothing was booked"); err != nil {
 			return err
 		}
-		file.noteIgnored(s.err)
+		if file.noteIgnored(s.err); rows.unpriced != nil {
+			fmt.Fprintf(s.err, "%s: %v\n", args[0], rows.unpriced)
+		}
 		if len(rows.results) == 0 {
 			return fmt.Errorf("nothing was booked: this fleet answers a %s in frequency, and every row is for the other direction", rows.side.Event())
 		} else if rows.otherSide > 0 {
@@ -76,17 +86,53 @@ from,to,region,product,mw
 		if err != nil {
 			return err
 		}
-		status, err := seller.Book(s.ctx, rows.results)
+		book, zone := seller.Book, cmp.Or(rows.zone, time.UTC)
+		if dryRun {
+			book = seller.PreviewBooking
+		}
+		status, err := book(s.ctx, rows.results)
 		if err != nil {
 			return err
 		}
-		return s.show(status, func(t table) { printResults(t, rows.results, status, cmp.Or(rows.zone, time.UTC)) })
+		return s.show(status, func(t table) {
+			if printResults(t, rows.results, status, zone); dryRun {
+				printRebooked(t, before.Contract, status.Contract, zone)
+				t.line("this was a dry run, and nothing was booked")
+			}
+		})
 	})
 	form.addZoneFlags(cmd)
+	prices.addFlags(cmd)
 	cmd.Flags().StringVar(&product, "product", "", "for the rows that name none: a preset's name, or a file that defines it")
 	cmd.Flags().StringToStringVar(&ours, "read-as", nil, "read the market's name of a product or region as ours: `THEIRS=OURS`, and may be repeated")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what would be booked or refused, and which booked sales would change")
 	oversellFlag(cmd, &oversell)
 	return cmd
+}
+
+// shownRebookings is enough to show that a file is of the wrong days.
+const shownRebookings = 10
+
+// printRebooked lists the sales that were booked already, and that a booking changes.
+func printRebooked(t table, before, after api.Contract, zone *time.Location) {
+	now, changed := unit.FromTime(time.Now()), 0
+	old, next := scheduleOf(before, now), scheduleOf(after, now)
+	describe := func(b contract.Block, region string) string {
+		sale := b.SaleOf(region, old.Standing)
+		return strings.TrimSuffix(fmt.Sprintf("%g MW of %v at %s", sale.Share.MW(), sale.Product, b.Prices[region]), " at ")
+	}
+	for _, p := range old.Beside(next, now) {
+		for _, region := range p.Before.Regions() {
+			if was, will := describe(p.Before, region), describe(p.After, region); was != will {
+				if changed++; changed <= shownRebookings {
+					t.line("%s from %s is booked as %s, and would be %s", region, p.After.From.Time().In(zone).Format(time.RFC3339), was, will)
+				}
+			}
+		}
+	}
+	if changed > shownRebookings {
+		t.line("%d more booked sales would change", changed-shownRebookings)
+	}
 }
 
 func (s session) marketZone() (*time.Location, error) {
@@ -145,6 +191,7 @@ func printResults(t table, results []api.Result, status api.ContractStatus, zone
 		}
 		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
 	}
+	printWorth(t, booked)
 	sold := scheduleOf(status.Contract, 0)
 	if i := slices.IndexFunc(booked, func(r api.Result) bool {
 		held := sold.At(unit.FromTime(r.From)).SaleOf(r.Region)

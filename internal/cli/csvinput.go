@@ -31,8 +31,12 @@ type column struct {
 	headings *regexp.Regexp
 	optional bool
 	// check, unless nil, makes it stand for all the columns that are not read. It is given each of their cells, and those that are read.
+	// Its own cell is then the whole row.
 	check func(heading, cell string, cells []string) error
 }
+
+// rowSeparator joins the cells of a row, for the column that has a check.
+const rowSeparator = "\x1f"
 
 var (
 	// A sign of money or a percentage is no punctuation, and nor is one that the file's encoding has lost.
@@ -246,6 +250,8 @@ func (h *header) pick(cells, row []string, columns []column) error {
 	for i, place := range h.places {
 		if place >= 0 {
 			cells[i] = strings.TrimSpace(row[place])
+		} else if columns[i].check != nil {
+			cells[i] = strings.Join(row, rowSeparator)
 		}
 	}
 	for _, c := range columns {

@@ -21,6 +21,7 @@ func contractDeclareCommand() *cobra.Command {
 		mw       float64
 		regions  []string
 		sustain  time.Duration
+		prices   map[string]string
 		d        api.Declaration
 	)
 	cmd := byAuthority(&cobra.Command{
@@ -35,7 +36,8 @@ the total, which settles events, but leaves the pay of a fleet of several region
 
 This changes the books alone. It counts for all of the period that is past, whatever was
 set for it, so give only the time in which just this was sold. Where
-declarations overlap, the later one counts. A statement that rests on one says so.`,
+declarations overlap, the later one counts, but a price or a cut that it leaves out stays.
+A statement that rests on one says so.`,
 	}, func(s session, _ []string) error {
 		if from.IsZero() || to.IsZero() || d.Reason == "" || sustain <= 0 || !isShare(mw) && (mw != -1 || regions == nil) {
 			return errors.New("give the period, with --from and --to, the shares, with --region, or their sum, with --mw, the sustain time, with --sustain, and how you know, with --reason")
@@ -50,6 +52,7 @@ declarations overlap, the later one counts. A statement that rests on one says s
 		if isShare(mw) {
 			d.Share = unit.FromMW(mw)
 		}
+		d.Prices = convertShares(prices, func(text string) contract.Price { return contract.Price(text) })
 		d.From, d.To, d.Sustain = from.Time, to.Time, api.InSeconds(sustain)
 		if err := s.DeclareSale(s.ctx, d); err != nil {
 			return err
@@ -61,6 +64,14 @@ declarations overlap, the later one counts. A statement that rests on one says s
 	cmd.Flags().StringVar(&product, "product", "", "a preset's name, or a file that defines the product")
 	cmd.Flags().StringArrayVar(&regions, "region", nil, "a region's sale, as NAME=MW or NAME=MW:PRODUCT; repeat it for each")
 	cmd.Flags().StringToIntVar(&d.Covers, "cover", nil, "a region's cover_percent, as NAME=PERCENT, if it was not that of the contract")
+	cmd.Flags().StringToStringVar(&prices, "price", nil, "a region's price, as in 'north=12.5 EUR', if the books have none or a wrong one")
+	cmd.Flags().Func("cut", "the cut, as a `PERCENT`, if it was not that of the contract", func(text string) error {
+		cut, err := decimal(strings.TrimSpace(strings.TrimSuffix(text, "%")))
+		if d.Cut = &cut; err != nil || !(cut >= 0 && cut <= 100) {
+			return errors.New("give a percentage from 0 to 100, such as 12.5")
+		}
+		return nil
+	})
 	cmd.Flags().Float64Var(&mw, "mw", -1, "the sum of the regions' shares")
 	cmd.Flags().DurationVar(&sustain, "sustain", 0, "for how long the response had to be held")
 	cmd.Flags().StringVar(&d.Reason, "reason", "", "how you know, for the audit log")

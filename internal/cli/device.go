@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -42,7 +43,9 @@ func enrollCommand() *cobra.Command {
 		Long: `Enrol devices, and write their credentials: one line of JSON each, in the same
 order. A line on its own is the credential file of prearm-agent. Enrolling again
 gives the same credentials, so after a failure just repeat the command. Each public
-key is the 64 hex digits that prearm device keygen printed on that device.
+key is the 64 hex digits that prearm device keygen printed on that device. Name a device
+after its customer, as in c-1001/battery, and prearm customer finds it. An optional
+column, tags, gives new devices their tags, with spaces between them.
 
 A restore forgets the ids and fallbacks that were given since the backup. So when you enrol
 those devices again, give the credentials that they hold, with --held. They then have
@@ -53,7 +56,7 @@ home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a9
 home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
-		applicants, input, err := s.readApplicants(args[0])
+		applicants, tags, input, err := s.readApplicants(args[0])
 		if err != nil {
 			return err
 		}
@@ -61,6 +64,7 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		if err != nil {
 			return err
 		}
+		held.Tags = tags
 		if err := s.writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, held, input, w) }); err != nil {
 			return err
 		}
@@ -101,7 +105,7 @@ func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
 	return slices.Sorted(maps.Keys(status.Contract.Shares)), err
 }
 
-var applicantColumns = []column{headed("name"), headed("region"), headed("kind"), headed("rating_w"), headed("public_key")}
+var applicantColumns = []column{headed("name"), headed("region"), headed("kind"), headed("rating_w"), headed("public_key"), headed("tags", "tag").ifAny()}
 
 var (
 	// wholeWatts allows what spreadsheets add to a whole number. Three zeros after a point or a comma could be thousands.
@@ -139,25 +143,34 @@ func parseApplicant(cells []string) (a api.Applicant, err error) {
 	return a, a.Kind.UnmarshalText([]byte(toUnderscores.Replace(strings.ToLower(cells[2]))))
 }
 
-func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error) {
+func (s session) readApplicants(path string) ([]api.Applicant, map[string][]string, *csvInput, error) {
 	var applicants []api.Applicant
+	tags := make(map[string][]string)
 	input, err := readCSV(path, applicantColumns, func(cells []string) error {
 		a, err := parseApplicant(cells)
+		if own := splitTags(cells[5]); err == nil && len(own) > 0 {
+			tags[a.Name], err = own, api.CheckTags(own)
+		}
 		if err == nil {
 			applicants = append(applicants, a)
 		}
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	input.noteIgnored(s.err)
 	regions, err := regionNames(s.ctx, s.Client)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	input.addDeviceFaults(api.CheckApplicants(applicants, regions))
-	return applicants, input, input.badLinesError("nothing was enrolled")
+	return applicants, tags, input, input.badLinesError("nothing was enrolled")
+}
+
+// splitTags takes a cell's tags apart at whatever people put between them. No tag has any of these.
+func splitTags(cell string) []string {
+	return strings.FieldsFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;|", r) })
 }
 
 // addDeviceFaults marks the line of each device that has a fault.
@@ -245,6 +258,9 @@ func deviceShowCommand() *cobra.Command {
 		return s.show(map[string]any{"device": d, "activations": activations}, func(t table) {
 			t.row("device", fmt.Sprintf("%s (%v), a %v of %d W in %s", d.Name, d.ID, d.Kind, d.Rating, d.Region))
 			t.row("state", d.State)
+			if d.FullWithin > 0 {
+				t.row("slow", fmt.Sprintf("takes up to %v to reach full power", d.FullWithin.Duration()))
+			}
 			for _, row := range [][2]string{{"offers nothing", d.Why}, {"program", d.Program}, {"tags", strings.Join(d.Tags, " ")}} {
 				if row[1] != "" {
 					t.row(row[0], row[1])

@@ -13,7 +13,8 @@ func forecastCommand() *cobra.Command {
 		Short: "Say how many megawatts each region can sell in each hour of tomorrow",
 		Long: `Say how many megawatts each region can sell in each hour of tomorrow: what it offered all
 through that hour on nine days in ten, of the last 28. It needs nine days with that product,
-at any share, and knows nothing of weekends or the weather.`,
+at any share, and knows nothing of weekends or the weather. Shared batteries count for what
+they would charge to, for a block that is booked in time.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(s session, args []string) error {
 		if product != "" {

@@ -17,12 +17,13 @@ import (
 func deviceMoveCommand() *cobra.Command {
 	var list bool
 	var wait time.Duration
-	cmd := byAuthority(&cobra.Command{
+	cmd := remote(&cobra.Command{
 		Use:   "move NAME|ID REGION",
 		Short: "Move a device to another region, with its key and its history",
 		Long: `Move a device to another region, with its key and its history. It needs no new
 credential. It first gives up its share, which takes a check-in, or a lease if it cannot
-be reached. The move goes on if you stop waiting. To undo it, move the device back.`,
+be reached. The move goes on if you stop waiting. To undo it, move the device back.
+Tokens may move only so many in a day. For more, give --authority.`,
 		Args: cobra.ExactArgs(2),
 	}, func(s session, args []string) error {
 		ids, err := s.deviceOrList(args[0], list)

@@ -21,15 +21,21 @@ import (
 )
 
 func payCommand() *cobra.Command {
-	var out string
+	var out, device, region string
 	cmd := remote(&cobra.Command{
 		Use:   "pay MONTH",
-		Short: "Add up what was sold, held and delivered in a month, such as 2027-01",
+		Short: "Add up what was sold, held, delivered and earned in a month, such as 2027-01",
 		Long: `Add up what was sold, held and delivered in one of the market's months, such as 2027-01.
 With --out it writes each region's hours, and each home's part, which add up to the same.
+If sales have prices, it also writes the revenue and each home's earnings, by day and product.
 Settle the month's events first. A figure that cannot be known is left empty.`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
+		if device != "" {
+			return s.showEarnings(device, region, args[0])
+		} else if region != "" {
+			return errors.New("--region says where to look for a --device: give that too")
+		}
 		m, err := s.Month(s.ctx, args[0])
 		if err != nil {
 			return err
@@ -47,9 +53,15 @@ Settle the month's events first. A figure that cannot be known is left empty.`,
 		return s.show(m, func(t table) {
 			printMonth(t, &m)
 			printDoubts(t, &m, homes)
+			if printRevenue(t, &m); m.Revenue != nil && out != "" && time.Since(m.To) < time.Hour {
+				t.line("the files of money were made a moment later, so they may have a little more for today")
+			}
 		})
 	})
-	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for MONTH-hours.csv and MONTH-homes.csv")
+	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for MONTH-hours.csv and MONTH-homes.csv, and with prices MONTH-revenue.csv and MONTH-earnings.csv")
+	cmd.Flags().StringVar(&device, "device", "", "show only what the device with this `NAME|ID` earned on each day")
+	cmd.Flags().StringVar(&region, "region", "", "look for that name only in this region")
+	cmd.MarkFlagsMutuallyExclusive("out", "device")
 	return cmd
 }
 
@@ -174,6 +186,15 @@ func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir
 			out.Flush()
 			return out.Error()
 		})
+	}
+	if m.Revenue != nil {
+		revenue, err := s.writeEarnings(month, dir)
+		if err == nil {
+			err = s.writeWhole(filepath.Join(dir, month+"-revenue.csv"), func(w io.Writer) error { return csv.NewWriter(w).WriteAll(revenue) })
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return errors.Join(write("-hours.csv", func(row func(...string)) {
 		row("from", "region", "product", "sold_wh", "held_wh", "pay_factor", "payable_wh", "delivered_j", "caveat")

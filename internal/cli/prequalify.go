@@ -14,12 +14,14 @@ import (
 	"prearm/internal/cli/prequalify"
 	"prearm/internal/core/nordic"
 	"prearm/internal/sys/command"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
 type prequalifyFlags struct {
 	out, area string
 	endurance time.Duration
+	sensorLag time.Duration
 	mostKW    float64
 }
 
@@ -31,13 +33,18 @@ func prequalifyCommand() *cobra.Command {
 		fmt.Fprintln(s.err, "any test that was playing is stopped, and each home ends it at its next check-in")
 		return nil
 	})
-	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", new(prequalifyFlags), nordic.DynamicProgramme,
-		"nordic-fcr-d-up", "nordic-fcr-d-down")
 	var flags prequalifyFlags
+	dynamic := programmeCommand("dynamic", "Play the Nordic tests of dynamic FCR-D to a region: about an hour", &flags, nordic.DynamicProgramme,
+		"nordic-fcr-d-up", "nordic-fcr-d-down")
 	static := programmeCommand("static", "Play the Nordic tests of static FCR-D to a region: about an hour", &flags,
 		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) }, "nordic-fcr-d-up-static")
 	static.Flags().DurationVar(&flags.endurance, "endurance", 15*time.Minute, "how long to hold 49.5 Hz: 30m for a limited store")
-	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, stop)
+	for _, cmd := range []*cobra.Command{dynamic, static} {
+		cmd.Flags().DurationVar(&flags.sensorLag, "sensor-lag", 0, "the sensors' time constant, from their maker, in place of what the homes' probes found; the operators' default is 1s")
+	}
+	energy := programmeCommand("energy", "Play the Nordic test of energy management in FCR-D to a region: about 50 minutes", &flags, nordic.EnergyProgramme,
+		"nordic-fcr-d-up", "nordic-fcr-d-down")
+	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, energy, stop)
 }
 
 // programmeCommand plays a programme that is meant for some presets. A user's own product may suit it too.
@@ -59,6 +66,9 @@ func programmeCommand(name, short string, flags *prequalifyFlags, programme func
 		if name == "static" && (flags.endurance < 15*time.Minute || flags.endurance > 30*time.Minute) {
 			return errors.New("give an --endurance of 15m to 30m")
 		}
+		if cmd.Flags().Changed("sensor-lag") && (flags.sensorLag < time.Millisecond || flags.sensorLag > checkin.MaxSensorLag) {
+			return fmt.Errorf("give a --sensor-lag of 1ms to %v", checkin.MaxSensorLag)
+		}
 		capacity, err := s.Capacity(s.ctx)
 		if err != nil {
 			return err
@@ -78,6 +88,11 @@ func (s session) prequalify(player *prequalify.Player, tests []nordic.Test, flag
 	results, err := player.Programme(s.ctx, tests, flags.out, flags.area)
 	if err != nil {
 		return err
+	}
+	for i := range results {
+		if flags.sensorLag != 0 {
+			results[i].SensorLag, results[i].LagGiven = flags.sensorLag, true
+		}
 	}
 	verdicts, err := prequalify.Score(results)
 	if err != nil {

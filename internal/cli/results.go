@@ -86,11 +86,17 @@ type resultsReader struct {
 	regions []string
 	side    plan.Side         // of the fleet
 	ours    map[string]string // our names for the market's, of regions and products
+	prices  priceForm
 
 	results   []api.Result
 	otherSide int // rows that were left out
 	// volumes are each row's megawatts, as they were written.
 	volumes []string
+	won     []wonRow
+	// twice, unless zero, counts the rows up to one whose hour occurs twice, and is told from the other only by their order.
+	twice int
+	// unpriced says why the file's prices were not taken, if it has any.
+	unpriced error
 }
 
 var directions = map[string]plan.Side{
@@ -118,6 +124,7 @@ func (f *resultsReader) take(cells []string) (err error) {
 	}
 	r.Share = unit.FromMW(megawatts)
 	times := rowTimes{atMidnight.ReplaceAllString(cell("date"), ""), cell("hour"), cell("position"), cell("from"), cell("to"), cell("resolution"), f.zone, f.order, func(from time.Time) bool {
+		f.twice = cmp.Or(f.twice, len(f.volumes))
 		return slices.ContainsFunc(f.results, func(o api.Result) bool {
 			return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
 		})
@@ -129,6 +136,9 @@ func (f *resultsReader) take(cells []string) (err error) {
 	}
 	if errors.Is(err, timetext.ErrDateOrder) {
 		err = fmt.Errorf("%w: say which, with --dates", err)
+	}
+	if r.Share > 0 {
+		f.won = append(f.won, wonRow{len(f.volumes) - 1, len(f.results), strings.Split(cells[len(readColumns)], rowSeparator)})
 	}
 	f.results = append(f.results, r)
 	return err
@@ -142,21 +152,30 @@ func (f *resultsReader) refusal(file *csvInput, consequence string) error {
 	if len(file.bad) > 0 {
 		return file.badLinesError(consequence)
 	}
-	marks := make(map[string]bool)
-	for _, mw := range f.volumes {
-		if i := strings.IndexAny(mw, ".,"); i >= 0 && !maybeThousands.MatchString(mw) {
-			marks[mw[i:i+1]] = true
-		}
-	}
-	if len(marks) == 0 {
-		marks[","], marks["."] = file.separator == ';', file.separator != ';'
-	}
+	marks, _ := marksOf(f.volumes, file.separator)
 	for i, mw := range f.volumes {
 		if parts := maybeThousands.FindStringSubmatch(mw); parts != nil && !marks[parts[1]] && len(file.bad) < maxBadLines {
 			file.addBadLine(file.lines[i], fmt.Sprintf("mw %q could have decimals or thousands: write it as %[1]s0 or %s", mw, strings.Replace(mw, parts[1], "", 1)))
 		}
 	}
+	if err := f.price(file); err != nil {
+		return err
+	}
 	return file.badLinesError(consequence)
+}
+
+// marksOf returns the decimal marks that some figures show or, if they show none, the one that goes with a file's separator.
+func marksOf(figures []string, separator rune) (marks map[string]bool, guessed bool) {
+	marks = make(map[string]bool)
+	for _, figure := range figures {
+		if i := strings.LastIndexAny(figure, ".,"); i >= 0 && strings.Count(figure, figure[i:i+1]) == 1 && !maybeThousands.MatchString(figure) {
+			marks[figure[i:i+1]] = true
+		}
+	}
+	if guessed = len(marks) == 0; guessed {
+		marks[","], marks["."] = separator == ';', separator != ';'
+	}
+	return marks, guessed
 }
 
 // sold returns a row's side and, if that is the fleet's and the row names one, its product.

@@ -14,8 +14,8 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Trying it", demoCommand(), devCommand(), emulateCommand(), simCommand())
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), restoreNodeCommand(), recoverCommand(),
 		salvageCommand(), retentionCommand(), tokenCommand(), signInCommand(), auditCommand())
-	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), historyCommand(), timeZoneCommand(),
-		forecastCommand(), contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), deviceCommand(), keysCommand())
+	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), feedCommand(), historyCommand(), timeZoneCommand(),
+		forecastCommand(), contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), customerCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", prequalifyCommand(), telemetryCommand(),
 		meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), payCommand())
 	root.AddCommand(inheritCommand())

@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/sys/command"
+	"prearm/protocol/admission"
 	"prearm/protocol/unit"
 )
 
@@ -84,6 +85,11 @@ func (s clusterStatus) print(t table) {
 			printReserve(t, r.Name, r.Reserve)
 		}
 		printReserve(t, "all", fleet)
+		for _, r := range s.Capacity.Regions {
+			if slow := r.Pool().Slow(); slow.Homes > 0 && !admission.TakesSlow(r.Product) {
+				t.line("In %s, %d batteries that offer %s MW are too slow for %v, and get no share of it.", r.Name, slow.Homes, megawatts(slow.Offered), r.Product)
+			}
+		}
 	}
 
 	t.line("")

@@ -17,7 +17,7 @@ const prefix = "prearm/"
 
 // cores are pure, and so is every package of ours that they import.
 var cores = []string{
-	"device", "api/topology",
+	"device", "battery", "api/topology",
 	"internal/core/fleet", "internal/core/health", "internal/core/reserve", "internal/core/settlement", "internal/core/shard", "internal/core/storm",
 }
 

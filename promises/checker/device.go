@@ -47,6 +47,7 @@ type activation struct {
 type given struct {
 	span
 	watts, baseline int64
+	before          int64 // the baseline just before it, which restoring may have moved in a managed battery
 }
 
 // joulesIn returns what the home delivered in a part of the activation.
@@ -87,7 +88,7 @@ func (a *activation) falseNotes(r row, lag int64) string {
 	if stated := float64(r[assumedField]) / 1000; math.Abs(stated-assumed) > 0.02*assumed+steps*seconds(100*ms+lag) {
 		return fmt.Sprintf("%.0f J are called assumed, and %.0f J were", stated, assumed)
 	}
-	if a.started && !slices.ContainsFunc(a.gave, func(g given) bool { return g.baseline == r[baselineField] }) {
+	if a.started && !slices.ContainsFunc(a.gave, func(g given) bool { return g.baseline == r[baselineField] || g.before == r[baselineField] }) {
 		return fmt.Sprintf("its baseline is given as %d W, and was %d W", r[baselineField], a.gave[0].baseline)
 	}
 	return ""
@@ -131,9 +132,11 @@ func (w *world) replay(records []record, host hostFile) {
 		answering                          bool
 		answeredAt, dueBack                = int64(0), int64(never) // of its last response
 		letGoOf                            form
+		moved                              lastMove
 		outlasting                         = make([]int64, len(w.Changes))
 	)
 	kind, driftPPM, handBack := records[0].f[2], records[0].f[5], w.restoreWithin()
+	isSlow := slices.ContainsFunc(records, func(r record) bool { return r.kind == slow })
 	moves := slices.DeleteFunc(slices.Clone(w.Moves), func(m move) bool { return m.Device != id })
 	// Each version has a fallback: the one that its reply brought, or else the credential's. A power cut may undo the last.
 	brought, undone, fallbacks := fallback, fallback, map[int64]curve{0: fallback}
@@ -213,6 +216,9 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			// A level binds a second after the truth crossed it, if noise has been no excuse for half of that.
 			if hz := eye.binding(w, max(now, onSince+second), t); powered && hz < trigger && !late {
+				if isSlow && delivered > 0 { // it has begun, and has 1.5 s more to reach each level
+					hz = max(hz, eye.binding(w, max(now-1500*ms, onSince+second), t-1500*ms))
+				}
 				if open == nil {
 					late = true
 					fail("act", "no activation a second after the crossing")
@@ -249,7 +255,7 @@ func (w *world) replay(records []record, host hostFile) {
 			if open != nil {
 				open.joules += float64(delivered) * seconds(t-now)
 				if delivered != 0 || asked != 0 {
-					open.gave = append(open.gave, given{span{now, t}, delivered, baseline})
+					open.gave = append(open.gave, given{span{now, t}, delivered, baseline, moved.before(now, baseline)})
 				}
 			}
 			if now = t; t == held.expires && open != nil && !open.started {
@@ -405,7 +411,7 @@ func (w *world) replay(records []record, host hostFile) {
 					diskAt: never, atBoot: now < booted+second, shapeless: now < booted+second,
 				}
 				if delivered != 0 { // the last response, which counts from the crossing
-					open.gave = []given{{span{max(now-filterDelay, steadySince), now}, delivered, baseline}}
+					open.gave = []given{{span{max(now-filterDelay, steadySince), now}, delivered, baseline, baseline}}
 					open.joules = open.joulesIn(now-filterDelay, now)
 				}
 				acts = append(acts, open)
@@ -503,6 +509,12 @@ func (w *world) replay(records []record, host hostFile) {
 			w.cutOff(region, rating, f[0])
 		case drew:
 			baseline = f[0]
+		case commanded:
+			if moved.given && f[0] > max(baseline, f[1]) && limits&optedOut == 0 && eye.failed == never && (asked > 0 || w.surelyAbnormal(now)) {
+				fail("baseline", fmt.Sprintf("its commanded baseline rose from %d W to %d W in a dip", baseline, f[0]))
+			}
+			moved.note(now, baseline)
+			baseline = f[0]
 		case stops:
 			running = 0
 		case able:
@@ -549,7 +561,7 @@ func (w *world) replay(records []record, host hostFile) {
 					a.diskAt = min(a.diskAt, now)
 				}
 			}
-			heard = remembered(heard, acts, now)
+			heard, moved = remembered(heard, acts, now), lastMove{}
 			powered, held, open, asked, delivered, late = false, grant{}, nil, 0, 0, false
 		case on:
 			powered, onSince, booted = true, now, now

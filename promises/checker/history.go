@@ -96,11 +96,11 @@ const closed, introduced, sent, reported, got, holds, began, ended, power, able,
 
 const lies, claimed, misreads, rolledBack, responds, said, filed, bounded, stops = 13, 14, 15, 16, 17, 18, 19, 20, 21
 
-const cutOff, merged, extra, drew, brings = 22, 23, 24, 25, 26
+const cutOff, merged, extra, drew, brings, commanded, slow = 22, 23, 24, 25, 26, 27, 28
 
 var (
-	kinds  = strings.Fields("closed introduced sent reported got holds began ended power able limited off on lies claimed misreads rolled-back responds said filed bounded stops cut-off merged extra drew brings")
-	fields = [...]int{0, 7, 2, 4, 6, 2, 2, 0, 2, 1, 1, 0, 0, 1, 6, 2, 3, 0, 1, 1, 6, 0, 1, 1, 2, 1, 1}
+	kinds  = strings.Fields("closed introduced sent reported got holds began ended power able limited off on lies claimed misreads rolled-back responds said filed bounded stops cut-off merged extra drew brings commanded slow")
+	fields = [...]int{0, 7, 2, 4, 6, 2, 2, 0, 2, 1, 1, 0, 0, 1, 6, 2, 3, 0, 1, 1, 6, 0, 1, 1, 2, 1, 1, 2, 0}
 )
 
 // The outcomes of a statement's records that hold no report.

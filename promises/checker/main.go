@@ -261,6 +261,7 @@ func main() {
 	var calls, others []call
 	var settlement settlementFile
 	readJSON(path("run.json"), &w.runFile)
+	sign := w.turn()
 	readJSON(path("calls.json"), &calls)
 	readJSON(path("settlement.json"), &settlement)
 	if *answers != "" {
@@ -351,6 +352,7 @@ func main() {
 			readTable(path("notes-%03d.bin", e), notesWidth, func(r []int64) {
 				if rows := statement[r[0]]; len(rows) > 0 {
 					copy(rows[0][baselineField:], r[1:])
+					rows[0][baselineField] *= sign
 				}
 			})
 		}
@@ -382,6 +384,11 @@ func main() {
 	lanes.Wait()
 	for _, r := range w.Regions {
 		devices, contract = devices+int64(r.Devices), contract+r.Share
+	}
+	for i := 0; contract == 0 && i < len(w.Changes); i++ { // a fleet may sell only blocks
+		for _, share := range w.Changes[i].Shares {
+			contract += share
+		}
 	}
 	must(int64(len(w.seen)) == devices, len(w.seen), "devices of", devices)
 	for e, statement := range w.statements {
@@ -461,7 +468,7 @@ func main() {
 	for _, watts := range w.sum[acknowledged][len(w.Regions)].v {
 		acknowledgedJ += float64(watts) * seconds(ms)
 	}
-	line, _ := json.Marshal(figures{
+	line, err := json.Marshal(figures{
 		"acknowledged_j": math.Ceil(acknowledgedJ), "name": w.Name, "broken": w.broken, "devices": devices, "activations": len(w.acts), "act_ms": ranks(w.actTimes),
 		"capacity": capacity, "saved_reports": w.saved, "events": len(w.statements), "records": rows, "missing_records": outcomes[missing],
 		"unplaced_records": outcomes[unplaced], "excluded_records": outcomes[excluded], "counts": w.tally, "syncs_watched": w.syncs != nil,
@@ -469,6 +476,7 @@ func main() {
 		"settled_over_true_energy": math.Round(settledJ/max(trueJ, 1)*1e4) / 1e4, "records_with_odd_energy": oddEnergy, "lapsed_while_connected": w.lapsed, "dips": dips,
 		"contract_mw": mw(contract), "deliverable_min_mw": mw(least), "deliverable_min_at_s": seconds(leastAt), "deliverable_under_97_s": seconds(under),
 	})
+	must(err == nil, err)
 	fmt.Printf("%s\n", line)
 	os.Exit(int(count(len(w.broken) > 0)))
 }

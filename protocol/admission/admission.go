@@ -18,6 +18,8 @@ type Equipment struct {
 	Resumes time.Duration
 	// StopsAnHour is the percentage of such homes that give up in an hour of responding, as cars leave and tanks run cold.
 	StopsAnHour int
+	// FullWithin is the longest from a crossing to full power. Zero is within [checkin.Prompt].
+	FullWithin time.Duration
 }
 
 // Typical returns what is assumed of a kind of equipment. A load waits 0.3 s before it resumes, and a car then has to agree.
@@ -43,10 +45,15 @@ const (
 	Fleeting
 	// Slow equipment would still be giving power when a line that follows frequency has fallen.
 	Slow
+	// Late equipment would not be at full power when that is due.
+	Late
 )
 
 func (f Flaw) String() string {
-	return [...]string{"", "it takes only batteries", "too many would stop before its time is over", "they come back too slowly to follow its line"}[f]
+	return [...]string{
+		"", "it takes only batteries", "too many would stop before its time is over", "they come back too slowly to follow its line",
+		"they take over a second to reach full power",
+	}[f]
 }
 
 // lagUnder is how much less time the score gives a response to follow frequency than to reach full power.
@@ -57,6 +64,8 @@ func Judge(p contract.Product, e Equipment) Flaw {
 	switch {
 	case p.BatteriesOnly && e.Switched:
 		return NoBattery
+	case e.FullWithin > checkin.Prompt && (e.Useless() || !TakesSlow(p)):
+		return Late
 	case p.Rules.Manner == plan.Timed && 2*p.Endurance*time.Duration(e.StopsAnHour) > time.Hour*time.Duration(mayStop(p)):
 		return Fleeting // by chance, twice as many can stop as usual
 	case Follows(p) && e.Resumes > p.FullWithin()-lagUnder:
@@ -64,6 +73,18 @@ func Judge(p contract.Product, e Equipment) Flaw {
 	default:
 		return 0
 	}
+}
+
+// Slowest is the longest that a battery may take from a crossing to full power, however long the buyer allows. FCR-D allows
+// 7.5 s, but a fleet of like inverters fails its test of stability from 2.9 s. See journal/speeds.md.
+const Slowest = 2500 * time.Millisecond
+
+// TakesSlow reports whether a product admits slow batteries: those that take over [checkin.Prompt], and up to [Slowest].
+func TakesSlow(p contract.Product) bool { return p.FullWithin()-lagUnder >= Slowest }
+
+// Useless reports whether equipment is too late for every product. A load gives all of its power at once, and so must be prompt.
+func (e Equipment) Useless() bool {
+	return e.FullWithin > Slowest || e.Switched && e.FullWithin > checkin.Prompt
 }
 
 // mayStop returns the percentage of a share that can drop out of a response, and leave it paid in full.

@@ -57,7 +57,7 @@ func TestAHomesOwnFiguresCountInPlaceOfItsKinds(t *testing.T) {
 
 func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 	group := func(kind checkin.Kind) func(int, unit.Watts) Group {
-		return func(n int, each unit.Watts) Group { return Group{kind, n, unit.Watts(n) * each} }
+		return func(n int, each unit.Watts) Group { return Group{Kind: kind, Homes: n, Offered: unit.Watts(n) * each} }
 	}
 	batteries, heaters, cars := group(checkin.Battery), group(checkin.WaterHeater), group(checkin.EVCharger)
 	// This is what 240,000 simulated homes offer in the evening.
@@ -95,22 +95,47 @@ func TestAShareFitsOnlyIfTheEquipmentCanKeepIt(t *testing.T) {
 }
 
 func TestPoolsAddUpByKindAndSize(t *testing.T) {
-	a, b := Pool{{checkin.Battery, 1, 500}, {checkin.WaterHeater, 2, 6000}}, Pool{{checkin.Battery, 1, 5000}, {checkin.WaterHeater, 1, 2900}, {checkin.WaterHeater, 1, 2000}}
-	if sum := a.Plus(b); len(sum) != 3 || sum[0] != (Group{checkin.Battery, 2, 5500}) || sum[1] != (Group{checkin.WaterHeater, 3, 8900}) || a[0].Homes != 1 {
+	a, b := Pool{{checkin.Battery, 1, 500, false}, {checkin.WaterHeater, 2, 6000, false}}, Pool{{checkin.Battery, 1, 5000, false}, {checkin.WaterHeater, 1, 2900, false}, {checkin.WaterHeater, 1, 2000, false}}
+	if sum := a.Plus(b); len(sum) != 3 || sum[0] != (Group{checkin.Battery, 2, 5500, false}) || sum[1] != (Group{checkin.WaterHeater, 3, 8900, false}) || a[0].Homes != 1 {
 		t.Errorf("they add up to %v", sum)
 	}
 }
 
 func TestWhatIsOfferedInPlaceOfAShareFits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		pool := Pool{{checkin.Battery, 1, unit.Watts(rapid.IntRange(0, 9000).Draw(t, "batteries"))}}
+		pool := Pool{{checkin.Battery, 1, unit.Watts(rapid.IntRange(0, 9000).Draw(t, "batteries")), false}}
 		for range rapid.IntRange(1, 3).Draw(t, "sizes") {
 			n := rapid.IntRange(1, 40).Draw(t, "homes")
-			pool = append(pool, Group{checkin.WaterHeater, n, unit.Watts(n * rapid.IntRange(1, 22_000).Draw(t, "watts"))})
+			pool = append(pool, Group{checkin.WaterHeater, n, unit.Watts(n * rapid.IntRange(1, 22_000).Draw(t, "watts")), false})
 		}
 		p, share := rapid.SampledFrom(contract.Presets).Draw(t, "product"), unit.Watts(rapid.IntRange(0, 500_000).Draw(t, "share"))
 		if fit := pool.Fit(p, share); fit < 0 || fit > min(share, pool[0].Offered+pool.Loads(p)) || pool.Fit(p, fit) != fit {
 			t.Fatalf("of %d W, %d W fit %v", share, fit, pool)
 		}
 	})
+}
+
+func TestEachProductTakesTheBatteriesThatAreFastEnough(t *testing.T) {
+	pool := Pool{{Kind: checkin.Battery, Homes: 150, Offered: 300_000}}.Plus(Pool{{Kind: checkin.Battery, Homes: 100, Offered: 200_000, Slow: true}})
+	for p, takes := range map[contract.Product]bool{
+		contract.Static: false, contract.Droop: false, contract.NordicFFR: false,
+		contract.FCRDUp: true, contract.FCRDDown: true, contract.StaticFCRDUp: true, contract.GBStaticFFR: true,
+	} {
+		for fullWithin, admitted := range map[time.Duration]bool{0: true, time.Second: true, 1100 * time.Millisecond: takes, Slowest: takes, 2600 * time.Millisecond: false} {
+			battery := Typical(checkin.Battery)
+			battery.FullWithin = fullWithin
+			if flaw := Judge(p, battery); flaw == 0 != admitted {
+				t.Errorf("%v says %q of a battery that takes %v", p, flaw, fullWithin)
+			}
+		}
+		if Judge(p, Equipment{Switched: true, FullWithin: 1100 * time.Millisecond}) == 0 {
+			t.Errorf("%v takes a slow load", p)
+		}
+		if offered := pool.Batteries(p).Offered; offered == 500_000 != takes {
+			t.Errorf("%v counts %d W of batteries", p, offered)
+		}
+	}
+	if pool.Fit(contract.Droop, 500_000) != 300_000 || pool.Fit(contract.FCRDUp, 500_000) != 500_000 || pool.TooFew(contract.GBStaticFFR) {
+		t.Error("a share must fit the batteries that its product takes")
+	}
 }

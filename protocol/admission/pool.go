@@ -29,6 +29,8 @@ type Group struct {
 	Kind    checkin.Kind
 	Homes   int
 	Offered unit.Watts
+	// Slow says that they are batteries which only some products take: see [TakesSlow].
+	Slow bool `json:",omitempty"`
 }
 
 // step returns what each of the group's loads sheds.
@@ -41,9 +43,11 @@ type Pool []Group
 func (pool Pool) Plus(other Pool) Pool {
 	pool = slices.Clone(pool)
 	for _, g := range other {
-		i := slices.IndexFunc(pool, func(h Group) bool { return h.Kind == g.Kind && Size(h.Kind, h.step()) == Size(g.Kind, g.step()) })
+		i := slices.IndexFunc(pool, func(h Group) bool {
+			return h.Kind == g.Kind && h.Slow == g.Slow && Size(h.Kind, h.step()) == Size(g.Kind, g.step())
+		})
 		if i < 0 {
-			i, pool = len(pool), append(pool, Group{Kind: g.Kind})
+			i, pool = len(pool), append(pool, Group{Kind: g.Kind, Slow: g.Slow})
 		}
 		pool[i].Homes, pool[i].Offered = pool[i].Homes+g.Homes, pool[i].Offered+g.Offered
 	}
@@ -59,6 +63,16 @@ func (pool Pool) Of(kind checkin.Kind) Group {
 		}
 	}
 	return sum
+}
+
+// Slow returns the sum of the groups of slow batteries.
+func (pool Pool) Slow() Group {
+	return slices.DeleteFunc(slices.Clone(pool), func(g Group) bool { return !g.Slow }).Of(checkin.Battery)
+}
+
+// Batteries returns the sum of the batteries that are fast enough for a product.
+func (pool Pool) Batteries(p contract.Product) Group {
+	return slices.DeleteFunc(slices.Clone(pool), func(g Group) bool { return g.Slow && !TakesSlow(p) }).Of(checkin.Battery)
 }
 
 // Loads returns what the loads offer that a product admits.
@@ -84,7 +98,7 @@ const LeastSpread = 200
 func (pool Pool) TooFew(p contract.Product) bool {
 	load := Typical(checkin.WaterHeater)
 	load.Switched = false // whatever the definition says of loads, it is their dropping out that shows how long the product is
-	return Judge(p, load) == Fleeting && pool.Of(checkin.Battery).Homes < LeastSpread
+	return Judge(p, load) == Fleeting && pool.Batteries(p).Homes < LeastSpread
 }
 
 // LargestStep returns the most that one load may shed on a product's line. The ceiling keeps the loads' staircase under
@@ -113,7 +127,7 @@ func (pool Pool) Fit(p contract.Product, share unit.Watts) unit.Watts {
 	if pool.TooFew(p) {
 		return 0
 	}
-	batteries, loads := pool.Of(checkin.Battery).Offered, pool.loads(p)
+	batteries, loads := pool.Batteries(p).Offered, pool.loads(p)
 	if part := unit.Watts(LoadsPart(p)); part < 100 {
 		share = min(share, 100*batteries/(100-part))
 	}

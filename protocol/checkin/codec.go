@@ -31,7 +31,7 @@ const (
 func (q *Request) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), q.Number)
 	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Unanswered, q.CanDateAgain, q.OwnRelease, q.Shallow)
-	b = wire.Uint(b, q.Offer)
+	b = wire.Uint(b, q.promptOffer())
 	b = wire.Uint(b, q.Version)
 	b = AppendCurve(b, q.Curve)
 	b = wire.Millis(b, q.Left)

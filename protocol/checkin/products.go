@@ -31,6 +31,8 @@ type Telemetry struct {
 	Draw, Delivered unit.Watts
 	// Test, unless zero, is the start of the prequalification test that it holds.
 	Test unit.UTC
+	// Restoring, with Test, is the power by which it is bringing its charge back.
+	Restoring unit.Watts
 	// Side is the one for which its readings and its draws are mirrored.
 	Side plan.Side
 }
@@ -41,7 +43,9 @@ func (s *Telemetry) appendOption(b []byte) []byte {
 	}
 	value := wire.Uint(wire.Int(wire.Uint(make([]byte, 0, 24), s.Widened), s.Draw), s.Delivered)
 	if s.Test != 0 {
-		value = wire.Uint(value, s.Test)
+		if value = wire.Uint(value, s.Test); s.Restoring != 0 {
+			value = wire.Uint(value, s.Restoring)
+		}
 	}
 	if b = appendOption(b, optionTelemetry, value); s.Side == plan.High {
 		b = appendOption(b, optionHigh, nil)
@@ -53,6 +57,9 @@ func readTelemetry(r *wire.Reader) Telemetry {
 	t := Telemetry{Given: true, Widened: unit.UTC(r.UpTo(MaxTime)), Draw: unit.Watts(r.Within(int64(MaxWatts))), Delivered: unit.Watts(r.UpTo(uint64(MaxWatts)))}
 	if r.More() {
 		t.Test = unit.UTC(r.UpTo(MaxTime))
+	}
+	if t.Test != 0 && r.More() {
+		t.Restoring = unit.Watts(r.UpTo(uint64(MaxWatts)))
 	}
 	return t
 }

@@ -2,6 +2,7 @@ package checkin
 
 import (
 	"strings"
+	"time"
 	"unicode"
 
 	"prearm/protocol/wire"
@@ -13,6 +14,8 @@ type Status struct {
 	Reason Reason
 	// Program names the device's software and its version, as in "maker/1.2". It is left out unless [ValidProgram] accepts it.
 	Program string
+	// SensorLag, unless zero, is how far its readings of frequency are behind the grid, up to [MaxSensorLag]. It goes with Program.
+	SensorLag time.Duration
 }
 
 // A Reason is why a device offers nothing.
@@ -44,10 +47,14 @@ const (
 
 const (
 	optionReason  optionTag = 48
+	optionSensor  optionTag = 49
 	optionProgram optionTag = 50
 )
 
 const maxProgram = 64
+
+// MaxSensorLag is the longest [Status.SensorLag].
+const MaxSensorLag = 10 * time.Second
 
 // ValidProgram reports whether name has 1 to 64 printable ASCII characters and no space, and starts with a letter.
 func ValidProgram(name string) bool {
@@ -58,6 +65,9 @@ func ValidProgram(name string) bool {
 func (s *Status) appendOptions(b []byte) []byte {
 	if s.Reason != 0 && s.Reason <= MaxReason {
 		b = appendOption(b, optionReason, []byte{byte(s.Reason)})
+	}
+	if s.SensorLag >= time.Millisecond {
+		b = appendOption(b, optionSensor, wire.Millis(make([]byte, 0, 4), min(s.SensorLag, MaxSensorLag)))
 	}
 	if ValidProgram(s.Program) {
 		b = appendOption(b, optionProgram, wire.Bytes(nil, s.Program))
@@ -72,6 +82,8 @@ func (s *Status) readOption(tag optionTag, value *wire.Reader) {
 		if reason := value.Uint(); reason <= uint64(MaxReason) {
 			s.Reason = Reason(reason)
 		}
+	case optionSensor:
+		s.SensorLag = min(value.Millis(), MaxSensorLag)
 	case optionProgram:
 		if name := string(value.Bytes()); ValidProgram(name) {
 			s.Program = name

@@ -15,10 +15,12 @@ type Result struct {
 	// Product is nil for the one that the region has then.
 	Product *Product
 	Share   unit.Watts
+	Price   Price
 }
 
 // WithResults returns the schedule with an auction's results laid over it. Each changes only its own region and time, so
 // blocks are cut where one begins or ends inside them. To lose an auction for one product does not undo a sale of another.
+// Several sales of one region and product add up, and each keeps its price.
 func (s Schedule) WithResults(results []Result) (Schedule, error) {
 	var edges []unit.UTC
 	for _, r := range results {
@@ -26,21 +28,39 @@ func (s Schedule) WithResults(results []Result) (Schedule, error) {
 	}
 	results = slices.SortedStableFunc(slices.Values(results), func(a, b Result) int { return cmp.Compare(a.Share, b.Share) })
 	return s.edited(edges, false, func(piece *Block) (touched bool, _ error) {
-		won := make(map[string]bool)
-		for _, r := range results {
-			if r.From > piece.From || r.To < piece.To {
+		before, won := piece.piece(piece.From, piece.To), make(map[string]Result)
+		for i := range results {
+			given := &results[i]
+			if given.From > piece.From || given.To < piece.To {
 				continue
 			}
-			if won[r.Region] {
-				return false, fmt.Errorf("%s has two results from %v: add them up, or keep one. A region sells one product at a time, so a second needs a region named %[1]s-PRODUCT", r.Region, piece.From)
+			r, err := given.plus(won[given.Region], piece.SaleOf(given.Region, s.Standing).Product, piece.From)
+			if err == nil {
+				err = piece.take(r, s.Standing)
 			}
-			if err := piece.take(r, s.Standing); err != nil {
+			if err != nil {
 				return false, err
 			}
-			won[r.Region], touched = r.Share > 0, true
+			piece.price(r.Region, r.Price, before.SaleOf(r.Region, s.Standing), s.Standing)
+			won[r.Region], touched = r, true
 		}
 		return touched, nil
 	})
+}
+
+// plus adds an earlier result for the same region and time, which was of some product. Only sales that have prices add up:
+// two without are likelier to be one that was given twice.
+func (r Result) plus(earlier Result, product Product, from unit.UTC) (Result, error) {
+	own, err := r.Price.Lots(r.Share)
+	if err != nil || earlier.Share == 0 {
+		return r, err
+	}
+	others, err := earlier.Price.Lots(earlier.Share)
+	if err == nil && (own == nil || others == nil || r.Product != nil && *r.Product != product) {
+		err = fmt.Errorf("%s has two results from %v: add them up, keep one, or give each its price. A region sells one product at a time, so a second needs a region named %[1]s-PRODUCT", r.Region, from)
+	}
+	r.Share, r.Price = r.Share+earlier.Share, PriceOf(append(others, own...)...)
+	return r, err
 }
 
 func (b *Block) take(r Result, standing Contract) error {

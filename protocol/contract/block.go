@@ -23,6 +23,8 @@ type Block struct {
 	// Products and Shares replace the standing ones of the regions that they name.
 	Products map[string]Product `json:",omitempty"`
 	Shares   map[string]unit.Watts
+	// Prices are those of its Shares. A standing price is never taken for one of those.
+	Prices map[string]Price `json:",omitempty"`
 	// Lost are the products whose auctions a region has lost. Without a share here, it sells nothing while it has one of them.
 	Lost map[string][]Product `json:",omitempty"`
 	// PieceOf has the time for which a region's sale was booked, if that is more than the block's. It changes nothing that is sold.
@@ -47,7 +49,7 @@ func (b Block) BookedFor(region string) Period {
 func (b Block) piece(from, to unit.UTC) Block {
 	piece := Block{
 		From: from, To: to, Products: maps.Collect(maps.All(b.Products)), Shares: maps.Collect(maps.All(b.Shares)),
-		Lost: maps.Collect(maps.All(b.Lost)), PieceOf: make(map[string]Period),
+		Prices: maps.Collect(maps.All(b.Prices)), Lost: maps.Collect(maps.All(b.Lost)), PieceOf: make(map[string]Period),
 	}
 	for _, region := range b.Regions() {
 		piece.PieceOf[region] = b.BookedFor(region)
@@ -58,6 +60,7 @@ func (b Block) piece(from, to unit.UTC) Block {
 // without returns the block with no word of a region.
 func (b Block) without(region string) Block {
 	b.Shares, b.Products, b.Lost, b.PieceOf = without(b.Shares, region), without(b.Products, region), without(b.Lost, region), without(b.PieceOf, region)
+	b.Prices = without(b.Prices, region)
 	return b
 }
 
@@ -74,7 +77,8 @@ func (b Block) Regions() []string {
 
 // SameIn reports whether two blocks say the same of a region, whatever their times.
 func (b Block) SameIn(region string, other Block) bool {
-	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region) && slices.Equal(b.Lost[region], other.Lost[region])
+	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region) && slices.Equal(b.Lost[region], other.Lost[region]) &&
+		b.Prices[region] == other.Prices[region]
 }
 
 func sameEntry[V comparable](a, b map[string]V, key string) bool {
@@ -86,7 +90,7 @@ func sameEntry[V comparable](a, b map[string]V, key string) bool {
 // Equal reports whether two blocks say the same, of the same time.
 func (b Block) Equal(other Block) bool {
 	return b.Period() == other.Period() && maps.Equal(b.Products, other.Products) && maps.Equal(b.Shares, other.Shares) &&
-		maps.EqualFunc(b.Lost, other.Lost, slices.Equal)
+		maps.EqualFunc(b.Lost, other.Lost, slices.Equal) && maps.Equal(b.Prices, other.Prices)
 }
 
 // continues reports whether the piece begins as another ends, and holds the same sales.
@@ -128,6 +132,14 @@ func (b Block) over(standing Contract) Contract {
 	due := standing
 	due.Shares = maps.Clone(due.Shares)
 	maps.Copy(due.Shares, b.SharesUnder(standing))
+	if len(standing.Prices)+len(b.Prices) > 0 {
+		due.Prices = maps.Clone(standing.Prices)
+		maps.DeleteFunc(due.Prices, func(region string, _ Price) bool {
+			_, own := b.Shares[region]
+			return own || b.SaleOf(region, standing) != standing.SaleOf(region)
+		})
+		due.Prices = WithPrices(due.Prices, b.Prices)
+	}
 	for region, product := range b.Products {
 		if product != standing.ProductOf(region) {
 			return due.WithProducts(func(region string) Product { return b.SaleOf(region, standing).Product })

@@ -59,6 +59,8 @@ func (b *Block) trim() {
 	if len(b.Lost) == 0 {
 		b.Lost = nil
 	}
+	maps.DeleteFunc(b.Prices, func(region string, _ Price) bool { return b.Shares[region] == 0 })
+	b.Prices = WithPrices(nil, b.Prices)
 }
 
 // ErrTooManyBlocks refuses a booking that would leave over [MaxBlocks].
@@ -78,6 +80,16 @@ func (b *Block) sell(region string, share unit.Watts, standing Contract) {
 	}
 	if b.Shares[region] = share; share > 0 {
 		b.Products[region] = product
+	}
+}
+
+// price gives a region's sale a price. If none is given, the one that it had stays only if the sale is as it was.
+func (b *Block) price(region string, given Price, was Sale, standing Contract) {
+	switch {
+	case given == NoPrice, given == "" && b.SaleOf(region, standing) != was:
+		delete(b.Prices, region)
+	case given != "":
+		b.Prices[region] = given
 	}
 }
 
@@ -111,6 +123,7 @@ func (s Schedule) book(blocks []Block) (Schedule, error) {
 	given := Schedule{Blocks: blocks}
 	return s.edited(given.Edges(-1, unit.LastUTC), true, func(piece *Block) (bool, error) {
 		block, touched := given.BlockAt(piece.From)
+		before := piece.piece(piece.From, piece.To)
 		for region, lost := range block.Lost {
 			for _, product := range lost {
 				piece.lose(region, product, s.Standing)
@@ -122,6 +135,7 @@ func (s Schedule) book(blocks []Block) (Schedule, error) {
 		}
 		for _, region := range block.Regions() {
 			piece.PieceOf[region] = block.BookedFor(region)
+			piece.price(region, block.Prices[region], before.SaleOf(region, s.Standing), s.Standing)
 		}
 		return touched, nil
 	})
@@ -169,6 +183,7 @@ func (s Schedule) WithoutRegion(name string) Schedule {
 	s = s.StandDown([]string{name}, false)
 	s.Standing.Shares, s.Standing.Covers = without(s.Standing.Shares, name), without(s.Standing.Covers, name)
 	s.Standing.Products, s.Blocks = without(s.Standing.Products, name), slices.Clone(s.Blocks)
+	s.Standing.Groups, s.Standing.Prices = without(s.Standing.Groups, name), without(s.Standing.Prices, name)
 	for i := range s.Blocks {
 		s.Blocks[i] = s.Blocks[i].without(name)
 	}

@@ -75,7 +75,7 @@ func (c Contract) Check(regions []string) error {
 			return field.Errorf("cover_percent."+region, "region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
 		}
 	}
-	return cmp.Or(checkShares(c.Shares, regions), checkProducts(c.Products, regions))
+	return cmp.Or(checkShares(c.Shares, regions), checkProducts(c.Products, regions), checkGroups(c.Groups, regions), CheckPrices(c.Prices, c.Shares), CheckCut(c.Cut))
 }
 
 func checkProducts(products map[string]Product, regions []string) error {
@@ -132,13 +132,13 @@ func (c Contract) Equal(other Contract) bool {
 	}
 	terms := c.Terms
 	terms.Product = other.Product
-	return terms == other.Terms && c.SameProducts(other) && maps.Equal(c.Shares, other.Shares)
+	return terms == other.Terms && c.SameProducts(other) && maps.Equal(c.Shares, other.Shares) && maps.Equal(c.Groups, other.Groups)
 }
 
 // Within returns next, cut down so that it asks no region for more watts than c does, and lets none cover more.
 // A region has c's product only if that lies below next's.
 func (c Contract) Within(next Contract) Contract {
-	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares)), Covers: map[string]int{}}
+	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares)), Covers: map[string]int{}, Groups: next.Groups}
 	for region, share := range next.Shares {
 		least.Shares[region] = min(share, c.Shares[region])
 		least.Covers[region] = min(next.Cover(region), c.Cover(region))

@@ -57,9 +57,9 @@ func TestResultsChangeOnlyTheirOwnRegionAndTime(t *testing.T) {
 	const hour = unit.UTC(3_600_000)
 	s := Schedule{Standing: Contract{Terms: NewTerms(Static, time.Minute, time.Minute), Shares: map[string]unit.Watts{"SE3": 1, "SE4": 2}}}
 	for _, results := range [][]Result{
-		{{hour, 5 * hour, "SE3", &FCRDUp, 30}},
-		{{2 * hour, 3 * hour, "SE4", &NordicFFR, 40}, {3 * hour, 4 * hour, "SE4", nil, 0}, {2 * hour, 3 * hour, "SE3", &NordicFFR, 0}},
-		{{4 * hour, 5 * hour, "SE3", &NordicFFR, 50}, {4 * hour, 5 * hour, "SE3", &FCRDUp, 0}},
+		{{hour, 5 * hour, "SE3", &FCRDUp, 30, ""}},
+		{{2 * hour, 3 * hour, "SE4", &NordicFFR, 40, ""}, {3 * hour, 4 * hour, "SE4", nil, 0, ""}, {2 * hour, 3 * hour, "SE3", &NordicFFR, 0, ""}},
+		{{4 * hour, 5 * hour, "SE3", &NordicFFR, 50, ""}, {4 * hour, 5 * hour, "SE3", &FCRDUp, 0, ""}},
 	} {
 		var err error
 		if s, err = s.WithResults(results); err != nil {
@@ -72,7 +72,7 @@ func TestResultsChangeOnlyTheirOwnRegionAndTime(t *testing.T) {
 			t.Errorf("hour %d has %v, want %v", i, got, want)
 		}
 	}
-	for _, clash := range [][]Result{{{hour, 2 * hour, "SE3", &NordicFFR, 5}}, {{hour, 2 * hour, "SE4", nil, 5}, {hour, 3 * hour, "SE4", nil, 5}}} {
+	for _, clash := range [][]Result{{{hour, 2 * hour, "SE3", &NordicFFR, 5, ""}}, {{hour, 2 * hour, "SE4", nil, 5, ""}, {hour, 3 * hour, "SE4", nil, 5, ""}}} {
 		if _, err := s.WithResults(clash); err == nil {
 			t.Errorf("%v was booked", clash)
 		}

@@ -10,8 +10,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// MaxBlocks is a week of half hours.
-const MaxBlocks = 7 * 48
+// MaxBlocks is a week of quarter-hours and the rest of today, with the hour that the clocks go back.
+const MaxBlocks = 8*96 + 4
 
 // A Schedule is the standing contract, which applies by default, and the blocks of time that differ from it.
 type Schedule struct {
@@ -39,8 +39,10 @@ func (s Schedule) At(t unit.UTC) Contract {
 
 // BlockAt returns the block that holds t, or else an empty one.
 func (s Schedule) BlockAt(t unit.UTC) (_ Block, booked bool) {
-	if i := slices.IndexFunc(s.Blocks, func(b Block) bool { return b.From <= t && t < b.To }); i >= 0 {
-		return s.Blocks[i], true
+	for i := range s.Blocks {
+		if b := &s.Blocks[i]; b.From <= t && t < b.To {
+			return *b, true
+		}
 	}
 	return Block{}, false
 }
@@ -59,8 +61,8 @@ func (s Schedule) LastEdge(t unit.UTC) (last unit.UTC) {
 
 // Edges returns, in order, the starts and ends of blocks that are after from, and up to to.
 func (s Schedule) Edges(from, to unit.UTC) (edges []unit.UTC) {
-	for _, block := range s.Blocks {
-		for _, edge := range []unit.UTC{block.From, block.To} {
+	for i := range s.Blocks {
+		for _, edge := range [...]unit.UTC{s.Blocks[i].From, s.Blocks[i].To} {
 			if from < edge && edge <= to {
 				edges = append(edges, edge)
 			}
@@ -102,7 +104,7 @@ func (s Schedule) checkBlock(i int, regions []string) error {
 	if i > 0 && block.From < s.Blocks[i-1].To {
 		return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
 	}
-	if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions), checkLost(block.Lost, regions)); err != nil {
+	if err := cmp.Or(checkShares(block.Shares, regions), checkProducts(block.Products, regions), checkLost(block.Lost, regions), CheckPrices(block.Prices, block.Shares)); err != nil {
 		return fmt.Errorf("block %d: %w", i+1, err)
 	}
 	return nil

@@ -35,6 +35,9 @@ type Test struct {
 	// MostWatts is the largest share with which a home may answer the signal.
 	MostWatts unit.Watts
 	Signal    Signal
+	// LeastStore has each commanded battery manage its energy as though it began with the least that its share allows.
+	// A home whose firmware does not know of this plays no such test.
+	LeastStore bool
 }
 
 // End returns when the signal is over.
@@ -72,6 +75,9 @@ func (t *Test) Sign(authority ed25519.PrivateKey) Signed {
 	})
 	sine := t.Signal.Sine
 	b = wire.Uint(wire.Uint(wire.Millis(wire.Millis(b, sine.From), sine.Period), sine.Periods), sine.Amplitude)
+	if t.LeastStore {
+		b = wire.Flags(b, true)
+	}
 	return sign(authority, testLabel, b)
 }
 
@@ -90,6 +96,9 @@ func (s Signed) Test(authority checkin.PublicKey) (*Test, error) {
 		return point
 	})
 	t.Signal.Sine = Sine{From: r.Millis(), Period: r.Millis(), Periods: int(r.UpTo(math.MaxUint16)), Amplitude: unit.Millihertz(r.UpTo(math.MaxUint16))}
+	if r.More() {
+		r.Flags(&t.LeastStore)
+	}
 	if err := r.End(); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,9 @@ const (
 	InverterWatts unit.Watts = 5000
 	// MeterRegister is the input register at which the meter has the frequency, as a float32.
 	MeterRegister = 70
+	// SiteRegister is the one at which the inverter has the whole site's draw, in the same form. The house draws HouseWatts of that.
+	SiteRegister            = 52
+	HouseWatts   unit.Watts = 800
 
 	batteryWattHours = 13_500
 	inverterInterval = 20 * time.Millisecond
@@ -67,10 +70,15 @@ func RunMeter(ctx context.Context, address string, grid Grid) error {
 }
 
 func (m meter) HandleInputRegisters(r *modbus.InputRegistersRequest) ([]uint16, error) {
-	if r.Addr != MeterRegister || r.Quantity != 2 {
+	return oneFloat(r, MeterRegister, m.grid.Measure(time.Now()))
+}
+
+// oneFloat answers for equipment whose only input is a float32.
+func oneFloat(r *modbus.InputRegistersRequest, at uint16, value float64) ([]uint16, error) {
+	if r.Addr != at || r.Quantity != 2 {
 		return nil, modbus.ErrIllegalDataAddress
 	}
-	bits := math.Float32bits(float32(m.grid.Measure(time.Now())))
+	bits := math.Float32bits(float32(value))
 	return []uint16{uint16(bits >> 16), uint16(bits)}, nil
 }
 
@@ -157,6 +165,12 @@ func (v *inverter) step(now time.Time, grid Grid) unit.Watts {
 	v.setLong(pointHz, uint32(math.Round(1000*hz)))
 	v.setLong(pointWSetRvrtRem, uint32(math.Ceil(max(v.revertAt.Sub(now), 0).Seconds())))
 	return -export
+}
+
+func (v *inverter) HandleInputRegisters(r *modbus.InputRegistersRequest) ([]uint16, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return oneFloat(r, SiteRegister, float64(HouseWatts)-float64(int16(v.registers[pointW])))
 }
 
 func (v *inverter) HandleHoldingRegisters(r *modbus.HoldingRegistersRequest) ([]uint16, error) {

@@ -34,6 +34,9 @@ func (r *Result) headings() []string {
 			names[i] += fmt.Sprint(r.Signal.Sine.Period.Seconds())
 		}
 	}
+	if r.Kind == nordic.Energy {
+		names = append(names, "NEM")
+	}
 	return names
 }
 
@@ -49,7 +52,16 @@ func (r *Result) CSV() []byte {
 		since := time.Duration(i) * nordic.Step
 		hz := fmt.Sprintf("%.3f", r.Side.Hz(r.Signal.At(since)))
 		response = r.Side.Draw(response)
-		_ = out.Write([]string{r.Start.Add(since).UTC().Format("20060102T150405.000"), mw(response - r.Baseline), hz, hz, mw(-r.Baseline), mw(r.Capacity), "1", mw(response)})
+		var restoring unit.Watts // as a draw
+		if i < len(r.Restoring) {
+			restoring = r.Side.Draw(r.Restoring[i])
+		}
+		baseline := r.Baseline + restoring
+		row := []string{r.Start.Add(since).UTC().Format("20060102T150405.000"), mw(response - baseline), hz, hz, mw(-baseline), mw(r.Capacity), "1", mw(response)}
+		if r.Kind == nordic.Energy {
+			row = append(row, mw(-restoring))
+		}
+		_ = out.Write(row)
 	}
 	out.Flush()
 	return b.Bytes()

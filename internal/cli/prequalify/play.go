@@ -55,6 +55,8 @@ type Result struct {
 	Baseline unit.Watts
 	// Played is the shares of the homes that played it through, and Absent those of the few that did not.
 	Played, Absent unit.Watts
+	// LagGiven says that the user's figure has taken the place of the homes' SensorLag.
+	LagGiven bool `json:"-"`
 }
 
 // Play plays one test, and returns once it has been reported. It fails unless the homes that held the share played it through.
@@ -63,7 +65,7 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	if _, _, err := p.awaitRest(ctx); err != nil {
 		return Result{}, err
 	}
-	group, held, err := p.homes(ctx)
+	group, held, lag, err := p.homes(ctx)
 	if err != nil {
 		return Result{}, err
 	}
@@ -77,12 +79,19 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	}
 	notice := 2*status.Ordered.CheckIn.Duration() + orderMargin
 	signed := warrant.Test{Start: unit.FromTime(capacity.Time.Add(notice).Truncate(time.Second)), Shards: group, MostWatts: p.MostWatts, Signal: test.Signal}
+	signed.LeastStore = test.Kind == nordic.Energy
 	if err := p.Client.OrderTest(ctx, p.Region, &signed); err != nil {
 		return Result{}, err
 	}
 	fmt.Fprintf(p.Progress, "%s: %g MW from %v, for %v\n", test.Name, region.Share.MW(), signed.Start, test.Signal.Length().Round(time.Second))
 	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
-	if why := p.awaitEnd(ctx, played, region, notice+test.Signal.Length()+reportTimeout); why != nil {
+	var restoring restoringLog
+	watch := func(ctx context.Context) {
+		if signed.LeastStore {
+			restoring.read(ctx, p, played)
+		}
+	}
+	if why := p.awaitEnd(ctx, played, region, notice+test.Signal.Length()+reportTimeout, watch); why != nil {
 		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 		defer cancel()
 		return Result{}, p.stop(stopping, why)
@@ -99,15 +108,22 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	if turnout.absent() > 0 {
 		fmt.Fprintf(p.Progress, "%s: homes with %g MW did not report all of it, so its log may be short by that much\n", test.Name, turnout.absent().MW())
 	}
+	scored := nordic.Log{Test: test, Capacity: region.Share, Response: log.Response, SensorLag: lag}
+	if signed.LeastStore {
+		if scored.Restoring, err = restoring.steps(len(log.Response)); err != nil {
+			return Result{}, fmt.Errorf("%s: %w", test.Name, err)
+		}
+	}
 	return Result{
-		Log:    nordic.Log{Test: test, Capacity: region.Share, Response: log.Response},
+		Log:    scored,
 		Region: p.Region, Product: region.Product.String(), Side: region.Product.Side, Start: played.Start, Homes: log.Homes, Baseline: log.Baseline,
 		Played: turnout.played, Absent: turnout.absent(),
 	}, nil
 }
 
 // awaitEnd waits for so long, or until someone has stopped the test. It fails if ctx ends first, or if the region's sale changes.
-func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region, length time.Duration) error {
+// It calls watch at each look while the test lasts.
+func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region, length time.Duration, watch func(context.Context)) error {
 	playing, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	for clock.Sleep(playing, watchInterval) {
@@ -116,6 +132,7 @@ func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region,
 		if err != nil || !c.Time.Before(test.End) {
 			continue
 		}
+		watch(playing)
 		if err := checkSameSale(tested, c.Regions); err != nil {
 			return err
 		}
@@ -156,15 +173,16 @@ func (p *Player) stop(ctx context.Context, why error) error {
 	return fmt.Errorf("%w: the test is stopped, and each home ends it at its next check-in", why)
 }
 
-// homes returns the numbers that the ids of the region's homes begin with, and what each has armed.
-// It fails if one has a share with which it would not answer.
-func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held shares, _ error) {
+// homes returns the numbers that the ids of the region's homes begin with, what each has armed, and the mean lag of their sensors,
+// by those watts. It fails if one has a share with which it would not answer.
+func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held shares, lag time.Duration, _ error) {
 	held = make(shares)
-	var largest unit.Watts
+	var largest, armed unit.Watts
+	var lags float64
 	for filter := (client.DeviceFilter{Region: p.Region, Limit: 1000}); ; {
 		page, err := p.Client.Devices(ctx, filter)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 		for _, d := range page.Devices {
 			if !slices.Contains(group, d.ID.Shard()) {
@@ -172,6 +190,8 @@ func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held share
 			}
 			if d.Armed > 0 && d.Held != nil {
 				held[d.ID], largest = d.Armed, max(largest, d.Held.Curve.Watts)
+				armed += d.Armed
+				lags += float64(d.Armed) * float64(cmp.Or(d.SensorLag.Duration(), nordic.DefaultSensorLag))
 			}
 		}
 		if filter.After = page.Next; page.Next == "" {
@@ -179,9 +199,9 @@ func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held share
 		}
 	}
 	if largest > p.MostWatts {
-		return nil, nil, shareTooLarge(largest)
+		return nil, nil, 0, shareTooLarge(largest)
 	}
-	return group, held, nil
+	return group, held, time.Duration(lags / float64(max(armed, 1))).Round(time.Millisecond), nil
 }
 
 // awaitRest returns a reading in which the region is armed, and none of its homes is responding.

@@ -56,8 +56,8 @@ const (
 // A plot shows the response against what the signal asks for. Its lines are the points of SVG polylines.
 type plot struct {
 	*Result
-	Asked, Given  string
-	Powers, Times []tick
+	Asked, Given, Restored string
+	Powers, Times          []tick
 }
 
 type tick struct {
@@ -69,14 +69,17 @@ func plotOf(r *Result) plot {
 	length := r.Signal.Length()
 	x := func(t time.Duration) float64 { return plotWidth * t.Seconds() / length.Seconds() }
 	y := func(part float64) float64 { return plotHeight * (1 - min(part, plotTop)/plotTop) }
-	var asked, given strings.Builder
+	var asked, given, restored strings.Builder
 	for i, response := range r.Response {
 		t := time.Duration(i) * nordic.Step
 		owed := min(max((49.9-r.Signal.At(t).Hz())/0.4, 0), 1) // the line of FCR-D upwards
 		fmt.Fprintf(&asked, "%.1f,%.1f ", x(t), y(owed))
 		fmt.Fprintf(&given, "%.1f,%.1f ", x(t), y(float64(response)/float64(r.Capacity)))
 	}
-	p := plot{Result: r, Asked: asked.String(), Given: given.String()}
+	for i, w := range r.Restoring {
+		fmt.Fprintf(&restored, "%.1f,%.1f ", x(time.Duration(i)*nordic.Step), y(float64(w)/float64(r.Capacity)))
+	}
+	p := plot{Result: r, Asked: asked.String(), Given: given.String(), Restored: restored.String()}
 	for percent := 0; percent <= 100; percent += 25 {
 		p.Powers = append(p.Powers, tick{y(float64(percent) / 100), fmt.Sprintf("%d%%", percent)})
 	}

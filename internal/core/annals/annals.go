@@ -7,6 +7,7 @@ package annals
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"prearm/internal/core/shard"
@@ -19,6 +20,8 @@ import (
 type Fact struct {
 	Shard shard.ID
 	shard.Order
+	// Retagged are the devices whose tags it replaced. The tags themselves are in no page.
+	Retagged Devices `json:",omitempty"`
 }
 
 // Key returns what the fact with a number is filed under. That is above any audit entry's number, and below any statement's key.
@@ -47,7 +50,11 @@ func (a *Annals) Add(f Fact) {
 		}
 	}
 	lasting, tags := f.Lasting()
-	a.Unfiled = append(a.Unfiled, Fact{f.Shard, lasting})
+	filed := Fact{Shard: f.Shard, Order: lasting}
+	if f.Edit != nil && f.Edit.Retag {
+		filed.Retagged = slices.Sorted(maps.Keys(tags))
+	}
+	a.Unfiled = append(a.Unfiled, filed)
 	if a.retag(&f, tags); len(f.Resave) > 0 {
 		a.keepResaved(f)
 	}

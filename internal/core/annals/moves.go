@@ -59,7 +59,7 @@ type Reader struct {
 	open map[checkin.DeviceID]int
 }
 
-// Read takes the next entry by the authority or the cluster.
+// Read takes the next entry by the authority or the cluster, or of a token if it [BeginsMove].
 func (r *Reader) Read(at unit.UTC, action string) {
 	if r.open == nil {
 		r.open = make(map[checkin.DeviceID]int)

@@ -12,7 +12,7 @@ func TestAShardAnswersNoHomeWhoseRevocationItMayLack(t *testing.T) {
 	const revocations, innocent = maxRevoked + 10, 9999
 	var written, all Revocations
 	for n := range uint64(revocations) {
-		written = written.With(Fact{1, shard.Order{Place: shard.Place{Epoch: 1, Number: n + 1}, Revoke: []shard.Revoked{{Device: checkin.DeviceID(n + 1)}}}})
+		written = written.With(Fact{Shard: 1, Order: shard.Order{Place: shard.Place{Epoch: 1, Number: n + 1}, Revoke: []shard.Revoked{{Device: checkin.DeviceID(n + 1)}}}})
 	}
 	text, _ := json.Marshal(written)
 	if err := json.Unmarshal(text, &all); err != nil || len(all[1]) != maxRevoked {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,9 @@ type Declaration struct {
 	Products map[string]contract.Product `json:",omitempty"`
 	// Covers has those that were given.
 	Covers map[string]int `json:",omitempty"`
+	// Prices and Cut are as in a contract, if they were given.
+	Prices map[string]contract.Price `json:",omitempty"`
+	Cut    *int                      `json:",omitempty"`
 	// Sustain is zero if it was not given.
 	Sustain time.Duration `json:",omitempty"`
 }
@@ -34,6 +38,7 @@ type Declare struct {
 
 func (d Declaration) stretch() sales.Stretch {
 	c := contract.Contract{Terms: contract.Terms{Product: d.Product, Sustain: d.Sustain}, Shares: d.Shares, Products: d.Products}
+	c.Prices, c.Cut = d.Prices, *cmp.Or(d.Cut, new(sales.Unstated))
 	if len(d.Shares) == 0 {
 		c.Shares = map[string]unit.Watts{"": d.Share}
 	}
@@ -58,6 +63,9 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 	if refusal := s.Config.refuseRegions(d); refusal != nil {
 		return "", refusal
 	}
+	if err := cmp.Or(contract.CheckPrices(d.Prices, d.Shares), contract.CheckCut(*cmp.Or(d.Cut, new(0)))); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
 	// It cannot speak for a time that is still to come, in which the contract may be changed, or forgotten.
 	if d.To = min(d.To, s.Sales.Timeline.Map(s.Meter.Evidence()).Locate(s.moment()).Best); d.To <= d.From {
 		return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract set for the rest", d.From)
@@ -70,7 +78,10 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 	if d.Sustain != 0 {
 		action += fmt.Sprintf(", to be sustained for %v", d.Sustain)
 	}
-	return action + byRegion("; shares: ", d.Shares, inMegawatts) + byRegion("; cover: ", d.Covers, func(percent int) string { return fmt.Sprint(percent, "%") }), nil
+	if d.Cut != nil {
+		action += describeCut(*d.Cut)
+	}
+	return action + describePrices(d.Prices) + byRegion("; shares: ", d.Shares, inMegawatts) + byRegion("; cover: ", d.Covers, func(percent int) string { return fmt.Sprint(percent, "%") }), nil
 }
 
 // refuseRegions refuses a declaration that names regions, and is not a whole sale. A region that has since retired may be left out.

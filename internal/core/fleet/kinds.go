@@ -13,7 +13,7 @@ var kinds = []anyKind{
 	kind[Reshape]{under: "Reshape", config: true, about: "nodes/", do: plainly((*State).reshape)},
 	kind[Extension]{under: "Extend", config: true, aboutFor: (*Extension).subject, do: plainly((*State).extend)},
 	kind[Retirement]{under: "Retire", config: true, about: "regions/", do: plainly((*State).retire)},
-	kind[Move]{under: "Move", config: true, about: "moves/", do: plainly((*State).move)},
+	kind[Move]{under: "Move", role: Customers, config: true, about: "moves/", do: (*State).move},
 	kind[Rerouting]{under: "Reroute", do: (*State).reroute},
 	kind[Division]{under: "Divide", do: func(s *State, x *Division, c *Command) (string, *Refusal) {
 		s.divide(x, s.now(c))
@@ -122,6 +122,7 @@ var kinds = []anyKind{
 		aboutFor: func(x *Bar) string { return fmt.Sprintf("bars/%v/", x.Device) },
 		do:       plainly(func(s *State, x *Bar) (string, *Refusal) { return s.bar(*x) }),
 	},
+	kind[Removal]{under: "Removal", role: Customers, aboutFor: (*Removal).subject, do: (*State).remove},
 	kind[Reclaim]{begins: "Reclaim", do: quietly(func(s *State, x *Reclaim) { s.register.add(x.Names, x.KeyOwners) })},
 	kind[Reclaimed]{begins: "Reclaimed", do: quietly(func(s *State, x *Reclaimed) { s.NamesInDoubt = s.NamesInDoubt && x.Epoch != s.Config.Epoch })},
 	kind[Receipt]{under: "Receipt", do: quietly((*State).takeReceipt)},
@@ -162,6 +163,7 @@ func (*Receipt) isChange()      {}
 func (*Reclaim) isChange()      {}
 func (*Reclaimed) isChange()    {}
 func (*Rekey) isChange()        {}
+func (*Removal) isChange()      {}
 func (*Reopen) isChange()       {}
 func (*Replace) isChange()      {}
 func (*Rerouting) isChange()    {}

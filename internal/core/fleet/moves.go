@@ -41,11 +41,14 @@ type Rerouting struct {
 	Orders []Order `json:",omitempty"`
 }
 
-func (s *State) move(m *Move) (string, *Refusal) {
+func (s *State) move(m *Move, c *Command) (string, *Refusal) {
 	t := s.Config.Topology
 	region, _ := t.Region(m.Region)
 	if region.Retired || len(region.Shards) == 0 {
 		return "", refuse(Invalid, "region %q cannot take devices: use one of %v", m.Region, s.Config.Regions())
+	}
+	if refusal := s.refuseTokensMove(m, c); refusal != nil {
+		return "", refusal
 	}
 	var changed []topology.Route
 	for _, id := range m.Devices {
@@ -63,6 +66,7 @@ func (s *State) move(m *Move) (string, *Refusal) {
 	if len(routes) > topology.MaxRoutes {
 		return "", refuse(Conflict, "over %d devices would have been moved, which is the most: revoke these, and enrol them in their new region", topology.MaxRoutes)
 	}
+	s.spend(&s.Allowances.Moves, len(changed), s.movesPerDay(), c)
 	s.Config = s.Config.next()
 	s.Config.setRoutes(routes)
 	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil

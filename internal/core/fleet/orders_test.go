@@ -169,7 +169,7 @@ func TestEnrolmentsAndASmallerContractMeetInOneLog(t *testing.T) {
 
 func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
 	for c, want := range map[*Command]Role{
-		new(enrol(0, 1)): Operate,
+		new(enrol(0, 1)): Customers,
 		new(suspend(7)):  Operate,
 		{Change: &Ordering{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: []shard.Revoked{{Device: 7}}}}}}}: Authority,
 		{Change: &Receipt{Shard: 1}}: Authority,

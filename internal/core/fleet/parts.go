@@ -178,19 +178,19 @@ func unfillable(s *shard.Summary) unit.Watts {
 }
 
 // dueParts returns the parts that would load a region's shards evenly, which add up to the whole.
-// calm is false if a dip or a cut distorts the offers.
+// Managed batteries count by their reach, since their charge follows their shard's part. calm is false if a dip or a cut distorts the offers.
 func dueParts(shards []shard.Summary) (due Parts, calm bool) {
 	var offered unit.Watts
 	calm = true
 	for i := range shards {
 		s := &shards[i]
-		offered += max(s.Offered, 0)
+		offered += max(s.Offered, 0) + s.WithNotice()
 		calm = calm && !s.HandingOver && s.Responding*100 <= s.Enrolled && !handover.UnderWay(s.Overdue, s.Assignment.Share)
 	}
 	due, calm = make(Parts, len(shards)), calm && offered > 0
 	due[0] = allParts
 	for i := 1; i < len(due) && offered > 0; i++ {
-		due[i] = min(int(handover.Portion(allParts, min(max(shards[i].Offered, 0), offered), offered)), due[0])
+		due[i] = min(int(handover.Portion(allParts, min(max(shards[i].Offered, 0)+shards[i].WithNotice(), offered), offered)), due[0])
 		due[0] -= due[i]
 	}
 	return due, calm

@@ -36,7 +36,7 @@ func (c *Config) Proposes(s contract.Schedule) bool {
 }
 
 func sameSchedule(a, b contract.Schedule) bool {
-	return a.Standing.Equal(b.Standing) && slices.Equal(a.StoodDown, b.StoodDown) && slices.EqualFunc(a.Blocks, b.Blocks, contract.Block.Equal)
+	return a.Standing.Equal(b.Standing) && a.Standing.SamePay(b.Standing) && slices.Equal(a.StoodDown, b.StoodDown) && slices.EqualFunc(a.Blocks, b.Blocks, contract.Block.Equal)
 }
 
 // noteAmended keeps [Config.Amended] in a config that one command has just made from another.
@@ -173,10 +173,15 @@ func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refu
 	if version != 0 && !c.unamendedSince(version) {
 		return changedMeanwhile()
 	}
-	if err := cmp.Or(schedule.Check(c.Regions()), schedule.CheckEnvelope(c.Widest()), c.CheckInTime(schedule, s.Time)); err != nil {
+	if err := c.CheckSchedule(schedule, s.Time); err != nil {
 		return refuse(Invalid, "%v", err)
 	}
 	return nil
+}
+
+// CheckSchedule says why the log would refuse a schedule, whatever the shards hold.
+func (c *Config) CheckSchedule(next contract.Schedule, now unit.UTC) error {
+	return cmp.Or(next.Check(c.Regions()), next.CheckEnvelope(c.Widest()), c.CheckInTime(next, now))
 }
 
 // CheckInTime refuses to book a smaller block, or an earlier end of one, that plans of an earlier, longer lease would outlast.

@@ -15,7 +15,7 @@ import (
 // stolen one costs only time (promise 9). The rest needs the Authority.
 type Role uint8
 
-// The roles. From Read on, each may do all that those before it may.
+// The roles. Their numbers are stored, so [ladder] has their order.
 const (
 	// Meter only posts the reference meter's readings.
 	Meter Role = iota + 1
@@ -27,12 +27,17 @@ const (
 	Administer
 	// Authority is the role of whoever holds the off-line authority. No token has it.
 	Authority
+	// Customers reads, and enrols, tags, moves, removes and returns devices.
+	Customers
 )
 
-var roleNames = []string{"none", "meter", "read", "operate", "administer", "authority"}
+// Each role on the ladder may do all that those before it may, but only from Operate on what Meter does.
+var ladder = []Role{0, Meter, Read, Customers, Operate, Administer, Authority}
+
+var roleNames = []string{"none", "meter", "read", "operate", "administer", "authority", "customers"}
 
 func (r Role) String() string {
-	if r > Authority {
+	if int(r) >= len(roleNames) {
 		r = 0
 	}
 	return roleNames[r]
@@ -40,18 +45,18 @@ func (r Role) String() string {
 
 // Allows reports whether r may do what asks for the role need.
 func (r Role) Allows(need Role) bool {
-	if r == Read && need == Meter {
-		return false
+	if need == Meter && r != Meter {
+		need = Operate
 	}
-	return r >= need
+	return slices.Index(ladder, r) >= slices.Index(ladder, need)
 }
 
 // ParseRole returns the token's role that has the given name.
 func ParseRole(name string) (Role, error) {
-	if i := slices.Index(roleNames[:Authority], name); i > 0 {
+	if i := slices.Index(roleNames, name); i > 0 && Role(i) != Authority {
 		return Role(i), nil
 	}
-	return 0, fmt.Errorf("unknown role %q: use meter, read, operate or administer", name)
+	return 0, fmt.Errorf("unknown role %q: use meter, read, customers, operate or administer", name)
 }
 
 const (
@@ -157,7 +162,7 @@ func (s *State) grant(token Token) (string, *Refusal) {
 	if len(tokens) >= maxTokens {
 		return "", refuse(Conflict, "there are already %d tokens: revoke some", len(tokens))
 	}
-	if token.Role == 0 || token.Role >= Authority {
+	if token.Role == 0 || token.Role == Authority || !slices.Contains(ladder, token.Role) {
 		return "", refuse(Invalid, "no token can have the role %v", token.Role)
 	}
 	s.Config = s.Config.next()
@@ -184,5 +189,6 @@ func (s *State) resetTokens(only Token) string {
 	revoked := len(s.Config.Tokens) + len(s.Config.Sessions)
 	s.Config = s.Config.next()
 	s.Config.Tokens, s.Config.Sessions = []Token{only}, nil
+	s.Allowances = Allowances{} // the thief may have spent them
 	return fmt.Sprintf("revoked all %d tokens, and made token %q, with the role %v until %v", revoked, only.Name, only.Role, only.Expires)
 }

@@ -17,7 +17,7 @@ type group struct {
 type groups [checkin.EVCharger + 1][admission.Sizes]group
 
 func (gs *groups) include(a *Account, planned, sign unit.Watts) {
-	offer := max(a.Offer, unit.Watts(a.turnedAway))
+	offer := a.OfferToAny()
 	if offer == 0 {
 		return
 	}
@@ -28,14 +28,26 @@ func (gs *groups) include(a *Account, planned, sign unit.Watts) {
 	}
 }
 
+func (t *Totals) includeSlow(a *Account, sign unit.Watts) {
+	t.OfferedSlow += sign * a.Offer
+	t.slow.offered += sign * a.OfferToAny()
+	count(&t.slow.homes, sign, a.OfferToAny() > 0)
+}
+
 // Pool returns what the leased homes offer to any product that admits them.
 func (t *Totals) Pool() (pool admission.Pool) {
 	for kind := range t.groups {
-		for _, g := range &t.groups[kind] {
+		for size, g := range &t.groups[kind] {
+			if checkin.Kind(kind) == checkin.Battery && size == 0 {
+				g.homes, g.offered = g.homes-t.slow.homes, g.offered-t.slow.offered
+			}
 			if g.homes > 0 {
 				pool = append(pool, admission.Group{Kind: checkin.Kind(kind), Homes: g.homes, Offered: g.offered})
 			}
 		}
+	}
+	if t.slow.homes > 0 {
+		pool = append(pool, admission.Group{Kind: checkin.Battery, Slow: true, Homes: t.slow.homes, Offered: t.slow.offered})
 	}
 	return pool
 }
@@ -59,6 +71,9 @@ func (t *Totals) SpareUnder(watts unit.Watts) (sum unit.Watts) {
 	}
 	return sum
 }
+
+// OfferToAny returns what the device offers to a product that admits its equipment.
+func (a *Account) OfferToAny() unit.Watts { return max(a.Offer, unit.Watts(a.turnedAway)) }
 
 // TurnAway notes what a device would offer, but for a product that does not admit its equipment.
 func (a *Account) TurnAway(offer unit.Watts) { a.turnedAway = int32(offer) }

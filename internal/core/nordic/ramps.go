@@ -24,12 +24,12 @@ func scoreDynamic(ramp Log, sines []Log) ([]Verdict, error) {
 		return nil, err
 	}
 	t := ramp.trace()
-	rise := t.lagged().above(t.settled(atEdge)).between(atEdge.until, deep.until)
+	rise := t.lagged(ramp.sensorLag()).above(t.settled(atEdge)).between(atEdge.until, deep.until)
 	return []Verdict{
 		steadyState(t.settled(atFull)-t.settled(atEdge), 0.20),
 		power(rise),
 		energy(rise),
-		lettingGo(t.lagged().above(t.settled(start)), start.until),
+		lettingGo(t.lagged(ramp.sensorLag()).above(t.settled(start)), start.until),
 		stability(fits),
 		performance(fits),
 		sineLinearity(fits),
@@ -50,7 +50,7 @@ func scoreStatic(ramp, steps Log) ([]Verdict, error) {
 	firstMinute := plateau{held.frequency, held.from, held.from + time.Minute}
 	t := ramp.trace()
 	t = t.above(t.settled(start))
-	rise := t.lagged().between(start.until, firstMinute.until)
+	rise := t.lagged(ramp.sensorLag()).between(start.until, firstMinute.until)
 	return []Verdict{
 		steadyState(t.settled(firstMinute), 0.10),
 		power(rise),

@@ -1,6 +1,7 @@
 package nordic
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -17,12 +18,14 @@ const (
 	full     unit.Millihertz = 49_500
 )
 
-// sensorLag is the time constant that the operators assume of a frequency sensor that was left out of a test.
-// It is added for the rules that a lag makes harder. It is not added for those that smoothing would make easier.
-const sensorLag = time.Second
+// DefaultSensorLag is the time constant that the operators assume of a frequency sensor that was left out of a test, unless
+// its own is known. The lag is added for the rules that a lag makes harder. It is not added for those that smoothing would make easier.
+const DefaultSensorLag = time.Second
+
+func (l Log) sensorLag() time.Duration { return cmp.Or(l.SensorLag, DefaultSensorLag) }
 
 // Score judges the logs of one whole programme, and returns the verdicts in order of rule: 1 to 4 and 8 to 10
-// for DynamicProgramme, and 1 to 3, 5 to 7, 11 and 12 for StaticProgramme.
+// for DynamicProgramme; 1 to 3, 5 to 7, 11 and 12 for StaticProgramme; and three parts of 12 for EnergyProgramme.
 func Score(logs []Log) ([]Verdict, error) {
 	byKind := map[Kind][]Log{}
 	for _, log := range logs {
@@ -36,8 +39,10 @@ func Score(logs []Log) ([]Verdict, error) {
 		return scoreDynamic(byKind[DynamicRamp][0], byKind[Sine])
 	case len(logs) == 2 && len(byKind[StaticRamp]) == 1 && len(byKind[Linearity]) == 1:
 		return scoreStatic(byKind[StaticRamp][0], byKind[Linearity][0])
+	case len(logs) == 1 && logs[0].Kind == Energy:
+		return scoreEnergy(logs[0])
 	}
-	return nil, errors.New("the logs are not one whole programme: give the dynamic ramp and the sines, or the static ramp and the linearity test")
+	return nil, errors.New("the logs are not one whole programme: give the dynamic ramp and the sines, or the static ramp and the linearity test, or the test of energy")
 }
 
 func (l Log) validate(capacity unit.Watts) error {
@@ -46,6 +51,8 @@ func (l Log) validate(capacity unit.Watts) error {
 		return errors.New("the capacity applied for must be above zero")
 	case l.Capacity != capacity:
 		return fmt.Errorf("the capacity is %d W, but %d W in the first test", l.Capacity, capacity)
+	case l.SensorLag < 0:
+		return errors.New("a sensor's lag cannot be negative")
 	case len(l.Signal.Points) < 2:
 		return errors.New("there is no signal")
 	case len(l.Response) < int(l.Signal.Length()/Step):
@@ -57,17 +64,19 @@ func (l Log) validate(capacity unit.Watts) error {
 // A trace is a response at each Step, as a part of the capacity.
 type trace []float64
 
-func (l Log) trace() trace {
-	t := make(trace, len(l.Response))
-	for i, w := range l.Response {
+func (l Log) trace() trace { return l.parts(l.Response) }
+
+func (l Log) parts(powers []unit.Watts) trace {
+	t := make(trace, len(powers))
+	for i, w := range powers {
 		t[i] = float64(w) / float64(l.Capacity)
 	}
 	return t
 }
 
 // lagged returns the response as it would have been behind a sensor with a first-order lag.
-func (t trace) lagged() trace {
-	weight := 1 - math.Exp(-float64(Step)/float64(sensorLag))
+func (t trace) lagged(lag time.Duration) trace {
+	weight := 1 - math.Exp(-float64(Step)/float64(lag))
 	out := slices.Clone(t)
 	for i := 1; i < len(t); i++ {
 		out[i] = out[i-1] + weight*((t[i-1]+t[i])/2-out[i-1])

@@ -58,7 +58,7 @@ func fitSine(l Log) fit {
 	f := fit{period: sine.Period, misfit: math.Inf(1)}
 	// An ideal unit delivers less as the frequency rises.
 	ideal := -float64(sine.Amplitude) / float64(bandEdge-full)
-	f.gain = complex(inPhase/ideal, ahead/ideal) / (1 + f.s()*complex(sensorLag.Seconds(), 0))
+	f.gain = complex(inPhase/ideal, ahead/ideal) / (1 + f.s()*complex(l.sensorLag().Seconds(), 0))
 	if explained := (inPhase*inPhase + ahead*ahead) / 2; explained > 0 {
 		f.misfit = math.Sqrt(max(0, variance-explained) / explained)
 	}

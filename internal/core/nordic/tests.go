@@ -23,6 +23,8 @@ const (
 	StaticRamp Kind = "static-ramp"
 	// Linearity is for rule 11.
 	Linearity Kind = "linearity"
+	// Energy is for rule 12 as a limited store must keep it. Homes must play it from their least store.
+	Energy Kind = "energy"
 )
 
 // A Test is one signal to be played.
@@ -44,6 +46,10 @@ type Log struct {
 	// Response is the power against the baseline at each Step, from time zero to the signal's end.
 	// The signal was made in software, so Response does not include any lag of a frequency sensor.
 	Response []unit.Watts
+	// SensorLag is the time constant of the sensors that were left out. Zero is [DefaultSensorLag].
+	SensorLag time.Duration `json:",omitempty"`
+	// Restoring is the power by which charge was brought back, at each Step. Only a test of Energy has it.
+	Restoring []unit.Watts `json:",omitempty"`
 }
 
 // A Verdict says whether one rule was kept.
@@ -86,6 +92,15 @@ func StaticProgramme(endurance time.Duration) []Test {
 		{Name: "linearity", Kind: Linearity, Signal: warrant.Signal{Points: steps}},
 		{Name: "ramp", Kind: StaticRamp, Signal: warrant.Signal{Points: ramp}},
 	}
+}
+
+// EnergyProgramme returns the test of energy management in FCR-D. The operators' durations are the least: the second dip is
+// 19 minutes and not 15, since it must go on for five after fading has begun.
+func EnergyProgramme() []Test {
+	const normal = bandEdge + 10
+	steps := hold(normal, 30*time.Second).step(full).stay(10 * time.Minute).step(normal).stay(150 * time.Second).
+		step(full).stay(19 * time.Minute).step(normal).stay(15 * time.Minute)
+	return []Test{{Name: "energy", Kind: Energy, Signal: warrant.Signal{Points: steps}}}
 }
 
 // fastRamp is the usual rate of a test's ramps, in millihertz a second.

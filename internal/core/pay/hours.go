@@ -1,4 +1,4 @@
-// Package pay works out the month's end: what each region sold, held and delivered in each hour, and each home's part.
+// Package pay works out the month's end: what each region sold, held and delivered in each hour, what that earned, and each home's part.
 package pay
 
 import (
@@ -21,6 +21,9 @@ const millisPerHour = int64(time.Hour / time.Millisecond)
 type Reckoning struct {
 	api.Month
 	Rates map[string]shard.Rates
+	// Each region has a rate for each of the stretches.
+	stretches stretches
+	events    []fleet.Case
 }
 
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
@@ -29,8 +32,8 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 	for _, region := range regions {
 		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
-	rates := make(map[string]shard.Rates)
-	for rest := stretchesOf(span, regions, books.Sales, floors); len(rest) > 0; {
+	rates, all := make(map[string]shard.Rates), stretchesOf(span, regions, books.Sales, floors)
+	for rest := all; len(rest) > 0; {
 		hour := settlement.Span{From: rest[0].From, To: min(rest[0].From.Add(time.Hour), span.To)}
 		n, events := sort.Search(len(rest), func(i int) bool { return rest[i].From >= hour.To }), eventsIn(books.Events, hour)
 		for i, region := range regions {
@@ -48,7 +51,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		}
 		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
 	}
-	return Reckoning{m, rates}
+	return Reckoning{m, rates, all, books.Events}
 }
 
 // hour adds up a region's figures in the stretches of one hour.

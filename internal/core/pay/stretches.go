@@ -119,26 +119,34 @@ func (s *stretch) sold(region string) int64 {
 	return wattMillis(s.sale.SaleOf(region).Watts, s.From, s.To)
 }
 
-// count gives each region what it held of its own sale. What regions of one product lack together is then made
+// A pool is the regions that can cover for each other.
+type pool struct {
+	group   string
+	product contract.Product
+}
+
+func poolOf(sale sales.Sale) pool { return pool{sale.Group, sale.Product} }
+
+// count gives each region what it held of its own sale. What regions of one pool lack together is then made
 // up from what others of them held beyond theirs, as far as those may cover, since a loan is for just that.
 func (s *stretch) count(regions []topology.Region) {
 	type offer struct {
-		product contract.Product
+		pool pool
 		spare
 	}
 	s.counted, s.doubt = make([]int64, len(regions)), make([]int64, len(regions))
-	lacking, beyond, offers := map[contract.Product]int64{}, map[contract.Product]spare{}, make([]offer, len(regions))
+	lacking, beyond, offers := map[pool]int64{}, map[pool]spare{}, make([]offer, len(regions))
 	for i, r := range regions {
 		sale, sold := s.sale.SaleOf(r.Name), s.sold(r.Name)
 		s.counted[i] = min(s.held[i], sold)
-		own, all := s.spareOf(sale, s.held[i]-s.counted[i]), beyond[sale.Product]
-		lacking[sale.Product] += sold - s.counted[i]
-		offers[i], beyond[sale.Product] = offer{sale.Product, own}, spare{all.least + own.least, all.taken + own.taken, all.most + own.most}
+		own, all := s.spareOf(sale, s.held[i]-s.counted[i]), beyond[poolOf(sale)]
+		lacking[poolOf(sale)] += sold - s.counted[i]
+		offers[i], beyond[poolOf(sale)] = offer{poolOf(sale), own}, spare{all.least + own.least, all.taken + own.taken, all.most + own.most}
 	}
 	for i, own := range offers {
-		all := beyond[own.product]
+		all := beyond[own.pool]
 		cover := func(given, others int64) int64 {
-			return portion(min(lacking[own.product], given+others), given, given+others)
+			return portion(min(lacking[own.pool], given+others), given, given+others)
 		}
 		s.counted[i] += cover(own.taken, all.taken-own.taken)
 		s.doubt[i] = cover(own.most, all.least-own.least) - cover(own.least, all.most-own.most)

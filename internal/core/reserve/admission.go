@@ -24,6 +24,28 @@ func addEquipment(region *api.Region, readings []Reading) {
 	for _, g := range pool {
 		region.Equipment = append(region.Equipment, api.EquipmentGroup(g))
 	}
+	if slow := slowBatteries(region.Name, pool.Slow().Offered, readings); pool.Slow().Homes+slow.Managed.Homes > 0 {
+		region.Slow = slow
+	}
+}
+
+func slowBatteries(region string, offered unit.Watts, readings []Reading) *api.SlowBatteries {
+	slow := &api.SlowBatteries{Unstated: offered}
+	for _, sustain := range checkin.LongSustains {
+		slow.Lasting = append(slow.Lasting, api.LastingOffer{Sustain: api.InSeconds(sustain)})
+	}
+	for i := range readings {
+		if r := &readings[i]; r.Region == region && r.Heard {
+			slow.Counted, slow.Unstated = slow.Counted+r.OfferedSlow, max(slow.Unstated-r.Metered.Slow.Stated, 0)
+			m, sum := &r.Metered.SlowManaged, &slow.Managed
+			sum.Homes, sum.Empty, sum.WithNotice = sum.Homes+m.Homes, sum.Empty+m.Empty, sum.WithNotice+m.WithNotice(r.Assignment.Terms.Sustain)
+			for j := range slow.Lasting {
+				slow.Lasting[j].WithNotice += max(m.Reach[j]-m.Lasting[j], 0)
+				slow.Lasting[j].Offered += r.Metered.Slow.Lasting[j]
+			}
+		}
+	}
+	return slow
 }
 
 // TurnedAway says what a region's homes offer that a product does not admit, in a clause for each kind of equipment.
@@ -33,6 +55,9 @@ func TurnedAway(r api.Region, p contract.Product) (clauses []string) {
 		if flaw != 0 && offered > 0 {
 			clauses = append(clauses, fmt.Sprintf("%s offer %.3f MW more, and cannot serve %v: %v", name, offered.MW(), p, flaw))
 		}
+	}
+	if slow := r.Pool().Slow(); slow.Offered > 0 && !admission.TakesSlow(p) {
+		clauses = append(clauses, fmt.Sprintf("slow batteries offer %.3f MW more, and cannot serve %v: %v", slow.Offered.MW(), p, admission.Late))
 	}
 	return clauses
 }
@@ -45,8 +70,8 @@ func Misfit(r api.Region, p contract.Product, share unit.Watts) string {
 	case fit == share:
 		return ""
 	case r.Pool().TooFew(p):
-		why = fmt.Sprintf("no home that stops can be replaced, so it takes %d batteries, and %d offer power", admission.LeastSpread, r.Pool().Of(checkin.Battery).Homes)
-	case share.Percent(100-admission.LoadsPart(p)) > r.Pool().Of(checkin.Battery).Offered:
+		why = fmt.Sprintf("no home that stops can be replaced, so it takes %d batteries, and %d offer power", admission.LeastSpread, r.Pool().Batteries(p).Homes)
+	case share.Percent(100-admission.LoadsPart(p)) > r.Pool().Batteries(p).Offered:
 		why = fmt.Sprintf("loads come back late on that line, so batteries must carry %d%% of it", 100-admission.LoadsPart(p))
 	case p.Shape == plan.Line:
 		why = fmt.Sprintf("a load of over %.3f kW would be too large a step on that line", 1000*admission.LargestStep(p, share).MW())

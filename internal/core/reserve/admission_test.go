@@ -74,3 +74,25 @@ func TestHomesThatAreLeftOutForTheirAgentsAreNamed(t *testing.T) {
 	says(t, selling(contract.Static, 1000, old).Warnings, "old_agents", "no part in its prequalification test: elm-1")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "agents_unknown", "4 homes in north name no program. Nobody can tell")
 }
+
+func TestSlowBatteriesCountOnlyForProductsThatTakeThem(t *testing.T) {
+	hour := func(w unit.Watts) checkin.Reach { return checkin.Reach{w, w, w} }
+	for _, present := range []contract.Product{contract.Static, contract.FCRDUp} {
+		s := shard.Summary{Pool: admission.Pool{{Kind: checkin.Battery, Homes: 10, Offered: 10_000}}}
+		s.Metered.Stated, s.Metered.Lasting = 10_000, hour(10_000)
+		s.Metered.Slow = shard.Stamina{Stated: 20_000, Lasting: hour(15_000)}
+		s.Metered.SlowManaged = shard.Managed{Homes: 5, Empty: 5, Reach: hour(7000)}
+		config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
+		s.Pool = append(s.Pool, admission.Group{Kind: checkin.Battery, Slow: true, Homes: 20, Offered: 20_000})
+		if s.Assignment.Terms, s.Offered = (contract.Terms{Product: present, Sustain: 15 * time.Minute}), 10_000; present == contract.FCRDUp {
+			s.Offered, s.OfferedSlow = 30_000, 20_000
+		}
+		s.Shard = 1
+		north := capacityOf(config, []Reading{{Summary: s, Region: "north", Heard: true, Known: true}}, 1000).Regions[0]
+		ready := north.GivenNotice()
+		got := []unit.Watts{north.OfferFor(contract.NordicFFR), north.OfferFor(contract.FCRDUp), ready.OfferFor(contract.NordicFFR), ready.OfferFor(contract.FCRDUp)}
+		if want := []unit.Watts{10_000, 25_000, 10_000, 32_000}; !slices.Equal(got, want) {
+			t.Errorf("under %v it offers %v to FFR and FCR-D, now and with notice; want %v", present, got, want)
+		}
+	}
+}

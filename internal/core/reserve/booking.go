@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"prearm/api"
@@ -19,6 +20,9 @@ func ContractOf(s contract.Schedule) api.Contract {
 		Product: c.Product, Lease: api.InSeconds(c.Lease), CheckIn: api.InSeconds(c.CheckIn), Sustain: api.InSeconds(c.Sustain),
 		Fallback: &c.Fallback, Shares: c.Shares, Covers: make(map[string]int, len(c.Shares)), Products: c.Products,
 	}
+	if shown.Groups, shown.Prices = c.Groups, c.Prices; c.Cut != 0 {
+		shown.Cut = new(float64(c.Cut) / 100)
+	}
 	for region := range c.Shares {
 		shown.Covers[region] = c.Cover(region)
 	}
@@ -30,7 +34,7 @@ func ContractOf(s contract.Schedule) api.Contract {
 
 // blockOf shows what a block sells even to a client that knows neither Except nor Lost. [AsBooked] undoes that.
 func blockOf(b contract.Block, standing contract.Contract) api.Block {
-	shown := api.Block{From: b.From.Time(), To: b.To.Time(), Products: b.Products, Shares: b.SharesUnder(standing), Lost: b.Lost}
+	shown := api.Block{From: b.From.Time(), To: b.To.Time(), Products: b.Products, Shares: b.SharesUnder(standing), Lost: b.Lost, Prices: b.Prices}
 	usual, others := b.Usual(standing)
 	if usual == nil && len(b.Products) < len(standing.Shares) {
 		return shown
@@ -146,6 +150,12 @@ func ScheduleOf(c api.Contract, old contract.Contract) contract.Schedule {
 	covers := maps.Collect(maps.All(old.Covers))
 	maps.Copy(covers, c.Covers)
 	s := contract.Schedule{Standing: contract.Contract{Terms: terms, Shares: c.Shares, Products: withProducts(old.Products, c.Products, c.Product), Covers: covers}}
+	s.Standing.Groups, s.Standing.Cut = withGroups(old.Groups, c.Groups), *cmp.Or(CutOf(c.Cut), &old.Cut)
+	kept := maps.Clone(old.Prices)
+	maps.DeleteFunc(kept, func(region string, _ contract.Price) bool {
+		return old.ProductOf(region) != s.Standing.ProductOf(region)
+	})
+	s.Standing.Prices = contract.WithPrices(kept, c.Prices)
 	for i, b := range c.Blocks {
 		b, products := AsBooked(b, old), make(map[string]contract.Product)
 		if b.Product != nil && i < contract.MaxBlocks { // any more are refused, and must not fill the memory first
@@ -157,7 +167,7 @@ func ScheduleOf(c api.Contract, old contract.Contract) contract.Schedule {
 			delete(products, region)
 		}
 		maps.Copy(products, b.Products)
-		s.Blocks = append(s.Blocks, contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Products: products, Shares: b.Shares, Lost: b.Lost})
+		s.Blocks = append(s.Blocks, contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Products: products, Shares: b.Shares, Lost: b.Lost, Prices: b.Prices})
 	}
 	return s
 }
@@ -170,4 +180,25 @@ func withProducts(old, given map[string]contract.Product, usual contract.Product
 		return nil
 	}
 	return products
+}
+
+// withGroups returns the regions' groups once some have been given. One that is given an empty name has none.
+func withGroups(old, given map[string]string) map[string]string {
+	groups := maps.Collect(maps.All(old))
+	maps.Copy(groups, given)
+	if maps.DeleteFunc(groups, func(_, group string) bool { return group == "" }); len(groups) == 0 {
+		return nil
+	}
+	return groups
+}
+
+// CutOf converts a percentage, if one is given. One that no cut can be becomes one that [contract.CheckCut] refuses.
+func CutOf(percent *float64) *int {
+	if percent == nil {
+		return nil
+	}
+	if cut := math.Round(*percent * 100); cut >= 0 && cut <= contract.WholeCut && math.Abs(cut-*percent*100) < 1e-6 {
+		return new(int(cut))
+	}
+	return new(-1)
 }

@@ -51,7 +51,8 @@ func (m *Minutes) Add(c *api.Capacity) (ended *fleet.Minute) {
 		m.open[r.Name] = m.open[r.Name].Plus(reading)
 		// A home that responds offers no more than it gives, which says nothing of what could be sold.
 		if offers := fleet.OffersOf(r.Name, r.Product.String()); r.Name != "" && 20*r.Devices.Responding <= r.Devices.Leased {
-			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, r.Fit(r.Product, r.OfferFor(r.Product))))
+			ready := r.GivenNotice() // a forecast is for a sale that is booked ahead
+			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, ready.Fit(r.Product, ready.OfferFor(r.Product))))
 		}
 	}
 	return ended

@@ -11,6 +11,7 @@ import (
 	"prearm/api"
 	"prearm/protocol/admission"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -31,7 +32,8 @@ func (a Asked) Nothing() bool { return len(a.Sales)+len(a.turns) == 0 }
 type AskedSale struct {
 	contract.Sale
 	Region string
-	To     unit.UTC
+	// From is zero for the standing contract.
+	From, To unit.UTC
 	// unchanged says that it was sold before, and only its lease grows.
 	unchanged bool
 	// Easier, unless nil, is the sale that it replaces, which was no smaller. So it need only suit the equipment.
@@ -51,7 +53,7 @@ func Raises(old, next contract.Schedule, now unit.UTC) Asked {
 				continue // it is judged with the standing contract
 			}
 			changed := harder(sale, was, next.Standing.Terms, old.Standing.Terms)
-			asked := AskedSale{Sale: sale, Region: region, To: cmp.Or(change.To, unit.LastUTC), unchanged: !changed}
+			asked := AskedSale{Sale: sale, Region: region, From: change.From, To: cmp.Or(change.To, unit.LastUTC), unchanged: !changed}
 			if !changed && was != sale {
 				asked.Easier = &was
 			}
@@ -73,7 +75,8 @@ func harder(sale, than contract.Sale, terms, oldTerms contract.Terms) bool {
 // Booked returns the sales of an auction's results. One that names no product is repeated for each that its region has in its time.
 func Booked(results []api.Result, sold contract.Schedule, now unit.UTC) Asked {
 	booked := Asked{sustain: sold.Standing.Sustain}
-	if next, err := sold.WithResults(ResultsOf(results)); err == nil { // otherwise the booking is refused
+	next, err := sold.WithResults(ResultsOf(results))
+	if err == nil { // otherwise the booking is refused
 		booked.turns = longerTurns(sold, next, now)
 	}
 	for _, r := range results {
@@ -81,7 +84,16 @@ func Booked(results []api.Result, sold contract.Schedule, now unit.UTC) Asked {
 		for _, t := range append(sold.Edges(from, to-1), from) {
 			block, _ := sold.BlockAt(t)
 			product := cmp.Or(r.Product, new(block.SaleOf(r.Region, sold.Standing).Product))
-			booked.Sales = append(booked.Sales, AskedSale{Sale: contract.Sale{Product: *product, Share: r.Share}, Region: r.Region, To: to})
+			booked.Sales = append(booked.Sales, AskedSale{Sale: contract.Sale{Product: *product, Share: r.Share}, Region: r.Region, From: from, To: to})
+		}
+		if r.Price == "" || r.Share == 0 || err != nil {
+			continue
+		}
+		for _, t := range append(next.Edges(from, to-1), from) { // other results may add to it
+			block, _ := next.BlockAt(t)
+			if all := block.SaleOf(r.Region, next.Standing); all.Share > r.Share {
+				booked.Sales = append(booked.Sales, AskedSale{Sale: all, Region: r.Region, To: block.To})
+			}
 		}
 	}
 	return booked
@@ -90,7 +102,7 @@ func Booked(results []api.Result, sold contract.Schedule, now unit.UTC) Asked {
 // ResultsOf converts an auction's results.
 func ResultsOf(given []api.Result) (results []contract.Result) {
 	for _, r := range given {
-		results = append(results, contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share})
+		results = append(results, contract.Result{From: unit.FromTime(r.From), To: unit.FromTime(r.To), Region: r.Region, Product: r.Product, Share: r.Share, Price: r.Price})
 	}
 	return results
 }
@@ -113,6 +125,7 @@ func (a Asked) refusedIn(region api.Region, now unit.UTC) (why []string, offers 
 			continue
 		}
 		terms := contract.Terms{Sustain: a.sustain}.Under(s.Product)
+		region := offering(region, terms, s.From.Sub(now))
 		offered := region.OfferUnderLongerLease(terms, a.margin)
 		lost := region.OfferUnder(terms) - offered
 		if s.Share > offered && (lost > 0 || !s.unchanged || s.losesHomes(region)) {
@@ -131,6 +144,14 @@ func (a Asked) refusedIn(region api.Region, now unit.UTC) (why []string, offers 
 		}
 	}
 	return nil, true
+}
+
+// offering returns a region as a sale would find it that starts in some time. Its managed batteries count in full only with all of their notice.
+func offering(r api.Region, t contract.Terms, in time.Duration) api.Region {
+	if in < plan.Notice(cmp.Or(t.Sustain, r.Sustain.Duration())) {
+		return r
+	}
+	return r.GivenNotice()
 }
 
 // losesHomes reports whether a sale turns to a product that some of its region's homes cannot serve.
@@ -161,6 +182,8 @@ func whyShort(region api.Region, share, offered, lost unit.Watts, terms contract
 	say(region.Outlasted(terms) && region.Unstated > 0,
 		"homes that offer %.3f MW have not said how long it would last, as old agents never do, and count only for the energy that they offer now", region.Unstated.MW())
 	say(region.LosesOldAgents(product), "%d of its homes cannot serve %v until their agents of release 0.1.0 are upgraded", region.Devices.OldAgents, product)
+	more := region.GivenNotice().OfferUnder(terms) - region.OfferUnder(terms)
+	say(more > 0, "its managed batteries would charge for %.3f MW more, in a block that was booked %v ahead", more.MW(), plan.Notice(terms.Sustain))
 	say(region.Devices.Basic > 0 && !product.Basic(), "%d of its homes cannot serve %v until their agents are upgraded", region.Devices.Basic, product)
 	return why
 }

@@ -1,6 +1,7 @@
 package reserve
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -62,7 +63,7 @@ const minuteFormat = "2006-01-02 15:04 MST"
 func periodsOf(changes []Resale, margin time.Duration, c *api.Capacity) []api.PeriodChange {
 	periods := []api.PeriodChange{}
 	for _, change := range changes {
-		period := api.PeriodChange{Regions: changedShares(change.Before, change.After, margin, c)}
+		period := api.PeriodChange{Regions: changedShares(change, margin, c)}
 		if change.To != 0 {
 			period.From, period.To = change.From.Time(), change.To.Time()
 		}
@@ -110,14 +111,16 @@ func Resales(old, next contract.Schedule, now unit.UTC) (changes []Resale) {
 	return changes
 }
 
-func changedShares(before, after contract.Contract, margin time.Duration, c *api.Capacity) (changes []api.ShareChange) {
+func changedShares(resale Resale, margin time.Duration, c *api.Capacity) (changes []api.ShareChange) {
+	before, after, in := resale.Before, resale.After, resale.From.Sub(unit.FromTime(c.Time))
 	for _, r := range c.Regions {
 		change := api.ShareChange{
 			Region: r.Name, ProductBefore: nameBeside(before.ProductOf(r.Name), after.ProductOf(r.Name)), Product: after.ProductOf(r.Name).String(),
 			Before: before.Shares[r.Name], After: after.Shares[r.Name],
 		}
 		if r.Unknown == 0 {
-			change.Offered = new(r.OfferUnderLongerLease(after.TermsOf(r.Name), margin))
+			terms := after.TermsOf(r.Name)
+			change.Offered = new(offering(r, terms, in).OfferUnderLongerLease(terms, margin))
 		}
 		changes = append(changes, change)
 	}
@@ -144,8 +147,11 @@ func changedTerms(old, next contract.Contract, c *api.Capacity) []string {
 	compare("The check-in period", "%v s", old.CheckIn.Seconds(), next.CheckIn.Seconds())
 	compare("The sustain time", "%v s", old.Sustain.Seconds(), next.Sustain.Seconds())
 	compare("The fallback", "%v%%", old.Fallback, next.Fallback)
+	compare("The cut", "%v%%", float64(old.Cut)/100, float64(next.Cut)/100)
 	for _, r := range c.Regions {
 		compare("The cover of "+r.Name, "%v%%", old.Cover(r.Name), next.Cover(r.Name))
+		compare("The group of "+r.Name, "%v", cmp.Or(old.Groups[r.Name], "none"), cmp.Or(next.Groups[r.Name], "none"))
+		compare("The standing price of "+r.Name, "%v", cmp.Or(old.Prices[r.Name], contract.NoPrice), cmp.Or(next.Prices[r.Name], contract.NoPrice))
 	}
 	return changes
 }

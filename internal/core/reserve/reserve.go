@@ -85,8 +85,12 @@ func addLasting(region *api.Region, readings []Reading) {
 		}
 		sustain := api.InSeconds(r.Assignment.Terms.Sustain)
 		region.Sustain = min(cmp.Or(region.Sustain, sustain), sustain)
-		region.Unstated = max(region.Unstated-r.Metered.Stated, 0)
+		region.Unstated = max(region.Unstated-r.Metered.Stated-r.OfferedSlow, 0)
+		m := &r.Metered.Managed
+		region.Managed.Homes, region.Managed.Empty = region.Managed.Homes+m.Homes, region.Managed.Empty+m.Empty
+		region.Managed.WithNotice += m.WithNotice(r.Assignment.Terms.Sustain)
 		for j := range region.Lasting {
+			region.Lasting[j].WithNotice += max(m.Reach[j]-m.Lasting[j], 0)
 			region.Lasting[j].Offered += r.Metered.Lasting[j]
 			region.Lasting[j].OfferedByLoads += r.Metered.LastingSwitched[j]
 		}

@@ -23,6 +23,7 @@ func Telemetry(region string, sold contract.Contract, owing settlement.Owing, re
 		t.Held += shard.Armed(r.FloorUnder(terms), terms.Product)
 		t.Baseline -= m.Draw + m.Delivered
 		t.Activated += m.Delivered
+		t.Restoring += m.Restoring
 		t.Metered += m.Homes
 		ages += m.Age * time.Duration(m.Homes)
 	}

@@ -174,7 +174,8 @@ func (h History) logged(p contract.Period, runs []run) Stretch {
 }
 
 // overruled returns a logged stretch as the last declaration of its time has it, if there is one. What that leaves out
-// is taken from the log. In a forgotten time no sustain time is, and the covers are those of the contract that ended the doubt.
+// is taken from the log, unless it is a price or a cut that was declared before. In a forgotten time no sustain time is,
+// and the covers, groups and cut are those of the contract that ended the doubt.
 func (h History) overruled(logged Stretch) Stretch {
 	i := len(h.declared) - 1
 	for i >= 0 && !holding(logged.From)(h.declared[i].Period) {
@@ -191,11 +192,22 @@ func (h History) overruled(logged Stretch) Stretch {
 		covers = h.Logged().At(unit.LastUTC)
 	}
 	s.Product, s.Sales = h.declared[i].Product, slices.Clone(h.declared[i].Sales)
+	for _, earlier := range slices.Backward(h.declared[:i]) {
+		if holding(s.From)(earlier.Period) {
+			s.takePay(earlier)
+		}
+	}
 	for i := range s.Sales {
 		sale := &s.Sales[i]
-		if sale.Endurance = cmp.Or(sale.Endurance, sustain); sale.Cover == Unstated {
-			taken := covers.SaleOf(sale.Region)
-			sale.Cover, sale.CoverAssumed = taken.Cover, taken.CoverAssumed || covers.Period != logged.Period
+		taken, later := covers.SaleOf(sale.Region), covers.Period != logged.Period
+		if sale.Endurance, sale.Group = cmp.Or(sale.Endurance, sustain), taken.Group; sale.Cover == Unstated {
+			sale.Cover, sale.CoverAssumed = taken.Cover, taken.CoverAssumed || later
+		}
+		if was := logged.SaleOf(sale.Region); sale.lacksPriceOf(was) {
+			sale.Price, sale.PayAssumed = was.Price, logged.Source == Assumed
+		}
+		if sale.Cut == Unstated {
+			sale.Cut, sale.PayAssumed = taken.Cut, sale.PayAssumed || later && sale.Price != ""
 		}
 	}
 	if logged.Source == Assumed || !s.asksTheSame(logged) {
@@ -204,6 +216,25 @@ func (h History) overruled(logged Stretch) Stretch {
 		s.Product = logged.Product
 	}
 	return s.led()
+}
+
+// takePay gives a declaration's sales the prices and the cut that they lack, and that an earlier one has. It reports whether there were any.
+func (s Stretch) takePay(earlier Stretch) (took bool) {
+	for i := range s.Sales {
+		sale, own := &s.Sales[i], earlier.In(s.Sales[i].Region)
+		if len(own) > 0 && sale.lacksPriceOf(own[0]) {
+			sale.Price, took = own[0].Price, true
+		}
+		if len(own) > 0 && sale.Cut == Unstated && own[0].Cut != Unstated {
+			sale.Cut, took = own[0].Cut, true
+		}
+	}
+	return took
+}
+
+// lacksPriceOf reports whether a sale gives no price, and is the same as another that does.
+func (s *Sale) lacksPriceOf(other Sale) bool {
+	return s.Price == "" && other.Price != "" && other.Product == s.Product && other.Watts == s.Watts
 }
 
 // Planned returns, from a time on, the sales under which plans may have been granted. Homes followed the log's even if others

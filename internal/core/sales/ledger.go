@@ -40,7 +40,7 @@ type Row struct {
 	contract.Period
 	Kind        int
 	Watts       unit.Watts
-	Price       int64
+	Price       contract.Price
 	Made, Ended int
 }
 
@@ -51,7 +51,7 @@ func (r *Row) standing() bool { return r.To == 0 }
 
 func (l *Ledger) saleOf(r *Row) Sale {
 	sale := l.Kinds[r.Kind]
-	sale.Watts, sale.Price.Hundredths = r.Watts, r.Price
+	sale.Watts, sale.Price = r.Watts, r.Price
 	return sale
 }
 
@@ -61,7 +61,7 @@ type Rows []Row
 // MarshalText writes the rows in base64.
 func (rows Rows) MarshalText() ([]byte, error) {
 	return wire.Text(wire.List(nil, rows, func(b []byte, r Row) []byte {
-		b = wire.Int(wire.Int(wire.Int(wire.Int(b, r.From), r.To-r.From), r.Watts), r.Price)
+		b = wire.Bytes(wire.Int(wire.Int(wire.Int(b, r.From), r.To-r.From), r.Watts), string(r.Price))
 		return wire.Int(wire.Int(wire.Int(b, r.Kind), r.Made), r.Ended)
 	})), nil
 }
@@ -71,7 +71,7 @@ func (rows *Rows) UnmarshalText(text []byte) error {
 	return wire.ReadText(text, func(r *wire.Reader) {
 		*rows = wire.ReadList(r, func(r *wire.Reader) (row Row) {
 			row.From = unit.UTC(r.Int())
-			row.To, row.Watts, row.Price = row.From+unit.UTC(r.Int()), unit.Watts(r.Int()), r.Int()
+			row.To, row.Watts, row.Price = row.From+unit.UTC(r.Int()), unit.Watts(r.Int()), contract.Price(r.Bytes())
 			row.Kind, row.Made, row.Ended = int(r.Int()), int(r.Int()), int(r.Int())
 			return row
 		})
@@ -165,11 +165,11 @@ func (l *Ledger) appendRows(rows Rows, lines []madeLine, ended int) Rows {
 	}
 	for _, line := range lines {
 		kind := line.sale
-		kind.Watts, kind.Price.Hundredths = 0, 0
+		kind.Watts, kind.Price = 0, ""
 		if _, known := kinds[kind]; !known {
 			kinds[kind], l.Kinds = len(l.Kinds), append(l.Kinds, kind)
 		}
-		rows = append(rows, Row{line.period, kinds[kind], line.sale.Watts, line.sale.Price.Hundredths, line.made, ended})
+		rows = append(rows, Row{line.period, kinds[kind], line.sale.Watts, line.sale.Price, line.made, ended})
 	}
 	return rows
 }
@@ -189,9 +189,11 @@ func (l *Ledger) Adopt(schedule contract.Schedule, since checkin.Moment, now uni
 	}
 }
 
-// Declare adds a declaration, and drops those that it covers up to a time. It reports whether there was room.
+// Declare adds a declaration, and drops those that it covers up to a time, unless they have a price or a cut that it lacks. It reports whether there was room.
 func (l *Ledger) Declare(d Stretch, coversTo unit.UTC) bool {
-	kept := slices.DeleteFunc(slices.Clone(l.Declared), func(old Stretch) bool { return d.From <= old.From && old.To <= coversTo })
+	kept := slices.DeleteFunc(slices.Clone(l.Declared), func(old Stretch) bool {
+		return d.From <= old.From && old.To <= coversTo && !(Stretch{Sales: slices.Clone(d.Sales)}).takePay(old)
+	})
 	if len(kept) < MaxDeclared {
 		l.Declared = append(kept, d)
 	}

@@ -188,3 +188,24 @@ func TestAForgottenSaleMayExcuseADipInTheNextLease(t *testing.T) {
 		}
 	}
 }
+
+func TestCorrectingTheCutKeepsAPriceThatWasCorrectedBefore(t *testing.T) {
+	var l Ledger
+	l.Record(contract.Contract{Shares: map[string]unit.Watts{"north": 100}, Prices: map[string]contract.Price{"north": "1 EUR"}, Cut: 10}, nil, checkin.Moment{Time: minute(0)}, 0)
+	for _, step := range []struct {
+		to             int
+		price, want    contract.Price
+		cut, wantedCut int
+	}{
+		{10, "2 EUR", "2 EUR", Unstated, 10}, {10, "", "2 EUR", 20, 20}, {6, "3 EUR", "3 EUR", Unstated, 20}, {12, "", "3 EUR", Unstated, 20}, {12, "4 EUR", "4 EUR", 0, 0},
+	} {
+		sale := Sale{Region: "north", Duty: Duty{Watts: 100}, Cover: Unstated, Price: step.price, Cut: step.cut}
+		l.Declare(Stretch{Period: contract.Period{From: minute(0), To: minute(step.to)}, Sales: []Sale{sale}}, minute(step.to))
+		if got := l.History(asDated, nil).At(minute(5)).SaleOf("north"); got.Price != step.want || got.Cut != step.wantedCut || got.PayAssumed {
+			t.Errorf("after %+v the north sold %+v", step, got)
+		}
+	}
+	if len(l.Declared) != 1 {
+		t.Errorf("%d declarations are kept, though the last says all", len(l.Declared))
+	}
+}

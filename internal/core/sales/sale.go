@@ -25,11 +25,15 @@ type Sale struct {
 	// Cover is the percentage of its watts that the region may take on for others, or [Unstated].
 	Cover int `json:",omitempty"`
 	// CoverAssumed says that nothing records the cover of this time, so that Cover is a later one. No row has it.
-	CoverAssumed bool  `json:",omitempty"`
-	Price        Price `json:",omitzero"`
+	CoverAssumed bool           `json:",omitempty"`
+	Price        contract.Price `json:",omitempty"`
+	// Cut is as in a contract, or [Unstated].
+	Cut int `json:",omitempty"`
+	// PayAssumed says that the price or the cut is from before or after a time that was forgotten. No row has it.
+	PayAssumed bool `json:",omitempty"`
 }
 
-// Unstated is the cover of a declared sale that gives none.
+// Unstated is the cover or the cut of a declared sale that gives none.
 const Unstated = -1
 
 // A Duty is what a sale asks of homes.
@@ -40,17 +44,13 @@ type Duty struct {
 	Watts     unit.Watts    `json:",omitempty"`
 }
 
-// A Price is for a megawatt in an hour, in hundredths of its currency. The zero Price is none.
-type Price struct {
-	Hundredths int64
-	Currency   string
-}
-
 // Of returns a contract's sales, in order of region.
 func Of(c contract.Contract) (sales []Sale) {
 	for _, region := range slices.Sorted(maps.Keys(c.Shares)) {
 		terms := c.TermsOf(region)
-		sales = append(sales, Sale{Region: region, Duty: Duty{terms.Product, terms.Sustain, c.Shares[region]}, Cover: c.Cover(region)})
+		sales = append(sales, Sale{
+			Region: region, Group: c.Groups[region], Duty: Duty{terms.Product, terms.Sustain, c.Shares[region]}, Cover: c.Cover(region), Price: c.Prices[region], Cut: c.Cut,
+		})
 	}
 	return sales
 }

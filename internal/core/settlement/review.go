@@ -127,6 +127,7 @@ func (m *Meter) replaceEvents(spans []Span, found []Event) {
 		}
 	}
 	slices.SortFunc(events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	m.willChange(spans[0])
 	m.Events = splice(m.Events, spans, events, Event.stay)
 }
 

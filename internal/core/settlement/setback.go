@@ -76,6 +76,7 @@ func (m *Meter) Late(e Event) (late time.Duration) {
 // apply moves the samples, and the stays with them so that events keep their ids. The clock is the one that was set.
 func (s setBack) apply(m *Meter, clock timeline.RunID) {
 	vacated, samples := Span{s.span.From - s.by, s.span.To}, m.Trace.during(s.span).shifted(-s.by)
+	m.willChange(vacated)
 	for _, stays := range [][]Event{meeting(m.Events, s.span), meeting(m.NearMisses, s.span)} {
 		for i := range stays {
 			stays[i].Start, stays[i].End = stays[i].Start-s.by, stays[i].End-s.by

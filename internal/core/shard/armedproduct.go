@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/core/timeline"
+	"prearm/protocol/admission"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -36,7 +37,7 @@ func (p armedProduct) meets(sold ...contract.Product) bool {
 			return other == contract.Static
 		}
 		return p.Rules != other.Rules || p.Side != other.Side || p.Endurance != other.Endurance ||
-			p.Shape != other.Shape && p.Shape != plan.Step || other.BatteriesOnly && !p.BatteriesOnly
+			p.Shape != other.Shape && p.Shape != plan.Step || other.BatteriesOnly && !p.BatteriesOnly || admission.TakesSlow(p.Product) && !admission.TakesSlow(other)
 	})
 }
 

@@ -34,7 +34,7 @@ func (c *contact) allowShare(offer unit.Watts, switched, suited bool) bound {
 		c.about.reason = checkin.Reason(CauseOverRating)
 		return bound{}
 	}
-	if c.suspended || !suited {
+	if c.benched() || !suited {
 		return bound{}
 	}
 	return rated

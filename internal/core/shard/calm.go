@@ -89,7 +89,7 @@ type voter struct {
 }
 
 // vote counts a request as a vote for or against calm. A device may vote each way once in half a
-// check-in period. A suspended one shows only that the shard is heard.
+// check-in period. A suspended or removed one shows only that the shard is heard.
 func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
 	c, v, now := &s.calm, &from.voter, s.ledger.Now.Fast
 	votesCalm := q.Calm >= plan.ReleasedAfter
@@ -107,7 +107,7 @@ func (s *Shard) vote(from *contact, q *checkin.Request, a *ledger.Account) {
 		c.votesSince = s.ledger.Now.Slow
 		c.heard = c.votesSince
 	}
-	if from.suspended {
+	if from.benched() {
 		return
 	}
 	s.cast(&c.question, q, a, q.Calm, q.CalmBand)

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"prearm/api"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
@@ -23,7 +25,18 @@ type about struct {
 	unproved bool
 	// oldAgent says that its last whole request was an [admission.OldAgent]'s.
 	oldAgent bool
+	// removed is changed only by [Shard.setRemoved].
+	removed bool
+	// fullUnits and lagMillis are the speeds that it last stated, or zero.
+	fullUnits uint8
+	lagMillis uint16
 }
+
+func (a *about) fullWithin() time.Duration {
+	return time.Duration(a.fullUnits) * checkin.FullWithinUnit
+}
+
+func (a *about) sensorLag() time.Duration { return time.Duration(a.lagMillis) * time.Millisecond }
 
 func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 	if !q.AckOnly {
@@ -35,16 +48,28 @@ func (a *about) note(q *checkin.Request, mayServe bool, l *label) {
 	if q.Status.Program != "" {
 		l.program = q.Status.Program
 	}
+	if q.Status.Program != "" || q.Status.SensorLag != 0 {
+		a.lagMillis = uint16(q.Status.SensorLag / time.Millisecond)
+	}
+	a.fullUnits = uint8(q.FullWithin / checkin.FullWithinUnit)
 }
 
 func (a *about) append(b []byte, l *label) []byte {
-	return wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), l.program), l.tags), a.unsuited, a.unproved, a.oldAgent)
+	timed := a.fullUnits != 0 || a.lagMillis != 0
+	b = wire.Flags(wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, a.limit), a.reason), l.program), l.tags), a.unsuited, a.unproved, a.oldAgent, timed, a.removed)
+	if timed {
+		b = wire.Uint(wire.Uint(b, a.fullUnits), a.lagMillis)
+	}
+	return b
 }
 
 func readAbout(r *wire.Reader, l *label) about {
 	a := about{limit: unit.Watts(r.UpTo(uint64(checkin.MaxWatts))), reason: checkin.Reason(r.UpTo(uint64(CauseOverRating)))}
 	l.program, l.tags = string(r.Bytes()), string(r.Bytes())
-	r.Flags(&a.unsuited, &a.unproved, &a.oldAgent)
+	var timed bool
+	if r.Flags(&a.unsuited, &a.unproved, &a.oldAgent, &timed, &a.removed); timed {
+		a.fullUnits, a.lagMillis = uint8(r.UpTo(math.MaxUint8)), uint16(r.UpTo(math.MaxUint16))
+	}
 	return a
 }
 
@@ -60,10 +85,12 @@ type Edit struct {
 	MayRaise bool       `json:",omitempty"`
 	// Forget erases the names and the tags of devices that are revoked.
 	Forget bool `json:",omitempty"`
+	// Remove takes them out of service, and Return puts them back.
+	Remove, Return bool `json:",omitempty"`
 }
 
 // MaxTagBytes bounds one device's tags, with the spaces between them.
-const MaxTagBytes = 128
+const MaxTagBytes = api.MaxTagBytes
 
 // A raise is a rise of a member's rating. Statements are bounded by ratings, so those of earlier events go by the old one.
 type raise struct {
@@ -86,7 +113,11 @@ func (s *Shard) edit(e *Edit) {
 		if e.Rating > 0 && e.Rating <= checkin.MaxWatts && c.rating != 0 && (e.MayRaise || e.Rating <= m.Rating) {
 			s.rerate(i, e.Rating)
 		}
+		if (e.Remove || e.Return) && c.rating != 0 {
+			s.setRemoved(i, e.Remove)
+		}
 		if e.Forget && (c.rating == 0 || c.travel.presence == Leaving) { // after a loss, the shard may have yet to release it again
+			s.setRemoved(i, false)
 			*l, c.about = label{}, about{}
 		}
 	}
@@ -164,7 +195,7 @@ func appendEdit(b []byte, e *Edit) []byte {
 	if b = wire.Flags(b, e != nil); e == nil {
 		return b
 	}
-	b = wire.Flags(wire.List(b, e.Devices, wire.Fixed), e.Retag, e.MayRaise, e.Forget)
+	b = wire.Flags(wire.List(b, e.Devices, wire.Fixed), e.Retag, e.MayRaise, e.Forget, e.Remove, e.Return)
 	return wire.Int(wire.Bytes(b, e.Tags), e.Rating)
 }
 
@@ -174,12 +205,12 @@ func readEdit(r *wire.Reader) *Edit {
 		return nil
 	}
 	e := &Edit{Devices: wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })}
-	r.Flags(&e.Retag, &e.MayRaise, &e.Forget)
+	r.Flags(&e.Retag, &e.MayRaise, &e.Forget, &e.Remove, &e.Return)
 	e.Tags, e.Rating = string(r.Bytes()), unit.Watts(r.Int())
 	return e
 }
 
-// Undoable returns the edit without what could not be undone, and so needs the authority (promise 9). That of nil is nil.
+// Undoable returns the edit without what could not be undone, or has an allowance of its own (promise 9). That of nil is nil.
 func (e *Edit) Undoable() *Edit {
 	if e == nil {
 		return nil

@@ -93,8 +93,8 @@ func (s *Shard) grantFallback(position int) {
 	s.countPooled(position, -1)
 	if f.sent = f.held; a.Sent.Version != a.Held.Version {
 		room := max(unit.Watts(f.held), s.assignment.FallbackBudget()-s.ledger.Fallbacks+a.Fallback)
-		if c.travel.presence == Leaving && a.Sent.Curve.Watts == 0 {
-			room = 0 // its new shard gives it what there is room for
+		if (c.travel.presence == Leaving || c.about.removed) && a.Sent.Curve.Watts == 0 {
+			room = 0 // if it is moving, its new shard gives it what there is room for
 		}
 		f.sent = int32(s.nextFallback(c, a.Switched, room))
 	}

@@ -59,10 +59,15 @@ func readMonthOffsets(r *wire.Reader) (o MonthOffsets) {
 	return o
 }
 
+// unfiled are the tallies of one figure that are not yet in the history.
+type unfiled struct {
+	// running are those of the market's present hour, and ended those that have yet to be deposited.
+	running, ended tallies
+}
+
 // looks are what each home has been seen to hold, and when.
 type looks struct {
-	// running are the tallies of the market's present hour, and ended those that have yet to be deposited.
-	running, ended tallies
+	unfiled
 	// since is the time that has passed since the last look.
 	since time.Duration
 	// next is the seam before the next tally.
@@ -71,7 +76,7 @@ type looks struct {
 	resold bool
 }
 
-// lookAtHomes credits each home with its floor for the time since the last look, and drops the readings of those that are gone.
+// lookAtHomes credits each home with its floor and its offer for the time since the last look, and drops the readings of those that are gone.
 func (s *Shard) lookAtHomes(elapsed time.Duration) {
 	l, now := &s.looks, s.moment()
 	l.since += elapsed
@@ -79,15 +84,18 @@ func (s *Shard) lookAtHomes(elapsed time.Duration) {
 	if l.since < HeldInterval && quarterOf(now.Time) <= from.Time {
 		return
 	}
-	joules, millis := make([]int64, len(s.contacts)), now.Time.Sub(from.Time).Milliseconds()
+	joules, offered, millis := make([]int64, len(s.contacts)), make([]int64, len(s.contacts)), now.Time.Sub(from.Time).Milliseconds()
 	for i := range joules {
 		a := s.ledger.Account(i)
 		joules[i] = int64(a.Floor().Watts) * millis / 1000
-		if !a.Sure() {
+		if a.Sure() {
+			offered[i] = int64(s.paidOffer(i)) * millis / 1000
+		} else {
 			s.readings.set(i, reading{})
 		}
 	}
 	l.add(tally{from: from, to: now, seam: l.next, packed: packJoules(joules)}, s.assignment.Months, len(joules))
+	s.offers.add(tally{from: from, to: now, seam: l.next, packed: packJoules(offered)}, s.assignment.Months, len(offered))
 	switch {
 	case l.resold:
 		l.next = saleSeam
@@ -99,7 +107,7 @@ func (s *Shard) lookAtHomes(elapsed time.Duration) {
 	l.since, l.resold = 0, false
 }
 
-func (l *looks) add(t tally, months MonthOffsets, homes int) {
+func (l *unfiled) add(t tally, months MonthOffsets, homes int) {
 	if n := len(l.running); n > 0 && months.hourAt(l.running[0].from.Time) != months.hourAt(t.from.Time) {
 		l.running[0].seam = hourSeam
 		l.ended = append(l.ended, slices.DeleteFunc(l.running, func(t tally) bool { return t.packed == nil })...).within(maxUnfiledBytes, homes)

@@ -101,13 +101,16 @@ func (s *Shard) BeginHeldSum(q HeldQuery) *HeldSum {
 
 // Minutes returns the ranges of the archive's index, both ends included, that hold the deposits to pass to Add.
 func (h *HeldSum) Minutes() (ranges [][2]int64) {
-	const margin = 27 * time.Hour // an undated month may have begun in any time zone
 	rates := h.query.Rates
 	if len(rates) == 0 {
 		return nil
 	}
-	asked := timeline.Range{From: rates[0].From.Add(-margin), To: rates[len(rates)-1].To}
-	for _, told := range append(h.times.Told(asked, 0), asked) {
+	const margin = 27 * time.Hour // an undated month may have begun in any time zone
+	return tallyRanges(h.times, timeline.Range{From: rates[0].From.Add(-margin), To: rates[len(rates)-1].To})
+}
+
+func tallyRanges(times *timeline.Map, asked timeline.Range) (ranges [][2]int64) {
+	for _, told := range append(times.Told(asked, 0), asked) {
 		ranges = append(ranges, [2]int64{tallyMinute(max(told.From, 0)), tallyMinute(min(told.To, unit.LastUTC))})
 	}
 	return ranges
@@ -120,16 +123,20 @@ func (h *HeldSum) Add(deposit []byte) error {
 	return r.End()
 }
 
+// dates returns the true times of a tally's start and end.
+func (t *tally) dates(times *timeline.Map) (from, to unit.UTC) {
+	if from, to = t.from.Time, t.to.Time; !t.undated {
+		from, to = times.Locate(t.from).Best, times.Locate(t.to).Best
+	}
+	if t.from.Era == t.to.Era { // as with availability, its start dates all of it
+		to = from + t.to.Time - t.from.Time
+	}
+	return from, max(to, from+1)
+}
+
 func (h *HeldSum) add(ts tallies) {
 	for _, t := range ts {
-		from, to := t.from.Time, t.to.Time
-		if !t.undated {
-			from, to = h.times.Locate(t.from).Best, h.times.Locate(t.to).Best
-		}
-		if t.from.Era == t.to.Era { // as with availability, its start dates all of it
-			to = from + t.to.Time - t.from.Time
-		}
-		w := h.query.Rates.worthOf(from, max(to, from+1))
+		w := h.query.Rates.worthOf(t.dates(h.times))
 		if w.swing <= mostSwing && !t.undated || w.swing < 1e-6 {
 			w.swing = 0
 		}

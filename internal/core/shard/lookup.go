@@ -86,6 +86,7 @@ func (s *Shard) device(i int) Device {
 	state, cause := s.standing(i)
 	return Device{
 		State: state, Cause: cause, HighestRating: s.roster.members[i].Rating, Program: l.program, Tags: l.tags,
+		FullWithin: s.contacts[i].about.fullWithin(), SensorLag: s.contacts[i].about.sensorLag(),
 		Member: s.rated(i), Heard: c.heard, Offer: a.Offer, Revocation: s.roster.revocations[c.id],
 		LargestFallback: s.largestFallback(i), Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
 		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,

@@ -29,6 +29,8 @@ type Order struct {
 	Obeyed unit.UTC `json:",omitempty"`
 
 	Enroll Applicants `json:",omitempty"`
+	// Tags, with Enroll, has those of each applicant, or is nil. One that is already a member keeps its own.
+	Tags []string `json:",omitempty"`
 	// LeastShare, with Enroll, is the shard's part of the least share that is sold for any time. Zero sets no bound on fallbacks.
 	LeastShare unit.Watts `json:",omitempty"`
 
@@ -64,6 +66,10 @@ func (o *Order) Devices() []checkin.DeviceID {
 // gives each device, which may be none.
 func (o Order) Lasting() (_ Order, tags map[checkin.DeviceID]string) {
 	tags, o.Resave = make(map[checkin.DeviceID]string), nil
+	for i, own := range o.Tags[:min(len(o.Tags), len(o.Enroll))] {
+		tags[o.Enroll[i].ID] = own
+	}
+	o.Tags = nil
 	if e := o.Edit; e != nil && e.Retag {
 		for _, id := range e.Devices {
 			tags[id] = e.Tags
@@ -86,6 +92,13 @@ func (o Order) Lasting() (_ Order, tags map[checkin.DeviceID]string) {
 func (o Order) Tagged(tags map[checkin.DeviceID]string) Order {
 	if len(tags) == 0 || o.Transfer != nil {
 		return o.withParcelsTagged(func(id checkin.DeviceID, _ string) string { return tags[id] })
+	}
+	if len(o.Enroll) > 0 {
+		o.Tags = make([]string, len(o.Enroll))
+		for i, a := range o.Enroll {
+			o.Tags[i] = tags[a.ID]
+		}
+		return o
 	}
 	devices := slices.Sorted(maps.Keys(tags))
 	e := *cmp.Or(o.Edit, &Edit{Devices: devices}) // a rating is for all that it named, and a later order corrects the tags of the others
@@ -148,6 +161,7 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		if o.Repeats != (Place{}) {
 			defer s.backdate(len(s.roster.members))
 		}
+		defer s.tagNewcomers(o, len(s.roster.members))
 		return s.enroll(o.Enroll, o.LeastShare)
 	case len(o.Revoke) > 0:
 		return nil, s.revokeAll(o.Revoke, o.Disown, s.dateOf(o))
@@ -165,6 +179,15 @@ func (s *Shard) obey(o *Order) ([]Member, error) {
 		s.resaving = o.Resave
 	}
 	return nil, nil
+}
+
+// tagNewcomers gives an enrolment's tags to the members from a position on.
+func (s *Shard) tagNewcomers(o *Order, first int) {
+	for n, tags := range o.Tags[:min(len(o.Tags), len(o.Enroll))] {
+		if i, known := s.roster.positions.Find(o.Enroll[n].ID); known && i >= first && len(tags) <= MaxTagBytes {
+			s.roster.labels[i].tags = tags
+		}
+	}
 }
 
 // Append appends the encoded place to b.
@@ -185,7 +208,7 @@ func appendOrder(b []byte, o *Order) []byte {
 	b = wire.Uint(wire.List(wire.Uint(o.Repeats.Append(o.Place.Append(b)), o.Obeyed), o.Enroll, appendApplication), o.LeastShare)
 	b = wire.List(wire.Flags(wire.List(b, o.Revoke, appendRevoked), o.Disown), o.Former, wire.Fixed)
 	b = wire.Bytes(wire.List(appendTransfer(b, o.Transfer), o.Past, appendRange), o.Resave)
-	b = wire.List(b, o.Arrivals, appendArrival)
+	b = wire.List(wire.List(b, o.Arrivals, appendArrival), o.Tags, wire.Bytes[string])
 
 	return appendEdit(wire.Uint(wire.Uint(b, o.Suspension.Action), o.Suspension.Device), o.Edit)
 }
@@ -200,7 +223,7 @@ func readOrder(r *wire.Reader) *Order {
 	r.Flags(&o.Disown)
 	o.Former = wire.ReadList(r, func(r *wire.Reader) checkin.DeviceID { return checkin.DeviceID(r.Fixed()) })
 	o.Transfer, o.Past, o.Resave = readTransfer(r), wire.ReadList(r, readRange), append(Resaving(nil), r.Bytes()...)
-	o.Arrivals = wire.ReadList(r, readArrival)
+	o.Arrivals, o.Tags = wire.ReadList(r, readArrival), wire.ReadList(r, func(r *wire.Reader) string { return string(r.Bytes()) })
 
 	o.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	o.Edit = readEdit(r)

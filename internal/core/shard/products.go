@@ -68,7 +68,7 @@ type fitness uint8
 const (
 	// outdated is a home whose agent would answer the product wrongly.
 	outdated fitness = iota
-	// unfit is one whose program or envelope rules the product out.
+	// unfit is one whose program or envelope rules the product out, or that is too late for any.
 	unfit
 	// turnedAway is one whose equipment does.
 	turnedAway
@@ -78,10 +78,11 @@ const (
 )
 
 func (s *Shard) fitnessOf(q *checkin.Request, c *contact, a *ledger.Account) fitness {
-	switch flaw := admission.Judge(s.assignment.Terms.Product, admission.Typical(a.Kind())); {
+	equipment := equipmentOf(a, q.FullWithin)
+	switch flaw := admission.Judge(s.assignment.Terms.Product, equipment); {
 	case admission.OldAgent(q) && s.assignment.ShutsOutOldAgents():
 		return outdated
-	case !s.speaks(q, a, c.about.oldAgent && s.assignment.ShutsOutOldAgents()):
+	case equipment.Useless(), !s.speaks(q, a, c.about.oldAgent && s.assignment.ShutsOutOldAgents()):
 		return unfit
 	case flaw == 0:
 		return fit
@@ -90,6 +91,13 @@ func (s *Shard) fitnessOf(q *checkin.Request, c *contact, a *ledger.Account) fit
 	default:
 		return turnedAway
 	}
+}
+
+// equipmentOf takes a home's speed as it states it, and all else as is typical of its kind.
+func equipmentOf(a *ledger.Account, fullWithin time.Duration) admission.Equipment {
+	e := admission.Typical(a.Kind())
+	e.FullWithin = fullWithin
+	return e
 }
 
 // suited reports whether the request's home is planned for as any other. Nobody could take over from a slow load in a
@@ -130,9 +138,9 @@ func (a Assignment) withoutWarrants() Assignment {
 	return a
 }
 
-// sellsOther reports whether a neighbour's region has sold another product. Its homes then cannot stand in for this one's.
+// sellsOther reports whether a neighbour's region has sold another product, or is in another group. Its homes then cannot stand in for this one's.
 func (s *Shard) sellsOther(n Neighbour) bool {
-	return s.assignment.Mixed && n.Product != s.assignment.Terms.Product
+	return s.assignment.Mixed && n.Product != s.assignment.Terms.Product || n.Group != s.assignment.Group
 }
 
 // endLoansAcrossProducts recalls what is lent to such neighbours, and gives back what is borrowed from them.
@@ -153,6 +161,9 @@ func (s *Shard) endLoansAcrossProducts(neighbours []Neighbour) {
 func (m *Summary) FloorUnder(sold contract.Terms) Profile {
 	own := &m.Assignment.Terms
 	if own.Product.GrantedRules() != sold.Product.GrantedRules() || own.Sustain < sold.Sustain || admission.BatteriesOnly(sold.Product) && !admission.BatteriesOnly(own.Product) {
+		return Profile{}
+	}
+	if m.OfferedSlow > 0 && !admission.TakesSlow(sold.Product) && admission.TakesSlow(own.Product) {
 		return Profile{}
 	}
 	return m.Floor

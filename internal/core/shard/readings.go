@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/wire"
 )
 
-// Metered sums what the homes that hold a valid plan last measured. No plan and no payment depends on it.
+// Metered sums what the homes that hold a valid plan last measured. No share and no payment depends on it.
 type Metered struct {
 	_ struct{} `cbor:",toarray"`
 
@@ -20,22 +20,44 @@ type Metered struct {
 	Unplanned unit.Watts
 	// Age is the mean time since those readings arrived.
 	Age time.Duration
+	// Restoring is the power by which those in a test of it are bringing their charge back.
+	Restoring unit.Watts
+	// Slow has what slow batteries say of their stamina, whether or not the product takes them. They are in neither Stated nor Lasting.
+	Slow Stamina
+	// SlowManaged is the same for Managed.
+	SlowManaged Managed
 	// Stated sums the offers of those that say how long theirs would last.
 	Stated unit.Watts
 	// Lasting is how much of that would last for each of [checkin.LongSustains], and LastingSwitched the loads' part.
 	Lasting, LastingSwitched [len(checkin.LongSustains)]unit.Watts
+	Managed                  Managed
+}
+
+// A Stamina sums the offers of some homes that say how long theirs would last.
+type Stamina struct {
+	_ struct{} `cbor:",toarray"`
+
+	Stated  unit.Watts
+	Lasting [len(checkin.LongSustains)]unit.Watts
 }
 
 // A reading is one home's. at counts seconds on the ledger's slow clock, from 1. The zero reading is none.
 type reading struct {
 	draw, delivered, unplanned int32
+	restoring                  int32
 	at                         uint32
 	// offer is zero unless percent says how much of it would last.
 	offer        int32
 	percent      [len(checkin.LongSustains)]uint8
+	reach        [len(checkin.LongSustains)]int32 // zero unless the home is managed
 	switched     bool
+	slow         bool
 	oldAgent     bool // a copy of the contact's
 	earlierAgent bool // by the label's program
+}
+
+func (r *reading) lasting(i int) unit.Watts {
+	return unit.Watts(r.offer) * unit.Watts(r.percent[i]) / 100
 }
 
 func (m *Metered) addOffer(r *reading, sign unit.Watts) {
@@ -44,9 +66,18 @@ func (m *Metered) addOffer(r *reading, sign unit.Watts) {
 	} else if r.earlierAgent {
 		m.EarlierAgents += int(sign)
 	}
+	if r.slow {
+		m.SlowManaged.add(r, sign)
+		m.Slow.Stated += sign * unit.Watts(r.offer)
+		for i, percent := range r.percent {
+			m.Slow.Lasting[i] += sign * (unit.Watts(r.offer) * unit.Watts(percent) / 100)
+		}
+		return
+	}
 	m.Stated += sign * unit.Watts(r.offer)
-	for i, percent := range r.percent {
-		lasting := sign * (unit.Watts(r.offer) * unit.Watts(percent) / 100)
+	m.Managed.add(r, sign)
+	for i := range r.percent {
+		lasting := sign * r.lasting(i)
 		if m.Lasting[i] += lasting; r.switched {
 			m.LastingSwitched[i] += lasting
 		}
@@ -71,6 +102,7 @@ func (rs *readings) set(position int, r reading) {
 	rs.sum.Draw += unit.Watts(r.draw - old.draw)
 	rs.sum.Delivered += unit.Watts(r.delivered - old.delivered)
 	rs.sum.Unplanned += unit.Watts(r.unplanned - old.unplanned)
+	rs.sum.Restoring += unit.Watts(r.restoring - old.restoring)
 	rs.sum.addOffer(&old, -1)
 	rs.sum.addOffer(&r, 1)
 	rs.at += int64(r.at) - int64(old.at)
@@ -79,7 +111,7 @@ func (rs *readings) set(position int, r reading) {
 func (s *Shard) second() uint32 { return uint32(time.Duration(s.ledger.Now.Slow)/time.Second) + 1 }
 
 // noteReading believes a home as far as its rating (promise 8).
-func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts) {
+func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts, allowed bound) {
 	t := &q.Telemetry
 	if !t.Given {
 		return
@@ -88,10 +120,24 @@ func (s *Shard) noteReading(position int, q *checkin.Request, rating unit.Watts)
 	r := reading{draw: int32(min(max(measuredDraw(q, about), -rating), rating)), delivered: int32(min(t.Delivered, rating)), at: s.second(), oldAgent: about.oldAgent}
 	r.earlierAgent = s.runsEarlierAgent(position)
 	a := s.ledger.Account(position)
-	if q.Stamina.Given && a.Offer > 0 {
-		r.offer, r.percent, r.switched = int32(a.Offer), q.Stamina.Percent, a.Switched
-	} else if before := s.readings.each; q.HasReports() && a.Offer > 0 && position < len(before) && before[position].offer > 0 {
-		r.offer, r.percent, r.switched = int32(a.Offer), before[position].percent, a.Switched
+	offer := a.Offer
+	if a.Slow() {
+		offer = a.OfferToAny()
+	}
+	if q.Stamina.Given && offer > 0 {
+		r.offer, r.percent, r.switched, r.slow = int32(offer), q.Stamina.Percent, a.Switched, a.Slow()
+	} else if before := s.readings.each; q.HasReports() && offer > 0 && position < len(before) && before[position].offer > 0 {
+		r.offer, r.percent, r.switched, r.slow = int32(offer), before[position].percent, a.Switched, a.Slow()
+	}
+	if r.offer > 0 { // one that offers nothing is about to lose its share
+		r.restoring = int32(min(t.Restoring, rating))
+	}
+	if before := s.readings.each; q.HasReports() && position < len(before) {
+		q.Reach = before[position].wholeReach()
+	}
+	if !a.Switched && s.contacts[position].travel.presence != Leaving {
+		r.setReach(q.Reach, allowed.most)
+		r.slow = r.slow || r.managed() && a.Slow()
 	}
 	if cut := q.Holding.Watts - a.Floor().Watts; q.Frozen && cut > 0 {
 		r.unplanned = int32(unit.Watts(r.delivered) * cut / q.Holding.Watts)
@@ -112,7 +158,10 @@ func (s *Shard) appendSelling(b []byte) []byte {
 	return wire.List(s.looks.append(b), s.readings.each, func(b []byte, r reading) []byte {
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Int(b, r.draw), r.delivered), r.at), r.unplanned)
 		if b = wire.Uint(b, r.offer); r.offer > 0 {
-			b = append(wire.Flags(b, r.switched), r.percent[:]...)
+			b = append(wire.Flags(b, r.switched, r.slow, r.restoring > 0), r.percent[:]...)
+		}
+		if r.restoring > 0 {
+			b = wire.Uint(b, r.restoring)
 		}
 		return b
 	})
@@ -133,9 +182,13 @@ func readReading(r *wire.Reader) reading {
 	whole := readMeasured(r)
 	whole.unplanned = int32(r.UpTo(uint64(checkin.MaxWatts)))
 	if whole.offer = int32(r.UpTo(uint64(checkin.MaxWatts))); whole.offer > 0 {
-		r.Flags(&whole.switched)
+		var restores bool
+		r.Flags(&whole.switched, &whole.slow, &restores)
 		for i := range whole.percent {
 			whole.percent[i] = uint8(r.UpTo(100))
+		}
+		if restores {
+			whole.restoring = int32(r.UpTo(uint64(checkin.MaxWatts)))
 		}
 	}
 	return whole

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -23,10 +24,11 @@ const (
 	StateFallback
 	StateSuspended
 	StateRevoked
+	StateRemoved
 )
 
 // StateNames are the API's words for the states.
-var StateNames = [...]string{"", "new", "armed", "standby", "responding", "fallback", "suspended", "revoked"}
+var StateNames = [...]string{"", "new", "armed", "standby", "responding", "fallback", "suspended", "revoked", "removed"}
 
 // A Cause is why a device adds nothing to the offer. Up to checkin.MaxReason it is the
 // [checkin.Reason] that the device gave. The rest are what its shard has noticed.
@@ -44,20 +46,23 @@ const (
 	CauseSuspended
 	CauseUnsuited
 	CauseOldAgent
+	CauseTooSlow
 )
 
 // CauseNames are the API's words for the causes.
 var CauseNames = [...]string{
 	"", "opted_out", "empty", "idle", "needed", "equipment_fault", "no_readings", "export_limit", "controlled", "settling",
-	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited", "old_agent",
+	"over_rating", "unstated", "never_heard", "unheard", "deaf", "restarting", "false_response", "suspended", "unsuited", "old_agent", "too_slow",
 }
 
-// standing returns a member's state and, if it is not revoked and adds nothing to the offer, the cause.
+// standing returns a member's state and, if it is in service and adds nothing to the offer, the cause.
 func (s *Shard) standing(position int) (State, Cause) {
 	c, a := &s.contacts[position], s.ledger.Account(position)
 	switch {
 	case c.rating == 0:
 		return StateRevoked, 0
+	case c.about.removed:
+		return StateRemoved, 0
 	case c.suspended:
 		return StateSuspended, CauseSuspended
 	case c.heard == 0:
@@ -83,6 +88,8 @@ func (s *Shard) standing(position int) (State, Cause) {
 		return state, CauseFalseResponse
 	case c.about.unsuited && c.about.oldAgent && s.assignment.ShutsOutOldAgents():
 		return state, CauseOldAgent
+	case c.about.unsuited && admission.Judge(s.assignment.Terms.Product, equipmentOf(a, c.about.fullWithin())) == admission.Late:
+		return state, CauseTooSlow
 	case c.about.unsuited:
 		return state, CauseUnsuited
 	case c.about.reason == 0:
@@ -98,6 +105,8 @@ func (s *Shard) longUnheard(c *contact) bool {
 // standingOnItsWay is [Shard.standing] for a member that has just been released, and so has no share.
 func (s *Shard) standingOnItsWay(position int) (State, Cause) {
 	switch c := &s.contacts[position]; {
+	case c.about.removed:
+		return StateRemoved, 0
 	case c.travel.suspended:
 		return StateSuspended, CauseSuspended
 	case c.heard == 0:
@@ -113,6 +122,8 @@ func (s *Shard) standingOnItsWay(position int) (State, Cause) {
 type Search struct {
 	// Text, in lower case, is part of a name, of an id, of a tag or of the name of a program.
 	Text string
+	// Customer is the whole of a name, or its part before a slash.
+	Customer string `json:",omitempty"`
 	// Since is the earliest time of enrolment.
 	Since unit.UTC
 	State State
@@ -181,6 +192,9 @@ func (s *Shard) Search(q Search) (found Found) {
 			continue
 		}
 		if q.Since != 0 && s.roster.members[i].Enrolled < q.Since || q.Text != "" && !s.matches(i, q.Text, mayBeID) {
+			continue
+		}
+		if q.Customer != "" && !ownedBy(s.roster.labels[i].name, q.Customer) {
 			continue
 		}
 		state, cause := s.standing(i)

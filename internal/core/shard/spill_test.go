@@ -9,7 +9,7 @@ import (
 
 func TestATurnInThePreviousFormatGoesOnByDepth(t *testing.T) {
 	b := appendAssignment(nil, Assignment{Revision: 3, Share: 200, Leeway: 400})
-	r := wire.NewReader(b[:len(b)-5]) // that format lacks the last five numbers
+	r := wire.NewReader(b[:len(b)-8]) // that format lacks the last eight numbers
 	if o := readPreviousAssignment(&r); r.End() != nil || o.Resale.From != 600 || o.Resale.To != 200 || o.FleetResale != o.Resale || o.Leeway != 400 {
 		t.Errorf("read %+v: %v", o, r.End())
 	}

@@ -128,7 +128,7 @@ func (s *Shard) takeover(of ID, series uint64) *standby.Takeover {
 // takeOver borrows the shard's part of a lapsed lease, once no response can be running under that lease's plans (promise 5).
 func (s *Shard) takeOver(l *standby.Lapse, neighbours []Neighbour) {
 	a := &s.assignment
-	i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Shard && n.Unheard })
+	i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Shard && n.Unheard && n.Group == a.Group })
 	if i < 0 || l.Epoch != a.Epoch || l.Revision > a.Revision || l.Product != a.Terms.Product || !s.holder.MayTake(s.ledger.Now, l) {
 		return
 	}

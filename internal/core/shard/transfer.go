@@ -180,6 +180,7 @@ func (s *Shard) takeBack(parcels []parcel, at unit.UTC) {
 			s.rerate(i, p.member.Rating)
 			s.rerate(i, cmp.Or(p.contact.about.limit, p.member.Rating))
 			s.setSuspended(i, p.contact.travel.suspended)
+			s.setRemoved(i, p.contact.about.removed)
 			s.roster.labels[i].tags = p.label.tags
 		}
 		s.roster.stays = append(s.roster.stays, Stay{Device: c.id, Index: s.index, Moves: c.travel.moves, Since: at})
@@ -274,6 +275,7 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	p.label.name = s.roster.labels[i].name
 	s.contacts[i], s.roster.labels[i] = c, p.label
 	s.setSuspended(i, suspended)
+	s.setRemoved(i, c.about.removed)
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
 	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))

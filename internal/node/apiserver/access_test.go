@@ -15,7 +15,7 @@ import (
 
 func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		roles := []string{"meter", "read", "operate", "administer"}
+		roles := []string{"meter", "read", "customers", "operate", "administer"}
 		var secrets []string
 		for _, role := range roles {
 			secrets = append(secrets, must(w.CreateToken(w.ctx, role, role)).Secret)
@@ -42,10 +42,11 @@ func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 				method, path := strings.ToUpper(method), regexp.MustCompile(`{\w+}`).ReplaceAllString(pattern, "1")
 				weak := map[string][]string{
 					"[map[token:[]]]":           nil,
-					"[map[token:[meter]]]":      secrets[1:2],
+					"[map[token:[meter]]]":      secrets[1:3],
 					"[map[token:[read]]]":       secrets[:1],
-					"[map[token:[operate]]]":    secrets[:2],
-					"[map[token:[administer]]]": secrets[:3],
+					"[map[token:[customers]]]":  secrets[:2],
+					"[map[token:[operate]]]":    secrets[:3],
+					"[map[token:[administer]]]": secrets[:4],
 					"[map[authority:[]]]":       secrets,
 				}
 				tooWeak, known := weak[fmt.Sprint(op.Security)]

@@ -1,11 +1,13 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"prearm/api"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/pay"
 	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -19,7 +21,8 @@ func (s *Server) auctionRoutes() {
 
 type booking struct {
 	Overselling
-	Body api.Booking
+	DryRun bool `query:"dry_run" doc:"Refuse what would be refused, or answer with the contract as it would be, and book nothing."`
+	Body   api.Booking
 }
 
 func (s *Server) bookResults(ctx context.Context, in *booking) (*body[api.ContractStatus], error) {
@@ -29,17 +32,25 @@ func (s *Server) bookResults(ctx context.Context, in *booking) (*body[api.Contra
 		if r.From <= 0 || r.To <= r.From || !slices.Contains(regions, r.Region) {
 			return nil, invalid("result %d is for %q from %v to %v: give one of the regions %q, and an end after the start", i+1, r.Region, r.From, r.To, regions)
 		}
+		_, unread := r.Price.Lots(r.Share)
+		if err := cmp.Or(unread, pay.CheckCurrency(r.Price)); err != nil {
+			return nil, invalid("result %d: %v", i+1, err)
+		}
 	}
 	asks := in.unlessConfirmed(func(old, _ contract.Schedule, now unit.UTC) reserve.Asked {
 		return reserve.Booked(in.Body.Results, old, now)
 	})
-	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), asks, func(old contract.Schedule) (contract.Schedule, error) {
+	edit := func(old contract.Schedule) (contract.Schedule, error) {
 		schedule, err := old.WithResults(results)
 		if err != nil {
 			return schedule, invalid("%v", err)
 		}
 		return schedule, nil
-	})
+	}
+	if in.DryRun {
+		return s.rehearseBooking(ctx, asks, edit)
+	}
+	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), asks, edit)
 }
 
 // setArming changes no sale, so it waits for no shard. One that is away stands down when it hears.

@@ -49,7 +49,7 @@ func (r route) surety() surety {
 		return unsure // they show an outage, so must not wait for its end
 	case "decide", "skip-entry", "read-clock", "get-openapi":
 		return unsure // they concern this node alone
-	case "post-meter", "get-contract", "get-backup", "get-incremental-backup":
+	case "post-meter", "get-contract", "get-backup", "get-incremental-backup", "read-feed":
 		return unsure // they go to the leader themselves
 	case "get-whoami", "list-tokens", "get-keys", "get-envelope", "get-provider", "list-regions":
 		return ifPossible

@@ -19,7 +19,7 @@ import (
 var editCall = rpc.LeaderJSON[relayed[api.DeviceEdit], *struct{}, *huma.ErrorModel]("api.edit")
 
 func (s *Server) editRoutes() {
-	serve(s, route{role: fleet.Operate, pattern: "POST /v1/devices/edits", id: "edit-devices", summary: "Change some devices' tags or ratings"},
+	serve(s, route{role: fleet.Customers, pattern: "POST /v1/devices/edits", id: "edit-devices", summary: "Change some devices' tags or, with the role operate, a rating"},
 		func(ctx context.Context, in *body[api.DeviceEdit]) (*struct{}, error) {
 			return onLeader(ctx, s, editCall, s.editDevices, in.Body)
 		})
@@ -42,9 +42,7 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	edit := shard.Edit{Rating: in.Rating, MayRaise: caller(ctx).Role == fleet.Authority}
 	var given []string
 	if edit.Retag = in.Tags != nil; edit.Retag {
-		if edit.Tags = storedTags(*in.Tags); len(edit.Tags) > shard.MaxTagBytes {
-			return nil, invalid("the tags take %d bytes, with a space between each two: use %d at most", len(edit.Tags), shard.MaxTagBytes)
-		}
+		edit.Tags = api.JoinTags(*in.Tags)
 		given = append(given, "new tags") // not the tags themselves, which could then never be forgotten
 	}
 	if in.Rating != 0 {
@@ -97,23 +95,11 @@ func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit shard.Ed
 	}
 	for _, id := range in.Devices {
 		d := seen[id]
-		if repeat := edit.Retag && d.Tags == edit.Tags; !repeat && storedTags(tagsOf(d.Tags)) != storedTags(*in.TagsWere) {
+		if repeat := edit.Retag && d.Tags == edit.Tags; !repeat && api.JoinTags(tagsOf(d.Tags)) != api.JoinTags(*in.TagsWere) {
 			return nil, conflict("the tags of %q have changed since you read them, and are now %q: start again from those", d.Name, d.Tags)
 		}
 	}
 	return progress, nil
-}
-
-// storedTags keeps each tag as it was first written. A search ignores case, so two that differ only in that are one.
-func storedTags(tags []string) string {
-	var kept []string
-	seen := make(map[string]bool)
-	for _, tag := range tags {
-		if lower := strings.ToLower(tag); !seen[lower] {
-			kept, seen[lower] = append(kept, tag), true
-		}
-	}
-	return strings.Join(kept, " ")
 }
 
 // checkRating gives the reason why a shard would pass over a new rating, or why it would not be true.

@@ -111,6 +111,9 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	if faults := checkApplicants(applicants, config); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
+	if faults := checkTagsOf(in.Body); len(faults) > 0 {
+		return nil, huma.Error422UnprocessableEntity("some tags are not valid, so no device was enrolled", details(faults)...)
+	}
 	if in.DryRun {
 		in.Body.HeldIDs = nil // their shards may have to be made
 	}
@@ -155,14 +158,14 @@ func (s *Server) prepareEnrolment(ctx context.Context, in api.Applications) (x f
 		t.Routes = t.Routes.With(placed.routes...)
 	}
 	batches := sortIntoShards(in, placed.ids, t)
-	orders, newcomers, err := s.vet(ctx, in.Devices, batches, progress)
+	orders, newcomers, err := s.vet(ctx, in, batches, progress)
 	x = fleet.Ordering{Orders: orders, Claim: namesOf(newcomers), KeyOwners: ownersOf(newcomers), Note: enrolmentNote(in.Devices, len(newcomers))}
 	x.Sought, x.FirstRoutes = placed.search(newcomers, progress), placed.routes
 	return x, batches, len(newcomers), err
 }
 
 // vet has the shards check an enrolment. It returns the applicants that are not yet members, and the orders that enrol them.
-func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch, progress fleetserver.Progress) (orders []fleet.Order, newcomers []api.Applicant, err error) {
+func (s *Server) vet(ctx context.Context, in api.Applications, batches map[shard.ID]*shardBatch, progress fleetserver.Progress) (orders []fleet.Order, newcomers []api.Applicant, err error) {
 	var mu sync.Mutex
 	config, unheard, added := s.cfg.FleetConfig(), make(map[string]int), make(map[string]int)
 	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
@@ -175,7 +178,10 @@ func (s *Server) vet(ctx context.Context, applicants []api.Applicant, batches ma
 		order := fleet.Order{Shard: id, Seen: progress[id].Orders}
 		for i, a := range own.applicants {
 			if _, isNew := slices.BinarySearch(v.Newcomers, i); isNew {
-				order.Enroll, newcomers = append(order.Enroll, a), append(newcomers, applicants[own.rows[i]])
+				order.Enroll, newcomers = append(order.Enroll, a), append(newcomers, in.Devices[own.rows[i]])
+				if len(in.Tags) > 0 {
+					order.Tags = append(order.Tags, api.JoinTags(in.Tags[a.Name]))
+				}
 			}
 		}
 		orders = append(orders, order)
@@ -239,6 +245,24 @@ func checkApplicants(applicants []api.Applicant, config *fleet.Config) []api.Fau
 		if _, possible := config.Topology.RegionOf(id.Shard()); possible && len(faults) < api.MaxFaults {
 			faults = append(faults, api.DeviceFault(i, fmt.Sprintf("name %q could be the id of another device: give it a prefix", a.Name)))
 		}
+	}
+	return faults
+}
+
+func checkTagsOf(in api.Applications) (faults []api.Fault) {
+	named := 0
+	for i, a := range in.Devices {
+		tags, given := in.Tags[a.Name]
+		if !given {
+			continue
+		}
+		named++
+		if err := api.CheckTags(tags); err != nil && len(faults) < api.MaxFaults {
+			faults = append(faults, api.DeviceFault(i, err.Error()))
+		}
+	}
+	if named < len(in.Tags) {
+		faults = append(faults, api.Fault{Location: "body.tags", Message: "one of these names is not among the devices: spell it as there"})
 	}
 	return faults
 }

@@ -57,14 +57,14 @@ func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Ou
 func (s *Server) HandleRelayed() {
 	s.settler.Serve()
 	straysJob.Handle(s.settler, s.findStrays)
-	handleRelayed(s, enrolmentCall, s.admit, s.relayedEnrolments)
-	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
-	handleRelayed(s, editCall, s.editDevices, nil)
+	handleRelayed(s, enrolmentCall, s.admit, fleet.Customers, s.relayedEnrolments)
+	handleRelayed(s, suspensionCall, s.orderSuspension, fleet.Operate, nil)
+	handleRelayed(s, editCall, s.editDevices, fleet.Customers, nil)
 	signInCall.Handle(s.cfg.Leaders, s.redeem)
 }
 
 // handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.
-func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(context.Context, In) (Out, error), gate *gate) {
+func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(context.Context, In) (Out, error), need fleet.Role, gate *gate) {
 	s.cfg.Leaders.HandleLeader(call.Method.Name, func(ctx context.Context, _ topology.GroupID, request []byte) ([]byte, error) {
 		if len(request) > 2*maxBody {
 			return nil, errors.New("the relayed request is too long")
@@ -79,7 +79,7 @@ func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(con
 			defer leave()
 		}
 		return call.Serve(request, func(r relayed[In]) (out Out, err error) {
-			ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
+			ctx, err := s.asBearer(ctx, r.Secret, need)
 			if err == nil {
 				out, err = run(withChange(withTurn(ctx, r.After), r.Change), r.Input)
 			}

@@ -113,7 +113,7 @@ func (m metricWriter) traffic(s *Server) {
 	m.counter("pair_keys_total", "Pair keys that were worked out, and not read from the disk.", stats.Proofs.Paired)
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
 	m.counter("queue_refusals_total", full, s.ordersTurnedAway.Load(), "queue", "orders")
-	for _, g := range []*gate{s.exports, s.datings, s.lookups, s.enrolments, s.relayedEnrolments, s.streams} {
+	for _, g := range []*gate{s.exports, s.datings, s.lookups, s.enrolments, s.relayedEnrolments, s.streams, s.feeds} {
 		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
 	}
 	var calls uint64
@@ -185,7 +185,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))
 		gauge("overdue_watts", "The part of the ceiling that is with devices which have missed two check-ins.", float64(r.Overdue))
 		gauge("offered_watts", "What its devices say they could deliver.", float64(r.Offered))
-		gauge("enrolled_devices", "Devices enrolled and not revoked.", float64(r.Devices.Enrolled))
+		gauge("enrolled_devices", "Devices enrolled, less those revoked, and those removed that hold no lease.", float64(r.Devices.Enrolled))
 		gauge("leased_devices", "Devices that surely hold a valid plan.", float64(r.Devices.Leased))
 		gauge("armed_devices", "Leased devices with a share.", float64(r.Devices.Armed))
 		gauge("pending_devices", "Devices that have yet to acknowledge new terms.", float64(r.Devices.Pending))

@@ -18,7 +18,7 @@ import (
 )
 
 func (s *Server) moveRoutes() {
-	serve(s, route{role: fleet.Authority, pattern: "POST /v1/moves", id: "move-devices", summary: "Begin to move devices to another region"}, s.moveDevices)
+	serve(s, route{role: fleet.Customers, pattern: "POST /v1/moves", id: "move-devices", summary: "Begin to move devices to another region"}, s.moveDevices)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/moves", id: "list-moves", summary: "List the moves that are under way"}, s.listMoves)
 	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/regions/{name}", id: "retire-region", summary: "Retire a region that has no devices and no share"}, s.retireRegion)
 }
@@ -131,7 +131,7 @@ func (s *Server) retireRegion(ctx context.Context, in *nodePath) (*struct{}, err
 		if err != nil {
 			return nil, err
 		}
-		if summary.Enrolled > 0 {
+		if summary.Enrolled+summary.Unplugged > 0 {
 			return nil, huma.Error409Conflict("the region still has devices: move or revoke them, and see prearm region list")
 		}
 		x.Seen[id] = progress[id].Orders

@@ -19,7 +19,10 @@ func (s *Server) order(ctx context.Context, id uint64, x fleet.Ordering) error {
 	if err != nil || len(x.Orders) == 0 {
 		return err
 	}
-	shards := each(x.Orders, func(o fleet.Order) shard.ID { return o.Shard })
+	return s.awaitObeyed(ctx, each(x.Orders, func(o fleet.Order) shard.ID { return o.Shard }))
+}
+
+func (s *Server) awaitObeyed(ctx context.Context, shards []shard.ID) error {
 	if err := s.cfg.Fleet.AwaitOrders(ctx, fleet.OrderFilter{Shards: shards}); err != nil {
 		return fmt.Errorf("the change is recorded, and takes effect when its shards answer: %s", err.Error())
 	}

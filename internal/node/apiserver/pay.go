@@ -21,6 +21,7 @@ import (
 )
 
 func (s *Server) payRoutes() {
+	s.earningsRoutes()
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}", id: "get-month", summary: "See what each region sold, held and delivered in each hour of a month"}, s.month)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/months/{month}/homes", id: "list-holders", summary: "See what each of a region's homes held in a month"}, s.holders)
 	serve(s, route{
@@ -69,7 +70,7 @@ func (s *Server) booksOf(ctx context.Context, in MonthPath) (span settlement.Spa
 
 type monthQuery struct {
 	MonthPath
-	Bare bool `query:"bare" doc:"Leave out the hours."`
+	Bare bool `query:"bare" doc:"Leave out the hours and the days."`
 }
 
 // reckon works out a month. It also returns what dates the shards' times in it.
@@ -93,7 +94,7 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	}
 	m := reckoning.Month
 	m.TimeZone = cmp.Or(s.cfg.FleetConfig().TimeZone, "UTC")
-	if in.Bare {
+	if s.addRevenue(&m, &reckoning, in.Bare); in.Bare {
 		m.Hours = m.Hours[:0]
 	}
 	return reply(m, nil)

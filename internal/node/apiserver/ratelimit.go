@@ -30,6 +30,7 @@ type rateLimits map[fleet.Role]*rate.Limiter
 
 func newRateLimits(burst int) rateLimits {
 	return rateLimits{
+		fleet.Customers:  rate.NewLimiter(changesPerSecond, burst),
 		fleet.Operate:    rate.NewLimiter(changesPerSecond, burst),
 		fleet.Administer: rate.NewLimiter(changesPerSecond, burst),
 	}

@@ -26,6 +26,8 @@ type deviceQuery struct {
 	Since    time.Time `query:"enrolled_since"`
 	After    string    `query:"after" doc:"The last page's next."`
 	Limit    int       `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+
+	customer string
 }
 
 const cursorFormat = "%d-%d" // a shard, and a position in its roster
@@ -38,12 +40,12 @@ func (q *deviceQuery) search() (shard.Search, error) {
 	case cause < 0:
 		return shard.Search{}, invalid("unknown cause %q: use one of %s", q.Cause, strings.Join(shard.CauseNames[1:], ", "))
 	}
-	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause), Unproved: q.Unproved}
+	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause), Unproved: q.Unproved, Customer: q.customer}
 	if !q.Since.IsZero() {
 		search.Since = unit.FromTime(q.Since)
 	}
 	// A move never changes a device's place in the whole list, so its pages have each device once.
-	search.Enrolled = q.Region == "" && search.Text == "" && search.Since == 0 && state == 0 && cause == 0 && !q.Unproved
+	search.Enrolled = q.Region == "" && search.Text == "" && search.Since == 0 && state == 0 && cause == 0 && !q.Unproved && q.customer == ""
 	return search, nil
 }
 

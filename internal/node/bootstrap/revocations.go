@@ -73,7 +73,7 @@ func (b *Backup) RepeatRevocations(audit []api.AuditEntry) ([]Revocation, error)
 func readMoves(audit []api.AuditEntry) *annals.Reader {
 	reader := new(annals.Reader)
 	for _, e := range audit {
-		if e.Actor == fleet.AuthorityActor || e.Actor == fleet.ClusterActor {
+		if e.Actor == fleet.AuthorityActor || e.Actor == fleet.ClusterActor || annals.BeginsMove(e.Action) {
 			reader.Read(unit.FromTime(e.Time), e.Action)
 		}
 	}

@@ -41,6 +41,8 @@ type RegionSpec struct {
 	Cover *int `yaml:"cover_percent"`
 	// Product does the same.
 	Product *contract.Product `yaml:"product"`
+	// Group, if given, names the regions with which it is scored, and for which it may cover.
+	Group string `yaml:"group"`
 }
 
 // A ContractSpec is the first contract's terms. Each has a default.
@@ -141,7 +143,7 @@ func (s Spec) inOwnTerms(err error) error {
 	case i < 0, name == "cover_percent" && s.Regions[i].Cover == nil:
 		return field.Rename("contract."+strings.TrimSuffix(name, "_s"), err)
 	}
-	own := map[string]string{"shares_w": "mw", "products": "product", "cover_percent": "cover_percent"}
+	own := map[string]string{"shares_w": "mw", "products": "product", "cover_percent": "cover_percent", "groups": "group"}
 	return field.Item("regions", i, field.Rename(own[name], err))
 }
 
@@ -162,7 +164,7 @@ func (c ContractSpec) terms() contract.Terms {
 func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts), Covers: make(map[string]int)}
 	var regions []topology.Region
-	devices := 0
+	devices, groups := 0, make(map[string]string)
 	for i, r := range s.Regions {
 		if !(r.MW >= 0 && r.MW < math.MaxInt32) {
 			return nil, field.Item("regions", i, field.Errorf("mw", "region %q cannot have %v MW: give its share of the contract", r.Name, r.MW))
@@ -172,6 +174,9 @@ func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 		sold.Shares[r.Name] = unit.FromMW(r.MW)
 		if cover := cmp.Or(r.Cover, s.Contract.Cover); cover != nil {
 			sold.Covers[r.Name] = *cover
+		}
+		if r.Group != "" {
+			groups[r.Name], sold.Groups = r.Group, groups
 		}
 	}
 	sold = sold.WithProducts(func(name string) contract.Product {

@@ -44,6 +44,7 @@ func (s *Server) handleQueries() {
 	handleQuery(s, frequencyCall, neverRefused((*fleet.Books).Frequency))
 	handleQuery(s, meterStateCall, neverRefused(readMeterState))
 	auditCall.Handle(s.cfg.Host, s.readAudit)
+	feedCall.Handle(s.cfg.Host, s.readFeed)
 	s.handleWatching()
 }
 

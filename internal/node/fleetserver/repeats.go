@@ -10,9 +10,6 @@ import (
 // The state remembers only the latest outcomes, and a change's name does not say how old it is. So each command that is
 // carried out is also filed under its ID in the group's history, where nothing pushes it out (promise 6).
 
-// unaudited is the deposit of a command that has no entry in the audit log.
-const unaudited = "{}"
-
 // keyOf returns what a command is filed under. That is negative, so it is no audit entry's number. It leaves out a bit that Do always sets.
 func keyOf(id uint64) int64 { return ^int64(id >> 1) }
 

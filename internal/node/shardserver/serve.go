@@ -23,6 +23,7 @@ var (
 	vetCall          = newCall[shard.Order, shard.Vetting]("shard/vet")
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
 	holdersCall      = newCall[shard.HeldQuery, shard.Holders]("shard/holders")
+	offersCall       = newCall[shard.OffersQuery, shard.Offers]("shard/offers")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	lookupCall       = newCall[[]checkin.DeviceID, []shard.Device]("shard/lookup")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
@@ -75,6 +76,7 @@ func (s *Server) handleCalls() {
 	s.cfg.Host.HandleLeader(methodAdmissions, onSeat(s, serveAdmissions))
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	holdersCall.Handle(s.cfg.Host, onSeat(s, serveHolders))
+	offersCall.Handle(s.cfg.Host, onSeat(s, serveOffers))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
 	handleQuery(s, lookupCall, (*shard.Shard).Lookup)

@@ -39,7 +39,7 @@ type witnessing struct {
 
 	rollsMade unit.Instant
 	nodes     []topology.NodeID
-	takers    map[contract.Product][]standby.Taker
+	takers    map[pool][]standby.Taker
 }
 
 // renewShares tells the witnesses, in turn, of the leases of the shards that this node leads. While
@@ -134,8 +134,16 @@ func (s *Server) serveWitness(_ context.Context, from topology.NodeID, q notices
 	return reply, nil
 }
 
+// A pool is the shards that can take over each other's shares.
+type pool struct {
+	group   string
+	product contract.Product
+}
+
+func poolOf(a *shard.Assignment) pool { return pool{a.Group, a.Terms.Product} }
+
 // standbyNews returns what the witnesses have said that concerns a shard, and its roll if that is not the one that it has.
-func (s *Server) standbyNews(id shard.ID, sells contract.Product, lease *standby.Lease, has standby.Roll, now unit.Instant) standby.News {
+func (s *Server) standbyNews(id shard.ID, sells pool, lease *standby.Lease, has standby.Roll, now unit.Instant) standby.News {
 	w := &s.witnessing
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -150,15 +158,15 @@ func (s *Server) standbyNews(id shard.ID, sells contract.Product, lease *standby
 	return news
 }
 
-func (s *Server) rolls() (nodes []topology.NodeID, takers map[contract.Product][]standby.Taker) {
+func (s *Server) rolls() (nodes []topology.NodeID, takers map[pool][]standby.Taker) {
 	t := s.cfg.Topology()
 	for _, node := range t.Members() {
 		nodes = append(nodes, node.ID)
 	}
-	takers = make(map[contract.Product][]standby.Taker)
+	takers = make(map[pool][]standby.Taker)
 	for _, id := range t.Shards() {
 		a := s.assignment(id)
-		takers[a.Terms.Product] = append(takers[a.Terms.Product], standby.Taker{Shard: id, Most: a.Share.Percent(a.Cover)})
+		takers[poolOf(&a)] = append(takers[poolOf(&a)], standby.Taker{Shard: id, Most: a.Share.Percent(a.Cover)})
 	}
 	return nodes, takers
 }

@@ -14,7 +14,7 @@ import (
 // the grid, so a shard that cannot hear its own devices can still learn that their responses have ended.
 //
 // Liars may control a small shard. So the evidence must come from shards that together have over a
-// quarter of the devices being heard, and a tenth of all that are enrolled. Suspended devices have no vote, and so no weight.
+// quarter of the devices being heard, and a tenth of all that are enrolled. Suspended and removed devices have no vote, and so no weight.
 // The caller holds n.mu.
 func (n *news) calm(now unit.Instant, band plan.Band) ledger.Calm {
 	return n.confirmed(now, band, func(b *shard.Summary) ledger.Calm { return b.Calm })
@@ -43,7 +43,7 @@ func (n *news) confirmed(now unit.Instant, band plan.Band, evidence func(*shard.
 		if b.Silent || b.AtRest || b.stopped(now) {
 			continue
 		}
-		voters := min(b.Present, b.Enrolled-b.Suspended)
+		voters := min(b.Present, b.Enrolled-b.Suspended-b.Removed)
 		heard += voters
 		if c := evidence(&b.Summary); c.For > 0 && c.Age < plan.QuietAfter && c.Band >= band {
 			words = append(words, word{ledger.Calm{Age: c.Age + age + plan.Drift(age), For: c.For}, voters})

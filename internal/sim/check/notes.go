@@ -87,6 +87,7 @@ func (d *device) addTrueNotes(t *trueNotes, r *report) {
 		recorded += watts * max(min(m.to, a.to, a.recorded)-from, 0).Seconds()
 		if m.asked > 0 {
 			t.baselines, commanded = append(t.baselines, m.baseline), commanded || m.from < a.recorded
+			t.baselines = append(t.baselines, d.commandedBefore(m.from)...)
 		}
 	}
 	_, uncertainty := d.joules(a.span)

@@ -13,7 +13,9 @@ const (
 	hysteresisHz = 49.85 - 49.8 // from the trigger of an activation to its release
 	deepest      = 30           // the last level of a curve
 
-	actWithin      = time.Second
+	actWithin = time.Second
+	// slowFullWithin is when a slow battery, which has begun within actWithin, must be at full power.
+	slowFullWithin = 2500 * time.Millisecond
 	releaseDwell   = time.Second
 	restoreWithin  = 45 * time.Second       // of a release
 	returnWithin   = 75 * time.Second       // of the sustain time's end

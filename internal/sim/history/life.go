@@ -23,6 +23,7 @@ type Life struct {
 	Envelope Envelope
 	DriftPPM int
 	Chatty   bool
+	Slow     bool
 	// Liar says that its requests are forged. Its records of them are claims, not facts.
 	Liar bool
 
@@ -135,6 +136,8 @@ func (l *Life) unpack(packed []byte) {
 			r.Asked, r.Watts = int32(f.next()), int32(f.next())
 		case Able, Drew:
 			r.Watts = int32(f.next())
+		case Commanded:
+			r.Watts, r.Least = int32(f.next()), int32(f.next())
 		case Limited:
 			r.Limits = Limits(f.next())
 		case Lies:
@@ -147,6 +150,9 @@ func (l *Life) unpack(packed []byte) {
 			r.Sensor = Sensor{Stuck: f.next() != 0, Millihertz: unit.Millihertz(f.next())}
 		case Bounded:
 			l.Envelope.unpack(&f)
+			continue
+		case Slow:
+			l.Slow = true
 			continue
 		case Said:
 			r.Ago = time.Duration(f.next())

@@ -66,6 +66,8 @@ type Region struct {
 	Share   unit.Watts `json:"share_w"`
 	// Cover is the percentage of its share that it may take on for others; 25 if absent.
 	Cover *int `json:"cover_percent,omitempty"`
+	// Group names the regions for which it may do so.
+	Group string `json:"group,omitempty"`
 }
 
 // CoverPercent returns Cover, or the default.
@@ -98,6 +100,7 @@ type Product struct {
 	Manner        string  `json:"manner"`
 	Endurance     float64 `json:"endurance_s,omitempty"`
 	BatteriesOnly bool    `json:"batteries_only,omitempty"`
+	FullWithin    float64 `json:"full_within_s,omitempty"`
 }
 
 // Rises reports whether the fleet answers rises in frequency: its trigger is over the nominal 50 or 60 Hz.

@@ -44,6 +44,7 @@ func NewMeasured(fleet scenario.Fleet, weather, seed uint64, now history.Time) H
 	for range int(warmUp / step) {
 		h.live(step, step)
 	}
+	h.manage(fleet, seed)
 	return h
 }
 
@@ -60,16 +61,19 @@ func drawSensor(d *dice) Sensor {
 	return Sensor{Lag: lags[d.Uint64()%uint64(len(lags))] * time.Millisecond, Bias: unit.Millihertz(math.Round(d.between(-5, 5)))}
 }
 
-// probe judges the home as the agent's probe does: three new readings and the equipment must take no
-// more than a second. A home that fails offers nothing, so its sensor is of no account.
+// probe judges the home as the agent's probe does: with three new readings, power must start within a second. A battery
+// that may take longer to follow a line is slow. A home that fails offers nothing, so its sensor is of no account.
 func (h *Home) probe(sensor Sensor) {
 	const read, allowance = 50 * time.Millisecond, 200 * time.Millisecond
 	h.actuation = read + allowance + h.actuator.lag
+	if h.Unfit = 3*sensor.Lag+h.actuation > checkin.Prompt; !h.Unfit {
+		h.Sensor = sensor
+	}
 	if !h.Kind.Switched() {
 		h.actuation += h.actuator.lag // it may finish obeying one command before it looks at the next
 	}
-	if h.Unfit = 3*sensor.Lag+h.actuation > time.Second; !h.Unfit {
-		h.Sensor = sensor
+	if full := 3*sensor.Lag + h.actuation; !h.Unfit && full > checkin.Prompt {
+		h.FullWithin = full
 	}
 }
 

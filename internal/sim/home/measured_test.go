@@ -78,11 +78,13 @@ func TestAFleetSharesItsWeather(t *testing.T) {
 }
 
 func TestOnlyWhatPassesTheProbeOffers(t *testing.T) {
-	var all, fit, offering [3]float64
+	var all, fit, slow, offering [3]float64
 	for _, h := range measuredFleet(3000, scenario.Default().Fleet.Mix) {
 		all[h.Kind]++
 		if !h.Unfit {
-			fit[h.Kind]++
+			if fit[h.Kind]++; h.FullWithin > 0 {
+				slow[h.Kind]++
+			}
 			if slowest := 3*h.Sensor.Lag + h.actuator.lag; h.Sensor.Lag == 0 || slowest > time.Second {
 				t.Fatalf("a %v with %+v passed, and takes %v", h.Kind, h.Sensor, slowest)
 			}
@@ -97,7 +99,10 @@ func TestOnlyWhatPassesTheProbeOffers(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("of %v batteries, heaters and cars, %v pass, and %v offer within a day", all, fit, offering)
+	t.Logf("of %v batteries, heaters and cars, %v pass, %v of those as slow, and %v offer within a day", all, fit, slow, offering)
+	if b := checkin.Battery; fit[b] < 0.5*all[b] || slow[b] < fit[b]/2 || slow[checkin.WaterHeater]+slow[checkin.EVCharger] > 0 {
+		t.Error("want half of the batteries to pass, most of them as slow, and no load as that")
+	}
 	if cars := checkin.EVCharger; fit[cars] > 0.15*all[cars] || min(offering[0], offering[1], offering[2]) == 0 {
 		t.Error("want few cars to pass, and some of each kind to offer")
 	}

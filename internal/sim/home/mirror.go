@@ -3,6 +3,7 @@ package home
 import (
 	"prearm/device"
 	"prearm/internal/sim/history"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -17,9 +18,14 @@ type mirror struct {
 
 // Mirror makes a home with a battery one that answers rises. All of its powers are then mirrored: see [plan.Side].
 func (h *Home) Mirror() {
-	h.appliance = mirror{h.appliance, h.appliance.(interface{ itself() *battery }).itself()}
+	if h.appliance = (mirror{h.appliance, h.cells()}); h.steward != nil {
+		h.steward.side = plan.High
+	}
 }
 
+func (h *Home) cells() *battery { return h.appliance.(interface{ itself() *battery }).itself() }
+
+func (m mirror) itself() *battery   { return m.cells }
 func (b *battery) itself() *battery { return b }
 
 func (m mirror) wants() unit.Watts                    { return -m.appliance.wants() }

@@ -223,6 +223,9 @@ func (l *lane) deliver(f flight) {
 	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)
+		if s.home.Managed() {
+			l.advance(s) // its owner's wish gives way before the plan is acknowledged
+		}
 	}
 	l.serve(s)
 }

@@ -111,7 +111,10 @@ func definitions(s *scenario.Scenario, sale scenario.Sale) (all []history.Produc
 	}
 	for _, r := range s.Regions {
 		d := sale.Products[r.Name].Definition()
-		all = append(all, history.Product{Trigger: d.Trigger, Full: d.Full, Release: d.Release, Manner: d.Manner, Endurance: d.Endurance, BatteriesOnly: admission.BatteriesOnly(sale.Products[r.Name])})
+		all = append(all, history.Product{
+			Trigger: d.Trigger, Full: d.Full, Release: d.Release, Manner: d.Manner, Endurance: d.Endurance,
+			BatteriesOnly: admission.BatteriesOnly(sale.Products[r.Name]), FullWithin: d.FullWithin,
+		})
 	}
 	return all
 }

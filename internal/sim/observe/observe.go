@@ -140,7 +140,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		Products: definitions(s, s.Sales()[0]), Moves: o.moves,
 	}
 	for _, r := range s.Regions {
-		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: s.EnrolledBy(len(s.Growth), r), Share: r.Share(), Cover: &s.Contract.Cover})
+		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: s.EnrolledBy(len(s.Growth), r), Share: r.Share(), Cover: &s.Contract.Cover, Group: r.Group})
 	}
 	if s.Frequency.At(0) != s.Frequency.Nominal() {
 		run.Frequency = []history.Point{{At: -1, Hz: s.Frequency.Nominal()}, {At: 0, Hz: s.Frequency.At(0)}}

@@ -76,9 +76,9 @@ func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 	for _, r := range s.Regions {
 		switch {
 		case len(s.Growth) == 0:
-			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW, Product: r.Product})
+			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW, Product: r.Product, Group: r.Group})
 		case r.Devices > 0: // a fleet that grows states no size
-			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, MW: r.MW, Product: r.Product})
+			spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, MW: r.MW, Product: r.Product, Group: r.Group})
 		}
 	}
 	return spec

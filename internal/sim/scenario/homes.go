@@ -24,4 +24,7 @@ func (f Fleet) reviewHomes(r *review) {
 	r.need(slices.Contains([]Homes{"", "evening", Measured}, f.Homes), "fleet.homes", "%q is no way of life: use evening or measured", f.Homes)
 	_, err := f.parseStart()
 	r.need(err == nil, "fleet.start", `%q is not a time of day: give one such as "17:00"`, f.Start)
+	if f.Managed != nil {
+		f.Managed.review(r, f.Homes)
+	}
 }

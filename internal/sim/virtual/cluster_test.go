@@ -164,10 +164,14 @@ func (c *cluster) connect(disk vfs.FS) error {
 	return err
 }
 
-func (c *cluster) dial(profile client.Profile) (*client.Client, error) {
-	dialled, err := client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
+func (c *cluster) dialPlainly(profile client.Profile) (*client.Client, error) {
+	return client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return dialFromOutside(ctx, c.tcp, addr)
 	})
+}
+
+func (c *cluster) dial(profile client.Profile) (*client.Client, error) {
+	dialled, err := c.dialPlainly(profile)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 // The alarm bar that every page has, the overview's list, and the page of alarms.
 import { action } from "./action.js";
-import { get, put } from "./api.js";
+import { get, operates, put } from "./api.js";
 import { el, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, duration, plural } from "./format.js";
@@ -19,7 +19,7 @@ const acknowledged = (alarm) => `${alarm.acknowledged_by} at ${timeOfDay(alarm.a
 function acknowledgement(alarm, { watch, user }, outcome) {
   if (alarm.acknowledged_by) return el("span", `acknowledged by ${acknowledged(alarm)}`);
   if (!alarm.id) return el("span", "not yet recorded");
-  if (user.role === "read") return el("span", "not acknowledged");
+  if (!operates(user)) return el("span", "not acknowledged");
   return action("Acknowledge", outcome, async () => {
     await put(`v1/alarms/${alarm.id}/acknowledgement?severity=${alarm.severity}`);
     watch.alarms.refresh();

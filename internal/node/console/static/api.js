@@ -161,3 +161,6 @@ export async function download(path, name) {
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
+
+// Whether to show the buttons that change things.
+export const operates = (user) => !["read", "customers"].includes(user.role);

@@ -1,5 +1,5 @@
 // What has been sold, and changing it. Every change is previewed first.
-import { ask, glance, put, remove } from "./api.js";
+import { ask, glance, operates, put, remove } from "./api.js";
 import { calendar, envelope } from "./axes.js";
 import { dialog, field, select } from "./dialog.js";
 import { el, figures, fill, panel, table } from "./dom.js";
@@ -34,7 +34,7 @@ function midnight(now, days) {
 
 export function contractPage({ watch, user, follow }) {
   const status = follow(() => glance("v1/contract"), 3);
-  const may = user.role !== "read";
+  const may = operates(user);
   const [edit, book, disarm, arm] = [["edit", "Change…", editStanding], ["book", "Book a block…", editBlock], ["disarm", "Stand down…", standDown], ["arm", "Arm again…", armAgain]]
     .map((/** @type {any[]} */ [id, label, open]) => el("button", { id, onclick: () => open(status, watch.now) }, label));
   const [standing, blocks] = [el("div.stack.scroll"), el("div.scroll", { id: "blocks" })];
@@ -149,7 +149,7 @@ function saleFields(contract, ofBlock) {
 
 // A form sends back the contract that it was opened on, so it cannot undo a change that was made meanwhile.
 function editStanding(status) {
-  const contract = { ...status.value.contract, blocks: undefined };
+  const contract = { ...status.value.contract, blocks: undefined, prices: undefined };
   const sale = saleFields(contract, false);
   const terms = [["lease", "Lease"], ["check_in", "Check-in"], ["sustain", "Sustain"]]
     .map(([id, name]) => ({ id, name, ...numberField(name, Math.round(1000 * contract[`${id}_s`]), 3, { id }) }));

@@ -1,16 +1,17 @@
 // One device's plan, lease and records, and what an operator can do to it.
 import { action } from "./action.js";
-import { get, post, put, remove } from "./api.js";
+import { get, operates, post, put, remove } from "./api.js";
 import { beyond, DEEPEST, frequencies, hertz, owedAt, rises, usualLevels } from "./axes.js";
 import { dialog, field } from "./dialog.js";
 import { el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, duration, fixed } from "./format.js";
+import { earningsPanel } from "./money.js";
 import { covering, plot } from "./plot.js";
 import { dateTime } from "./time.js";
 import { seconds } from "./watch.js";
 
-export const TONES = { new: "quiet", armed: "", standby: "quiet", responding: "active", fallback: "warning", suspended: "warning", revoked: "alarm" };
+export const TONES = { new: "quiet", armed: "", standby: "quiet", responding: "active", fallback: "warning", suspended: "warning", removed: "quiet", revoked: "alarm" };
 const STRAYS = { several_events: "fits several events", no_event: "fits no event", merged: "sums several activations", late: "came after the close",
   late_or_paid: "came after the close, or was paid before a loss" };
 
@@ -44,6 +45,7 @@ export function devicePage({ watch, user, follow, argument: id }) {
   const orders = deviceOrders(device);
   const live = [panel(".wide", "Device", "", heading, orders.node), panel("", "Plan and lease", "", plans), panel("", "What it would deliver", "", curves.nodes)];
   const history = panel(".wide", "Saved reports", "", records);
+  const earnings = earningsPanel(watch, follow, id);
 
   function update() {
     live.forEach((node, i) => date(node, device, ["", "", "kW, by Hz"][i]));
@@ -53,8 +55,9 @@ export function devicePage({ watch, user, follow, argument: id }) {
     if (device.value) curves.draw(curveColumns(device.value));
     date(history, activations);
     show(records, activations, activationTable);
+    earnings.update();
   }
-  return { node: el("div.device", live, history), update };
+  return { node: el("div.device", live, history, earnings.node), update };
 }
 
 function deviceOrders(device) {
@@ -90,8 +93,8 @@ function deviceOrders(device) {
 
   function update(user) {
     const d = device.value;
-    const may = d && user.role !== "read";
-    suspend.hidden = !may || ["suspended", "revoked"].includes(d.state);
+    const may = d && operates(user);
+    suspend.hidden = !may || ["suspended", "removed", "revoked"].includes(d.state);
     resume.hidden = !may || d.state !== "suspended";
     tag.hidden = rerate.hidden = revoke.hidden = !may || d.state === "revoked";
     forget.hidden = !may || !d.name || d.state !== "revoked";

@@ -3,6 +3,7 @@ import { get } from "./api.js";
 import { el, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { fixed, plural, powerScale, UNKNOWN } from "./format.js";
+import { revenueTable } from "./money.js";
 import { toInput } from "./time.js";
 
 /** @param {string} month such as 2027-01 @param {number} months */
@@ -30,7 +31,7 @@ export function monthPanel({ watch, follow, argument }) {
   return { node, update };
 }
 
-function monthTable({ regions, events }) {
+function monthTable({ regions, events, revenue, revenue_totals }) {
   const scale = powerScale(sum(regions, "held_wh"));
   function cell(own, figure, write) {
     const [text, known] = [write(sum(own, figure)), sum(own.map((region) => region.known ?? {}), figure)];
@@ -45,5 +46,6 @@ function monthTable({ regions, events }) {
     open.length > 0 && el("p.note", "These figures may change, with ", el("a", { href: "#/events" }, plural(open.length, "statement")), " not yet closed."),
     table(["Region", "<Products", `Sold, ${scale.unit}h`, "Held", "Payable", "Delivered, kWh"],
       [row("all", regions), ...regions.map((own) => row(el("span.quiet", own.region), [own]))]),
+    revenue && revenueTable([...revenue_totals, ...revenue]),
   ];
 }

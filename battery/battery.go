@@ -1,0 +1,230 @@
+// Package battery shares one battery between its owner and the reserve. It is one sum:
+//
+//	draw = the owner's wish, cut to what the plans leave + restoring charge + the responses
+//
+// The owner's limits cut the result. The first two terms are the baseline, which a response is measured against.
+// Like package device, it has no clock, socket, disk or goroutine. The shell runs one [Manager] for a battery, and a
+// [device.Device] for each side that it sells:
+//
+//	after any call to a device   [HoldingOf], then [Manager.Step], and command the Order's Draw
+//	after a reading              the same, and then give [Manager.Equipment] to each device's Observe
+//
+// While an Order is not Commanded, the battery runs by itself between responses, and the shell has no use for this package.
+// Draws are watts taken from the grid, so charging is positive. See journal/shared-battery.md.
+package battery
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const (
+	// longestStill is the longest that a baseline stands still with no response running. A home that is cut off
+	// from the grid may never see a normal frequency.
+	longestStill = 30 * time.Minute
+	// followTime is how long a battery has to follow a new baseline. If it is then further away than the sum
+	// of these parts of its rating and of the command, a limit of its own has stopped it.
+	followTime                 = 3 * time.Second
+	offsetPercent, gainPercent = 2, 5
+	// obeyTime is how long even the smallest step may take. A reading in that time would pass its lag for an offset.
+	obeyTime = time.Second
+)
+
+// Input is all that the sum depends on.
+type Input struct {
+	// Wish is what the owner would have the battery draw, if Wishes. Otherwise the owner leaves that to the inverter.
+	Wish   unit.Watts
+	Wishes bool
+	// OffLimits says that the battery must be handed back at once, as when it cannot be read.
+	OffLimits bool
+
+	Rating unit.Watts
+	Room   Room
+	// Cushion is energy to keep beyond a need, so that rounding never makes an offer fall under its share.
+	// It should be two steps of the battery's gauge.
+	Cushion unit.Joules
+	// Draw is what the battery was measured to draw, at Read.
+	Draw unit.Watts
+	Read unit.Instant
+	// Frequency is the true one, and not a side's mirror of it. It is zero if it is not known.
+	Frequency unit.Millihertz
+	// Holdings are by [plan.Side].
+	Holdings [len(sides)]Holding
+}
+
+// An Order is the sum and its terms.
+type Order struct {
+	// Commanded says that the battery is to be held at Draw. If not, only Bounds and Still are set.
+	Commanded bool
+	Draw      unit.Watts
+	// Baseline is what it would draw with no response. Restoring is the part of that which brings charge back.
+	Baseline, Restoring unit.Watts
+	// Offset is how much more than Baseline the battery is measured to draw at rest, by the errors of its controller and its meter.
+	Offset unit.Watts
+	// Gives is each side's response, which is positive: Draw is Baseline - Gives[plan.Low] + Gives[plan.High] in a response.
+	Gives [len(sides)]unit.Watts
+	// Bounds are what a wish is cut to, once frequency is normal.
+	Bounds Bounds
+	// Still says that the baseline is standing still, so that it cannot undo a response.
+	Still bool
+	// Fading says that an event's slice is nearly spent, and unavailable.
+	Fading [len(sides)]bool
+}
+
+// A Manager is one battery during one boot. The zero Manager is ready, and commands nothing until frequency is normal.
+type Manager struct {
+	order Order
+	// wish is the owner's as it was last cut.
+	wish      unit.Watts
+	restorers [len(sides)]restorer
+	restoring [len(sides)]unit.Watts
+	faders    [len(sides)][len(Slices{})]fader
+	drills    [len(sides)]drill
+
+	grid   grid
+	easing easing
+	// movedAt is when the command last moved by enough to show, and changedAt when it did at all.
+	movedAt, changedAt unit.Instant
+	// offset follows the readings at rest, of which the last was at read.
+	offset unit.Watts
+	read   unit.Instant
+	// stopped says, for each side, that the battery was seen to go no further that way than its reach.
+	stopped [len(sides)]bool
+	reach   [len(sides)]unit.Watts
+}
+
+// Step returns what the battery is to do from now on.
+func (m *Manager) Step(now unit.Instant, in *Input) Order {
+	normal, disturbed := m.grid.judge(now, in.Frequency)
+	still := in.busy() || disturbed && in.Holdings[plan.Low].Lent+in.Holdings[plan.High].Lent > 0
+	last, o := m.order, Order{Commanded: m.order.Commanded, Bounds: m.easing.bounds(now, in, still), Still: still}
+	if !still {
+		o.Commanded, m.wish = in.Wishes, in.cutWish(o.Bounds, m.wish)
+	}
+	if in.OffLimits || !o.Commanded {
+		*m = Manager{order: Order{Bounds: o.Bounds, Still: still && in.Wishes}, grid: m.grid}
+		return m.order
+	}
+	normal = m.runDrills(now, in, normal)
+	limits := in.Room.bounds()
+	if last.Commanded {
+		m.watchFollowing(in)
+	}
+	m.wish = limits.cut(m.wish) // so that a baseline which a limit has cut does not come back in the response
+	resting := limits.cut(m.wish + m.restore(now, in, normal, still))
+	o.Baseline, o.Restoring = m.followed(resting), resting-m.wish
+	o.Offset = m.offset
+	m.respond(now, in, limits, &o)
+	if o.Draw = resting; o.Gives != [len(sides)]unit.Watts{} {
+		o.Draw = limits.cut(o.Baseline - o.Gives[plan.Low] + o.Gives[plan.High])
+	}
+	if moved := o.Draw - last.Draw; !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
+		m.movedAt = now
+	}
+	if o.Draw != last.Draw {
+		m.changedAt = now
+	}
+	m.order = o
+	return o
+}
+
+// A grid has when frequency was last known, last normal, and last anything else.
+type grid struct {
+	started                       bool
+	knownAt, normalAt, abnormalAt unit.Instant
+}
+
+// judge says whether frequency is normal, and whether it has been anything else within a second, or since the start.
+// A lost sensor counts as that only for as long as a response could go on blind.
+func (g *grid) judge(now unit.Instant, f unit.Millihertz) (normal, disturbed bool) {
+	if !g.started {
+		*g = grid{true, now, now, now}
+	}
+	if f != 0 {
+		g.knownAt, normal = now, isNormal(f)
+	}
+	if normal {
+		g.normalAt = now
+	} else {
+		g.abnormalAt = now
+	}
+	return normal, now.Sub(g.abnormalAt) < plan.ReleaseDwell && now.Sub(g.knownAt) < plan.BlindTimeout && now.Sub(g.normalAt) < longestStill
+}
+
+func isNormal(f unit.Millihertz) bool {
+	return max(f-plan.NominalNear(f), plan.NominalNear(f)-f) <= normalBand
+}
+
+func (in *Input) busy() bool { return in.Holdings[plan.Low].Busy || in.Holdings[plan.High].Busy }
+
+// restore returns the draw that brings charge back. It takes none of the watts of the other side's slices. While the baseline
+// stands still it may only fall: until the battery had followed a rise, that would count as delivered (promise 10).
+func (m *Manager) restore(now unit.Instant, in *Input, normal, still bool) (draw unit.Watts) {
+	for _, side := range sides {
+		back := opposite(side)
+		left, cushion := m.store(side, in)
+		w := -in.roundDown(-m.restorers[side].step(now, in.slices(side), left, cushion, normal))
+		free := in.Room[back].most() - in.slices(back).Need().Watts - towards(back, m.wish)
+		if still {
+			w = min(w, m.restoring[side])
+		}
+		m.restoring[side] = max(min(w, free), 0)
+		draw += towards(back, m.restoring[side])
+	}
+	return draw
+}
+
+// respond works out what each side gives: what its curves ask for, less what has faded, as far as the limits allow.
+func (m *Manager) respond(now unit.Instant, in *Input, limits Bounds, o *Order) {
+	for _, side := range sides {
+		h := &in.Holdings[side]
+		left, _ := m.store(side, in)
+		var gives unit.Watts
+		for kind, s := range in.slices(side) {
+			w := h.Asked[kind] - m.faders[side][kind].step(now, s, left, h.Asked[kind])
+			if Kind(kind) == Event {
+				w = max(w, 0)
+			}
+			gives += w
+			left -= energy(s.Watts, s.Endurance)
+		}
+		o.Gives[side] = min(gives, h.Lent, max(limits.towards(side)-towards(side, o.Baseline), 0))
+		event := in.slices(side)[Event]
+		o.Fading[side] = m.faders[side][Event].on && in.Room[side].Energy < energy(event.Watts, event.FadeUntil) // not only in a drill
+	}
+}
+
+// watchFollowing takes a reading at rest. A battery misses its command by a little, and may take much less, as when it is cold
+// or nearly full. Neither may count as delivered (promise 10): most responses to FCR-D are smaller than such an error.
+func (m *Manager) watchFollowing(in *Input) {
+	if in.busy() || in.Read.Sub(m.movedAt) < followTime || in.Read.Sub(m.changedAt) < obeyTime || in.Read == m.read {
+		return
+	}
+	commanded := m.order.Draw
+	tolerance := in.Rating.Percent(offsetPercent) + max(commanded, -commanded).Percent(gainPercent)
+	for _, side := range sides {
+		m.reach[side] = towards(side, in.Draw)
+		m.stopped[side] = towards(side, commanded)-m.reach[side] > tolerance
+	}
+	switch missed := in.Draw - commanded; {
+	case m.stopped != [len(sides)]bool{}:
+		m.offset = 0
+	case m.read < m.movedAt:
+		m.offset = missed
+	default:
+		m.offset = missed + (m.offset-missed)*3/4 // which evens out the meter's noise
+	}
+	m.read = in.Read
+}
+
+// followed returns what the battery draws under a command.
+func (m *Manager) followed(draw unit.Watts) unit.Watts {
+	for _, side := range sides {
+		if m.stopped[side] {
+			draw = towards(side, min(towards(side, draw), m.reach[side]))
+		}
+	}
+	return draw
+}

@@ -1,0 +1,258 @@
+package pay
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/sales"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Caveats say why an amount may not be the last word.
+type Caveats uint8
+
+// The caveats, in the order of their names.
+const (
+	Open Caveats = 1 << iota
+	Estimated
+	Undecided
+	Unpriced
+)
+
+// Names returns them as the API does.
+func (c Caveats) Names() (names []string) {
+	for i, name := range []string{"open", "estimated", "undecided", "unpriced"} {
+		if c&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// A Line is what a region earned with one product on one day, in one currency. What was sold at no price has no currency.
+type Line struct {
+	Region, Day, Product, Currency string
+	Caveats                        Caveats
+	// gross is in motes, and net is the homes' part of it.
+	gross, net big.Int
+	// payable is in watt-milliseconds.
+	payable  int64
+	decimals int
+}
+
+// AppendAmount writes so many of the line's minor unit, or nothing if it has no currency.
+func (l *Line) AppendAmount(b []byte, minor int64) []byte {
+	if l.Currency == "" {
+		return b
+	}
+	return appendAmount(b, minor, l.decimals)
+}
+
+// Amounts returns the line's revenue and the aggregator's cut of it, in minor units.
+func (l *Line) Amounts() (revenue, cut int64) {
+	revenue = rounded(&l.gross)
+	return revenue, revenue - rounded(&l.net)
+}
+
+// PayableWh returns what the line's revenue is for.
+func (l *Line) PayableWh() int64 { return l.payable / millisPerHour }
+
+// A pot is what a region's homes have earned together, in a time within one hour for which its sale stayed the same.
+type pot struct {
+	settlement.Span
+	sale sales.Sale
+	// held and paid are in watt-milliseconds.
+	held, paid int64
+	// nets has the homes' motes, by the place of their line.
+	nets map[int]*big.Int
+}
+
+// Takings are a region's money in a month.
+type Takings struct {
+	// Lines are in order of day.
+	Lines []*Line
+	pots  []pot
+}
+
+// A purse has the motes and the watt-milliseconds of each currency, and under "" the latter of what has no price.
+type purse map[string]coins
+
+type coins struct {
+	motes      *big.Int
+	wattMillis int64
+}
+
+func (p purse) add(currency string, more *big.Int, wattMillis int64) {
+	had := p[currency]
+	p[currency] = coins{new(big.Int).Add(cmp.Or(had.motes, new(big.Int)), more), had.wattMillis + wattMillis}
+}
+
+// A till prices sales, and reads each price once.
+type till map[sales.Sale][]contract.Lot
+
+// ring adds what so much of a sale earns. Each of its lots has a like part.
+func (t till) ring(p purse, sale sales.Sale, wattMillis int64) {
+	lots, read := t[sale]
+	if !read {
+		lots, _ = sale.Price.Lots(sale.Watts) // it was checked when it was booked
+		t[sale] = lots
+	}
+	if lots == nil {
+		p.add("", new(big.Int), wattMillis)
+	}
+	for _, lot := range lots {
+		p.add(lot.Currency, worth(lot, int64(sale.Watts), wattMillis), portion(wattMillis, int64(lot.Share), int64(sale.Watts)))
+	}
+}
+
+// Priced reports whether any of the month's sales has a price.
+func (r *Reckoning) Priced() bool {
+	return slices.ContainsFunc(r.stretches, func(s stretch) bool {
+		return slices.ContainsFunc(s.sale.Sales, func(sale sales.Sale) bool { return sale.Price != "" })
+	})
+}
+
+// Takings returns each region's, in the order of Regions. The days are those of a time zone. If regions are named, the others have none.
+func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
+	all, prices := make([]Takings, len(r.Regions)), make(till)
+	for n := range r.stretches {
+		s := &r.stretches[n]
+		hour := int(s.From.Sub(r.stretches[0].From) / time.Hour)
+		day, start := s.From.Time().In(zone).Format(time.DateOnly), r.stretches[0].From.Add(time.Duration(hour)*time.Hour)
+		lacking, open := sync.OnceValue(func() map[pool]*lack { return r.lacking(s, prices) }), r.openIn(settlement.Span{From: start, To: start.Add(time.Hour)})
+		for i, region := range r.Regions {
+			if only != nil && !slices.Contains(only, region.Region) {
+				continue
+			}
+			sale, rate, row := s.sale.SaleOf(region.Region), r.Rates[region.Region][n], &r.Hours[hour*len(r.Regions)+i]
+			if sale.Watts == 0 && (s.known() || rate.Held == 0) {
+				continue
+			}
+			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(row.Estimated || row.CoverAssumed || sale.PayAssumed, Estimated)
+			own := portion(rate.Payable, min(s.held[i], s.sold(region.Region)), s.counted[i])
+			if sale.Watts > 0 {
+				prices.ring(earned, sale, own)
+			} else {
+				earned.add("", new(big.Int), 0)
+			}
+			if own < rate.Payable { // cover earns what the sales that it made good do
+				lack := lacking()[poolOf(sale)]
+				for currency, c := range lack.purse {
+					earned.add(currency, scale(c.motes, rate.Payable-own, lack.wattMillis), portion(rate.Payable-own, c.wattMillis, lack.wattMillis))
+				}
+			}
+			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, nil}, start, day, earned, caveats)
+		}
+	}
+	return all
+}
+
+func flag(is bool, c Caveats) Caveats {
+	if is {
+		return c
+	}
+	return 0
+}
+
+// A lack is what some regions sold and did not hold, and what that would have earned.
+type lack struct {
+	purse
+	wattMillis int64
+}
+
+func (r *Reckoning) lacking(s *stretch, prices till) map[pool]*lack {
+	lacking := make(map[pool]*lack)
+	for i, region := range r.Regions {
+		if sale, short := s.sale.SaleOf(region.Region), s.sold(region.Region)-s.held[i]; short > 0 {
+			l := cmp.Or(lacking[poolOf(sale)], &lack{purse: make(purse)})
+			prices.ring(l.purse, sale, short)
+			l.wattMillis, lacking[poolOf(sale)] = l.wattMillis+short, l
+		}
+	}
+	return lacking
+}
+
+// openIn says whether a statement that bears on an hour may still change.
+func (r *Reckoning) openIn(hour settlement.Span) Caveats {
+	return flag(slices.ContainsFunc(eventsIn(r.events, hour), func(c *fleet.Case) bool { return !c.Event.Closed }), Open)
+}
+
+// add takes the next stretch of an hour.
+func (t *Takings) add(next pot, hour unit.UTC, day string, earned purse, caveats Caveats) {
+	if n := len(t.pots); n > 0 && t.pots[n-1].To == next.From && next.From > hour && t.pots[n-1].sale == next.sale {
+		last := &t.pots[n-1]
+		last.To, last.held, last.paid = next.To, last.held+next.held, last.paid+next.paid
+	} else {
+		next.nets = make(map[int]*big.Int)
+		t.pots = append(t.pots, next)
+	}
+	nets := t.pots[len(t.pots)-1].nets
+	for _, currency := range slices.Sorted(maps.Keys(earned)) {
+		place, c := t.lineOf(next.sale, day, currency), earned[currency]
+		line, net := t.Lines[place], scale(c.motes, int64(contract.WholeCut-next.sale.Cut), contract.WholeCut)
+		line.gross.Add(&line.gross, c.motes)
+		line.net.Add(&line.net, net)
+		line.payable, line.Caveats = line.payable+c.wattMillis, line.Caveats|caveats|flag(currency == "", Unpriced)
+		nets[place] = net.Add(net, cmp.Or(nets[place], new(big.Int)))
+	}
+}
+
+func (t *Takings) lineOf(sale sales.Sale, day, currency string) int {
+	product := sale.Product.String()
+	for i := len(t.Lines) - 1; i >= 0 && t.Lines[i].Day == day; i-- {
+		if t.Lines[i].Product == product && t.Lines[i].Currency == currency {
+			return i
+		}
+	}
+	t.Lines = append(t.Lines, &Line{Region: sale.Region, Day: day, Product: product, Currency: currency, decimals: decimalsOf(currency)})
+	return len(t.Lines) - 1
+}
+
+// Revenue adds up the lines for which key gives the same region, day and product, and that have one currency.
+// Each line is rounded first, so that every sum is that of the days.
+func Revenue(all []Takings, key func(*Line) (region, day, product string)) (revenue []api.Revenue) {
+	type sum struct {
+		line              *Line
+		revenue, cut, wms int64
+		caveats           Caveats
+	}
+	sums := make(map[[4]string]sum)
+	for _, t := range all {
+		for _, l := range t.Lines {
+			region, day, product := key(l)
+			k := [4]string{region, day, product, l.Currency}
+			whole, cut := l.Amounts()
+			s := sums[k]
+			sums[k] = sum{l, s.revenue + whole, s.cut + cut, s.wms + l.payable, s.caveats | l.Caveats}
+		}
+	}
+	for _, k := range slices.SortedFunc(maps.Keys(sums), func(a, b [4]string) int { return slices.Compare(a[:], b[:]) }) {
+		s := sums[k]
+		written := func(minor int64) string { return string(s.line.AppendAmount(nil, minor)) }
+		revenue = append(revenue, api.Revenue{
+			Region: k[0], Day: k[1], Product: k[2], Currency: k[3], Payable: s.wms / millisPerHour,
+			Revenue: written(s.revenue), Cut: written(s.cut), Homes: written(s.revenue - s.cut), Caveats: s.caveats.Names(),
+		})
+	}
+	return revenue
+}
+
+// Forfeits returns the homes that a statement leaves out, with the hours that its event meets.
+func Forfeits(span settlement.Span, books *fleet.Month) (forfeits []shard.Forfeit) {
+	hourOf := func(t unit.UTC) unit.UTC { return span.From.Add(max(t.Sub(span.From), 0).Truncate(time.Hour)) }
+	for i := range books.Events {
+		if e := &books.Events[i].Event; books.Excluded[e.ID] != nil {
+			forfeits = append(forfeits, shard.Forfeit{From: hourOf(e.Crossing), To: hourOf(e.End).Add(time.Hour), Homes: books.Excluded[e.ID]})
+		}
+	}
+	return forfeits
+}
