@@ -34,7 +34,7 @@ func (d *Device) noteEpoch(mark uint32) {
 	}
 }
 
-// resendReceipts makes the receipts unsaved reports again, and forgets which parts were saved.
+// resendReceipts makes the receipts unsaved reports again, and forgets which parts and tallies were saved.
 func (d *Device) resendReceipts() {
 	k := &d.disk
 	d.exchange.partsSent, d.exchange.partsSaved = partProgress{}, partProgress{}
@@ -44,6 +44,7 @@ func (d *Device) resendReceipts() {
 	}
 	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
 	k.Receipts = nil
+	k.Tallies.Saved, d.exchange.talliesSent = 0, 0
 	k.thinBacklog()
 	k.changes++
 }

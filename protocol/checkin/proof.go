@@ -19,8 +19,11 @@ const (
 	TagsBytes = 2 + tagsSize
 )
 
-// HasReports reports whether the request carries a report or a part, and so must be signed.
+// HasReports reports whether the request carries a report or a part.
 func (q *Request) HasReports() bool { return len(q.Reports) > 0 || q.Part != nil }
+
+// NeedsProof reports whether the request carries anything that decides pay, and so must be signed.
+func (q *Request) NeedsProof() bool { return q.HasReports() || len(q.Tallies) > 0 }
 
 // WithTags adds a tag for each seat to an encoded request, whose memory it may reuse.
 func WithTags(body []byte, seats Seats, tags [len(Seats{})]Tag) []byte {

@@ -140,7 +140,7 @@ func (c *Client) Open(q *checkin.Request) {
 		c.givenUp = slices.Delete(c.givenUp, 0, max(len(c.givenUp)-maxGivenUp, 0))
 	}
 	c.body = q.Append(c.body[:0])
-	if q.HasReports() {
+	if q.NeedsProof() {
 		c.body = c.pen.sign(c.config.Key, c.config.Device, c.pairs.tag(c.config.Device, c.body))
 	}
 	c.renewing = !q.HasReports() && !q.AckOnly

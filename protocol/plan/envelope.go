@@ -33,6 +33,9 @@ type Envelope struct {
 	// too large a step for the shorter ramp. It is off in a large one, where it would delay fresh power by 30 s.
 	// It is in no plan, since a server could then add two ramps up. See journal/slower-return.md.
 	SlowRestore bool `json:",omitempty"`
+	// Continuous is the continuous product that a battery may be given, or zero. Only a widening names one, so
+	// that a credential stays as older firmware knows it.
+	Continuous ContinuousProduct `json:",omitempty"`
 }
 
 // UsualJump is the default [Envelope.Jump]. It is 2,700 years of renewals, so a device with an old or

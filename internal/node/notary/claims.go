@@ -72,7 +72,7 @@ func (n *Notary) open(sent shard.Batch) *docket {
 	for id, request := range sent.Bodies {
 		body, proof, err := q.DecodeSigned(scratch[:0], request)
 		d.batch = d.batch.Append(id, body)
-		if err == nil && q.HasReports() {
+		if err == nil && q.NeedsProof() {
 			if len(d.claims) == 0 {
 				d.claims = slices.Grow(d.claims, len(sent)/leastClaim)
 			}

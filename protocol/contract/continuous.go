@@ -1,0 +1,165 @@
+package contract
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// ContinuousPresets are the continuous products, which a region sells beside its product for dips. A grid has only one of
+// them, so a fleet sells the one that its envelope names.
+var ContinuousPresets = []plan.ContinuousProduct{plan.FCRN, plan.ContinentalFCR}
+
+// maxContinuousSales is eight days of hours in 200 regions.
+const maxContinuousSales = 8 * 24 * 200
+
+// A ContinuousSale is some watts of a continuous product, which one region owes in each direction for a time.
+type ContinuousSale struct {
+	Period
+	Region  string
+	Product plan.ContinuousProduct
+	Share   unit.Watts
+	Price   Price `json:",omitempty"`
+}
+
+// ContinuousSales are in order of region and then of time, and no two of a region overlap. They are never changed in place.
+type ContinuousSales []ContinuousSale
+
+// Check says why a fleet with the given regions and envelope cannot book the sale, if it cannot.
+func (s ContinuousSale) Check(regions []string, e plan.Envelope) error {
+	if err := checkShares(map[string]unit.Watts{s.Region: s.Share}, regions); err != nil {
+		return err
+	}
+	if s.From < 0 || s.To <= s.From || s.To > unit.LastUTC {
+		return fmt.Errorf("a sale in %s runs from %v to %v: make it end after it starts, within the years 1970 to 9999", s.Region, s.From, s.To)
+	}
+	if _, err := s.Price.Lots(s.Share); err != nil {
+		return err
+	}
+	if err := CheckContinuous(s.Product, e); err != nil {
+		return err
+	}
+	if s.Share > 0 && s.Product != e.Continuous {
+		return fmt.Errorf("homes would refuse %v, which their envelope does not name: the authority can allow it, with prearm envelope widen", s.Product)
+	}
+	return nil
+}
+
+// CheckContinuous says why no widening could let a fleet with the envelope sell a product, if none could.
+func CheckContinuous(p plan.ContinuousProduct, e plan.Envelope) error {
+	switch {
+	case !slices.Contains(ContinuousPresets, p):
+		return fmt.Errorf("name a continuous product: %v or %v", plan.FCRN, plan.ContinentalFCR)
+	case e.Side != plan.Low:
+		return fmt.Errorf("%v answers both ways, and this fleet answers a rise: sell it from the cluster that answers a fall", p)
+	case e.Band().Nominal() != plan.Nominal:
+		return fmt.Errorf("%v is for a grid at %g Hz, and this fleet's is at %g Hz", p, plan.Nominal.Hz(), e.Band().Nominal().Hz())
+	}
+	return nil
+}
+
+// In returns a region's sales.
+func (ss ContinuousSales) In(region string) ContinuousSales {
+	from, _ := slices.BinarySearchFunc(ss, region, func(s ContinuousSale, region string) int { return cmp.Compare(s.Region, region) })
+	to := from
+	for to < len(ss) && ss[to].Region == region {
+		to++
+	}
+	return ss[from:to:to]
+}
+
+// At returns a region's sale at t, or else the zero sale.
+func (ss ContinuousSales) At(region string, t unit.UTC) ContinuousSale {
+	for _, s := range ss.In(region) {
+		if s.From <= t && t < s.To {
+			return s
+		}
+	}
+	return ContinuousSale{}
+}
+
+// Cut returns what was sold before t, and what is from then on.
+func (ss ContinuousSales) Cut(t unit.UTC) (before, after ContinuousSales) {
+	for _, s := range ss {
+		before, after = s.appendWithin(before, Period{s.From, t}), s.appendWithin(after, Period{t, s.To})
+	}
+	return before, after
+}
+
+func (s ContinuousSale) appendWithin(to ContinuousSales, p Period) ContinuousSales {
+	if s.From, s.To = max(s.From, p.From), min(s.To, p.To); s.From < s.To {
+		return append(to, s)
+	}
+	return to
+}
+
+// Book lays checked results over the sales. Each replaces what its region had sold for its own time, and one of no watts only
+// cancels that. Results for one region and time add up, as in [Schedule.WithResults]. Nothing before now changes.
+func (ss ContinuousSales) Book(results []ContinuousSale, now unit.UTC) (ContinuousSales, error) {
+	byRegion := make(map[string][]ContinuousSale)
+	for _, r := range results {
+		byRegion[r.Region] = r.appendWithin(byRegion[r.Region], Period{now, r.To})
+	}
+	next := slices.DeleteFunc(slices.Clone(ss), func(s ContinuousSale) bool { return byRegion[s.Region] != nil })
+	for _, r := range results { // in their order, so that every replica refuses the same one
+		if own := byRegion[r.Region]; own != nil {
+			booked, err := ss.In(r.Region).bookRegion(own)
+			if err != nil {
+				return ss, err
+			}
+			next, byRegion[r.Region] = append(next, booked...), nil
+		}
+	}
+	if len(next) > maxContinuousSales {
+		return ss, fmt.Errorf("that would make over %d continuous sales, which are too many: book the later days later", maxContinuousSales)
+	}
+	slices.SortStableFunc(next, func(a, b ContinuousSale) int { return cmp.Compare(a.Region, b.Region) })
+	return next, nil
+}
+
+func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked ContinuousSales, _ error) {
+	var edges []unit.UTC
+	for _, s := range slices.Concat(ss, results) {
+		edges = append(edges, s.From, s.To)
+	}
+	if edges = inOrder(edges); len(edges) > 2*MaxBlocks {
+		return nil, ErrTooManyBlocks
+	}
+	slices.SortStableFunc(results, func(a, b ContinuousSale) int { return cmp.Compare(a.Share, b.Share) })
+	for i := 1; i < len(edges); i++ {
+		sale, won := ss.At(results[0].Region, edges[i-1]), Result{}
+		for _, r := range results {
+			if r.From > edges[i-1] || r.To < edges[i] {
+				continue
+			}
+			var err error
+			if won, err = (Result{Region: r.Region, Share: r.Share, Price: r.Price}).plus(won, Product{}, edges[i-1]); err != nil {
+				return nil, fmt.Errorf("%s has two results for %v from %v: add them up, keep one, or give each its price", r.Region, r.Product, edges[i-1])
+			}
+			sale = ContinuousSale{Region: r.Region, Product: r.Product, Share: won.Share, Price: won.Price}
+		}
+		if sale.Period = (Period{edges[i-1], edges[i]}); sale.Share > MaxShare {
+			return nil, checkShares(map[string]unit.Watts{sale.Region: sale.Share}, []string{sale.Region})
+		}
+		booked = booked.joined(sale)
+	}
+	return booked, nil
+}
+
+// joined appends a sale, or lengthens the last if the sale only continues it.
+func (ss ContinuousSales) joined(s ContinuousSale) ContinuousSales {
+	if s.Price == NoPrice {
+		s.Price = ""
+	}
+	if s.Share == 0 {
+		return ss
+	}
+	if n := len(ss); n > 0 && ss[n-1] == (ContinuousSale{Period{ss[n-1].From, s.From}, s.Region, s.Product, s.Share, s.Price}) {
+		ss[n-1].To = s.To
+		return ss
+	}
+	return append(ss, s)
+}
