@@ -19,6 +19,7 @@ const prefix = "prearm/"
 var cores = []string{
 	"device", "battery", "api/topology",
 	"internal/core/fleet", "internal/core/health", "internal/core/reserve", "internal/core/settlement", "internal/core/shard", "internal/core/storm",
+	"internal/core/measured", "internal/core/room", "internal/core/tally",
 }
 
 // harmless are the other packages that a core may import. Think before adding one.
