@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"prearm/api"
+)
+
+// BookContinuous books an auction's results for a continuous product.
+func (c *Client) BookContinuous(ctx context.Context, results []api.ContinuousSale) (api.ContinuousReserve, error) {
+	return fetch[api.ContinuousReserve](ctx, c, request{method: http.MethodPost, path: "/v1/continuous/results", body: api.ContinuousBooking{Results: results}})
+}
+
+// Continuous returns what the fleet has sold of its continuous product, and what it holds now.
+func (c *Client) Continuous(ctx context.Context) (api.ContinuousReserve, error) {
+	return fetch[api.ContinuousReserve](ctx, c, get("/v1/continuous"))
+}

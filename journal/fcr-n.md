@@ -1,0 +1,59 @@
+# FCR-N: a second plan, with no dip in it
+
+**Today** a battery can hold a *continuous* plan beside its plan for dips. It follows a symmetric line through 50 Hz for as long as its lease lasts, and then gives nothing.
+Unless a figure names a test or a run, the options that lost were reasoned about, and not built.
+
+## The problem
+
+In a public backtest for Sweden, FCR-N earned twice what FCR-D did. We refused it, because reports, re-arming and the freeing of a silent home's room all wait for a dip to end, and FCR-N's never does.
+Those rules are also where most of the project's bugs have been. So the aim was a product that uses none of them, and costs nothing in a fleet that does not sell it.
+
+## The plan
+
+| choice | what lost, and why |
+|---|---|
+| **It has its own lease, and is taken or refused by itself** | Riding on the other plan's version and lease, as a fallback does. In a dip a shard often grants no plan, and a device often refuses one, so FCR-N would have lapsed just when it was wanted. To mend that would have added cases to those rules |
+| **Its version is the number of the request that it answers** | A second counter. A device takes only the reply to its newest request, and those numbers already rise across reboots and old disks. So there is no new jump to bound, and no floor to raise after a restore |
+| **It names a product, and the device has the line** | Sending the curve. The envelope would then have had to bound slopes. A new continuous product now needs new firmware, but there are two in Europe |
+| **An envelope names one product, and only by a widening** | A set. No grid buys both, and with one product an account needs one pool. The name is in the widening's flags, which older firmware ignores. It would refuse a further field, and so lose the rest of the widening |
+| **A home offers only the room that it was told to keep** (`Coming`) | Offering all free room to both plans. One reply could then grant the same watts twice, unless the planner for dips learnt of the other plan. Growth now takes two check-ins, which a sale's notice hides |
+| **A storm says nothing of it** | Renewing both plans in every request. A re-arming home leaves it out unless half of its lease has gone, or it can hold less. A test compares the storm's bytes with and without |
+| **No lease is cut at a block's edge** | That would end all plans at once. Homes change as they check in, within 25 s, and the buyer allows 60 s for 63% of a step |
+| **It is sold from the cluster that answers a fall** | Half from each side's. Two clusters would have had to agree on one symmetric share |
+| **Its sales are a list of their own** | A second product in each block. Every reader of a contract takes its shares to be those of dips |
+
+FCR-N's terms are from the Nordic operators' requirements. Continental FCR's deadband and speed are from its operators' pages, and its endurance and kept power from summaries. Its thresholds for restoring are our own.
+
+## Shares
+
+Package [`room`](../internal/core/room) has three totals for each shard, which only rise, and one rule. A block, a split and a cut-off region only change what each shard should have.
+In 300 drawn runs of 2,000 steps, with messages lost, late and repeated, no shard had plans beyond what its lender counted, and nothing grew beyond a limit.
+
+A silent shard holds what it held. Letting room expire would free it with no witnesses, but then losing the fleet group would end all FCR-N, where losing a shard ends a part. So room is forfeited only on [the witnesses' proof](share-leases.md).
+
+**Should the rollout of event products follow? Not on this evidence.** The account is small here because a continuous plan ends with its lease, and there is one product. Events have responses that outlast leases, and turns between products.
+A model of the account with those needed a shared pool, three more rules and pacing, and in one change of a hundred the reserve still sagged to 92%.
+
+## Tallies
+
+A home keeps one for each quarter-hour, writes it down at each renewal, and sends those that have ended at a moment that its id fixes. They are signed and proved as reports are.
+
+| choice | what lost, and why |
+|---|---|
+| **Copies are dropped when a record is made** | Dropping them when they are saved, as for reports. That needs state for each home, which must follow a move and survive a restore. A copy comes only after a lost reply, and a quota bounds them |
+| **Figures are mean watts over the whole quarter-hour** | Joules, which take a byte or two more each. Means of several boots still add up |
+| **A shard collects 32 kB before it deposits them** | A deposit for each entry. Most would hold one home, and the archive's keys would nearly double it |
+| **A home with 192 unsaved tallies takes no more plans** | Dropping or merging the oldest. It can only get there if a cluster grants plans and saves nothing |
+| **A tally that straddles two true quarter-hours is `unplaced`** | Dividing it by time. Frequency is not even over a quarter-hour, so the parts would be made up. A cluster whose clock is over 4 s from the meter's has only such records |
+
+With every figure drawn afresh for each quarter-hour, a tally takes 17.6 bytes in its page. That is 0.67 TB for 13 months of a million homes, where the first design had 1.2 TB.
+
+A power cut loses the tallying since the last renewal, up to 25 s, and the record's length shows it. After a restore a home sends its last 96 tallies again, which is a day. Older ones that the backup lacks are `missing`.
+
+## The measured log
+
+Each check-in has the seconds since the last, at about two bytes each. The shard adds them up, and keeps no home's own. A second stays open for five minutes, and is a gap if its readings cover under 97% of the floor.
+
+- **Traces are not signed.** That would put a signature on every renewal. No pay depends on them, but a stolen node can falsify the log until it is replaced.
+- **The baseline includes any response to a dip.** So the log shows FCR-N alone, as an event's report shows FCR-D alone. One cluster does not know what the other side's asked for.
+- **A second is right if the line asked for that power within the product's speed.** Against the same second of the meter, a fleet that is two seconds late would be blamed for what the buyer allows.
