@@ -114,14 +114,11 @@ func (s shift) sellNumbersAsPeopleTypeThem() {
 
 // With no block, what is sold is one step, from now until the end of tomorrow.
 func (s shift) readTheStepUnderThePointer() {
-	s.Hover(".ahead .u-over", 0.1)
-	left := s.Await(".ahead .key > b", "^at ")
-	s.Hover("nav", 0.5)
-	s.Hover(".ahead .u-over", 0.9)
-	right := s.Await(".ahead .key > b", "^at ")
-	s.Hover("nav", 0.5)
-	s.Hover(".ahead .u-over", 0.1)
-	if later := s.Await(".ahead .key > b", "^at "); right != left && right != later {
+	at := func(across float64) string {
+		s.ReadUnderPointer("nav", 0.5, ".ahead .key > b", "^$")
+		return s.ReadUnderPointer(".ahead .u-over", across, ".ahead .key > b", "^at ")
+	}
+	if left, right, later := at(0.1), at(0.9), at(0.1); right != left && right != later {
 		s.Errorf("a step that begins %s reads as the one %s", left, right)
 	}
 }
