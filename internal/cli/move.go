@@ -24,7 +24,8 @@ func deviceMoveCommand() *cobra.Command {
 credential. It first gives up its share, which takes a check-in, or a lease if it cannot
 be reached. The move goes on if you stop waiting. To undo it, move the device back.
 Tokens may move only so many in a day. For more, give --authority.`,
-		Args: cobra.ExactArgs(2),
+		Args:        cobra.ExactArgs(2),
+		Annotations: map[string]string{usesAuthority: ifSet},
 	}, func(s session, args []string) error {
 		ids, err := s.deviceOrList(args[0], list)
 		if err != nil {

@@ -40,7 +40,7 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	flags.String("profile", "", "the operator's profile `FILE` (default $PREARM_PROFILE; $PREARM_TOKEN replaces its token)")
 	flags.String("via", "", "ask only the node whose API is at `HOST:PORT`")
 	flags.String("authority", "", "act as the holder of the cluster's authority `FILE`, which needs no token")
-	if _, needed := cmd.Annotations[needsAuthority]; needed {
+	if cmd.Annotations[usesAuthority] != "" {
 		cmd.Flag("authority").Usage = "the cluster's authority `FILE` (default $PREARM_AUTHORITY)"
 	}
 	asJSON := flags.Bool("json", false, "print the result as JSON")
@@ -70,11 +70,11 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	return cmd
 }
 
-// needsAuthority is the annotation of a command that needs the authority: no token is enough.
-const needsAuthority = "needs-authority"
+// usesAuthority is the annotation of a command that reads $PREARM_AUTHORITY: always, since no token is enough, or only if that is set.
+const usesAuthority, always, ifSet = "uses-authority", "always", "if-set"
 
 // authorityOnly returns the annotations of a remote command that needs the authority.
-func authorityOnly() map[string]string { return map[string]string{needsAuthority: ""} }
+func authorityOnly() map[string]string { return map[string]string{usesAuthority: always} }
 
 // byAuthority is like remote, for a command that needs the authority.
 func byAuthority(cmd *cobra.Command, run func(s session, args []string) error) *cobra.Command {
@@ -112,7 +112,7 @@ func connect(cmd *cobra.Command) (_ *client.Client, authority bootstrap.Authorit
 		}
 		profile.Nodes = []string{via}
 	}
-	if _, needed := cmd.Annotations[needsAuthority]; needed || cmd.Flag("authority").Changed {
+	if use := cmd.Annotations[usesAuthority]; use == always || use == ifSet && os.Getenv("PREARM_AUTHORITY") != "" || cmd.Flag("authority").Changed {
 		authority, err = loadAuthority(cmd)
 		if err != nil {
 			return nil, authority, err

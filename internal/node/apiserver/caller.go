@@ -83,7 +83,11 @@ func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.St
 		return theAuthority(request), nil
 	}
 	caughtUp, isAuthority := s.caughtUp(), mesh.HoldsAuthority(request.TLS)
-	who, refusal := s.authorize(request, r.role)
+	need := r.role
+	if r.rationed && isAuthority {
+		need = fleet.Authority
+	}
+	who, refusal := s.authorize(request, need)
 	// With a leader the node is about to catch up, and can then show the whole cluster.
 	soon := r.id == "get-cluster" && s.cfg.Fleet.Leader() != topology.Nobody
 	if early := r.servedEarly(isAuthority); refusal == nil && !caughtUp && (soon || !early) {

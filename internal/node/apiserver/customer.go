@@ -23,7 +23,7 @@ func (s *Server) customerRoutes() {
 		func(ctx context.Context, in *CustomerPath) (*body[api.Customer], error) {
 			return reply(s.customer(ctx, in.Customer))
 		})
-	serve(s, route{role: fleet.Customers, pattern: "PUT /v1/customers/{customer}/region", id: "move-customer", summary: "Begin to move a customer's devices to another region"},
+	serve(s, route{role: fleet.Customers, pattern: "PUT /v1/customers/{customer}/region", id: "move-customer", summary: "Begin to move a customer's devices to another region", rationed: true},
 		func(ctx context.Context, in *struct {
 			CustomerPath
 			Body api.Destination
@@ -44,9 +44,9 @@ func (s *Server) customerRoutes() {
 			return nil, s.remove(ctx, changeID(ctx, "remove", in, removed), api.Removal{Devices: devices, Return: !removed})
 		}
 	}
-	serve(s, route{role: fleet.Customers, pattern: "PUT /v1/customers/{customer}/removal", id: "remove-customer", summary: "Take a customer's devices out of service"}, setRemoved(true))
-	serve(s, route{role: fleet.Customers, pattern: "DELETE /v1/customers/{customer}/removal", id: "return-customer", summary: "Put a customer's devices back in service"}, setRemoved(false))
-	serve(s, route{role: fleet.Customers, pattern: "POST /v1/removals", id: "remove-devices", summary: "Take devices out of service, or put them back"}, s.removeDevices)
+	serve(s, route{role: fleet.Customers, pattern: "PUT /v1/customers/{customer}/removal", id: "remove-customer", summary: "Take a customer's devices out of service", rationed: true}, setRemoved(true))
+	serve(s, route{role: fleet.Customers, pattern: "DELETE /v1/customers/{customer}/removal", id: "return-customer", summary: "Put a customer's devices back in service", rationed: true}, setRemoved(false))
+	serve(s, route{role: fleet.Customers, pattern: "POST /v1/removals", id: "remove-devices", summary: "Take devices out of service, or put them back", rationed: true}, s.removeDevices)
 }
 
 // customer needs every shard, since a change to only some of a customer's devices would pass for the whole.

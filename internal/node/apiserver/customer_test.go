@@ -146,6 +146,13 @@ func TestAStolenCustomersTokenIsRationedAndUndone(t *testing.T) {
 		if n := must(w.Devices(w.ctx, client.DeviceFilter{Search: "street/", State: "removed"})).Matches; n != 100 {
 			w.Errorf("beside one that is revoked, %d of a customer's 100 devices were removed", n)
 		}
+
+		both := w.authorityProfile
+		both.Token = w.profile.Token
+		holder := must(client.NewWithDialer(both, w.bench.Dial))
+		defer holder.Close()
+		w.ok(holder.SetRemoved(w.ctx, street[1:], false))
+		w.ok(holder.Move(w.ctx, street[1:], "north"))
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 func (s *Server) moveRoutes() {
-	serve(s, route{role: fleet.Customers, pattern: "POST /v1/moves", id: "move-devices", summary: "Begin to move devices to another region"}, s.moveDevices)
+	serve(s, route{role: fleet.Customers, pattern: "POST /v1/moves", id: "move-devices", summary: "Begin to move devices to another region", rationed: true}, s.moveDevices)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/moves", id: "list-moves", summary: "List the moves that are under way"}, s.listMoves)
 	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/regions/{name}", id: "retire-region", summary: "Retire a region that has no devices and no share"}, s.retireRegion)
 }
