@@ -900,3 +900,12 @@ The other changes to tests only add cases.
 
 3fa9c35d came later, and was only read. It is stricter for `device`, which must again shed a load exactly three times, and not ten.
 It is **looser** for `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`. The case `four` had passed, and is now marked as C770 with no bound on its error, so a further loss of pay there would not show. That is the product's step back, and no fault of the test.
+
+## Two tests that failed by the time of day
+
+Each failed a whole run of CI, and neither showed a fault in the product. CI found both.
+
+| test | what happened | what it does now |
+|---|---|---|
+| The upgrade's case `exported` | It gave the last release 110 s from its start to export a dip's reports, with a retention period of a minute. That release exports by the clock's whole minutes. Six runs, begun about 4 s apart, all exported at the same moment, a minute after their dip's minute ended. So a dip in about the first sixth of a minute needed longer | It begins at a fixed second of the minute. Its second dip comes 30 s later, so that it cannot fall between two readings that are compared. It demands the same |
+| `TestTheConsoleChangesOnlyWhatWasMeant` | It pointed at a plot once, and waited 90 s for a reading. The failed page shows an alarm that was raised in the second that the wait began. We infer that its banner moved the plot from under the pointer, and did not reproduce that | The pointer follows the plot until there is a reading. The test also demands that the reading is cleared between two points |
