@@ -93,6 +93,9 @@ func (m Message) understand(now unit.UTC) (o order, err error) {
 			return o, fmt.Errorf("step %d: %w", i+1, err)
 		}
 	}
+	if len(m.Steps) > 1 && m.Steps[0].From == "" { // it lasts until the next, which may be due by the time that it arrives
+		o.Steps[0].From = min(o.Steps[0].From, o.Steps[1].From.Add(-time.Second))
+	}
 	return o, nil
 }
 

@@ -99,6 +99,16 @@ func TestAScheduleSpansAChangeOfTheClocks(t *testing.T) {
 	}
 }
 
+func TestAFirstStepWithNoStartMayAlreadyBeOver(t *testing.T) {
+	text := fmt.Sprintf(`{"expires": "2027-10-30T18:00:00Z", "steps": [{"draw_w": 1}, {"from": %q, "draw_w": 2}]}`, noon.Time().Format(time.RFC3339))
+	for late, want := range map[time.Duration]unit.Watts{-time.Second: 1, 0: 2, time.Minute: 2} {
+		s, now := new(shelf).restart(), noon.Add(late)
+		must(t, s.send(text, now))
+		s.want(t, now, want)
+		s.restart().want(t, noon.Add(time.Hour), 2)
+	}
+}
+
 func TestAClockThatHasGoneBackFollowsNoScheduleAndBlocksNone(t *testing.T) {
 	s, earlier := new(shelf).restart(), noon.Add(-3*time.Hour)
 	must(t, s.send(`{"expires": "2027-10-30T18:00:00Z", "steps": [{"from": "2027-10-30T00:00:00Z", "draw_w": 1}]}`, noon))
