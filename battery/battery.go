@@ -82,6 +82,7 @@ type Manager struct {
 	restoring [len(sides)]unit.Watts
 	faders    [len(sides)][len(Slices{})]fader
 	drills    [len(sides)]drill
+	lags      [len(sides)]lag
 
 	grid   grid
 	easing easing
@@ -125,6 +126,9 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	}
 	if o.Draw != last.Draw {
 		m.changedAt = now
+	}
+	for _, side := range sides {
+		m.lags[side].follow(now, side, in, &last, &o)
 	}
 	m.order = o
 	return o

@@ -231,23 +231,52 @@ func TestNoSumPassesALimitOrUndoesAResponse(t *testing.T) {
 				in.Holdings[side] = h
 			}
 			o := m.Step(now, &in)
-			for i, way := range in.Room {
-				side, h := plan.Side(i), in.Holdings[i]
-				goes := -side.Draw(o.Draw)
-				if goes > way.Watts || goes > 0 && way.Energy <= 0 || o.Gives[side] > h.Lent {
-					t.Fatalf("%+v passes a limit of %+v", o, in)
-				}
-				if free := way.Watts + side.Draw(o.Baseline); o.Commanded && !o.Still && free < min(h.Slices[0].Watts, h.Lent, way.Watts) {
-					t.Fatalf("%+v takes the watts of %+v", o, in)
-				}
-			}
-			was, is := last.Baseline-last.Restoring, o.Baseline-o.Restoring
-			if o.Still && (is < min(was, 0) || is > max(was, 0)) {
-				t.Fatalf("the wish went from %d W to %d W in a response", was, is)
-			}
+			demandSound(t, in, last, o)
 			last = o
 		}
 	})
+}
+
+// This case was once drawn, and its wish went from 0 W to -1 W in a response.
+func TestABatteryWithOneWattOfRoomStandsStillInADip(t *testing.T) {
+	for _, normalFor := range []int{0, 3} {
+		in := battery.Input{Wishes: true, Rating: rating, Room: battery.Room{plan.Low: {Watts: 1, Energy: wattHour}}}
+		for side := range in.Holdings {
+			in.Holdings[side] = battery.Holding{Lent: 1, Slices: fcrD(0), Coming: battery.Sale{Slices: fcrD(0)}}
+		}
+		var m battery.Manager
+		var last battery.Order
+		for second := range normalFor + 1 {
+			if in.Frequency = plan.Nominal; second == normalFor {
+				in.Frequency = 49_600
+			}
+			o := m.Step(unit.Instant(0).Add(time.Duration(second)*time.Second), &in)
+			demandSound(t, in, last, o)
+			last = o
+		}
+		if !last.Still || last.Draw != 0 || last.Commanded != (normalFor > 0) {
+			t.Errorf("after %d s of calm, its order in the dip is %+v", normalFor, last)
+		}
+	}
+}
+
+// demandSound checks an order against its input, and against the order before it.
+func demandSound(t rapid.TB, in battery.Input, last, o battery.Order) {
+	t.Helper()
+	for i, way := range in.Room {
+		side, h := plan.Side(i), in.Holdings[i]
+		goes := -side.Draw(o.Draw)
+		if goes > way.Watts || goes > 0 && way.Energy <= 0 || o.Gives[side] > h.Lent {
+			t.Fatalf("%+v passes a limit of %+v", o, in)
+		}
+		if free := way.Watts + side.Draw(o.Baseline); o.Commanded && !o.Still && free < min(h.Slices[0].Watts, h.Lent, way.Watts) {
+			t.Fatalf("%+v takes the watts of %+v", o, in)
+		}
+	}
+	was, is := last.Baseline-last.Restoring, o.Baseline-o.Restoring
+	if o.Still && (is < min(was, 0) || is > max(was, 0)) {
+		t.Fatalf("the wish went from %d W to %d W in a response", was, is)
+	}
 }
 
 func TestASchedule(t *testing.T) {

@@ -2,6 +2,7 @@ package battery_test
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,17 +27,19 @@ var authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // A home is a lossless battery that obeys after one tick, with a device of each side, and a cluster for each.
 type home struct {
-	t       *testing.T
-	now     unit.Instant
-	hz      unit.Millihertz
-	stored  float64
-	draw    unit.Watts
-	takes   unit.Watts // the most that it will charge by
-	gain    int        // the percentage of its command that it draws
-	in      battery.Input
-	manager battery.Manager
-	order   battery.Order
-	sides   [2]fleet
+	t      *testing.T
+	now    unit.Instant
+	hz     unit.Millihertz
+	stored float64
+	draw   unit.Watts
+	takes  unit.Watts // the most that it will charge by
+	gain   int        // the percentage of its command that it draws
+	// onTheirWay are the commands that it has yet to obey, if it takes more than a tick.
+	onTheirWay []unit.Watts
+	in         battery.Input
+	manager    battery.Manager
+	order      battery.Order
+	sides      [2]fleet
 }
 
 // A fleet grants the lesser of what is offered and what it wants.
@@ -64,7 +67,8 @@ func (h *home) run(d time.Duration, hz unit.Millihertz) {
 	h.hz = hz
 	for end := h.now.Add(d); h.now < end; {
 		h.stored += float64(h.draw) * tick.Seconds()
-		h.now, h.draw = h.now.Add(tick), min(h.order.Draw.Percent(h.gain), h.takes)
+		commands := slices.Concat(h.onTheirWay, []unit.Watts{h.order.Draw})
+		h.now, h.draw, h.onTheirWay = h.now.Add(tick), min(commands[0].Percent(h.gain), h.takes), commands[1:]
 		h.in.Draw, h.in.Read, h.in.Frequency = h.draw, h.now, hz
 		h.in.Room[plan.Low] = battery.Way{Watts: rating, Energy: unit.Joules(h.stored - reserve)}
 		h.in.Room[plan.High] = battery.Way{Watts: rating, Energy: unit.Joules(capacity - h.stored)}

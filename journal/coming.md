@@ -53,6 +53,5 @@ The pieces have about 38 batteries that pass the probe. One of them can hold a t
 - The simulated batteries have no losses, and no wear is priced. At a round trip of 90%, a kilowatt-hour that is cycled for a sale would cost the owner about a cent more.
 - A sale is the same for an owner whose optimiser has a dear hour to sell in as for one with nothing to lose. Sharing by what it costs each was not tried.
 - A battery in two fleets states half of its store to each, whatever they sell. The simulator has one direction in a run, so only `battery`'s own tests play both at once.
-- A step of the wish just before a crossing still counts the inverter's lag as delivered. The checkers go by the commanded baseline, and so do not see that.
 - `forecast` takes the reach for true. It has been tried against offers only in simulation.
 - Runs in which a shard's snapshot travels were redrawn, since it has a few more bytes. The others that we compared kept their hashes.

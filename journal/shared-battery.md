@@ -87,5 +87,5 @@ The tests in virtual time and the guide's own test all passed with these.
 ## What is left
 
 - Wishes that waited through a dip all take effect within a second or so of its end. Their sum across a fleet has not been measured.
-- If a schedule steps in the 0.2 s before a crossing, the report counts the battery's lag behind that step. The drawn test met this in about one dip of 800, and now avoids it.
+- A step of the wish that is on its way at a crossing still lands in the dip. It is [no longer reported as delivered](bugs/H2000-a-lag-behind-the-wish-is-reported-as-delivered.md).
 - An opt-out ends the lending, and not the owner's schedule. A revocation ends both.

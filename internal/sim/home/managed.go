@@ -78,10 +78,12 @@ func (h *Home) Share(now history.Time, clock unit.Instant, held sharing.Holding,
 	in.Wish, in.Wishes = s.wish(now), true
 	if !s.order.Commanded {
 		s.inverter = actuator{lag: h.actuator.lag, resume: h.actuator.lag, applied: draw, asked: draw}
+		s.inverter.resting.applied, s.inverter.resting.asked = draw, draw
 	}
 	if s.order = s.manager.Step(clock, in); !s.order.Commanded {
 		return
 	}
+	s.inverter.resting.asked = s.baseline()
 	if asked := s.side.Draw(s.order.Draw); asked != s.inverter.asked {
 		if h.FullWithin > 0 && !s.responds && s.order.Gives[s.side] > 0 {
 			s.inverter.moving = false // its probe saw it take a command that came straight after another

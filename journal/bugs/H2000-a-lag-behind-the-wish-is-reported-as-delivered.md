@@ -1,0 +1,22 @@
+# H2000: a shared battery's lag behind its wish was reported as delivered
+
+Fixed. The shared battery's authors had noted it, and a tester who used the battery as an owner mended it.
+
+A schedule steps from discharging at 4.8 kW to charging at 5 kW, and frequency crosses 49.9 Hz before the inverter has obeyed. The device had the new baseline and the old reading, and took the gap for its response.
+One simulated home was settled for 3,628 J where it gave 1,592 J. Spot schedules all step on the quarter-hour, which is also when frequency is most disturbed, so the errors would not have cancelled.
+
+**Neither checker saw it.** Both take the watts delivered from the simulator's physics, and the physics made the same subtraction. Its inverter now carries each command's baseline along with the command, and a baseline that has risen counts only once it has landed.
+
+**The mend** is `battery.lag`. After a step against a side, that side's device is shown the draw as against the old baseline, until the battery has followed. That is when its reading has moved, and is no further from the new baseline than the response explains.
+A battery that has not moved is waited for 1 s, and one that is still on its way for 3 s.
+
+| option | why it lost |
+|---|---|
+| Wait for the probe's time | That time has 0.2 s of allowance, in which a real response would go unpaid: 2% of a dip of 10 s |
+| Count no more than was asked for | The lag would still be paid at the full share, and a battery that overshoots would hide it |
+| Take the step back when the dip comes | The command is already on its way, so the battery would swing twice, and the report would have a third baseline |
+
+What stays unknown errs low. A step the other way makes the response show late. If a response is just as large as the step, the reading does not move, and up to 1 s of it is unpaid.
+
+The tests are `TestALagBehindTheWishIsNotReportedAsDelivered`, which reported 6,000 J for 5,000 J without the mend, and the incident `step-before-a-dip` with its planted bug.
+The plant was first missed twice: the dip came 5 s after the step, and then so little was sold that no home which stepped had a share.
