@@ -21,7 +21,8 @@ func lie(l *Liar, visit func(honest, forged *checkin.Request)) {
 	for i := range uint32(300) {
 		now := start.Add(time.Duration(i) * 200 * time.Millisecond)
 		honest := checkin.Request{
-			Number: checkin.NewNumber(1, i+1), Calm: plan.QuietAfter, Offer: 2000, Version: held.Version, Curve: held.Curve, Left: held.Lease,
+			Continuous: checkin.ContinuousState{Product: plan.FCRN},
+			Number:     checkin.NewNumber(1, i+1), Calm: plan.QuietAfter, Offer: 2000, Version: held.Version, Curve: held.Curve, Left: held.Lease,
 		}
 		if i == 150 {
 			honest.Reports = []checkin.Report{{Number: 1, Crossing: start.Add(20 * time.Second), Duration: 8 * time.Second}}
