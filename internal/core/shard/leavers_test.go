@@ -42,6 +42,13 @@ func TestLeaversGoOnlyAsFastAsOthersTakeOver(t *testing.T) {
 	}
 }
 
+// Most have to wait for others to take over, and so need several check-ins.
+func TestAQuarterOfARegionLeavesWithinTwoCheckInPeriods(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	w.run(time.Minute)
+	t.Log(w.until("the leavers hold nothing", 2*static.CheckIn, w.leave(w.regions[0], 100)))
+}
+
 // Promise 8. The homes that stay go on offering power, and take no plan.
 func TestAGapThatIsNeverFilledDoesNotStopAMove(t *testing.T) {
 	w := newWorld(t, 1, static, 100)
