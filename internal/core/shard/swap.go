@@ -84,6 +84,13 @@ func (s *Shard) replacesLoads() bool {
 	return admission.BatteriesOnly(s.assignment.Terms.Product) && s.ledger.PlannedSwitched > 0 && s.assignment.Kept == 0 && s.ledger.Holding == 0
 }
 
+// outlastsResponses reports whether the shard is turning to a longer product while responses run. The loads that cannot last that long
+// drop out as they turn, and keep their room until they are back. So what other room there is must be filled beforehand.
+func (s *Shard) outlastsResponses() bool {
+	before := s.swap.from.Endurance
+	return s.swapLeft() > 0 && before > 0 && before < s.assignment.Terms.Sustain && s.assignment.Kept == 0 && s.ledger.Holding > 0 && s.leftovers() > 0
+}
+
 // keepsEarlier reports whether a curve is of a product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
 	return s.swap.ends > s.age && c.Watts > 0 && !s.assignment.Terms.Product.Granted(c)
