@@ -14,7 +14,7 @@ They stood at 276 kW for half a minute. A load that was off was always renewed, 
 1. **Loads turn while they are off,** the latest first. Those that come back first hold what must be kept, so homes at rest still have [room to turn](bugs/N353-a-swap-stood-still.md). A dip that asks as much under the new plan ends the old response.
 2. **The latest loads get the shallowest steps,** so that a shallow dip does that too.
 3. **A late region fills its ceiling,** and the last orders are up to four times finer. With 62 kW still responding the south could have had 988 kW, and had 947.
-4. **Regions that take no part give up their surplus.** The north sells 1.6 MW of static, and plans for 102% under a ceiling of 105%. Three quarters of a lease into a swap that is still short, it is ordered 2.5% less, and fills that ceiling.
+4. **Regions that take no part give up their surplus.** The north sells 1.6 MW of static, and plans for 102% under a ceiling of 105%. Three quarters of a lease into a swap that is still short, it is ordered 2.5% less, and fills that ceiling. It now [bears its part of the lack](bugs/C1950-a-late-swap-left-room-unused.md).
 
 These are scenarios drawn as `hurried` draws them, without its operators, in virtual time under order 1. All but the last two rows have a north of only 0.1 MW.
 

@@ -26,6 +26,7 @@ var Rules = map[string]Rule{
 	"region_empty":        {Alert: "PrearmRegionShort"},
 	"region_exhausted":    {Alert: "PrearmRegionShort"},
 	"stood_down":          {Alert: "PrearmRegionShort"},
+	"region_waiting":      {Alert: "PrearmRegionShort"},
 	"region_arming":       {"PrearmRegionShort", 5 * time.Minute},
 	"region_silent":       {Alert: "PrearmRegionSilent"},
 	"devices_overdue":     {Alert: "PrearmDevicesOverdue"},

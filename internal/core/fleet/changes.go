@@ -82,8 +82,8 @@ type Advance struct {
 	MostGrowth map[string]unit.Watts `json:",omitempty"`
 	// Occupied is how far regions can grow into the part of Excess that is their own responses.
 	Occupied map[string]unit.Watts `json:",omitempty"`
-	// Spare names the regions that are first to give up their surplus for a late swap.
-	Spare []string `json:",omitempty"`
+	// Spare is the surplus that regions are first to give up for a late swap.
+	Spare map[string]unit.Watts `json:",omitempty"`
 	// Last says that no shard which was heard has more to free, so that any growth is worth ordering.
 	Last bool `json:",omitempty"`
 	// Absent, in place of all those, names the only shards that had yet to relearn their plans and shrink.

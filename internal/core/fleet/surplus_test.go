@@ -31,11 +31,11 @@ func TestALateSwapGetsTheSurplusOfARegionThatTakesNoPart(t *testing.T) {
 		left, over, coast, hills unit.Watts
 	}{
 		{"in good time", old.Lease / 2, 100, 0, 900, 2000},
-		{"once it is late", old.Lease, 100, 0, 900, 1950},
-		{"until the hills have come down", old.Lease, 100, 50, 900, 1950},
-		{"once they have", old.Lease, 100, 0, 950, 1950},
-		{"as the responses end", old.Lease, 10, 0, 1000, 1950},
-		{"once the coast is whole", old.Lease, 10, 0, 1000, 1990},
+		{"once it is late", old.Lease, 100, 0, 900, 1934},
+		{"until the hills have come down", old.Lease, 100, 66, 900, 1934},
+		{"once they have", old.Lease, 100, 0, 966, 1934},
+		{"as the responses end", old.Lease, 70, 0, 996, 1934},
+		{"once the coast no longer waits", old.Lease, 35, 0, 998, 1967},
 	} {
 		summaries := []shard.Summary{0: {Leftovers: stage.left}, 3: {OwnExcess: stage.over}}
 		for i := range summaries {
@@ -47,6 +47,14 @@ func TestALateSwapGetsTheSurplusOfARegionThatTakesNoPart(t *testing.T) {
 		}
 		if got := c.Rollout.Ordered.Shares; got["coast"] != stage.coast || got["hills"] != stage.hills {
 			t.Fatalf("%s they are ordered %v", stage.name, got)
+		}
+	}
+}
+
+func TestARegionSparesNoRoomThatItsOwnHomesNeed(t *testing.T) {
+	for overhead, want := range map[unit.Watts]unit.Watts{0: 7000, 5250: 2000, 7350: 0, 20_000: 0} {
+		if got := mostSurplus(105_000, overhead); got != want {
+			t.Errorf("with an overhead of %d W it spares %d W, want %d", overhead, got, want)
 		}
 	}
 }

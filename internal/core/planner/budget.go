@@ -18,6 +18,9 @@ type Budget struct {
 	// Kept is the part of Target that only an earlier product's curves may use, until other regions have let go of this one.
 	// MostEarlier is how much of that product may be renewed for homes that are at rest.
 	Kept, MostEarlier unit.Watts
+	// Lacking is what it has sold beyond Target, and is not ordered because an earlier product's responses hold that room.
+	// The plans make up for it as far as the ceiling allows.
+	Lacking unit.Watts
 	// Split says that other shards of its region take over what its own homes cannot give of a new product.
 	Split bool
 	// Beside is how far an earlier product's curves may take the watts in force over the ceiling.
@@ -52,6 +55,9 @@ type Budget struct {
 	// RecentResponses is the most that [ledger.Totals.Responses] has been in the last few seconds.
 	RecentResponses unit.Watts
 }
+
+// sold returns what the buyer expects of the shard.
+func (b Budget) sold() unit.Watts { return b.Target + b.Lacking }
 
 // repaying reports whether a loan is on its way back.
 func (b Budget) repaying() bool { return b.Limit > b.Target }

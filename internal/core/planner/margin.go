@@ -11,11 +11,11 @@ import (
 // For the rest, plans keep the margin free under the ceiling (promise 5). It is spent only where the 97% needs that room,
 // and [Unmargined] then says how much. See journal/admission.md.
 
-// marginFor returns the margin, with the device that is being decided. It is spent in a hand-over, and where loads are larger
+// marginFor returns the margin, with the device that is being decided. It is spent in a hand-over or a late swap, and where loads are larger
 // than the tolerance, with too few batteries to fill what they leave.
 func (b Budget) marginFor(a *ledger.Account, others *ledger.Totals) unit.Watts {
 	coarse := b.Largest > b.Target.Percent(contract.TolerancePercent)+others.Offered-others.OfferedSwitched
-	if b.FillCeiling && !b.Product.WantsSurplus() || coarse {
+	if b.FillCeiling && !b.Product.WantsSurplus() || b.Lacking > 0 || coarse {
 		return 0
 	}
 	return others.PlannedMargin + a.Margin(a.Offer)

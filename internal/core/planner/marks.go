@@ -26,11 +26,14 @@ func (b Budget) mark(percent int) unit.Watts {
 	return min(b.markAlone(percent), b.underMargin(percent))
 }
 
-// markAlone is mark, adjusted only for Stuck and FillCeiling.
+// markAlone is mark, adjusted only for Lacking, Stuck and FillCeiling.
 func (b Budget) markAlone(percent int) unit.Watts {
 	usual := max(0, b.Target.Percent(percent)-b.displaced())
 	if percent >= whole { // while headroom leaves no surplus, the marks close up under the ceiling
 		usual = max(usual, min(b.Target.Percent(percent), b.Target.Percent(high)-b.displaced()-b.Target.Percent(high-percent)/4))
+	}
+	if b.Lacking > 0 {
+		usual = max(usual, min(b.mostPlanned(), b.sold().Percent(percent)))
 	}
 	if b.Stuck > 0 {
 		left := b.Limit.Percent(contract.CeilingPercent) - b.Stuck - b.headroom
@@ -59,5 +62,5 @@ func (b Budget) displaced() unit.Watts { return Displaced(b.headroom, b.Target) 
 
 // paidInFull returns the most that a dip may get: the tolerance of this contract, or of a larger one before it.
 func (b Budget) paidInFull() unit.Watts {
-	return max(Tolerated(b.Product, b.Limit), b.Limit.Percent(high)+b.Beside*high/contract.CeilingPercent)
+	return max(Tolerated(b.Product, b.Limit+b.Lacking), b.Limit.Percent(high)+b.Beside*high/contract.CeilingPercent)
 }

@@ -155,6 +155,8 @@ func (d *decision) owed() unit.Watts {
 	switch owed := min(d.Target, d.Target.Percent(high)-d.displaced()-d.Target.Percent(high-Aim)/4); {
 	case d.turnsByDepth(): // each home that turns brings the next part of the share
 		return 0
+	case d.Lacking > 0:
+		return max(owed, min(d.sold(), d.mostPlanned())-d.Target.Percent(high-Aim))
 	case d.Spill > 0:
 		return min(owed, d.mark(whole))
 	default:

@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/health"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -148,6 +149,29 @@ func TestAWithheldShareIsWarnedOf(t *testing.T) {
 	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "1.000 MW unarmed until shards [2 3]") }) {
 		t.Errorf("the warnings are %+v", c.Warnings)
 	}
+}
+
+func TestARegionThatWaitsForRoomIsWarnedOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		armed, earlier, before unit.Watts
+		owed                   bool
+		want                   string
+	}{
+		"in a late swap":                 {armed: 940, before: 1000, want: api.Degraded},
+		"with its earlier product":       {armed: 900, earlier: 90, before: 1000},
+		"with a full ceiling":            {armed: 970, before: 1000, owed: true},
+		"as it grows":                    {armed: 920, before: 900, want: api.Notice},
+		"a lease after it began to grow": {armed: 920, before: 900, owed: true, want: api.Degraded},
+	} {
+		var w health.Warnings
+		warnOfWaiting(&w, api.Region{Reserve: api.Reserve{Share: 1000, Ordered: 925, ShareLimit: c.before, Armed: c.armed, ArmedEarlier: c.earlier}}, c.owed)
+		if len(w) == 0 != (c.want == "") || len(w) > 0 && w[0].Severity != c.want {
+			t.Errorf("%s: got %+v, want %q", name, w, c.want)
+		}
+	}
+	config := halvingTheSouth()
+	config.Rollout.Due.Shares = map[string]unit.Watts{"north": 100 * unit.Megawatt}
+	says(t, capacityOf(config, nil, 1).Warnings, "region_waiting", "north has armed 0.000 MW of 100.000 MW")
 }
 
 func TestWarningsShowTheKilowattsOfASmallFleet(t *testing.T) {

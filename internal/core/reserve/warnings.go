@@ -40,6 +40,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	for _, r := range c.Regions {
 		warnOfStandDown(&w, r)
 		warnOfRegion(&w, r)
+		warnOfWaiting(&w, r, c.Time.Sub(rollout.Since.Time()) > rollout.Due.Lease)
 		warnOfMisfit(&w, r)
 		warnOfOldAgents(&w, r, readings)
 		warnOfTurns(&w, r, sold, unit.FromTime(c.Time))
@@ -127,6 +128,21 @@ func warnOfRegion(w *health.Warnings, r api.Region) {
 		w.Add("region_covered", api.Notice, r.Name, "Nothing: it takes its share back when it can fill it.",
 			"Other regions have taken on %.3f MW of the share of %s.", r.Lent.MW(), r.Name)
 	}
+}
+
+// warnOfWaiting tells of a region that is short because a change has yet to order all of its share. That is more than
+// a notice once the new share is owed, or if it has less than both the old and the new.
+func warnOfWaiting(w *health.Warnings, r api.Region, owed bool) {
+	armed, severity := r.Armed+r.ArmedEarlier, api.Notice
+	if r.Unknown > 0 || r.Ordered >= r.Share || armed >= r.Share.Percent(coveredPercent) {
+		return
+	}
+	if owed || armed < min(r.Share, r.ShareLimit).Percent(coveredPercent) {
+		severity = api.Degraded
+	}
+	w.Add("region_waiting", severity, r.Name, "It ends as other regions' earlier plans and responses do. If it will last, tell the buyer.",
+		"%s has armed %.3f MW of %.3f MW. It is ordered only %.3f MW, until the change of contract has freed room for the rest.",
+		r.Name, armed.MW(), r.Share.MW(), r.Ordered.MW())
 }
 
 // warnOfWithheld names the regions that leave a part of their share unarmed, because other shards may have taken it over.

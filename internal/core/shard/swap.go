@@ -73,10 +73,13 @@ func (s *Shard) kept() unit.Watts {
 	return max(0, s.assignment.Kept-max(0, s.away()-s.assignment.Share))
 }
 
-// swapIsLate reports whether the shard still waits for room in its product, and can no longer make that up with the earlier one.
-// It lacks so much that a full ceiling is within the buyer's tolerance.
-func (s *Shard) swapIsLate() bool {
-	return s.assignment.Kept > s.assignment.Share.Percent(contract.CeilingPercent-100-contract.TolerancePercent) && s.kept() == 0
+// lacking returns how much of its product the shard still waits for, once it can no longer make that up with the earlier one.
+// It is nothing if the usual surplus of plans covers it.
+func (s *Shard) lacking() unit.Watts {
+	if a := &s.assignment; a.Kept > a.Share.Percent(planner.Aim-100) && s.kept() == 0 {
+		return a.Kept
+	}
+	return 0
 }
 
 // replacesLoads reports whether switched loads have yet to leave their shares to batteries. The more room those have, the faster that goes.

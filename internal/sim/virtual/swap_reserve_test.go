@@ -64,3 +64,27 @@ frequency:
     [86s, 50], [86.5s, 49.5], [90s, 49.5], [90.5s, 50]]
 amendments: [{at: 50s, products: {south: static, east: droop}}]`), crash).demandWholeSwap(t)
 }
+
+// This is the promise check's trial hurried (C1950). The second dip keeps over 110 kW of the east's static responses running
+// until the block ends, so the north and the south have only just the room that they need.
+func TestRegionsShareTheRoomThatOldResponsesLeaveInASwap(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: swap-held-by-responses
+seed: 2
+duration: 135s
+contract: {lease: 60s, sustain: 15m, cover_percent: 25}
+regions: [{name: north, devices: 2400, mw: 1.6}, {name: south, devices: 1600, mw: 1, product: droop}, {name: east, devices: 1200, mw: 0.8}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency:
+  points: [[0s, 50], [8s, 50], [8.5s, 49.6], [10.5s, 49.6], [11s, 50], [47s, 50], [47.5s, 49.7], [51.4s, 49.7], [51.9s, 50],
+    [86s, 50], [86.5s, 49.7], [88.2s, 49.7], [88.7s, 50]]
+faults:
+  - {at: 53.2s, do: kill, node: "leader:south", for: 3.6s}
+  - {at: 67.4s, do: kill, node: "leader:south", for: 3s}
+  - {at: 78.7s, do: pause, node: "leader:south", for: 5.9s}
+  - {at: 90.5s, do: kill, node: "leader:south", for: 2.2s}
+  - {at: 104.1s, do: isolate, node: "leader:south", for: 6s}
+amendments: [{at: 44.3s, for: 75.4s, products: {south: static, east: droop}}]`), crash).demandWholeSwap(t)
+}
